@@ -60,7 +60,10 @@ impl Cancellation {
                 "PlaceLost",
                 "the place where the launch started was declared lost, and its record with it; it may have run in part, or to its end, and any state shown may be stale",
             ),
-            Cancellation::TooMuchOutput => (BUDGET_EXCEEDED, "the launch has printed too much"),
+            Cancellation::TooMuchOutput => (
+                BUDGET_EXCEEDED,
+                "the launch has printed over 64 MiB, and the rest of its output was dropped",
+            ),
             Cancellation::MailboxFull => (
                 BUDGET_EXCEEDED,
                 "the agent's mailbox is full: receive sooner, or raise --max-mailbox",

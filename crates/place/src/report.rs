@@ -70,12 +70,18 @@ impl Report {
     /// Shows the launch's arguments as the agent's state, for when nothing newer is known. The full
     /// arguments are saved only if the program is known.
     pub(crate) fn with_arguments(mut self, program: Option<ProgramHash>, json: &Bytes) -> Report {
-        let (shown, rest) = json.split_at(json.len().min(ARGUMENTS_SHOWN_BYTES_MAX));
-        let mut text = shown.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_owned();
-        text.push_str(if rest.is_empty() { "" } else { "..." });
-        self.failure.frames = vec![FrameReport::of_arguments(text)];
+        self.failure.frames = vec![FrameReport::of_arguments(start_of(json))];
         let saved =
             |program| SavedState { program, encoding: Encoding::Arguments, bytes: json.clone() };
+        self.failure.saved = program.map(saved).map(Box::new);
+        self
+    }
+
+    /// Shows what `main` returned as its state, in the same way.
+    pub(crate) fn with_result(mut self, program: Option<ProgramHash>, json: String) -> Report {
+        self.failure.frames = vec![FrameReport::of_result(start_of(json.as_bytes()))];
+        let saved =
+            |program| SavedState { program, encoding: Encoding::Result, bytes: json.into() };
         self.failure.saved = program.map(saved).map(Box::new);
         self
     }
@@ -102,4 +108,10 @@ impl Report {
         };
         Report { agent: AgentId::FIRST, failure, place, hops: 0, trail: Trail::default() }
     }
+}
+
+fn start_of(json: &[u8]) -> String {
+    let (shown, rest) = json.split_at(json.len().min(ARGUMENTS_SHOWN_BYTES_MAX));
+    let text = shown.utf8_chunks().next().map_or("", |chunk| chunk.valid());
+    [text, if rest.is_empty() { "" } else { "..." }].concat()
 }

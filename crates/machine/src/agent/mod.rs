@@ -5,6 +5,7 @@
 //! say, and until it says so nothing has changed.
 
 mod changes;
+mod held;
 mod help;
 mod memory;
 mod natives;
@@ -104,6 +105,11 @@ impl Machine {
             _ => Bytes::new(),
         };
         boundaries.map(|frame| handle(self.anchor(*frame))).collect()
+    }
+
+    /// How many boundaries are on the stack.
+    pub fn depth(&self) -> usize {
+        self.frames.iter().filter(|frame| frame.role == Role::Boundary).count()
     }
 
     /// Whether a caller waits outside the innermost boundary, to go on after [`Answer::Departed`]

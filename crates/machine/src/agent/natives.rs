@@ -28,6 +28,8 @@ pub const NATIVES: &[Native] = &[
     Native::function("waypoint.sleep", sleep),
     Native::function("waypoint.copy", copy),
     Native::function("agent.new_handle", |machine, args| {
+        // The host counts the boundary from now on, so there must be room to enter it.
+        machine.check_room_for_frame(0)?;
         without_arguments(machine, args, Request::NewHandle)
     }),
     Native::function("agent.take_call", |machine, args| {

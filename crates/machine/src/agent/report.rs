@@ -1,6 +1,7 @@
 //! Failure reports: a traceback as Python would print it, and the state in readable form.
 
 use std::fmt::Write;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -17,11 +18,11 @@ use crate::value::Value;
 const FRAMES_SHOWN_MAX: usize = 40;
 const VARIABLES_SHOWN_MAX: usize = 64;
 pub(super) const VARIABLE_BYTES_MAX: usize = 400;
-/// A report is free of charge and may be made on a place's own thread, and a small agent can name large
+/// A report is free of charge to its own agent, and may be made on a place's own thread, and a small agent can name large
 /// frozen values. So its variables share this much work, counted as fuel is: a millisecond or two.
 pub(super) const REPORT_WORK_MAX: u64 = 120_000;
 const VARIABLE_WORK_MAX: u64 = REPORT_WORK_MAX / 4;
-const MESSAGE_BYTES_MAX: usize = 16 << 10;
+pub(super) const MESSAGE_BYTES_MAX: usize = 16 << 10;
 const CHAIN_LENGTH_MAX: usize = 8;
 const TRACEBACK_ENTRIES_MAX: usize = 100;
 /// As in CPython.
@@ -132,8 +133,9 @@ impl Machine {
     /// The same for any boundary, counting from the outermost.
     pub fn boundary_reports(&self, depth: usize) -> Vec<FrameReport> {
         let mut boundaries = self.frames.chunk_by(|_, next| next.role != Role::Boundary);
-        let frames = boundaries.nth(depth).unwrap_or_default();
-        self.report_frames(self.with_slots(frames).collect())
+        let start = boundaries.by_ref().take(depth).map(<[Frame]>::len).sum();
+        let end = start + boundaries.next().map_or(0, <[Frame]>::len);
+        self.report_frames(self.with_slots(start..end).collect())
     }
 
     pub(crate) fn failure_from(&self, interrupt: Interrupt) -> Failure {
@@ -170,9 +172,6 @@ impl Machine {
     /// An exception has reached the boundary's own frame. That frame gives way to one that turns
     /// the exception into text, which may call the program, and then calls [`fail`].
     pub(crate) fn report_uncaught(&mut self, exception: Value) -> Result<()> {
-        let left = || self.live_frames().chain(self.unwound.frames());
-        let (frames, flat) = (self.report_frames(left().collect()), self.flatten_frames(left()));
-        let state = self.heap.new_bytes(postcard::to_stdvec(&frames).unwrap_or_default())?;
         let mut chain = vec![exception];
         while let Some((earlier, _)) = self.earlier_exception(chain[chain.len() - 1])?
             && chain.len() < CHAIN_LENGTH_MAX
@@ -180,16 +179,25 @@ impl Machine {
         {
             chain.push(earlier);
         }
+        let left = self.unwound.of(exception).into_iter().flat_map(|it| it.frames());
+        let frames = self.report_frames(self.live_frames().chain(left).collect());
+        let state = self.heap.new_bytes(postcard::to_stdvec(&frames).unwrap_or_default())?;
+        let flat = self.flatten_unwound(exception)?;
         let arguments = [self.heap.new_list(chain)?, state, self.heap.new_tuple(flat)?];
-        let Ok(reporter) = self.helper("_uncaught") else {
-            let class = self.heap.type_name(exception);
-            let text = text::describe(self, exception, MESSAGE_BYTES_MAX)?;
-            return Err(fault(format!("the prelude raised {class}: {text}")));
+        let reporter = match self.helper("_uncaught") {
+            Err(error) if matches!(*error.0, Cause::Fault(_)) => {
+                let class = self.heap.type_name(exception);
+                let text = text::describe(self, exception, MESSAGE_BYTES_MAX)?;
+                return Err(fault(format!("the prelude raised {class}: {text}")));
+            }
+            reporter => reporter?,
         };
-        // The old frame stays until the new one stands, so that the stack is never empty.
-        let old = self.frame();
-        self.enter(reporter, &arguments, &[], Role::Boundary, self.anchor(old))?;
-        let new = self.frames.pop().expect("it was just entered");
+        // The frames are put aside, so that the recursion limit cannot refuse the new one.
+        let (old, frames) = (self.frame(), std::mem::take(&mut self.frames));
+        let entered = self.enter(reporter, &arguments, &[], Role::Boundary, self.anchor(old));
+        let new = std::mem::replace(&mut self.frames, frames).pop();
+        entered?;
+        let new = new.expect("it was just entered");
         self.stack.remove_range(old.base as usize..new.base as usize);
         self.frames.pop();
         self.frames.push(Frame { base: old.base, ..new });
@@ -198,27 +206,28 @@ impl Machine {
 
     /// The exception that Python would print before this one, and the sentence between them.
     fn earlier_exception(&self, exception: Value) -> Result<Option<(Value, &'static str)>> {
-        let Some(payload) = self.heap.exception(exception)? else { return Ok(None) };
-        Ok(if !payload.cause.is_none() {
-            Some((payload.cause, AFTER_CAUSE))
-        } else if !payload.context.is_none() && !payload.suppress_context {
-            Some((payload.context, AFTER_CONTEXT))
-        } else {
-            None
-        })
+        let Some(payload) = self.exception_unless_moved(exception)? else { return Ok(None) };
+        let earlier = match payload.cause.is_none() {
+            false => (payload.cause, AFTER_CAUSE),
+            true if payload.suppress_context => return Ok(None),
+            true => (payload.context, AFTER_CONTEXT),
+        };
+        Ok(self.exception_unless_moved(earlier.0)?.map(|_| earlier))
     }
 
     pub(super) fn live_frames(&self) -> impl DoubleEndedIterator<Item = (Position, &[Value])> {
-        self.with_slots(&self.frames[self.innermost_boundary()..])
+        self.with_slots(self.innermost_boundary()..self.frames.len())
     }
 
-    fn with_slots(
+    /// Each frame with its locals, and then its operands.
+    pub(super) fn with_slots(
         &self,
-        frames: &[Frame],
+        indices: Range<usize>,
     ) -> impl DoubleEndedIterator<Item = (Position, &[Value])> {
-        frames.iter().map(|frame| {
-            let slots = self.stack.get(frame.base as usize..).unwrap_or_default();
-            (frame.position(), slots)
+        indices.map(|index| {
+            let (frame, next) = (self.frames[index], self.frames.get(index + 1));
+            let end = next.map_or(self.stack.len(), |next| next.base as usize - 1);
+            (frame.position(), self.stack.get(frame.base as usize..end).unwrap_or_default())
         })
     }
 
@@ -227,7 +236,13 @@ impl Machine {
     }
 
     fn report_frames(&self, mut frames: Vec<(Position, &[Value])>) -> Vec<FrameReport> {
+        let kept = frames.iter().take(2).find_map(|(at, slots)| self.kept_by_library(*at, slots));
         frames.retain(|(position, _)| self.is_visible(*position));
+        if let Some((position, name, slot)) = kept.filter(|_| frames.is_empty()) {
+            let shown = self.describe_variable(slot, &mut { REPORT_WORK_MAX });
+            let variables = Vec::from_iter(shown.map(|text| (name.to_owned(), text)));
+            return vec![FrameReport { variables, ..self.report_frame(position, &[], &mut 0) }];
+        }
         if frames.len() > FRAMES_SHOWN_MAX {
             frames.drain(FRAMES_SHOWN_MAX / 2..frames.len() - FRAMES_SHOWN_MAX / 2);
         }
@@ -237,6 +252,27 @@ impl Machine {
         let mut reports: Vec<FrameReport> = frames.into_iter().rev().map(report).collect();
         reports.reverse();
         reports
+    }
+
+    /// Where none of the program's frames is on the stack, the library may hold its data: the object of
+    /// a server between two calls, or a result that could not be sent.
+    fn kept_by_library(&self, at: Position, slots: &[Value]) -> Option<(Position, &str, Value)> {
+        let code = &self.heap.program().routine(at.routine).code;
+        let name = match code.name.as_str() {
+            "_serve" => "target",
+            "_launch" | "_enclose" | "_spawned" => "result",
+            _ => return None,
+        };
+        let slot = slots.get(code.locals.iter().position(|local| local == name)?)?;
+        Some((at, name, self.variable_in(*slot)?))
+    }
+
+    /// Any number of inner agents can fail in one step, so their callers pay for the reports. If there
+    /// is too little fuel, the next instruction fails.
+    fn pay_for_report(&self, work: u64) {
+        if !self.has_caller() || !self.heap.fuel.spend(work) {
+            count_as_spent(work);
+        }
     }
 
     pub(super) fn report_frame(
@@ -251,6 +287,7 @@ impl Machine {
         let Site { file, line, function } = self.site(position);
         let source =
             module.source.lines().nth((line as usize).saturating_sub(1)).unwrap_or_default();
+        count_as_spent(line.into());
         let named =
             routine.code.locals.iter().zip(slots).filter(|(name, _)| !name.starts_with('.'));
         let variables = named.filter_map(|(name, value)| {
@@ -273,12 +310,13 @@ impl Machine {
         }
         let work_max = VARIABLE_WORK_MAX.min(*work_left);
         let (text, work) = text::describe_within(self, value, VARIABLE_BYTES_MAX, work_max);
-        *work_left -= work;
-        count_as_spent(work);
+        *work_left = work_left.saturating_sub(work);
+        self.pay_for_report(work);
         Some(text)
     }
 
     fn format_traceback(&self, outermost_first: &[Position], kind: &str, message: &str) -> String {
+        self.pay_for_report(outermost_first.len() as u64);
         let visible: Vec<Position> =
             outermost_first.iter().copied().filter(|each| self.is_visible(*each)).collect();
         let runs: Vec<&[Position]> = visible.chunk_by(|left, right| left == right).collect();

@@ -6,13 +6,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::FrameReport;
 use super::changes::{NamedChange, UNNAMED_MODULE_STATE};
-use super::report::{REPORT_WORK_MAX, VARIABLE_BYTES_MAX, cut};
+use super::held::Search;
+use super::report::{MESSAGE_BYTES_MAX, REPORT_WORK_MAX, VARIABLE_BYTES_MAX, cut};
 use crate::error::{Result, fault};
-use crate::heap::{Object, Position};
+use crate::heap::{Object, Position, View};
 use crate::image::ImageError;
 use crate::library::text;
 use crate::machine::{Budget, Machine};
@@ -24,6 +26,7 @@ use crate::value::Value;
 const UNCAUGHT_FRAMES_SLOT: usize = 2;
 /// Stands for an unbound variable in a tuple, which cannot hold `Value::UNBOUND`.
 const ABSENT: Value = Value::EXHAUSTED;
+const TASK_PARTS: [&str; 2] = ["function", "arguments"];
 /// A state was within the agent's own budget when it was saved.
 const UNLIMITED: Budget = Budget { fuel: u64::MAX, memory_bytes: u64::MAX };
 
@@ -38,12 +41,16 @@ pub struct SavedState {
 pub enum Encoding {
     /// An image, of which the innermost boundary is meant. The agent could be resumed from it.
     Image,
-    /// Only the variables of each frame, as [`Machine::flatten_frames`] lists them.
+    /// Only the slots of each frame, as [`Machine::flatten_frames`] lists them.
     Frames,
     /// The JSON array that the launch gave to `main`.
     Arguments,
     /// The function and arguments that `spawn` captured, for a child that has not finished a step.
     Task,
+    /// An image that its host could not restore, and so could not divide. All its boundaries are shown.
+    Machine,
+    /// The JSON that `main` returned, in a launch that failed all the same.
+    Result,
 }
 
 impl FrameReport {
@@ -58,10 +65,15 @@ impl FrameReport {
         }
     }
 
+    /// The frame that is shown when `main` has returned.
+    pub fn of_result(json: String) -> FrameReport {
+        let variables = vec![("result".to_owned(), json)];
+        FrameReport { variables, ..FrameReport::of_arguments(String::new()) }
+    }
+
     /// The frame that is shown for a child that has not finished a step.
     fn of_task(texts: Vec<String>) -> FrameReport {
-        let variables =
-            ["function", "arguments"].map(str::to_owned).into_iter().zip(texts).collect();
+        let variables = TASK_PARTS.map(str::to_owned).into_iter().zip(texts).collect();
         FrameReport {
             function: "spawn".to_owned(),
             variables,
@@ -102,14 +114,22 @@ impl SavedState {
                 let json = String::from_utf8_lossy(&self.bytes).into_owned();
                 return Ok(vec![FrameReport::of_arguments(json)]);
             }
+            Encoding::Result => {
+                let json = String::from_utf8_lossy(&self.bytes).into_owned();
+                return Ok(vec![FrameReport::of_result(json)]);
+            }
             Encoding::Task => {
                 let (machine, parts) = self.unpack_task(program)?;
-                let texts = text::describe_whole(&machine, &parts, expanded_bytes_max)?;
-                return Ok(vec![FrameReport::of_task(texts)]);
+                let mut listing = Listing::new(&machine);
+                listing.frames.push((FrameReport::of_task(Vec::new()), Vec::new()));
+                TASK_PARTS.iter().zip(parts).for_each(|(name, part)| listing.show(name, part));
+                return Ok(listing.describe(expanded_bytes_max)?);
             }
-            Encoding::Image => {
+            Encoding::Image | Encoding::Machine => {
                 let machine = Machine::restore(program, self.bytes.clone(), UNLIMITED)?;
-                let flat = machine.flatten_frames(machine.live_frames());
+                let is_whole = self.encoding == Encoding::Machine;
+                let first = if is_whole { 0 } else { machine.innermost_boundary() };
+                let flat = machine.flatten_frames(machine.with_slots(first..machine.frames.len()));
                 (machine, flat)
             }
             Encoding::Frames => {
@@ -118,7 +138,9 @@ impl SavedState {
                 (machine, flat)
             }
         };
-        Ok(machine.describe_flat_frames(&flat, expanded_bytes_max)?)
+        let mut listing = Listing::new(&machine);
+        listing.add_flat_frames(&flat)?;
+        Ok(listing.describe(expanded_bytes_max)?)
     }
 }
 
@@ -141,21 +163,52 @@ impl Machine {
         self.heap.items(*slots.get(UNCAUGHT_FRAMES_SLOT).filter(|_| is_reporter)?).ok()
     }
 
-    /// For each of the program's own frames: its routine, its `pc`, and the value of each variable.
-    pub(super) fn flatten_frames<'a>(
+    /// For each frame: its routine, its `pc`, the number of its slots, and the value in each. The
+    /// library's frames are included, because they hold the results so far of a `map` or a `sorted`.
+    fn flatten_frames<'a>(
         &self,
         frames: impl Iterator<Item = (Position, &'a [Value])>,
     ) -> Vec<Value> {
         let mut flat = Vec::new();
-        for (position, slots) in frames.filter(|(position, _)| self.is_visible(*position)) {
-            flat.extend([position.routine.0, position.pc].map(|it| Value::int(it.into())));
-            let names = &self.heap.program().routine(position.routine).code.locals;
-            flat.extend(names.iter().enumerate().map(|(index, name)| {
-                let slot = slots.get(index).filter(|_| !name.starts_with('.'));
-                slot.and_then(|slot| self.variable_in(*slot)).unwrap_or(ABSENT)
-            }));
+        for (Position { routine, pc }, slots) in frames {
+            flat.extend([routine.0, pc, slots.len() as u32].map(|it| Value::int(it.into())));
+            flat.extend(slots.iter().map(|slot| self.variable_in(*slot).unwrap_or(ABSENT)));
         }
         flat
+    }
+
+    /// The same for an exception that has reached the boundary's own frame. The frames that it has
+    /// left come last, and before them those that its contexts have left. That frame also gets the
+    /// operands that the handlers dropped, and any data in the exceptions.
+    pub(super) fn flatten_unwound(&self, exception: Value) -> Result<Vec<Value>> {
+        let (mut chain, mut operands) = (vec![exception], Vec::new());
+        while let Some(payload) = self.exception_unless_moved(chain[chain.len() - 1])? {
+            let earlier = if payload.context.is_none() { payload.cause } else { payload.context };
+            if chain.contains(&earlier) || self.unwound.of(earlier).is_none() {
+                break;
+            }
+            chain.push(earlier);
+        }
+        let unwound = || chain.iter().rev().filter_map(|each| self.unwound.of(*each));
+        let Some((boundary, slots)) = self.live_frames().next() else { return Ok(Vec::new()) };
+        operands.extend(slots.iter().chain(unwound().flat_map(|it| &it.operands)));
+        operands.extend(chain.iter().filter(|each| self.says_more_than_its_message(**each)));
+        let frames = unwound().flat_map(|it| it.frames());
+        Ok(self.flatten_frames([(boundary, &operands[..])].into_iter().chain(frames)))
+    }
+
+    fn says_more_than_its_message(&self, exception: Value) -> bool {
+        let heap = &self.heap;
+        let (Ok(Some(instance)), Ok(Some(payload))) =
+            (heap.instance(exception), heap.exception(exception))
+        else {
+            return false;
+        };
+        let is_message = |argument: &Value| matches!(heap.view(argument), Ok(View::Str(text)) if text.len() <= MESSAGE_BYTES_MAX);
+        heap.dict(instance.attributes).is_ok_and(|attributes| !attributes.is_empty())
+            || heap
+                .items(payload.arguments)
+                .is_ok_and(|all| all.len() > 1 || !all.iter().all(is_message))
     }
 
     /// The value of the variable in this slot of a frame, if it is bound.
@@ -166,49 +219,94 @@ impl Machine {
         };
         (!value.is_unbound()).then_some(value)
     }
+}
 
-    /// A frame for each module with changed state, whose variables have no text yet, and their values.
-    fn frames_of_module_state(&self) -> (Vec<FrameReport>, Vec<Value>) {
-        let mut changes = self.named_changes();
+/// The frames of a whole state while their variables have no text yet, each with their values.
+struct Listing<'a> {
+    machine: &'a Machine,
+    frames: Vec<(FrameReport, Vec<Value>)>,
+    search: Search<'a>,
+}
+
+impl<'a> Listing<'a> {
+    /// It begins with a frame for each module whose state has been changed.
+    fn new(machine: &'a Machine) -> Listing<'a> {
+        let mut listing = Listing { machine, frames: Vec::new(), search: Search::new(machine) };
+        let mut changes = machine.named_changes();
         changes.retain(|change| !change.value.is_unbound());
-        let frames = changes.chunk_by(|one, next| one.top_level == next.top_level).map(|changes| {
-            let name = |change: &NamedChange| {
-                cut(change.name.unwrap_or(UNNAMED_MODULE_STATE), VARIABLE_BYTES_MAX).to_owned()
-            };
-            FrameReport {
-                source: String::new(),
-                variables: changes.iter().map(|change| (name(change), String::new())).collect(),
-                ..self.report_frame(changes[0].top_level, &[], &mut 0)
+        for changes in changes.chunk_by(|one, next| one.top_level == next.top_level) {
+            let frame = machine.report_frame(changes[0].top_level, &[], &mut 0);
+            listing.frames.push((FrameReport { source: String::new(), ..frame }, Vec::new()));
+            for NamedChange { name, shown, .. } in changes {
+                listing.show(name.unwrap_or(UNNAMED_MODULE_STATE), *shown);
             }
-        });
-        (frames.collect(), changes.iter().map(|change| change.shown).collect())
+        }
+        listing
     }
 
-    fn describe_flat_frames(
-        &self,
-        mut flat: &[Value],
-        expanded_bytes_max: usize,
-    ) -> Result<Vec<FrameReport>> {
+    /// Adds a variable to the last frame.
+    fn show(&mut self, name: &str, value: Value) {
+        let last = self.frames.len() - 1;
+        self.search.note_shown(last, value);
+        self.add_variable(last, cut(name, VARIABLE_BYTES_MAX).to_owned(), value);
+    }
+
+    fn add_variable(&mut self, frame: usize, name: String, value: Value) {
+        let (frame, values) = &mut self.frames[frame];
+        frame.variables.push((name, String::new()));
+        values.push(value);
+    }
+
+    /// Adds the program's own frames. What a frame of the library holds counts for the program's frame
+    /// that called it. If the program has none, the outermost frame stands in.
+    fn add_flat_frames(&mut self, mut flat: &[Value]) -> Result<()> {
         let malformed = || fault("the saved frames are not those of this program");
         let number = |value: &Value| value.as_int().and_then(|it| u32::try_from(it).ok());
-        let (mut frames, mut values) = self.frames_of_module_state();
-        while let [routine, pc, rest @ ..] = flat {
-            let (routine, pc) = number(routine).zip(number(pc)).ok_or_else(malformed)?;
-            let code = self.heap.program().routines.get(routine as usize).map(|it| &it.code);
+        let (machine, first, mut outermost) = (self.machine, self.frames.len(), None);
+        while let [routine, pc, count, rest @ ..] = flat {
+            let [Some(routine), Some(pc), Some(count)] = [routine, pc, count].map(number) else {
+                return Err(malformed());
+            };
+            let code = machine.heap.program().routines.get(routine as usize).map(|it| &it.code);
             let names = &code.ok_or_else(malformed)?.locals;
             let slots;
-            (slots, flat) = rest.split_at_checked(names.len()).ok_or_else(malformed)?;
+            (slots, flat) = rest.split_at_checked(count as usize).ok_or_else(malformed)?;
             let position = Position { routine: RoutineId(routine), pc };
-            let mut frame = self.report_frame(position, &[], &mut 0);
-            for (name, value) in names.iter().zip(slots).filter(|(_, value)| **value != ABSENT) {
-                frame.variables.push((cut(name, VARIABLE_BYTES_MAX).to_owned(), String::new()));
-                values.push(*value);
+            outermost.get_or_insert(position);
+            if machine.is_visible(position) {
+                self.frames.push((machine.report_frame(position, &[], &mut 0), Vec::new()));
+                let named = names.iter().zip(slots).filter(|(name, _)| !name.starts_with('.'));
+                named.filter(|(_, it)| **it != ABSENT).for_each(|(name, it)| self.show(name, *it));
             }
-            frames.push(frame);
+            let owner = self.frames.len().saturating_sub(1).max(first);
+            self.search.note_slots(owner, position.routine, 0, slots);
         }
-        let texts = text::describe_whole(self, &values, expanded_bytes_max)?;
-        let variables = frames.iter_mut().flat_map(|frame| &mut frame.variables);
-        variables.zip(texts).for_each(|((_, shown), text)| *shown = text);
+        if let Some(position) = outermost.filter(|_| self.frames.len() == first) {
+            self.frames.push((machine.report_frame(position, &[], &mut 0), Vec::new()));
+        }
+        Ok(())
+    }
+
+    /// Adds what no variable shows, and writes out every value. The names in one frame all differ.
+    fn describe(mut self, expanded_bytes_max: usize) -> Result<Vec<FrameReport>> {
+        while let Some((frame, name, value)) = self.search.next_to_list() {
+            self.add_variable(frame, format!("({name})"), value);
+        }
+        let Listing { machine, frames, search } = self;
+        drop(search);
+        let values: Vec<Value> = frames.iter().flat_map(|(_, values)| values).copied().collect();
+        let mut texts = text::describe_whole(machine, &values, expanded_bytes_max)?.into_iter();
+        let mut frames: Vec<FrameReport> = frames.into_iter().map(|(frame, _)| frame).collect();
+        for frame in &mut frames {
+            let mut counts = HashMap::<String, usize>::default();
+            for ((name, shown), text) in frame.variables.iter_mut().zip(&mut texts) {
+                let count = *counts.entry(name.clone()).and_modify(|it| *it += 1).or_insert(1);
+                *shown = text;
+                if count > 1 {
+                    *name = format!("{name} {count}");
+                }
+            }
+        }
         Ok(frames)
     }
 }

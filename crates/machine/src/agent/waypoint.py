@@ -16,6 +16,9 @@ copy = _native("waypoint.copy")
 _go = _native("agent.go")
 _steady_clock = _native("agent.steady_clock")
 _table = _native("agent.table")
+_new_handle = _native("agent.new_handle")
+_enter = _native("agent.enclose")
+_start_server = _native("agent.serve")
 
 _BACKOFF_FIRST_SECONDS = 0.02
 _BACKOFF_LONGEST_SECONDS = 2.0
@@ -60,13 +63,15 @@ def go(place):
 
 
 def travel(place, timeout=None):
-    deadline = None if timeout is None else _steady_clock() + timeout
+    timeout = None if timeout is None else 0.0 + timeout
     verdict = _go(place)
     if verdict is not True:
-        _keep_trying(place, deadline, verdict)
+        _keep_trying(place, timeout, verdict)
 
 
-def _keep_trying(place, deadline, verdict):
+def _keep_trying(place, timeout, verdict):
+    # The clock stands still during a step, and the step that called `travel` may have been long.
+    deadline = None if timeout is None else _steady_clock() + timeout
     backoff = _BACKOFF_FIRST_SECONDS
     while verdict is not True:
         if verdict != "full" or (deadline is not None and _steady_clock() >= deadline):
@@ -120,8 +125,7 @@ def me():
 
 
 def agent(f, /, *args):
-    token = _native("agent.new_handle")()
-    return Handle(_native("agent.enclose")(token, f, args))
+    return Handle(_enter(_new_handle(), f, args))
 
 
 def spawn(f, /, *args):
@@ -179,7 +183,7 @@ class Reference(_Token):
 
 
 def ref(v):
-    return Reference(_native("agent.serve")((_serve, (v,)), v))
+    return Reference(_start_server((_serve, (v,)), v))
 
 
 def _call_server(reference, name, args, keywords):

@@ -80,10 +80,12 @@ impl Machine {
         Ok(reached)
     }
 
-    /// A parcel of several values and the module state, for a report. Nothing moves, and neither fuel
-    /// nor the memory budget can stop it.
+    /// A parcel of several values and the module state, for a report. Nothing moves, and fuel cannot
+    /// stop it. It fails beyond twice the memory budget, which strings that share one buffer can reach
+    /// long before a collection notices.
     pub(crate) fn capture_values_unmetered(&mut self, values: &[Value]) -> Result<Bytes> {
-        let limit_bytes = std::mem::replace(&mut self.heap.limit_bytes, usize::MAX);
+        let limit_bytes = self.heap.limit_bytes;
+        self.heap.limit_bytes = limit_bytes.saturating_mul(2);
         let mut encoder = self.encoder(Magic::Parcel);
         encoder.sequence(values);
         let parcel = self

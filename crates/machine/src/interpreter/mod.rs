@@ -112,8 +112,7 @@ impl Machine {
             return Err(fault("the machine was run without the answer that it waits for"));
         }
         if self.heap.wants_collection() {
-            self.unwound.clear();
-            self.heap.collect(&[&self.stack])?;
+            self.collect_garbage()?;
         }
         self.heap.charge(1)?;
         let answers = std::mem::take(&mut self.frame_mut().answers) as usize;

@@ -42,7 +42,7 @@ impl Machine {
         Ok(None)
     }
 
-    pub(super) fn check_room_for_frame(&self, slots: usize) -> Result<()> {
+    pub(crate) fn check_room_for_frame(&self, slots: usize) -> Result<()> {
         if self.frames.len() >= FRAMES_MAX {
             return Err(raise(Type::RecursionError, "maximum recursion depth exceeded"));
         }

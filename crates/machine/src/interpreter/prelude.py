@@ -271,16 +271,19 @@ def _throw_onward(iterator, error):
 
 def _launch(module, arguments):
     arguments = _native("agent.from_json")(arguments)
-    _native("agent.end_with_json")(module.main(*(arguments, arguments := None)[0]))
+    result = module.main(*(arguments, arguments := None)[0])
+    _native("agent.end_with_json")(result)
 
 
 def _enclose(function, arguments):
-    _native("agent.end")((function, function := None)[0](*(arguments, arguments := None)[0]))
+    result = (function, function := None)[0](*(arguments, arguments := None)[0])
+    _native("agent.end")(result)
 
 
 def _spawned(task):
     function, task = _native("agent.unpack")(task)
-    _native("agent.end")((function, function := None)[0](*(task, task := None)[0]))
+    result = (function, function := None)[0](*(task, task := None)[0])
+    _native("agent.end")(result)
 
 
 def _uncaught(chain, state, frames):

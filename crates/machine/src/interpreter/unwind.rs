@@ -16,26 +16,67 @@ use crate::value::Value;
 /// So many of the innermost frames are remembered even if the exception is caught and raised again.
 const UNWOUND_FRAMES_KEPT: usize = 32;
 
-/// The frames that the latest exception has left, in case nobody catches it. They are only for the
-/// report: a program cannot reach them, an image omits them, and a collection forgets them.
+/// So many exceptions are remembered that were raised while another was being handled.
+const UNWINDINGS_KEPT: usize = 8;
+/// So many of the operands that an exception's handlers have dropped are remembered.
+const OPERANDS_KEPT: usize = 1024;
+
+/// What the latest exceptions have removed from the stack, in case nobody catches them. It is only for
+/// the report: a program cannot reach it, an image omits it, and it counts against no budget.
 #[derive(Default)]
 pub struct Unwound {
+    latest: Unwinding,
+    /// Those that were being handled when a later one was raised, oldest first.
+    earlier: Vec<Unwinding>,
+}
+
+#[derive(Default)]
+pub struct Unwinding {
     exception: Option<Value>,
-    /// Innermost first, each with where its variables start in `locals`.
+    /// Innermost first, each with where its slots start in `slots`.
     frames: Vec<(Frame, usize)>,
-    locals: Vec<Value>,
+    slots: Vec<Value>,
+    /// The operands of the frames whose handlers have run.
+    pub operands: Vec<Value>,
 }
 
 impl Unwound {
-    pub fn clear(&mut self) {
-        self.exception = None;
-        self.frames.clear();
-        self.locals.clear();
+    pub fn of(&self, exception: Value) -> Option<&Unwinding> {
+        self.all().find(|each| each.exception == Some(exception))
     }
 
-    /// Outermost first. Each slice starts with the frame's locals.
+    fn all(&self) -> impl Iterator<Item = &Unwinding> {
+        self.earlier.iter().chain([&self.latest])
+    }
+
+    /// Makes this exception the latest. The others are forgotten unless it may lead back to them.
+    fn begin(&mut self, exception: Value, has_context: bool) {
+        if self.latest.exception == Some(exception) {
+            return;
+        }
+        let known = self.earlier.iter().position(|each| each.exception == Some(exception));
+        let known = known.map(|index| self.earlier.remove(index));
+        if has_context || known.is_some() {
+            // The oldest is kept, since a handler may raise and catch any number of others.
+            self.earlier.truncate(UNWINDINGS_KEPT - 1);
+            self.earlier.push(std::mem::replace(&mut self.latest, known.unwrap_or_default()));
+        } else {
+            self.earlier.clear();
+            self.latest.frames.clear();
+            self.latest.slots.clear();
+            self.latest.operands.clear();
+        }
+        self.latest.exception = Some(exception);
+    }
+}
+
+impl Unwinding {
+    /// Outermost first, each with its locals and then its operands.
     pub fn frames(&self) -> impl Iterator<Item = (Position, &[Value])> {
-        self.frames.iter().rev().map(|(frame, start)| (frame.position(), &self.locals[*start..]))
+        self.frames.iter().enumerate().rev().map(|(index, (frame, start))| {
+            let end = self.frames.get(index + 1).map_or(self.slots.len(), |(_, start)| *start);
+            (frame.position(), &self.slots[*start..end])
+        })
     }
 }
 
@@ -113,14 +154,11 @@ impl Machine {
 
     /// The same, where the traceback names the top frame already.
     pub(super) fn reraise(&mut self, exception: Value) -> Result<Flow> {
-        if self.heap.exception(exception)?.is_none() {
+        let Some(payload) = self.heap.exception(exception)? else {
             return Err(fault("what is raised is no exception"));
-        }
+        };
+        self.unwound.begin(exception, !payload.context.is_none() || !payload.cause.is_none());
         let mut exception = exception;
-        if self.unwound.exception != Some(exception) {
-            self.unwound.clear();
-            self.unwound.exception = Some(exception);
-        }
         while !self.catch(exception)? {
             if self.frame().role == Role::Boundary {
                 return self.report_uncaught(exception).map(|()| None);
@@ -144,7 +182,11 @@ impl Machine {
         else {
             return Ok(false);
         };
-        self.stack.resize(base as usize + code.locals.len() + handler.depth as usize, Value::NONE);
+        let height = base as usize + code.locals.len() + handler.depth as usize;
+        let operands = &mut self.unwound.latest.operands;
+        let room = OPERANDS_KEPT - operands.len();
+        operands.extend(self.stack.iter().skip(height).take(room));
+        self.stack.resize(height, Value::NONE);
         self.frame_mut().answers = 0;
         self.jump(0, [exception], handler.target)?;
         Ok(true)
@@ -154,15 +196,29 @@ impl Machine {
     /// part of the stack before it, so that no more is remembered than a stack can hold.
     fn remember_frame(&mut self) {
         let frame = self.frame();
-        let count = self.heap.program().routine(frame.routine).code.locals.len();
-        let (base, Unwound { frames, locals, .. }) = (frame.base as usize, &mut self.unwound);
+        let Unwinding { frames, slots, .. } = &mut self.unwound.latest;
         while frames.len() > UNWOUND_FRAMES_KEPT
-            && let Some((_, start)) = frames.pop_if(|(it, _)| it.base as usize <= base + count)
+            && let Some((_, start)) = frames.pop_if(|(it, _)| it.base as usize <= self.stack.len())
         {
-            locals.truncate(start);
+            slots.truncate(start);
         }
-        frames.push((frame, locals.len()));
-        locals.extend(self.stack[base..].iter().take(count));
+        frames.push((frame, slots.len()));
+        slots.extend(&self.stack[frame.base as usize..]);
+    }
+
+    /// Collects the garbage. What an exception has unwound is kept while the exception is being
+    /// handled, unless the budget has no room for it.
+    pub(super) fn collect_garbage(&mut self) -> Result<()> {
+        let exceptions: Vec<Value> = self.unwound.all().filter_map(|it| it.exception).collect();
+        if exceptions.iter().any(|exception| self.stack.contains(exception)) {
+            let mut roots = vec![&self.stack[..], &exceptions];
+            roots.extend(self.unwound.all().flat_map(|it| [&it.slots[..], &it.operands]));
+            if self.heap.collect(&roots).is_ok() {
+                return Ok(());
+            }
+        }
+        self.unwound = Unwound::default();
+        self.heap.collect(&[&self.stack])
     }
 
     /// A `StopIteration` must not pass for the generator's own end.
@@ -174,7 +230,7 @@ impl Machine {
         let error = self.new_exception(Value::builtin_type(Type::RuntimeError), &[message])?;
         let payload = self.exception_mut(error)?;
         (payload.cause, payload.context, payload.suppress_context) = (exception, exception, true);
-        self.unwound.exception = Some(error);
+        self.unwound.latest.exception = Some(error);
         Ok(error)
     }
 
@@ -221,7 +277,7 @@ impl Machine {
         let (mut link, mut waypost) = (context, context);
         for count in 1usize.. {
             self.heap.charge(1)?;
-            let Some(next) = self.heap.exception(link)?.map(|payload| payload.context) else {
+            let Some(next) = self.exception_unless_moved(link)?.map(|it| it.context) else {
                 break;
             };
             if next == exception {
@@ -237,6 +293,11 @@ impl Machine {
         }
         self.exception_mut(exception)?.context = context;
         Ok(())
+    }
+
+    /// For following a chain of exceptions, which ends at one that has moved away.
+    pub(crate) fn exception_unless_moved(&self, value: Value) -> Result<Option<&Exception>> {
+        self.heap.exception(value).or_else(|it| if it.is_fatal() { Err(it) } else { Ok(None) })
     }
 
     pub(super) fn exception_mut(&mut self, exception: Value) -> Result<&mut Exception> {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::ProgramHash;
+use waypoint_machine::{Encoding, ProgramHash};
 
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
@@ -63,6 +63,7 @@ pub struct Launch {
     live_agents: u64,
     live_servers: u64,
     output: String,
+    has_dropped_output: bool,
     trace: Option<Box<Trace>>,
     result: Option<Result<String, Box<Report>>>,
     failures: Vec<Report>,
@@ -146,6 +147,7 @@ impl Launch {
             live_agents: 1,
             live_servers: 0,
             output: String::new(),
+            has_dropped_output: false,
             trace: None,
             result: None,
             failures: Vec::new(),
@@ -217,14 +219,15 @@ impl Launch {
         let message = "the launch's home lost count of its agents";
         let miscounted = || Err(Box::new(Report::bare("MachineFault", message, home)));
         let Launch { result, output, failures, dead_letters, trace, .. } = self;
-        Outcome {
-            id,
-            result: result.unwrap_or_else(miscounted),
-            output,
-            failures,
-            dead_letters,
-            trace,
-        }
+        let result = match result.unwrap_or_else(miscounted) {
+            // `main` may return before the cancellation reaches it, or before a child prints.
+            Ok(json) if self.has_dropped_output => {
+                let (kind, message) = Cancellation::TooMuchOutput.describe();
+                Err(Box::new(Report::bare(kind, message, home).with_result(self.program, json)))
+            }
+            result => result,
+        };
+        Outcome { id, result, output, failures, dead_letters, trace }
     }
 
     pub fn abandon(&mut self, report: Report, effects: &mut Effects) {
@@ -337,6 +340,7 @@ impl Launch {
 
     fn print(&mut self, text: &str, effects: &mut Effects) {
         if self.output.len() > OUTPUT_BYTES_MAX {
+            self.has_dropped_output = true;
             return self.cancel(Cancellation::TooMuchOutput, effects);
         }
         self.output += text;
@@ -379,7 +383,17 @@ impl Launch {
     /// A report that comes with no state gets the launch's arguments. That is all that a home knows of
     /// an agent which never began, or which left no copy outside a place that was lost.
     fn complete(&self, agent: AgentId, report: Report) -> Report {
-        let report = Report { agent, ..report };
+        let mut report = Report { agent, ..report };
+        // An image that its host could not restore has no short form.
+        if let Some(saved) = &report.failure.saved
+            && saved.encoding == Encoding::Machine
+            && report.failure.frames.is_empty()
+            && agent == AgentId::FIRST
+        {
+            let saved = report.failure.saved.take();
+            report = report.with_arguments(None, &self.arguments);
+            report.failure.saved = saved;
+        }
         let lacks_state = report.failure.frames.is_empty() && report.failure.saved.is_none();
         match lacks_state
             && !self.arguments.is_empty()
@@ -409,6 +423,13 @@ impl Launch {
     /// Stops every agent of the launch. The agents that wait here are told at once. The others may be
     /// at any place, so the cancellation has to be announced.
     pub fn cancel(&mut self, cancellation: Cancellation, effects: &mut Effects) {
+        // With an altered library, a server need not come to wait here as the end of this function expects.
+        if (self.cancellation, cancellation)
+            == (Some(Cancellation::LaunchEnded), Cancellation::Requested)
+            && !self.has_ended()
+        {
+            effects.cancellations.push((None, Cancellation::LaunchEnded));
+        }
         if self.cancellation.is_some() || self.has_ended() {
             return;
         }

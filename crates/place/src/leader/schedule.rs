@@ -247,6 +247,7 @@ impl Leader {
             resident,
             host_memory_bytes: context.backstop.memory_bytes_max(),
             fault: None,
+            is_undecodable: false,
         }
     }
 

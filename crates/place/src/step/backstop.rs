@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use waypoint_machine::BUDGET_EXCEEDED;
 
 use super::{AgentStep, Effects, Reads};
 use crate::backstop::{Backstop, Fault, unmetered_time};
 use crate::report::Report;
-use crate::resident::{Form, Wait};
+use crate::resident::Wait;
 
 /// Collecting, saving and measuring a heap cost no fuel, and a large allocation is charged only after
 /// it is filled. To cover that work, a step is allowed the time that it would take to decode its memory
@@ -48,11 +47,9 @@ impl AgentStep {
     }
 
     /// Makes the step fail its agent without running it. The report shows the state before the step. If
-    /// decoding that state hangs or crashes too, a second call discards the state.
+    /// decoding that state hangs or crashes too, after a second call it is kept without being decoded.
     pub(crate) fn blame(&mut self, fault: Fault) {
-        if self.fault.replace(fault).is_some() {
-            self.resident.form = Form::Image(Bytes::new());
-        }
+        self.is_undecodable = self.fault.replace(fault).is_some();
     }
 
     pub(super) fn blamed(&self, fault: Fault) -> Effects {

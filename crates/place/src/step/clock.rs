@@ -19,6 +19,9 @@ const READINGS_PER_MICROSECOND: u64 = 20;
 /// takes the place's time. Otherwise one brief forward jump of a clock could leave the agent wrong for
 /// days.
 const LEAD_MAX_MICROS: u64 = 2_000_000;
+/// Fuel advances the time by no more than this in one step, and after that only calls of `now()` do.
+/// So the next step accepts the lead, even at a host whose clock is a little behind.
+const BY_FUEL_MAX_MICROS: u64 = LEAD_MAX_MICROS / 4;
 
 pub struct AgentClock {
     time_of_day: Timestamp,
@@ -35,7 +38,11 @@ impl AgentClock {
     }
 
     pub fn read(&mut self, fuel_spent: u64) -> Timestamp {
-        let by_fuel = self.time_of_day.0.saturating_add(fuel_spent / FUEL_PER_MICROSECOND);
+        let micros = (fuel_spent / FUEL_PER_MICROSECOND).min(BY_FUEL_MAX_MICROS);
+        let by_fuel = self.time_of_day.0.saturating_add(micros);
+        if micros == BY_FUEL_MAX_MICROS {
+            self.earliest = self.earliest.max(Timestamp(by_fuel));
+        }
         let by_calls =
             self.earliest.0.saturating_add(self.readings.div_ceil(READINGS_PER_MICROSECOND));
         self.readings += 1;

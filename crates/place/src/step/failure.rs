@@ -26,7 +26,7 @@ impl AgentStep {
         let (kind, message) = cancellation.describe();
         let exempts_others = cancellation == Cancellation::MailboxFull;
         let mut effects = self.fail(exempts_others, |machine, is_server| match machine {
-            _ if is_server && !exempts_others => None,
+            _ if is_server && cancellation == Cancellation::LaunchEnded => None,
             Some(machine) => Some(machine.failure(kind, message)),
             None => Some(self.without_machine(Report::bare(kind, message, self.place).failure)),
         });
@@ -44,6 +44,7 @@ impl AgentStep {
         let (kind, message) = Cancellation::PlaceLost.describe();
         let bare = Report::bare(kind, message, self.place).failure;
         let mut report = Report::new(bare, self.place, &boundary);
+        report.failure.saved = self.stored_state().map(Box::new);
         let describe = || {
             let mut machine = self.machine_before()?;
             let saved = self.save_innermost(&mut machine).map(Box::new);
@@ -74,12 +75,11 @@ impl AgentStep {
     /// task.
     fn without_machine(&self, mut failure: Failure) -> Failure {
         let at_failure = std::mem::take(&mut failure.frames);
-        if let Form::Task(task) = &self.resident.form {
-            let program = self.resident.terms.program;
-            let saved = SavedState { program, encoding: Encoding::Task, bytes: task.clone() };
+        if let Some(saved) = self.stored_state().filter(|it| it.encoding == Encoding::Task)
+            && !self.is_undecodable
+        {
             let frame = catch_unwind(AssertUnwindSafe(|| saved.task_frame(self.program.clone())));
             failure.frames.extend(frame.ok().flatten());
-            failure.saved = Some(Box::new(saved));
         }
         let Form::Arguments(json) = &self.resident.form else { return failure };
         let report = Report { failure, ..Report::bare("", "", self.place) };
@@ -93,6 +93,17 @@ impl AgentStep {
         failure
     }
 
+    /// The state as the place stores it, which takes no machine to save.
+    pub(super) fn stored_state(&self) -> Option<SavedState> {
+        let (encoding, bytes) = match &self.resident.form {
+            Form::Arguments(json) => (Encoding::Arguments, json.clone()),
+            Form::Task(task) => (Encoding::Task, task.clone()),
+            Form::Image(image) => (Encoding::Machine, image.clone()),
+        };
+        let program = self.resident.terms.program;
+        (!bytes.is_empty()).then_some(SavedState { program, encoding, bytes })
+    }
+
     /// The whole state of the machine's innermost boundary. Usually the stored image is just that.
     pub(super) fn save_innermost(&self, machine: &mut Machine) -> Option<SavedState> {
         let has_lost_a_boundary = matches!(
@@ -100,10 +111,9 @@ impl AgentStep {
             Wait::Over(Wakeup::Parted(_) | Wakeup::Answer(Answer::Ended))
         );
         if has_lost_a_boundary || self.resident.boundaries.len() > 1 {
-            return machine.save_frames();
+            return machine.save_frames().or_else(|| self.stored_state());
         }
-        let (program, bytes) = (self.resident.terms.program, self.resident.form.bytes().clone());
-        Some(SavedState { program, encoding: Encoding::Image, bytes })
+        Some(SavedState { encoding: Encoding::Image, ..self.stored_state()? })
     }
 
     /// Fails the innermost agent and then, unless `exempts_callers` is set, each of its callers in
@@ -127,10 +137,14 @@ impl AgentStep {
         let (mut effects, mut saved_bytes) = (self.no_effects(), 0);
         while let Some(boundary) = effects.resident.boundaries.pop() {
             let mut failure = describe(machine.as_ref(), boundary.is_server);
-            if let Some((failure, machine)) = failure.as_mut().zip(machine.as_mut())
-                && (saved_bytes <= SAVED_BYTES_MAX || !machine.has_caller())
+            if let Some(failure) = &mut failure
+                && (saved_bytes <= SAVED_BYTES_MAX || effects.resident.boundaries.is_empty())
             {
-                failure.saved = self.save_innermost(machine).map(Box::new);
+                let saved = match &mut machine {
+                    Some(machine) => self.save_innermost(machine),
+                    None => self.stored_state(),
+                };
+                failure.saved = saved.map(Box::new);
             }
             let report = |failure| Box::new(Report::new(failure, self.place, &boundary));
             let end = failure.map(report).map_or(End::Closed, End::Failed);
@@ -157,6 +171,9 @@ impl AgentStep {
     /// The machine as the step finds it, less any boundary that has left or ended.
     pub(super) fn machine_before(&self) -> Option<Machine> {
         let Form::Image(image) = &self.resident.form else { return None };
+        if self.is_undecodable {
+            return None;
+        }
         let mut machine =
             Machine::restore(self.program.clone(), image.clone(), self.budget(u64::MAX)).ok()?;
         match self.resident.wait {

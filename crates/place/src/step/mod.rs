@@ -41,6 +41,8 @@ pub struct AgentStep {
     pub(crate) host_memory_bytes: u64,
     /// Set when the host blames this step, which then fails its agent without running it.
     pub(crate) fault: Option<Fault>,
+    /// Set when the host blames even the decoding of the agent's state.
+    pub(crate) is_undecodable: bool,
 }
 
 /// What an [`AgentStep`] did.

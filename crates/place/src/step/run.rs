@@ -103,9 +103,8 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
         }
         Form::Task(task) => Machine::spawn(program, task.clone(), &handle, unlimited_fuel)
             .map_err(Dropped::Failed)?,
-        Form::Image(image) => {
-            Machine::restore(program, image.clone(), unlimited_fuel).map_err(unusable)?
-        }
+        Form::Image(image) => Machine::restore(program, image.clone(), unlimited_fuel)
+            .map_err(|error| step.unrestorable(error))?,
     };
     machine.refuel(budget.fuel);
     match std::mem::replace(&mut resident.wait, Wait::Over(Wakeup::Start)) {
@@ -132,6 +131,7 @@ impl Run<'_> {
         loop {
             let stop = self.machine.run();
             self.post_output();
+            let depth = self.effects.resident.boundaries.len();
             let next = match stop {
                 Stop::Request(request) => self.request(request)?,
                 Stop::Ended(Ending::Json(value)) => self.end(End::Json(value))?,
@@ -149,6 +149,13 @@ impl Run<'_> {
             }
             match next {
                 Next::Continue => {}
+                // The machine's library comes from the owner, so it may have left out or made up a
+                // boundary. A hop would then move another agent than the one that the place expects.
+                _ if self.machine.depth() != depth => {
+                    let message = "the machine's boundaries are not those that its place has made";
+                    let failure = self.machine.failure("MachineFault", message);
+                    return Err(Dropped::Failed(Box::new(failure)));
+                }
                 Next::Wait(wait) => return self.suspend(wait),
                 Next::Finish => return Ok(()),
             }
@@ -200,24 +207,31 @@ impl Run<'_> {
             return Err(Dropped::Unfinished);
         }
         if self.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
-            failure.saved = self.save_failed_agent().map(Box::new);
+            failure.saved = self.save_failed_agent(&failure).map(Box::new);
         }
         let report = Report::new(failure, self.step.place, self.innermost()?);
         self.saved_bytes += report.saved_bytes();
         self.end(End::Failed(Box::new(report)))
     }
 
-    /// The state at the failure. If that is too large to store, the state before this step.
-    fn save_failed_agent(&mut self) -> Option<SavedState> {
-        let saved = self.machine.save_frames()?;
-        if saved.bytes.len() as u64 <= EFFECT_BYTES_MAX {
-            return Some(saved);
+    /// The state at the failure. If that is too large to store, or if the agent's function could not
+    /// even be called, the state before this step.
+    fn save_failed_agent(&mut self, failure: &Failure) -> Option<SavedState> {
+        let is_new = !matches!(self.step.resident.form, Form::Image(_));
+        if is_new && failure.frames.is_empty() && !self.machine.has_caller() {
+            return self.step.stored_state();
+        }
+        match self.machine.save_frames() {
+            Some(saved) if saved.bytes.len() as u64 <= EFFECT_BYTES_MAX => return Some(saved),
+            // The attempt has been as much work as a large state.
+            _ => self.saved_bytes += EFFECT_BYTES_MAX as usize,
         }
         let was_made_in_this_step = self.effects.resident.boundaries.len() > self.first_depth;
         if was_made_in_this_step {
             return None;
         }
-        self.step.save_innermost(&mut self.step.machine_before()?)
+        let before = self.step.machine_before();
+        before.map_or_else(|| self.step.stored_state(), |mut it| self.step.save_innermost(&mut it))
     }
 
     fn end(&mut self, end: End) -> Result<Next, Dropped> {

@@ -5,10 +5,13 @@
 //! each object at most once, so it costs less than the fuel that created the objects. A long
 //! measurement never runs inline.
 
-use waypoint_machine::{Answer, Extent, Failure, ImageError, Machine, MemoryReport, RefusalReason};
+use waypoint_machine::{
+    Answer, BUDGET_EXCEEDED, Extent, Failure, ImageError, Machine, MemoryReport, RefusalReason,
+};
 
-use super::Dropped;
+use super::failure::dropped;
 use super::run::{Run, unusable};
+use super::{AgentStep, Dropped};
 use crate::resident::{Wait, Wakeup};
 
 /// How many values an inline measurement may visit. That takes about as long as an inline attempt.
@@ -19,6 +22,23 @@ const WORK_MAX: usize = 32 << 20;
 
 const ASKED_AT_ONCE: &str = "its variables held under half of its budget, so the last line of the \
                              traceback asked for more at once than was left";
+
+impl AgentStep {
+    /// An image that a larger node has stored may be within its budget, and yet too large for this one.
+    pub(super) fn unrestorable(&self, error: ImageError) -> Dropped {
+        let limit_bytes = self.memory_bytes();
+        if error != ImageError::OverBudget || limit_bytes == self.resident.terms.limits.memory_bytes
+        {
+            return unusable(error);
+        }
+        let message = format!(
+            "the node that leads the agent's place can give one agent only {} MiB, which is less than \
+             the agent holds: give every node enough memory for --max-memory",
+            limit_bytes >> 20
+        );
+        dropped(BUDGET_EXCEEDED, &message)
+    }
+}
 
 impl Run<'_> {
     pub(super) fn measure(

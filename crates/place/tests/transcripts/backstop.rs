@@ -18,7 +18,7 @@ impl Backstop for IsolatesAll {
     }
 }
 
-struct SmallHost;
+pub struct SmallHost;
 
 impl Backstop for SmallHost {
     fn memory_bytes_max(&self) -> u64 {

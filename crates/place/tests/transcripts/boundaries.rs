@@ -108,7 +108,7 @@ def main():
     world.launch(Limits::default(), source);
     world.pass(5.0);
     world.ask(HOME, Command::Cancel(the_launch()));
-    assert_eq!(failures(&world.finish()), ["Cancelled"; 4]);
+    assert_eq!(failures(&world.finish()), ["Cancelled"; 5]);
 }
 
 #[test]
@@ -148,4 +148,67 @@ def main():
     assert!((1..1024).contains(&offer.cargo_bytes()), "{} bytes", offer.cargo_bytes());
     world.deliver(&offer);
     assert_eq!(result(&world.finish()), json!(1 << 20));
+}
+
+#[test]
+fn a_boundary_at_the_recursion_limit_never_harms_its_caller() {
+    for spare in 0..6 {
+        let source = format!(
+            "
+def room():
+    try: return room() + 1
+    except RecursionError: return 0
+def descend(calls):
+    return descend(calls - 1) if calls else agent(lambda: 1)
+def main():
+    try: descend(room() - {spare})
+    except RecursionError: pass
+    travel('b')
+    return stock.add('visits', 1)
+"
+        );
+        let limits = Limits { memory_bytes: 8 << 20, ..Limits::default() };
+        assert_eq!(result(&World::run(limits, &source)), json!(1), "with {spare} calls to spare");
+    }
+}
+
+/// An altered library can call the natives in any order.
+const NATIVES: &str = "
+import waypoint
+new_handle, enclose = waypoint._new_handle, waypoint._enter
+";
+
+#[test]
+fn a_machine_whose_boundaries_are_not_those_of_its_place_fails_where_it_is() {
+    for misuse in [
+        "new_handle(); away()",
+        "new_handle(); sleep(1); away()",
+        "new_handle(); return 1",
+        "enclose(b'', away, ())",
+    ] {
+        let source = format!(
+            "{NATIVES}\ndef away():\n    travel('b'); stock.put('ghost', 1); receive()\n\
+             def main():\n    {misuse}\n"
+        );
+        let mut world = World::new();
+        world.launch(Limits::default(), &source);
+        assert_eq!(failures(&world.finish()), ["MachineFault"], "{misuse}");
+        assert_eq!(world.row(B, "ghost"), None, "{misuse}");
+    }
+}
+
+#[test]
+fn a_server_that_never_takes_a_call_can_be_cancelled() {
+    let source = "
+import waypoint
+def idle():
+    while True: sleep(1)
+def main():
+    waypoint._start_server((idle, ()), [])
+";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(5.0);
+    world.ask(HOME, Command::Cancel(the_launch()));
+    assert_eq!(result(&world.finish()), json!(null));
 }

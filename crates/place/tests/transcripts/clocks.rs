@@ -108,3 +108,37 @@ fn a_sleep_after_a_long_step_counts_from_the_end_of_that_step() {
     world.unpark(A);
     assert!(numbers(&mut world)[0] >= 8.0);
 }
+
+#[test]
+fn a_travel_after_a_long_step_keeps_trying_for_its_whole_timeout() {
+    let source = "
+def main():
+    for _ in range(200_000): pass
+    try: travel('b', timeout=2)
+    except Exception: return [now()]
+";
+    let mut world = World::new();
+    world.set_capacity(B, 0);
+    world.parks_steps = true;
+    world.launch(Limits::default(), source);
+    world.pass(3.0);
+    world.unpark(A);
+    assert!(numbers(&mut world)[0] >= 5.0);
+}
+
+#[test]
+fn no_amount_of_fuel_makes_an_agents_clock_go_back() {
+    let source = "
+def main():
+    try: pow(0, -1, (1 << 2_000_000) + 1)
+    except ValueError: pass
+    during = now()
+    while now() < during + 0.0001: pass
+    sleep(0)
+    return [during, now()]
+";
+    let mut world = World::new();
+    world.launch(Limits { fuel: 1 << 62, ..Limits::default() }, source);
+    let readings = numbers(&mut world);
+    assert!(readings[0] < 1.0 && readings.is_sorted(), "{readings:?}");
+}

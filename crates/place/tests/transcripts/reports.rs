@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use waypoint_machine::{FrameReport, SavedState};
+use waypoint_machine::{Budget, FrameReport, Machine, SavedState, Stop};
 use waypoint_place::{Command, InspectQuery, Limits, Outcome, Reply, Report, View};
 
 use crate::talk::lose;
@@ -332,4 +332,212 @@ fn a_state_that_is_too_large_to_store_is_replaced_by_that_of_the_last_wait() {
     assert_eq!(failures(&world.finish()), ["ZeroDivisionError"]);
     assert!(world.state(HOME).encode().len() < 16 << 20);
     assert_has_all_findings(&whole_frames(&mut world, None));
+}
+
+/// Everything that the reports of a launch show in full, as one text.
+fn whole_text(world: &mut World, outcome: &Outcome) -> String {
+    let main = outcome.result.is_err().then_some(None);
+    let agents = main.into_iter().chain((0..outcome.failures.len() as u64).map(Some));
+    agents.map(|agent| format!("{:?}", whole_frames(world, agent))).collect()
+}
+
+const AUDITS: &str = "
+import contextlib, functools
+def audit(number):
+    sleep(1)
+    return f'{7 * 111} short' if number == 0 else {}['qty']
+def collect():
+    found = [audit(0)]
+    audit(1)
+def keeper():
+    found = [audit(0)]
+    return lambda: found
+def walker():
+    found = [audit(0)]
+    yield
+class Rows(list):
+    pass
+class Ledger:
+    def keep(self, text):
+        self.text = text
+    def run_away(self):
+        while True: pass
+class Totals:
+    pass
+def local_class():
+    class Local:
+        found = audit(0)
+    return Local()
+def tidy():
+    try: int('x')
+    except ValueError: pass
+    for _ in range(50): bytes(100_000)
+";
+
+#[test]
+fn the_whole_state_has_what_no_variable_shows() {
+    for body in [
+        "[audit(n) for n in range(2)]",
+        "{n: audit(n) for n in range(2)}",
+        "audit(0) + audit(1)",
+        "list(map(audit, range(2)))",
+        "sorted(audit(n) for n in range(2))",
+        "functools.reduce(lambda all, n: audit(n), range(2), None)",
+        "for row in [audit(0), 1][::-1]: audit(1)",
+        "[audit(n) if n == 0 else receive() for n in range(2)]",
+        "with contextlib.nullcontext(): [audit(n) for n in range(2)]",
+        "try: collect()\n    except KeyError: raise ValueError",
+        "try: collect()\n    finally: tidy()",
+        "kept = keeper(); audit(1)",
+        "kept = walker(); next(kept); audit(1)",
+        "kept = [audit(0)].append; audit(1)",
+        "kept = Rows(); kept.note = audit(0); audit(1)",
+        "kept = local_class(); audit(1)",
+        "Totals.found = audit(0); audit(1)",
+        "raise ValueError('no', [audit(0)]) from None",
+        "return [audit(0), set()]",
+        "ledger = ref(Ledger()); ledger.keep(audit(0)); audit(1)",
+        "ledger = ref(Ledger()); ledger.keep(audit(0)); receive()",
+        "ledger = ref(Ledger()); ledger.keep(audit(0)); ledger.run_away()",
+        "spawn(keeper, audit(0))",
+    ] {
+        let source = format!("{AUDITS}\ndef main(order):\n    {body}\n");
+        let mut world = launched(Limits { fuel: 1_000_000, ..Limits::default() }, &source);
+        world.pass(5.0);
+        world.ask(HOME, Command::Cancel(the_launch()));
+        let outcome = world.finish();
+        let text = whole_text(&mut world, &outcome);
+        assert!(text.contains("777 short"), "`{body}` left {text}");
+    }
+}
+
+#[test]
+fn a_short_report_shows_a_result_that_is_not_json_and_the_object_of_a_server() {
+    let source = "def main(order):\n    ref(['kept'])\n    return {29}\n";
+    let outcome = launched(Limits::default(), source).finish();
+    assert_eq!(failures(&outcome), ["TypeError", "Cancelled"]);
+    assert_eq!(variable(&main_report(&outcome).failure.frames, "result"), "{29}");
+    assert_eq!(variable(&outcome.failures[0].failure.frames, "target"), "['kept']");
+}
+
+#[test]
+fn a_view_of_a_dict_that_has_moved_spoils_no_other_variable() {
+    let source = format!(
+        "def main(order):\n    {FINDINGS}\n    counts = {{1: 2}}\n    names = counts.keys()\n    \
+         spawn(len, move(counts))\n    raise ValueError\n"
+    );
+    let mut world = launched(Limits::default(), &source);
+    world.finish();
+    let frames = whole_frames(&mut world, None);
+    assert_has_all_findings(&frames);
+    assert_eq!(variable(&frames, "names"), "dict_keys([<moved>])");
+}
+
+#[test]
+fn an_image_that_this_host_cannot_restore_is_kept() {
+    for waiting in ["sleep(10)", "agent(sleep, 10)"] {
+        let source = format!(
+            "def main(order):\n    {FINDINGS}\n    cargo = bytes(9 << 20)\n    {waiting}\n"
+        );
+        let mut world = launched(Limits::default(), &source);
+        world.pass(1.0);
+        world.set_backstop(&crate::backstop::SmallHost);
+        world.fail_over(A);
+        let outcome = world.finish();
+        assert!(main_report(&outcome).failure.message.contains("only 8 MiB"), "{outcome:?}");
+        assert_has_all_findings(&whole_frames(&mut world, None));
+    }
+}
+
+#[test]
+fn a_state_that_is_far_over_its_budget_is_not_written_out() {
+    let source = format!(
+        "
+def main(order):
+    {FINDINGS}
+    sleep(1)
+    text, versions = 'x' * 200_000, []
+    for _ in range(1000):
+        text += 'y'
+        versions.append(text)
+    1 / 0
+"
+    );
+    let mut world = launched(Limits { memory_bytes: 32 << 20, ..Limits::default() }, &source);
+    assert_eq!(failures(&world.finish()), ["ZeroDivisionError"]);
+    assert!(world.state(HOME).encode().len() < 16 << 20);
+    assert_has_all_findings(&whole_frames(&mut world, None));
+}
+
+#[test]
+fn a_launch_whose_output_was_dropped_is_not_done_and_keeps_its_result() {
+    let source = "
+def main(order):
+    for _ in range(3):
+        print('x' * (33 << 20))
+        here()
+    return 'finished'
+";
+    let mut world = launched(Limits::default(), source);
+    assert_eq!(failures(&world.finish()), ["BudgetExceeded"]);
+    assert_eq!(variable(&whole_frames(&mut world, None), "result"), "\"finished\"");
+}
+
+#[test]
+fn an_error_on_the_last_of_the_fuel_is_no_fault_of_the_machine() {
+    let mut world = World::new();
+    let launch = world.new_launch(Limits::default(), "def main(): raise ValueError", "[]");
+    let program = world.program(launch.terms.program);
+    for fuel in 0..100 {
+        let mut machine = Machine::launch(program.clone(), "[]", &[], Budget::default()).unwrap();
+        machine.refuel(fuel);
+        let Stop::Failed(failure) = machine.run() else { panic!() };
+        assert_ne!(failure.kind, "MachineFault", "with {fuel} units");
+    }
+}
+
+#[test]
+fn raising_while_handling_an_exception_that_has_moved_is_an_ordinary_error() {
+    for (raising, kind) in [
+        ("raise KeyError", "KeyError"),
+        ("raise", "Moved"),
+        ("raise KeyError from kept", "KeyError"),
+    ] {
+        let source = format!(
+            "
+def main(order):
+    try:
+        raise ValueError
+    except ValueError as error:
+        kept = OSError()
+        kept.__cause__ = error
+        send(me(), move(error))
+        {raising}
+"
+        );
+        let mut world = launched(Limits { memory_bytes: 1 << 20, ..Limits::default() }, &source);
+        assert_eq!(failures(&world.finish()), [kind], "{raising}");
+    }
+}
+
+#[test]
+fn a_caller_pays_for_the_reports_on_its_inner_agents() {
+    for setup in [
+        "value = type('N' * 1_000_000, (), {})()",
+        "for _ in range(50_000):\n        try: fail(error, 0)\n        except ValueError: pass",
+    ] {
+        let source = format!(
+            "
+def fail(error, value):
+    raise error
+def main(order):
+    error, value = ValueError(), 0
+    {setup}
+    for _ in range(500):
+        agent(fail, error, value)
+"
+        );
+        let mut world = launched(Limits { fuel: 3_000_000, ..Limits::default() }, &source);
+        assert_eq!(failures(&world.finish())[0], "BudgetExceeded", "{setup}");
+    }
 }

@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use super::layout::{Contents, Layout, class_path, label, layout};
 use super::quote;
 use crate::error::{Cause, Interrupt, Resource, Result, raise};
-use crate::heap::{DictPart, Fuel, Id, Object, View};
+use crate::heap::{BYTES_PER_FUEL, DictPart, Fuel, Id, Object, View};
 use crate::library::number;
 use crate::machine::Machine;
 use crate::types::Type;
@@ -99,10 +99,12 @@ pub fn describe_within(
     let (out, open) = (&mut text, Vec::new());
     let walked = Writer { machine, out, open, bytes_max: Some(bytes_max), whole: None }.walk(value);
     machine.heap.fuel.swap(&other_fuel);
-    let work = work_max - other_fuel.left();
+    // A long name is copied before it is paid for.
+    let work = (work_max - other_fuel.left()).max((text.len() / BYTES_PER_FUEL) as u64);
     if text.len() > bytes_max || walked.is_err() {
         text.truncate(text.floor_char_boundary(bytes_max));
         text.push_str("...");
+        text.shrink_to_fit();
     }
     (text, work)
 }
@@ -340,7 +342,15 @@ impl Writer<'_> {
     fn advance(&mut self) -> Result<Option<Value>> {
         while let Some(open) = self.open.last_mut() {
             let is_pairs = matches!(open.contents, Contents::Part(_, DictPart::Items));
-            let Some(next) = open.next(self.machine)? else {
+            let next = match open.next(self.machine) {
+                // The dict of a view may have moved away, which must not spoil the rest of a report.
+                Err(error) if self.bytes_max.is_some() && !error.is_fatal() => {
+                    self.out.push_str("<moved>");
+                    None
+                }
+                next => next?,
+            };
+            let Some(next) = next else {
                 self.out.extend([if is_pairs && open.is_started { ")" } else { "" }, open.closing]);
                 if let Some((whole, id)) = self.whole.as_mut().zip(open.container.as_object()) {
                     whole.open.remove(&id);

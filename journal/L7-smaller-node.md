@@ -1,0 +1,12 @@
+# L7. A failover to a node with less memory threw a sleeping agent's state away.
+
+**How it showed.** The agent failed with a false message, and its report had only the launch's arguments.
+
+**Cause.** The report was made by restoring the image, under the same limit that had just refused it.
+
+**Fix.** If there is no machine to ask, the report keeps the stored image itself, and its message names the node's limit. The same holds for
+an image whose decoding the backstop has blamed.
+
+**Test.** In `crates/place/tests/transcripts/`: `an_image_that_this_host_cannot_restore_is_kept`.
+
+**Cost.** A saved state has two more encodings, with that of L8.

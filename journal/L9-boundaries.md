@@ -1,0 +1,15 @@
+# L9. An agent could be reported as failed and also go on at its destination (also C10).
+
+**How it showed.** After a caught `RecursionError` in `agent(f)`, or with an altered library, a hop left a launch that never ended and that
+nothing could cancel. With one more frame to spare, the caller ran out of memory.
+
+**Cause.** The place counted a boundary as soon as it gave out the handle, and trusted the machine to enter it. The frame that reports an
+uncaught exception was itself subject to the recursion limit.
+
+**Fix.** The place compares the machine's boundaries with its own at the end of every step, and drops the step if they differ. The machine
+checks for room before it asks for a handle, and the reporting frame ignores the limit. A cancel is announced even if only servers are left,
+since an altered library can make one that never asks for a call.
+
+**Test.** In `crates/place/tests/transcripts/`: the last three tests of `boundaries.rs`.
+
+**Cost.** One pass over the frames for each step.

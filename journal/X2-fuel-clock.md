@@ -1,0 +1,12 @@
+# X2. With much fuel, `now()` ran hours ahead and then went back.
+
+**How it showed.** One large `pow` put the agent's reading 64,000 s ahead, and its next step read the real time.
+
+**Cause.** Within a step the time advanced with fuel without a bound, but the next step accepts a lead of only 2 s.
+
+**Fix.** Fuel advances the time by half a second at most. After that only the calls of `now()` do, which is slower than real time, so a loop
+that polls the clock still ends.
+
+**Test.** In `crates/place/tests/transcripts/`: `no_amount_of_fuel_makes_an_agents_clock_go_back`.
+
+**Cost.** Polling the clock for over half a second takes about twice the fuel.
