@@ -44,6 +44,8 @@ pub struct Program {
     interned: HashMap<String, Value>,
     pub(crate) provenance: Provenance,
     pub(crate) serial: Serial,
+    /// Offsets into frozen strings, which all its agents share. See `library/text/offset.rs`.
+    pub(crate) milestones: std::sync::Mutex<HashMap<Id, Vec<usize>>>,
 }
 
 /// Tells one program in this process from every other, for the sake of caches.

@@ -12,7 +12,7 @@ use foldhash::HashSet;
 use super::report::{VARIABLE_BYTES_MAX, cut};
 use crate::heap::{Dict, Object, Region, View};
 use crate::machine::Machine;
-use crate::program::RoutineId;
+use crate::program::{Routine, RoutineId};
 use crate::value::Value;
 
 pub struct Search<'a> {
@@ -127,10 +127,14 @@ impl<'a> Search<'a> {
 
     /// Notes the slots of a routine, from the one at position `first` on, as held.
     pub fn note_slots(&mut self, frame: usize, routine: RoutineId, first: usize, slots: &[Value]) {
-        let code = &self.machine.heap.program().routine(routine).code;
+        let Routine { code, constants, .. } = self.machine.heap.program().routine(routine);
         let function = cut(&code.name, VARIABLE_BYTES_MAX);
         for (index, slot) in (first..).zip(slots) {
             let name = code.locals.get(index).filter(|name| !name.starts_with('.'));
+            // An operand that is written in the source says nothing new.
+            if name.is_none() && slot.as_object().is_none() && constants.contains(slot) {
+                continue;
+            }
             let name = name.map_or("value", |name| cut(name, VARIABLE_BYTES_MAX));
             self.note_held(frame, format!("{name} in {function}"), *slot);
         }

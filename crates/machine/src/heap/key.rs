@@ -7,7 +7,8 @@
 
 use std::hash::BuildHasher;
 
-use foldhash::fast::FixedState;
+use foldhash::SharedSeed;
+use foldhash::fast::SeedableRandomState;
 use num_bigint::BigInt;
 use num_traits::{FromPrimitive, ToPrimitive};
 use smallvec::{SmallVec, smallvec};
@@ -64,9 +65,11 @@ fn is_flat(parts: &[Value]) -> bool {
     parts.len() < HASHED_PARTS_MAX && parts.iter().copied().all(is_simple)
 }
 
+/// The seed differs in each process, so that no program can choose keys that collide. Only a table's
+/// index has these hashes, and that is a cache which is never saved.
 #[inline]
 fn hash(item: impl std::hash::Hash) -> u32 {
-    (FixedState::default().hash_one(item) >> 16) as u32
+    (SeedableRandomState::with_seed(0, SharedSeed::global_random()).hash_one(item) >> 16) as u32
 }
 
 #[inline]
@@ -535,5 +538,16 @@ fn range_parts(range: super::Range) -> Parts {
         length => {
             smallvec![Value::int(range.start), Value::int(range.step), Value::int(length as i64)]
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    /// With the hash function's published seed, this suffix cancels out all that comes before it.
+    #[test]
+    fn keys_that_were_chosen_to_collide_do_not() {
+        let key = |index: u64| [index, 0x3F84_D5B5_B547_0917].map(u64::to_le_bytes).concat();
+        let hashes: foldhash::HashSet<u32> = (0..100).map(|it| super::hash(&key(it)[..])).collect();
+        assert!(hashes.len() > 90);
     }
 }

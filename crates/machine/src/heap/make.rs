@@ -19,6 +19,30 @@ impl Object {
         let chars = if text.is_ascii() { text.len() } else { text.chars().count() };
         Object::Str { chars, text }
     }
+
+    /// The budget counts only the length of a text, so a short one must not keep the buffer of the long
+    /// one that it was made from.
+    #[inline(always)]
+    pub(super) fn without_spare_bytes(self) -> Object {
+        let is_sparse = |length: usize, capacity: usize| capacity > 2 * length + OBJECT_BYTES;
+        match self {
+            Object::Str { text, chars } if is_sparse(text.len(), text.capacity()) => {
+                Object::Str { text: text.as_str().to_owned(), chars }
+            }
+            Object::Bytes(bytes) => Object::Bytes(match bytes.try_into_mut() {
+                Ok(own) if is_sparse(own.len(), own.capacity()) => Bytes::copy_from_slice(&own),
+                Ok(own) => own.freeze(),
+                Err(shared) => shared,
+            }),
+            Object::ByteArray(mut array)
+                if is_sparse(array.bytes.len(), array.bytes.capacity()) =>
+            {
+                array.bytes = array.bytes[..].into();
+                Object::ByteArray(array)
+            }
+            object => object,
+        }
+    }
 }
 
 impl Heap {
@@ -155,5 +179,29 @@ impl Heap {
         }
         let copy = Object::long_str(self.str(&string)?.to_owned());
         self.allocate(copy)?.as_object().ok_or_else(|| fault("a buffer is not an object"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_text_does_not_keep_a_long_buffer() {
+        let mut heap = Heap::new(Default::default(), 1 << 20);
+        heap.fuel = crate::heap::Fuel::new(1000);
+        let buffer = || {
+            let mut text = String::with_capacity(4096);
+            text.push_str("a key of some size");
+            text
+        };
+        for value in [heap.new_str(buffer()), heap.new_bytes(buffer())] {
+            let capacity = match heap.object_mut(value.unwrap()).unwrap() {
+                Some(Object::Str { text, .. }) => text.capacity(),
+                Some(Object::Bytes(it)) => std::mem::take(it).try_into_mut().unwrap().capacity(),
+                _ => unreachable!(),
+            };
+            assert!(capacity < 100);
+        }
     }
 }

@@ -273,6 +273,7 @@ impl Heap {
     #[inline(always)]
     pub fn allocate(&mut self, object: Object) -> Result<Value> {
         self.grow(object.size_bytes())?;
+        let object = object.without_spare_bytes();
         Ok(self.store(object))
     }
 

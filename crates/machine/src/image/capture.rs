@@ -156,7 +156,7 @@ impl Machine {
         self.heap.charge_bytes(encoder.size_bytes())?;
         let is_reached =
             |id: &Id| encoder.numbering.get(*id).is_some_and(|number| number < reached);
-        let marked = self.heap.marked_to_move.iter().copied().filter(is_reached);
+        let marked = self.marked_among(&encoder).into_iter().filter(is_reached);
         let mut moved: Vec<Id> = marked.chain(running.iter().copied()).collect();
         for (id, state) in encoder.generators.iter().filter(|(id, _)| is_reached(id)) {
             match state {

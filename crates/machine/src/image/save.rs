@@ -125,7 +125,11 @@ impl Machine {
         let (identities, is_message) = (self.heap.identities.borrow(), encoder.copies_frozen_data);
         let numbered =
             |(id, identity): (&Id, &Identity)| Some((encoder.numbering.get(*id)?, *identity));
-        let mut written: Vec<_> = identities.of_objects.iter().filter_map(numbered).collect();
+        let known = &identities.of_objects;
+        let mut written: Vec<_> = match encoder.numbering.all_if_fewer(known.capacity()) {
+            Some(all) => all.filter_map(|id| numbered((&id, known.get(&id)?))).collect(),
+            None => known.iter().filter_map(numbered).collect(),
+        };
         if is_message {
             let copied = encoder.numbering.queue().iter().filter(|id| {
                 id.region() == Region::Frozen && self.heap.may_be_hashed_by_identity(**id)
@@ -149,10 +153,19 @@ impl Machine {
         }
     }
 
-    /// The objects that `move` has marked, of those that were written.
+    /// The objects that `move` has marked, of those that were written. A small message takes little
+    /// time, however many others are marked.
+    pub(super) fn marked_among(&self, encoder: &Encoder) -> Vec<Id> {
+        let (marked, numbering) = (&self.heap.marked_to_move, &encoder.numbering);
+        match numbering.all_if_fewer(marked.capacity()) {
+            Some(all) => all.filter(|id| marked.contains(id)).collect(),
+            None => marked.iter().copied().filter(|id| numbering.get(*id).is_some()).collect(),
+        }
+    }
+
     pub(super) fn write_marks(&self, encoder: &mut Encoder) {
-        let marked = self.heap.marked_to_move.iter();
-        let mut numbers: Vec<u32> = marked.filter_map(|id| encoder.numbering.get(*id)).collect();
+        let marked = self.marked_among(encoder).into_iter();
+        let mut numbers: Vec<u32> = marked.filter_map(|id| encoder.numbering.get(id)).collect();
         numbers.sort_unstable();
         encoder.output.count(numbers.len());
         numbers.into_iter().for_each(|number| encoder.output.unsigned(number.into()));

@@ -174,3 +174,24 @@ fn waiting_launches_start_although_they_fill_the_allowance_for_new_ones() {
     world.pass(1.0);
     assert_eq!(world.summary(A).agents, 500);
 }
+
+/// The sizes make the unpaid work hundreds of times the rest, so a busy machine cannot fail this.
+#[test]
+fn what_an_agent_holds_does_not_slow_its_small_messages_or_its_steps() {
+    let sends = "for n in range(20_000): send(me(), [n])";
+    for body in [
+        format!("rows = [[n] for n in range(300_000)]; ids = max(map(id, rows[:N]))\n    {sends}"),
+        format!(
+            "rows = [[n] for n in range(300_000)]; rows[:N] = map(move, rows[:N])\n    {sends}"
+        ),
+        "for _ in range(2000): TEXT[20 * N]; sleep(0)".to_owned(),
+    ] {
+        let [few, many] = [1, 300_000].map(|count| {
+            let source = format!("N, TEXT = {count}, 'é' * 7_000_000\ndef main():\n    {body}\n");
+            let began = std::time::Instant::now();
+            assert!(World::run(Limits::default(), &source).result.is_ok());
+            began.elapsed().as_secs_f64()
+        });
+        assert!(many < 10.0 * few + 5.0, "`{body}` took {many} s, and not {few} s");
+    }
+}

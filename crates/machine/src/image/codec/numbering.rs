@@ -1,12 +1,15 @@
 //! Gives objects their numbers in a new arena, in the order in which they are first referred to.
 //! That order is also the queue of what remains to be written, so tracing needs nothing else.
 
+use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use crate::heap::{Id, Region};
 use crate::value::Value;
 
 const PAGE_IDS: usize = 64;
+/// The lists of pages may grow by this much for each object that has a number.
+const PAGES_PER_OBJECT: usize = 64;
 
 type Page = Box<[u32; PAGE_IDS]>;
 
@@ -19,6 +22,8 @@ pub struct Numbering {
     /// By region, then by index: one more than the number, or zero. It is in pages so that a small
     /// parcel from a large heap costs little.
     pages: [SmallVec<[Option<Page>; 2]>; 3],
+    /// The numbers of the first few objects, if listing the pages up to theirs would cost too much.
+    far: HashMap<Id, u32>,
 }
 
 impl Numbering {
@@ -42,8 +47,16 @@ impl Numbering {
         if id.region() == Region::Restored && (id.index() as u32) < self.kept {
             return Some(id.index() as u32);
         }
-        let page = self.pages.get(id.region() as usize)?.get(id.index() / PAGE_IDS)?;
-        page.as_ref()?[id.index() % PAGE_IDS].checked_sub(1)
+        let page = self.pages.get(id.region() as usize)?.get(id.index() / PAGE_IDS);
+        let near = page.and_then(|page| page.as_ref()?[id.index() % PAGE_IDS].checked_sub(1));
+        near.or_else(|| self.far.get(&id).copied())
+    }
+
+    /// Every object that has a number, in order, unless there are no fewer than `count` of them. A
+    /// caller with a table of `count` objects can then go through whichever is smaller.
+    pub fn all_if_fewer(&self, count: usize) -> Option<impl Iterator<Item = Id>> {
+        let all = (0..self.kept as usize).map(Id::restored).chain(self.queue.iter().copied());
+        ((self.count() as usize) < count).then_some(all)
     }
 
     /// The number of an object that goes into the arena.
@@ -68,6 +81,10 @@ impl Numbering {
         let pages = &mut self.pages[id.region() as usize];
         let page = id.index() / PAGE_IDS;
         if pages.len() <= page {
+            if page > PAGES_PER_OBJECT * self.queue.len() {
+                self.far.insert(id, number);
+                return number;
+            }
             pages.resize(page + 1, None);
         }
         let page = pages[page].get_or_insert_with(|| Box::new([0; PAGE_IDS]));

@@ -7,7 +7,7 @@
 
 use super::kind::{Text, raw};
 use crate::error::Result;
-use crate::heap::{Heap, Object};
+use crate::heap::{Heap, Object, Region};
 use crate::value::Value;
 
 const MILESTONE_CHARS: usize = 64;
@@ -53,7 +53,11 @@ fn counted_offset(heap: &Heap, string: Value, length: usize, position: usize) ->
     let Some(owner) = owner.filter(|_| position >= MILESTONE_CHARS) else {
         return Ok(skip(text, 0, position));
     };
-    let mut known = heap.milestones.borrow_mut();
+    // Those of a frozen string outlast the step. Waiting for another thread could take for ever in a
+    // forked process.
+    let shared = (owner.region() == Region::Frozen).then(|| heap.program().milestones.try_lock());
+    let (mut shared, mut own) = (shared.and_then(|it| it.ok()), heap.milestones.borrow_mut());
+    let known = shared.as_deref_mut().unwrap_or(&mut own);
     let milestones = known.entry(owner).or_insert_with(|| vec![0]);
     let nearest = position / MILESTONE_CHARS;
     while milestones.len() <= nearest {
