@@ -3,18 +3,21 @@
 //! The machine asks for each module when an `import` first reaches it. So a module ships only if it was
 //! imported, or if a function might import it.
 //!
-//! The modules that only functions name are imported *early*, after the main module's top level, so that
-//! no agent has to run their top levels. If one fails there, or changes the state of the program's other
-//! modules, the build starts again without running it. Its code ships, and its top level runs in each
-//! agent that reaches the `import`, just as it would in Python.
+//! A module of the program that only a function imports is *late*. Its code ships, and its top level runs in
+//! each agent that reaches the `import`, just as it would in Python. An agent has no compiler and no files, so
+//! the build first *rehearses* the late modules in a machine that it throws away, to learn what they ask for.
+//!
+//! Two kinds of module are run *early*, after the main module's top level, to spare the agents that work:
+//! the library's, and those that can neither see nor change anything outside themselves.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
 use waypoint_machine::bytecode::{Origin, Unit};
 use waypoint_machine::{
-    Answer, Budget, Failure, MODULES_MAX, Machine, Module, ModuleError, Output, Stop,
+    Answer, BUDGET_EXCEEDED, Budget, Failure, MODULES_MAX, Machine, Module, ModuleError, Output,
+    Stop,
 };
 
 use crate::imports::Import;
@@ -24,8 +27,10 @@ use crate::{Diagnostics, Sources, generated, standard};
 
 /// What each module of the library adds to the budget, so that a program's small one cannot break it.
 const LIBRARY_BUDGET: Budget = Budget { fuel: 5_000_000, memory_bytes: 1 << 20 };
-/// After so many attempts, none of the program's own modules is imported early.
-const ATTEMPTS_MAX: usize = 8;
+/// A rehearsal runs no more of the program's own modules once so many have exhausted the budget.
+const RUNAWAYS_MAX: usize = 8;
+/// Besides `import`, these are the ways in which a module can reach something outside itself.
+const WAYS_OUT: [&str; 6] = ["__import__", "__builtins__", "print", "compile", "eval", "exec"];
 /// The library's functions import these in too many places to tell whether the program will get there.
 const ALWAYS_IMPORTED_EARLY: [&str; 3] = ["warnings", "linecache", "copyreg"];
 /// A module that mentions one of these may compute the names that it imports.
@@ -106,9 +111,7 @@ pub fn build_library_only(sources: &Sources, budget: Budget) -> Result<Vec<Modul
             .map(|it| &it.unit)
             .filter(|it| it.origin != Origin::Program && it.file != "<string>")
         {
-            builder
-                .call(&mut loader, "_import", &[&unit.name])?
-                .map_err(|it| builder.failed(it))?;
+            builder.must_call(&mut loader, "_import", &[&unit.name])?;
         }
         builder.freeze()
     })
@@ -123,23 +126,59 @@ struct Builder {
     /// The modules that the machine has, with the main one first.
     added: Vec<Arc<Compiled>>,
     output: String,
+    /// The modules that were asked for and are not installed.
+    absent: BTreeSet<String>,
+    /// The program's own modules that a rehearsal has begun to run, each with whether all went well.
+    rehearsed: BTreeMap<String, bool>,
+}
+
+/// A module that the program might import.
+struct Wanted {
+    module: String,
+    /// Whether to try running it. It is not tried if only a computed name could lead to it.
+    is_named: bool,
+    /// It is in a branch that a rehearsal did not take, and may be for another version of Python.
+    is_optional: bool,
 }
 
 impl Builder {
     fn new(loader: &Loader, budget: Budget) -> Result<Builder, BuildError> {
         loader.bundled.start_imports_of(&loader.main);
         let machine = Machine::top_level(&PRELUDE, loader.main.unit.clone(), budget)?;
-        Ok(Builder { machine, added: vec![loader.main.clone()], output: String::new() })
+        Ok(Builder {
+            machine,
+            added: vec![loader.main.clone()],
+            output: String::new(),
+            absent: BTreeSet::new(),
+            rehearsed: BTreeMap::new(),
+        })
+    }
+
+    /// A builder in which the main module's top level has run.
+    fn started(loader: &mut Loader, budget: Budget) -> Result<Builder, BuildError> {
+        let mut builder = Builder::new(loader, budget)?;
+        builder.run(loader)?.map_err(|failure| builder.failed(failure))?;
+        Ok(builder)
     }
 
     fn finished(loader: &mut Loader, budget: Budget) -> Result<Builder, BuildError> {
-        let mut left_to_agents = BTreeSet::new();
+        let mut rehearsal = Builder::started(loader, budget)?;
+        let mut failing = rehearsal.rehearse(loader, budget)?;
+        if failing.is_empty() && rehearsal.rehearsed.is_empty() {
+            return rehearsal.finish(loader).map(|()| rehearsal);
+        }
+        let Builder { machine, added, absent, rehearsed, .. } = rehearsal;
+        drop(machine);
         loop {
-            let mut builder = Builder::new(loader, budget)?;
-            builder.run(loader)?.map_err(|failure| builder.failed(failure))?;
-            match builder.import_early(loader, &left_to_agents)? {
-                Some(module) => left_to_agents.insert(module),
-                None => return builder.finish(loader).map(|()| builder),
+            let mut builder = Builder::started(loader, budget)?;
+            match builder.add_as_rehearsed(loader, &added, &rehearsed, &failing)? {
+                Some(module) => failing.insert(module),
+                None => {
+                    for module in &absent {
+                        builder.must_call(loader, "_find_or_request", &[module])?;
+                    }
+                    return builder.finish(loader).map(|()| builder);
+                }
             };
         }
     }
@@ -158,7 +197,10 @@ impl Builder {
             self.output.extend(self.machine.take_output().into_iter().map(|Output::Text(it)| it));
             match stop {
                 Stop::Built => return Ok(Ok(())),
-                Stop::Import(module) => loader.load(&module)?.map_or(Ok(()), |it| self.add(it))?,
+                Stop::Import(module) => match loader.load(&module)? {
+                    Some(compiled) => self.add(compiled)?,
+                    None => drop(self.absent.insert(module)),
+                },
                 stop => return Ok(Err(failure(stop))),
             }
             self.machine.resume(Answer::Done);
@@ -173,6 +215,15 @@ impl Builder {
     ) -> Result<Outcome, BuildError> {
         self.machine.call_prelude(function, arguments)?;
         self.run(loader)
+    }
+
+    fn must_call(
+        &mut self,
+        loader: &mut Loader,
+        function: &str,
+        arguments: &[&str],
+    ) -> Result<(), BuildError> {
+        self.call(loader, function, arguments)?.map_err(|it| self.failed(it))
     }
 
     fn add(&mut self, compiled: Arc<Compiled>) -> Result<(), BuildError> {
@@ -198,53 +249,83 @@ impl Builder {
         self.added.iter().map(|it| &**it).filter(|it| it.unit.origin == Origin::Program)
     }
 
-    /// Adds every module that an agent could go on to import. Returns the name of one that must not run
-    /// early, if it finds one, and then this attempt is spoiled.
-    fn import_early(
+    /// Adds every module that an agent could go on to import, and runs those that a statement names. Returns
+    /// the ones that failed.
+    fn rehearse(
         &mut self,
         loader: &mut Loader,
-        left_to_agents: &BTreeSet<String>,
-    ) -> Result<Option<String>, BuildError> {
-        let mut seen = BTreeSet::new();
+        budget: Budget,
+    ) -> Result<BTreeSet<String>, BuildError> {
+        let (mut seen, mut failing, mut runaways) = (BTreeSet::new(), BTreeSet::new(), 0);
         loop {
             let mut wanted = self.wanted(loader);
-            wanted.retain(|(module, _)| seen.insert(module.clone()));
+            wanted.retain(|it| seen.insert(it.module.clone()));
             if wanted.is_empty() {
-                return Ok(None);
+                return Ok(failing);
             }
-            for (module, is_named) in wanted {
-                let is_library = standard::owns(&module) || module.starts_with('<');
-                let may_run = is_library || is_named && left_to_agents.len() < ATTEMPTS_MAX;
-                if !is_library && !loader.is_installed(&module) && !module.contains('.') {
-                    // This notes that it is absent.
-                    self.call(loader, "_import_early", &[&module])?
-                        .map_err(|it| self.failed(it))?;
-                } else if !may_run || left_to_agents.contains(&module) {
-                    self.add_without_running(loader, &module)?;
-                } else if !self.run_early(loader, &module, is_library)? {
-                    return Ok(Some(module));
+            for Wanted { module, is_named, is_optional } in wanted {
+                let is_absent = !module.contains('.') && !loader.is_installed(&module);
+                if is_library(&module) || is_absent || is_named && runaways < RUNAWAYS_MAX {
+                    let outcome = self.rehearse_one(loader, &module, budget)?;
+                    let Err(failure) = outcome else { continue };
+                    runaways += usize::from(failure.kind == BUDGET_EXCEEDED);
+                    failing.insert(module.clone());
+                }
+                match self.add_without_running(loader, &module) {
+                    Err(BuildError::Compile(_) | BuildError::Read { .. }) if is_optional => {}
+                    added => added?,
                 }
             }
         }
     }
 
-    /// Returns whether that did no harm.
-    fn run_early(
+    fn rehearse_one(
         &mut self,
         loader: &mut Loader,
         module: &str,
-        is_library: bool,
-    ) -> Result<bool, BuildError> {
-        let others = self.own_modules().map(|it| it.unit.name.clone());
-        let others = Vec::from_iter(others.filter(|it| !is_library && self.machine.has_run(it)));
-        let fingerprint =
-            |machine: &Machine| (!is_library).then(|| machine.fingerprint_of_state(&others));
-        let before = fingerprint(&self.machine);
-        match self.call(loader, "_import_early", &[module]) {
-            Ok(outcome) => Ok(outcome.is_ok() && fingerprint(&self.machine) == before),
-            Err(BuildError::Compile(_) | BuildError::Read { .. }) => Ok(false),
-            Err(error) => Err(error),
+        budget: Budget,
+    ) -> Result<Outcome, BuildError> {
+        let running = |builder: &Builder| {
+            let names = builder.own_modules().map(|it| it.unit.name.clone());
+            BTreeSet::from_iter(names.filter(|it| builder.machine.has_run(it)))
+        };
+        let before = running(self);
+        self.machine.refuel(self.machine.fuel_left().max(budget.fuel));
+        let outcome = match self.call(loader, "_import_early", &[module]) {
+            Err(BuildError::Compile(_) | BuildError::Read { .. }) => Err(Box::default()),
+            outcome => outcome?,
+        };
+        for name in running(self).difference(&before) {
+            self.rehearsed.insert(name.clone(), outcome.is_ok());
         }
+        Ok(outcome)
+    }
+
+    /// Adds the modules that a rehearsal ended with. Returns the name of one that failed when it was run
+    /// early, if any did, and then this attempt is spoiled.
+    fn add_as_rehearsed(
+        &mut self,
+        loader: &mut Loader,
+        added: &[Arc<Compiled>],
+        rehearsed: &BTreeMap<String, bool>,
+        failing: &BTreeSet<String>,
+    ) -> Result<Option<String>, BuildError> {
+        for compiled in added {
+            let name = &compiled.unit.name;
+            if !self.has(name) {
+                self.add(compiled.clone())?;
+            }
+            let function = match rehearsed.get(name) {
+                _ if failing.contains(name) || self.machine.has_run(name) => continue,
+                Some(true) if is_self_contained(compiled) => "_run_early",
+                None if is_library(name) && compiled.unit.file != "<string>" => "_import_early",
+                _ => continue,
+            };
+            if self.call(loader, function, &[name])?.is_err() {
+                return Ok(Some(name.clone()));
+            }
+        }
+        Ok(None)
     }
 
     /// Adds a module's code, and that of the packages around it.
@@ -261,14 +342,20 @@ impl Builder {
         Ok(())
     }
 
-    /// The modules that the program might import and has not run, each with whether a statement names it.
-    fn wanted(&self, loader: &Loader) -> VecDeque<(String, bool)> {
+    /// The modules that the program might import and has not run.
+    fn wanted(&self, loader: &Loader) -> Vec<Wanted> {
         let mentioned: BTreeSet<&str> = self.own_modules().flat_map(Compiled::words).collect();
-        let (mut wanted, mut packages) = (VecDeque::new(), BTreeSet::new());
+        let (mut wanted, mut packages) = (Vec::new(), BTreeSet::new());
+        let certain = |module, is_named| Wanted { module, is_named, is_optional: false };
         for compiled in &self.added {
             let name = &compiled.unit.name;
-            let has_run = self.machine.has_run(name) || name.starts_with('<');
+            let went_well = self.rehearsed.get(name).copied();
+            let has_run = went_well.unwrap_or(self.machine.has_run(name) || name.starts_with('<'));
             let can_be_reached = |import: &&Import| match &import.function {
+                // In an agent, a late module may take other branches than it did in the rehearsal.
+                None if went_well == Some(true) => {
+                    !is_between_packages(loader, name, &import.module)
+                }
                 None => !has_run,
                 Some(_) if compiled.unit.origin == Origin::Program => {
                     // One such import could bring in all of `setuptools`, for a case that never arises.
@@ -284,7 +371,11 @@ impl Builder {
             let imports = imports.filter(|it| !self.machine.has_run(&it.module));
             let imports =
                 imports.filter(|it| !it.may_be_attribute || loader.is_installed(&it.module));
-            wanted.extend(imports.map(|it| (it.module.clone(), has_run)));
+            wanted.extend(imports.map(|it| Wanted {
+                module: it.module.clone(),
+                is_named: has_run || went_well.is_some(),
+                is_optional: has_run && it.function.is_none(),
+            }));
             if computes_imports(compiled) {
                 packages.insert(package_of(&compiled.unit.name));
             }
@@ -297,8 +388,8 @@ impl Builder {
                     named.into_iter().filter(|it| loader.is_package(it) && !is_fallback(*it))
                 {
                     wanted.extend([
-                        (package.to_owned(), true),
-                        (generated::data_module(package), true),
+                        certain(package.to_owned(), true),
+                        certain(generated::data_module(package), true),
                     ]);
                 }
             }
@@ -311,7 +402,7 @@ impl Builder {
                 .into_iter()
                 .filter(|it| !matches!(&**it, "test" | "tests"));
             let children = Vec::from_iter(children.map(|child| format!("{package}.{child}")));
-            wanted.extend(children.iter().map(|module| (module.clone(), false)));
+            wanted.extend(children.iter().map(|module| certain(module.clone(), false)));
             inside.extend(children);
         }
         wanted
@@ -321,7 +412,7 @@ impl Builder {
         self.machine.extend_budget(LIBRARY_BUDGET);
         if !self.own_modules().flat_map(Compiled::words).any(|it| USES_OF_SUBCLASSES.contains(&it))
         {
-            self.call(loader, "_forget_classes", &[])?.map_err(|it| self.failed(it))?;
+            self.must_call(loader, "_forget_classes", &[])?;
         }
         self.note_installed(loader)
     }
@@ -336,10 +427,20 @@ impl Builder {
             missing.retain(|child| !self.has(format!("{package}.{child}").trim_start_matches('.')));
             let arguments =
                 Vec::from_iter(std::iter::once(&package).chain(&missing).map(String::as_str));
-            self.call(loader, "_note_installed", &arguments)?.map_err(|it| self.failed(it))?;
+            self.must_call(loader, "_note_installed", &arguments)?;
         }
         Ok(())
     }
+}
+
+fn is_library(module: &str) -> bool {
+    standard::owns(module) || module.starts_with('<')
+}
+
+/// Whether its top level does the same whenever it runs, and leaves no trace outside the module.
+fn is_self_contained(compiled: &Compiled) -> bool {
+    compiled.imports.iter().all(|it| package_of(&it.module) == "__future__")
+        && !compiled.words().any(|it| WAYS_OUT.contains(&it))
 }
 
 /// Whether an installed package imports another.

@@ -140,7 +140,7 @@ fn top_levels_run_in_pythons_order() {
 }
 
 #[test]
-fn a_module_that_only_a_function_imports_runs_at_the_build_unless_it_fails() {
+fn a_module_that_only_a_function_imports_runs_in_the_agent() {
     let main =
         "def main():\n from pkg import a\n try: import broken\n except KeyError: return a.b.X";
     let program = built(&[
@@ -152,8 +152,40 @@ fn a_module_that_only_a_function_imports_runs_at_the_build_unless_it_fails() {
         ("broken.py", "print('broken')\nraise KeyError"),
     ]);
     let program = program.unwrap();
-    assert_eq!((program.output.as_str(), result_of(&program).as_str()), ("a\n", "7"));
+    assert_eq!((program.output.as_str(), result_of(&program).as_str()), ("", "7"));
     assert!(program.modules.iter().all(|module| module.name() != "pkg.unused"));
+}
+
+#[test]
+fn a_late_module_sees_the_agents_state_and_one_that_is_never_imported_changes_nothing() {
+    let main = "import settings\ndef unused():\n import uk\n\
+        def main():\n settings.VAT = 7\n import prices\n return prices.GROSS, settings.TAX.rate";
+    let program = built(&[
+        ("main.py", main),
+        ("settings.py", "import types\nVAT, TAX = 19, types.SimpleNamespace(rate=1)"),
+        ("uk.py", "import settings\nsettings.TAX.rate = 2\n1 / 0"),
+        (
+            "prices.py",
+            "from settings import VAT\nif VAT == 7: from reduced import GROSS\nif not VAT: import old",
+        ),
+        ("reduced.py", "import settings\nGROSS = eval('100 + settings.VAT')"),
+        ("old.py", "print 'this is not Python 3'"),
+    ]);
+    assert_eq!(result_of(&program.unwrap()), "[107,1]");
+}
+
+#[test]
+fn a_self_contained_late_module_costs_an_agent_nothing_and_is_unseen_until_it_is_imported() {
+    let main = "import sys\ndef main():\n seen = 'table' in sys.modules\n import table\n \
+        return seen, 'table' in sys.modules, len(table.ROWS)";
+    let table = "ROWS = [str(n) for n in range(100_000)]";
+    let program = Program::link(&built(&[("main.py", main), ("table.py", table)]).unwrap().modules);
+    let budget = Budget { fuel: 10_000, memory_bytes: 100_000 };
+    let stop = Machine::launch(program.unwrap().into(), "[]", b"it", budget).unwrap().run();
+    assert!(
+        matches!(&stop, Stop::Ended(Ending::Json(it)) if it == "[false,true,100000]"),
+        "{stop:?}"
+    );
 }
 
 #[test]

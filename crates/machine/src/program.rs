@@ -2,6 +2,7 @@
 //! its agents.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
@@ -40,6 +41,8 @@ pub struct Program {
     pub(crate) objects: Vec<Object>,
     /// The ids that frozen objects were given while their top levels ran.
     pub(crate) ids: HashMap<Id, u64>,
+    /// Each frozen object that other frozen data holds, with that holder, in order. A message makes it when it needs it.
+    pub(crate) holders: OnceLock<Box<[(Id, Id)]>>,
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
     pub(crate) provenance: Provenance,

@@ -1,6 +1,7 @@
 //! Boundaries, `go` and the binding rules, in the machine alone.
 
 mod module_state;
+mod oracle;
 mod world;
 
 use std::sync::Arc;

@@ -167,7 +167,7 @@ impl Machine {
             Answer::Text(text) => self.heap.new_str(text)?,
             Answer::Json(text) => json::decode(self, &text)?,
             Answer::Bytes(bytes) => self.heap.new_bytes(bytes)?,
-            Answer::Parcel(parcel) => self.unpack(&parcel)?,
+            Answer::Parcel(parcel) => return self.deliver_parcel(&parcel),
             Answer::Error(problem, message) => return Err(raise(problem.class(), message)),
         };
         self.deliver(value)

@@ -11,7 +11,7 @@
 use foldhash::HashMap;
 use twox_hash::XxHash3_64;
 
-use super::{Heap, Id, Object, Region};
+use super::{Heap, Id, Named, Object, Region};
 use crate::error::Result;
 use crate::value::{Unpacked, Value};
 
@@ -34,6 +34,8 @@ pub struct Identity {
 #[derive(Debug, Default)]
 pub struct Identities {
     pub of_objects: HashMap<Id, Identity>,
+    /// The lasting names of the few objects that have one.
+    pub names: HashMap<Id, Named>,
     /// The last id that was given out, or 0.
     pub last_id: u64,
 }
@@ -77,27 +79,27 @@ impl Heap {
         if let Some(identity @ Identity { id: 1.., .. }) = known {
             return identity;
         }
+        let new = Identity::with_id(self.next_id());
+        let identity = Identity { hash: known.unwrap_or(new).hash, ..new };
+        self.identities.borrow_mut().of_objects.insert(object, identity);
+        identity
+    }
+
+    /// A number that this agent has never given out.
+    pub fn next_id(&self) -> u64 {
         let mut identities = self.identities.borrow_mut();
         let last_id = match (identities.last_id, self.program.first_unbuilt()) {
             (0, Some(built)) => first_id_of_build(built),
             (last_id, _) => last_id.max(FIRST_ID),
         };
-        let new = Identity::with_id(last_id.saturating_add(ID_STEP));
-        let identity = Identity { hash: known.unwrap_or(new).hash, ..new };
-        identities.last_id = identity.id;
-        identities.of_objects.insert(object, identity);
-        identity
+        identities.last_id = last_id.saturating_add(ID_STEP);
+        identities.last_id
     }
 
     /// Whether a message that holds a copy of this frozen object must also hold its hash.
     pub fn may_be_hashed_by_identity(&self, object: Id) -> bool {
-        let value = Value::object(object);
-        match self.peek(value) {
-            Some(Object::Instance(_)) => {
-                matches!(self.special(value, "__hash__"), Ok(Some(method)) if !method.is_none())
-            }
-            other => matches!(other, Some(Object::Generator(_) | Object::Iterator(_))),
-        }
+        use Object::{Generator, Instance, Iterator};
+        matches!(self.peek(Value::object(object)), Some(Instance(_) | Generator(_) | Iterator(_)))
     }
 
     pub fn known_identity(&self, object: Id) -> Option<Identity> {

@@ -18,6 +18,7 @@ mod identity;
 mod key;
 mod make;
 mod module_state;
+mod names;
 mod object;
 mod restored;
 mod view;
@@ -32,6 +33,7 @@ pub use hash::{Demand, hash_of_tuple, valid_hash};
 pub use identity::{Identities, Identity};
 pub use key::{check_identity, is_simple};
 pub use module_state::Changed;
+pub use names::{Maker, Name, Named};
 pub use object::*;
 pub use restored::{Restored, Stored};
 pub use view::View;
@@ -286,6 +288,11 @@ impl Heap {
         }
         self.young.push(object);
         Value::object(Id::new(Region::Young, self.young.len() - 1))
+    }
+
+    /// For after a class has been changed behind the back of the cache of its attributes.
+    pub fn forget_classes(&mut self) {
+        self.class_cache.forget();
     }
 
     /// Leaves tombstones in place of objects that have been captured, and have left.

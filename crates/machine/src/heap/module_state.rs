@@ -5,9 +5,12 @@
 //! so it is collected, saved and restored like any other, but no value ever holds the copy's address.
 //! Values go on holding the frozen address, which the heap redirects. So identity is not affected.
 
-use foldhash::HashMap;
+use std::cell::OnceCell;
 
-use super::{Heap, Id, Object, Region};
+use foldhash::{HashMap, HashSet};
+
+use super::{Heap, Id, Instance, Object, Region};
+use crate::bytecode::Origin;
 use crate::error::{Result, fault};
 use crate::program::Program;
 use crate::value::Value;
@@ -60,6 +63,27 @@ impl Program {
     #[inline(never)]
     fn fallback(&self, slot: u32) -> Option<Value> {
         self.fallbacks.get(slot as usize).copied().filter(|value| !value.is_unbound())
+    }
+
+    /// The frozen data that holds this frozen object. Classes and functions are not data.
+    fn holders_of(&self, held: Id) -> impl Iterator<Item = Id> {
+        let is_data = |id: &Id| match self.objects.get(id.index()) {
+            None | Some(Object::Class(_) | Object::Function(_) | Object::Str { .. }) => false,
+            Some(_) => true,
+        };
+        let pairs = self.holders.get_or_init(|| {
+            let mut pairs = Vec::new();
+            for holder in (0..self.objects.len()).map(Id::frozen).filter(is_data) {
+                self.objects[holder.index()].for_each_value(|part| {
+                    pairs.extend(part.as_object().filter(is_data).map(|held| (held, holder)));
+                });
+            }
+            pairs.sort_unstable();
+            pairs.dedup();
+            pairs.into()
+        });
+        let from = &pairs[pairs.partition_point(|pair| pair.0 < held)..];
+        from.iter().take_while(move |pair| pair.0 == held).map(|pair| pair.1)
     }
 
     /// Whether this is a frozen object of a kind that can change. Constants never are, so what the
@@ -185,10 +209,10 @@ impl Heap {
         Ok(())
     }
 
-    /// Whether a message must hold a copy of this frozen object. If not, the message only names it,
-    /// and the receiver finds its own. That is right for what has an identity, such as a class, and
-    /// makes no difference for what can neither change nor hold anything that can.
-    pub fn is_sent_by_value(&self, frozen: Id) -> bool {
+    /// Whether a message must hold a copy of this frozen object. If not, the message only names it, and the
+    /// receiver finds its own. That is right for a class, a function and an instance that is as the build left
+    /// it, and makes no difference for what can neither change nor hold anything that can.
+    pub fn is_sent_by_value(&self, frozen: Id, changed: &OnceCell<HashSet<Id>>) -> bool {
         use Object::*;
         match self.get_or_tombstone(frozen) {
             Ok(Complex(_)) => false,
@@ -197,14 +221,52 @@ impl Heap {
                 false
             }
             Ok(Instance(instance)) => {
-                let has = |name| matches!(self.class_attribute(instance.class, name), Ok(Some(_)));
-                let is_builtin_data = !instance.payload.is_unbound()
-                    && !matches!(self.peek(instance.payload), Some(Exception(_)));
-                // This is the attribute in which CPython's `enum` lists the members of a class.
-                let is_enum_member = has("_member_map_");
-                (is_builtin_data || has("__eq__")) && !is_enum_member
+                self.is_container(instance)
+                    || changed.get_or_init(|| self.changed_data()).contains(&frozen)
             }
             _ => true,
         }
+    }
+
+    /// The frozen objects that the agent has changed, and the frozen data from which any of them can be reached.
+    fn changed_data(&self) -> HashSet<Id> {
+        let mut waiting = Vec::from_iter(self.module_state.copies.keys().copied());
+        let (mut seen, mut changed) = (HashSet::default(), HashSet::default());
+        while let Some(id) = waiting.pop() {
+            if seen.insert(id) && !self.changes_only_its_caches(Value::object(id)) {
+                changed.insert(id);
+                waiting.extend(self.program.holders_of(id));
+            }
+        }
+        changed
+    }
+
+    /// True of an enum's member or a logger, and of a value of the library's that can be hashed, such as a date.
+    fn changes_only_its_caches(&self, value: Value) -> bool {
+        let Some(Object::Instance(instance)) = self.peek(value) else { return false };
+        let attribute = |name| self.class_attribute(instance.class, name).ok().flatten();
+        let is_library = |name: Value| {
+            let module = self.str(&name).ok().and_then(|name| self.program.module_named(name));
+            module.is_some_and(|it| self.program.module(it).origin != Origin::Program)
+        };
+        self.has_canonical_form(value)
+            || attribute("__hash__").is_some_and(|method| method.as_object().is_some())
+                && attribute("__module__").is_some_and(is_library)
+    }
+
+    /// Whether the library has a method `__canonical__` that finds the receiver's own object for a copy of this one.
+    pub fn has_canonical_form(&self, value: Value) -> bool {
+        let Some(Object::Instance(instance)) = self.peek(value) else { return false };
+        matches!(
+            self.inherited(instance.class, const { Value::name("__canonical__") }),
+            Ok(Some(_))
+        )
+    }
+
+    /// Whether it is of a subclass of a built-in container. A message always copies those, as it does plain ones.
+    pub fn is_container(&self, instance: &Instance) -> bool {
+        use Object::{ByteArray, Dict, List, Set};
+        matches!(self.peek(instance.payload), Some(List(_) | Dict(_) | Set(_) | ByteArray(_)))
+            && matches!(self.class_attribute(instance.class, "__canonical__"), Ok(None))
     }
 }

@@ -299,6 +299,46 @@ impl Object {
             Object::Super { class, receiver } => all(&[*class, *receiver]),
         }
     }
+
+    /// The same, for replacing objects with others that are hashed alike or by their identity.
+    pub fn for_each_value_mut(&mut self, visit: impl FnMut(&mut Value)) {
+        let values: Vec<&mut Value> = match self {
+            Object::Free | Object::Moved | Object::BigInt(_) | Object::Range(_) => return,
+            Object::Nan { .. } | Object::Complex(_) | Object::ByteArray(_) => return,
+            Object::Str { .. } | Object::StrPrefix { .. } | Object::Bytes(_) => return,
+            Object::WideRange(_) => return,
+            Object::List(items) => return items.iter_mut().for_each(visit),
+            Object::Tuple(items) => return items.iter_mut().for_each(visit),
+            Object::Dict(dict) | Object::Set(dict) | Object::FrozenSet(dict) => {
+                return dict.values_mut().for_each(visit);
+            }
+            Object::MemoryView(view) => vec![&mut view.owner],
+            Object::Slice { start, stop, step } => vec![start, stop, step],
+            Object::DictView { dict, .. } => vec![dict],
+            Object::Iterator(iterator) => vec![&mut iterator.source, &mut iterator.extra],
+            Object::Cell(it) | Object::StaticMethod(it) | Object::ClassMethod(it) => vec![it],
+            Object::Function(function) => {
+                let Function { defaults, keyword_defaults, attributes, cells, .. } =
+                    &mut **function;
+                [defaults, keyword_defaults, attributes].into_iter().chain(cells).collect()
+            }
+            Object::Method { function, receiver } => vec![function, receiver],
+            Object::Generator(generator) => generator.slots.iter_mut().collect(),
+            Object::Class(class) => {
+                let Class { base, lineage, attributes, .. } = &mut **class;
+                let ancestry = lineage.iter_mut().flat_map(|lineage| {
+                    let Lineage { metaclass, bases, order } = &mut **lineage;
+                    std::iter::once(metaclass).chain(bases).chain(order)
+                });
+                std::iter::once(base).chain(ancestry).chain(attributes.values_mut()).collect()
+            }
+            Object::Instance(it) => vec![&mut it.class, &mut it.attributes, &mut it.payload],
+            Object::Exception(it) => vec![&mut it.arguments, &mut it.cause, &mut it.context],
+            Object::Property { get, set, delete } => vec![get, set, delete],
+            Object::Super { class, receiver } => vec![class, receiver],
+        };
+        values.into_iter().for_each(visit);
+    }
 }
 
 impl Range {

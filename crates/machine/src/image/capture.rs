@@ -16,7 +16,7 @@ use super::restore::{read_identities, read_marks};
 use super::save::Continuation;
 use super::{Context, Encoder, Locals};
 use crate::error::{Result, fault, type_error};
-use crate::heap::{GeneratorState, Id, Region, VALUE_BYTES};
+use crate::heap::{GeneratorState, Id, VALUE_BYTES};
 use crate::machine::Machine;
 use crate::stack::Role;
 use crate::value::Value;
@@ -52,6 +52,7 @@ impl Machine {
         encoder.copies_frozen_data = true;
         encoder.value(value);
         let reached = self.finish_parcel(&mut encoder, &[])?;
+        self.heap.charge(encoder.changed.get().map_or(0, |changed| changed.len()))?;
         self.finish_capture(encoder, reached, &HashSet::default())
     }
 
@@ -95,32 +96,37 @@ impl Machine {
         parcel
     }
 
-    /// A copy of the value in a parcel, paid for in memory and fuel.
-    pub(crate) fn unpack(&mut self, parcel: &Bytes) -> Result<Value> {
+    /// A copy of the value in a parcel, paid for in memory and fuel, and the objects that it consists of.
+    pub(super) fn unpack_objects(&mut self, parcel: &Bytes) -> Result<(Value, Vec<Id>)> {
         match self.unpack_with(parcel, |roots| roots.value())? {
-            (value, changes) if changes.is_empty() => Ok(value),
+            (value, changes, ids) if changes.is_empty() => Ok((value, ids)),
             _ => Err(fault("a message holds module state")),
         }
     }
 
+    #[cfg(test)]
+    pub(super) fn unpack_message(&mut self, parcel: &Bytes) -> Result<Value> {
+        self.unpack_objects(parcel).map(|(value, _)| value)
+    }
+
     /// The same for what [`Machine::capture_task`] gave. This machine takes on its module state.
     pub(crate) fn unpack_task(&mut self, parcel: &Bytes) -> Result<Value> {
-        let (task, changes) = self.unpack_with(parcel, |roots| roots.value())?;
+        let (task, changes, _) = self.unpack_with(parcel, |roots| roots.value())?;
         self.heap.adopt_changes(&changes).map(|()| task)
     }
 
     /// The same for what [`Machine::capture_values_unmetered`] gave.
     pub(crate) fn unpack_values(&mut self, parcel: &Bytes) -> Result<Vec<Value>> {
-        let (values, changes) = self.unpack_with(parcel, |roots| roots.sequence())?;
+        let (values, changes, _) = self.unpack_with(parcel, |roots| roots.sequence())?;
         self.heap.adopt_changes(&changes).map(|()| values)
     }
 
-    /// Returns the parcel's roots and its module state.
+    /// Returns the parcel's roots, its module state and the addresses of its objects.
     fn unpack_with<T>(
         &mut self,
         parcel: &Bytes,
         read: impl FnOnce(&mut Decoder) -> Result<T>,
-    ) -> Result<(T, Vec<Value>)> {
+    ) -> Result<(T, Vec<Value>, Vec<Id>)> {
         let arena = header::open(Magic::Parcel, self.program(), parcel)
             .map_err(|error| fault(format!("a parcel cannot be opened: {error}")))?;
         let ids = self.heap.admit(&arena)?;
@@ -136,9 +142,10 @@ impl Machine {
         roots.input.finish()?;
         let own = self.heap.identities.get_mut();
         own.of_objects.extend(identities.of_objects);
+        own.names.extend(identities.names);
         own.last_id = own.last_id.max(identities.last_id);
         self.heap.marked_to_move.extend(marks);
-        Ok((value, changes))
+        Ok((value, changes, ids))
     }
 
     fn encoder(&self, magic: Magic) -> Encoder<'_> {
@@ -165,7 +172,8 @@ impl Machine {
                         "a generator that is running outside the boundary cannot be taken along",
                     ));
                 }
-                GeneratorState::Suspended if id.region() != Region::Frozen => moved.push(*id),
+                // Only one that a top level made has a name.
+                GeneratorState::Suspended if self.heap.named(*id).is_none() => moved.push(*id),
                 _ => {}
             }
         }

@@ -8,8 +8,10 @@
 //!
 //! - `codec` is the encoding of values and objects, which modules use too.
 //! - `save` and `restore` handle whole machines, and `capture` parts of them.
+//! - `arrival` gives the receiver of a message its own classes and other named objects.
 //! - `frames` writes, reads and checks a continuation.
 
+mod arrival;
 mod capture;
 mod codec;
 mod frames;
@@ -19,6 +21,7 @@ mod save;
 #[cfg(test)]
 mod tests;
 
+pub use arrival::NATIVES;
 pub use codec::{Arena, Context, Encoder, Externals, Leaf, Locals, Names};
 pub(crate) use restore::read_identities;
 pub use save::History;

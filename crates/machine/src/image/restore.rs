@@ -9,7 +9,7 @@ use super::codec::Decoder;
 use super::header::{self, Magic};
 use super::{History, ImageError, frames};
 use crate::error;
-use crate::heap::{Id, Identities, Identity};
+use crate::heap::{Id, Identities, Identity, Maker, Name, Named};
 use crate::machine::{Budget, Machine};
 
 use crate::program::Program;
@@ -76,6 +76,17 @@ pub(crate) fn read_identities(roots: &mut Decoder) -> error::Result<Identities> 
         let id = identities.last_id.wrapping_sub(roots.input.unsigned()?);
         let hash = roots.input.unsigned()? ^ Identity::with_id(id).hash;
         identities.of_objects.insert(object, Identity { id, hash });
+    }
+    while !roots.input.rest.is_empty() {
+        let object = roots.local()?;
+        let maker = match roots.input.index()? {
+            0 => Maker::Agent,
+            1 => Maker::Build,
+            module => Maker::Module(roots.module(module - 2)?.0),
+        };
+        let name = Name { maker, number: roots.input.unsigned()? };
+        let (is_own, is_data) = (roots.input.flag()?, roots.input.flag()?);
+        identities.names.insert(object, Named { name, is_own, is_data });
     }
     Ok(identities)
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use super::header::{self, Magic};
 use super::{Encoder, ImageError, frames};
 use crate::error::{Cause, Result};
-use crate::heap::{Heap, Id, Identity, Region, VALUE_BYTES};
+use crate::heap::{Heap, Id, Identity, Maker, Named, Object, Region, VALUE_BYTES};
 use crate::machine::Machine;
 use crate::stack::Frame;
 use crate::value::Value;
@@ -138,7 +138,8 @@ impl Machine {
         }
         // Neither a message nor a module hands on the counter.
         let last_id = if is_message || encoder.share.is_some() { 0 } else { identities.last_id };
-        if written.is_empty() && last_id == 0 {
+        let names = self.names_written_by(encoder);
+        if written.is_empty() && last_id == 0 && names.is_empty() {
             return;
         }
         written.sort_unstable_by_key(|(number, _)| *number);
@@ -151,6 +152,38 @@ impl Machine {
             encoder.output.unsigned(last_id.wrapping_sub(id));
             encoder.output.unsigned(hash ^ Identity::with_id(id).hash);
         }
+        for (number, Named { name, is_own, is_data }) in names {
+            let maker = match name.maker {
+                Maker::Agent => 0,
+                Maker::Build => 1,
+                Maker::Module(module) => 2 + u64::from(module),
+            };
+            for field in [number.into(), maker, name.number] {
+                encoder.output.unsigned(field);
+            }
+            encoder.output.slice(&[(is_own && !is_message).into(), is_data.into()]);
+        }
+    }
+
+    /// The lasting names of the objects that were written, with the objects' numbers.
+    fn names_written_by(&self, encoder: &Encoder) -> Vec<(u32, Named)> {
+        let (names, queue) = (&self.heap.identities.borrow().names, encoder.numbering.queue());
+        let numbered = |id: &Id| Some((encoder.numbering.get(*id)?, self.heap.named(*id)?));
+        let has_name = |id: &&Id| match id.region() {
+            Region::Frozen => {
+                let object = self.heap.peek(Value::object(**id));
+                matches!(object, Some(Object::Instance(it)) if !self.heap.is_container(it))
+            }
+            _ => !names.is_empty(),
+        };
+        // A small parcel must not pay for a large table. Only an incremental save has objects that are not in the queue.
+        let is_queue_whole = queue.len() == encoder.numbering.count() as usize;
+        let mut written: Vec<_> = match is_queue_whole {
+            true => queue.iter().filter(has_name).filter_map(numbered).collect(),
+            false => names.keys().filter_map(numbered).collect(),
+        };
+        written.sort_unstable_by_key(|(number, _)| *number);
+        written
     }
 
     /// The objects that `move` has marked, of those that were written. A small message takes little

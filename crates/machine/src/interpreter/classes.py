@@ -146,6 +146,8 @@ def _make_class(metaclass, name, bases, namespace, keywords):
         _check_slots(cls, namespace)
     for slot in slots.values():
         slot.__objclass__ = cls
+    if not _is_building():
+        _name_class(cls, qualified_name)
     if _classes is not None:
         _classes.append(cls)
     for key, value in namespace.items():

@@ -49,6 +49,10 @@ def _is_absent(name):
 
 
 def _run_top_level(name, module):
+    if name in _run_already:
+        _run_already.remove(name)
+        _modules[name] = module
+        return module
     if _has_started(module) and name not in _failed_modules:
         _unsupported(f"importing `{name}` again after it was removed from `sys.modules`")
     _modules[name] = module
@@ -61,6 +65,8 @@ def _run_top_level(name, module):
             # CPython could have imported it, so the program must not catch this.
             _unsupported(f"the module `{name}`, whose import raised {error!r},")
         raise
+    if not _is_building():
+        _made_late[module] = _name_top_level(module)
     # It moves to the end, as in CPython. A module may also have put something else in its place.
     module = _modules[name] = _modules.pop(name)
     return module
@@ -150,11 +156,11 @@ def __import__(name, globals=None, locals=None, fromlist=(), level=0):
     return _import(absolute[:len(absolute) - len(name) + len(name.partition(".")[0])])
 
 
-# The builder calls the next two after the main module's top level.
+# The builder calls the next three after the main module's top level.
 
 
 def _import_early(name):
-    """Imports a module that a function names, so that no agent has to run its top level."""
+    """Imports a module that a function names: the library's to spare the agents, or the program's as a rehearsal."""
     _finished_modules.update(_modules)
     try:
         _import(name)
@@ -162,6 +168,12 @@ def _import_early(name):
         if not f"{name}.".startswith(f"{error.name}."):
             raise
     _finished_modules.clear()
+
+
+def _run_early(name):
+    """Runs the top level of a self-contained module, which nobody can see until it is imported."""
+    _top_level(_find_module(name))()
+    _run_already.add(name)
 
 
 def _note_installed(package_name, /, *names):

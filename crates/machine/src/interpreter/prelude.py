@@ -4,10 +4,12 @@
 _modules = {}  # This is `sys.modules`.
 _absent_modules = set()  # The names that the build looked for and did not find.
 _failed_modules = set()
+_run_already = set()  # The modules whose top levels have run early, and which have yet to be imported.
 _imported_early = {}  # Its keys are modules that are not among their packages' globals.
 _finished_modules = set()  # During an early import, the names that had been imported before it.
 _installed_modules = {}  # What was installed in some packages, or under "" in none.
 _classes = []  # Every class that has been made, for `__subclasses__`.
+_made_late = {}  # It keeps alive what the top levels of late modules have named.
 _property_docs = {}
 _finders = []  # This is `sys.meta_path`.
 

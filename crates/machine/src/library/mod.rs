@@ -19,6 +19,7 @@ pub use native::{
 /// The source of the prelude.
 pub const PRELUDE: &str = concat!(
     include_str!("../interpreter/prelude.py"),
+    include_str!("../image/arrival.py"),
     include_str!("../interpreter/classes.py"),
     include_str!("../interpreter/class_dict.py"),
     include_str!("number/prelude.py"),
@@ -44,7 +45,7 @@ fn tables() -> impl Iterator<Item = &'static [Native]> {
         container::NATIVES,
         modules::NATIVES,
         crate::interpreter::NATIVES,
-        &[crate::agent::NATIVES],
+        &[crate::agent::NATIVES, crate::image::NATIVES],
     ]
     .into_iter()
     .flatten()

@@ -3,14 +3,11 @@
 //! It starts with the main module's code. When an `import` names a module that the program lacks, the
 //! machine stops with [`crate::Stop::Import`], and its builder adds the module's code.
 
-use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use foldhash::HashSet;
-
 use super::{Module, ModuleError, ModuleHash, malformed};
-use crate::bytecode::{Origin, Unit};
-use crate::heap::{Fuel, Id, Object};
+use crate::bytecode::Unit;
+use crate::heap::Fuel;
 use crate::machine::{Budget, Machine};
 use crate::program::{ModuleId, Program};
 use crate::stack::{Frame, Role};
@@ -60,6 +57,8 @@ impl Machine {
     /// Replaces the frames of a build with a call of one of the prelude's functions. The machine stops
     /// with [`crate::Stop::Built`] when that returns.
     pub fn call_prelude(&mut self, function: &str, arguments: &[&str]) -> Result<(), ModuleError> {
+        // The call before this one may have failed half way.
+        (self.is_waiting, self.undelivered) = (false, None);
         self.frames.clear();
         self.stack.truncate(0);
         let arguments = arguments.iter().map(|text| self.heap.new_str(*text));
@@ -76,39 +75,6 @@ impl Machine {
     /// Whether the module's top level has begun to run.
     pub fn has_run(&self, module: &str) -> bool {
         self.program().module_named(module).is_some_and(|module| self.has_started(module))
-    }
-
-    /// A number that changes if the state of these modules does. It leaves out what is the library's:
-    /// the values of its globals, and plain instances of its classes, such as loggers. It can only be
-    /// compared with others from the same machine.
-    pub fn fingerprint_of_state(&self, modules: &[String]) -> u64 {
-        let program = self.program();
-        let globals = |module: ModuleId| program.module(module).slots.clone();
-        let library = (0..program.modules.len() as u32).map(ModuleId);
-        let library = library.filter(|module| program.module(*module).origin != Origin::Program);
-        let of_library: HashSet<Id> = library
-            .flat_map(globals)
-            .filter_map(|slot| self.heap.global(slot).as_object())
-            .collect();
-        let slots = modules.iter().filter_map(|name| program.module_named(name)).flat_map(globals);
-        let mut waiting: Vec<Value> = slots.map(|slot| self.heap.global(slot)).collect();
-        let mut seen = of_library.clone();
-        let mut hasher = foldhash::quality::FixedState::default().build_hasher();
-        while let Some(value) = waiting.pop() {
-            bytemuck::bytes_of(&value).hash(&mut hasher);
-            match value
-                .as_object()
-                .filter(|id| seen.insert(*id))
-                .and_then(|_| self.heap.peek(value))
-            {
-                Some(Object::Instance(it))
-                    if it.payload.is_unbound()
-                        && it.class.as_object().is_some_and(|it| of_library.contains(&it)) => {}
-                Some(object) => object.for_each_value(|inner| waiting.push(inner)),
-                None => {}
-            }
-        }
-        hasher.finish()
     }
 }
 

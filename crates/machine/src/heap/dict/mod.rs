@@ -193,6 +193,15 @@ impl Dict {
         self.iter().map(|(key, _)| key)
     }
 
+    /// Its keys, values and snapshots. The index is dropped, since a key may become another object.
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Value> {
+        let snapshots = self.extra.get_mut().into_iter().flat_map(|extra| {
+            extra.index.take();
+            &mut extra.snapshots
+        });
+        self.entries.iter_mut().flat_map(|(key, value)| [key, value]).chain(snapshots)
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.entries.len() * ENTRY_BYTES + self.snapshots().len() * VALUE_BYTES
     }

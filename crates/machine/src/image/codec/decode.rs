@@ -99,6 +99,12 @@ impl<'a> Decoder<'a> {
         Ok(self.context.locals.id(number))
     }
 
+    /// The module that has this number in the program.
+    pub fn module(&self, number: u32) -> Result<ModuleId> {
+        let exists = (number as usize) < self.context.program.modules.len();
+        exists.then_some(ModuleId(number)).ok_or_else(dangling)
+    }
+
     pub fn routine(&mut self) -> Result<RoutineId> {
         let count = self.context.program.routines.len();
         self.external(|all| &all.routines, count).map(RoutineId)

@@ -3,9 +3,10 @@
 //! Writing a reference gives its object a number, and so queues it. The trace is therefore
 //! breadth-first, never recurses, and gives the items of a list consecutive numbers.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use super::externals::stable_id;
@@ -36,6 +37,8 @@ pub struct Encoder<'a> {
     pub generators: Vec<(Id, GeneratorState)>,
     /// Only for a message: see [`Heap::is_sent_by_value`].
     pub copies_frozen_data: bool,
+    /// Only for a message that reaches a frozen instance: the frozen data that the sender has changed.
+    pub changed: OnceCell<HashSet<Id>>,
     pub(super) heap: &'a Heap,
     pub(super) shapes: ShapeTable,
     /// The caller's header, then the objects.
@@ -60,6 +63,7 @@ impl<'a> Encoder<'a> {
             share: None,
             generators: Vec::new(),
             copies_frozen_data: false,
+            changed: OnceCell::new(),
             heap,
             shapes: ShapeTable::default(),
             header_bytes: header.len(),
@@ -330,7 +334,8 @@ impl<'a> Encoder<'a> {
     /// The address of an object that goes into the arena. A frozen one is usually only named.
     #[inline]
     pub(super) fn local_id(&self, value: Value) -> Option<Id> {
-        let is_copied = |id: Id| self.copies_frozen_data && self.heap.is_sent_by_value(id);
+        let is_copied =
+            |id: Id| self.copies_frozen_data && self.heap.is_sent_by_value(id, &self.changed);
         let is_others = |id| self.share.is_some_and(|it| belongs_to_other(it, id));
         let is_local =
             |id: Id| if id.region() == Region::Frozen { is_copied(id) } else { !is_others(id) };

@@ -17,7 +17,7 @@ fn a_parcel_is_a_copy_that_keeps_sharing_and_marks() {
     assert!(matches!(*machine.heap.dict(marked).unwrap_err().0, Cause::Raise(Type::Moved, _)));
     assert!(machine.capture_value(list).unwrap().moved.is_empty());
 
-    let copy = machine.unpack(&captured.bytes).unwrap();
+    let copy = machine.unpack_message(&captured.bytes).unwrap();
     let items = machine.heap.items(copy).unwrap();
     assert_ne!(copy, list);
     assert_eq!(items[3], copy);
@@ -30,7 +30,7 @@ fn a_parcel_can_fill_the_holes_that_a_collection_left() {
     let mut machine = with_everything(with_records(machine(), 5));
     collect(&mut machine).unwrap();
     let parcel = machine.capture_value(state(&machine)).unwrap().bytes;
-    let copy = machine.unpack(&parcel).unwrap();
+    let copy = machine.unpack_message(&parcel).unwrap();
     assert_has_everything(&machine.heap, copy);
 }
 

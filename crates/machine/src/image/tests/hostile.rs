@@ -54,7 +54,7 @@ fn a_forged_parcel_causes_no_panic() {
     let mut machine = busy_machine();
     let parcel = machine.capture_value(state(&machine)).unwrap().bytes;
     for forged in mutants(&parcel).map(header::seal) {
-        *state_mut(&mut machine) = machine.unpack(&forged).unwrap_or(Value::NONE);
+        *state_mut(&mut machine) = machine.unpack_message(&forged).unwrap_or(Value::NONE);
         collect(&mut machine).unwrap();
     }
 }
@@ -87,7 +87,7 @@ fn forged_module_state_in_a_task_causes_no_panic() {
 fn module_state_cannot_replace_a_constant_or_come_in_a_message() {
     let maker = machine_with_copies();
     let mut other = Machine::new(Arc::clone(maker.program()), budget(1 << 30));
-    assert!(other.unpack(&maker.capture_task(Value::NONE).unwrap().bytes).is_err());
+    assert!(other.unpack_message(&maker.capture_task(Value::NONE).unwrap().bytes).is_err());
     let constant = maker.program().routine(CALLER).constants[0];
     let list = other.heap.new_list(Vec::new()).unwrap();
     assert!(other.heap.adopt_changes(&[constant, list]).is_err());

@@ -123,6 +123,9 @@ class _lru_cache_wrapper:
     def __copy__(self):
         return self
 
+    # In a message it is a function like any other, whatever it has cached.
+    __canonical__ = __copy__
+
     def __deepcopy__(self, memo):
         return self
 

@@ -7,3 +7,10 @@ is_building = _is_building
 
 def refusal(construct):
     return lambda *args, **keywords: _unsupported(construct)
+
+
+def with_lasting_name(value):
+    """After this, a copy of the value that comes back in a message is the value itself, unless it has changed."""
+    if _running_top_level() is None:
+        _name_object(value, None, None)
+    return value

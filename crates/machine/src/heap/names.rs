@@ -1,0 +1,153 @@
+//! Lasting names: how two agents of a launch agree that they mean the same object.
+//!
+//! A frozen object has the same address in every agent, and needs no other name. These get one:
+//!
+//! - the classes, functions and instances that the top level of a late module makes, by where in the module they are;
+//! - any other class that an agent makes, and a time zone, by a number that is used only once in the launch;
+//! - a message's copy of a frozen instance that the sender has changed, by the address of the original.
+//!
+//! A message holds a copy of such an object together with its name. `image::arrival` lets the receiver use its own.
+
+use std::collections::VecDeque;
+
+use foldhash::{HashMap, HashSet};
+use twox_hash::XxHash3_64;
+
+use super::{Heap, Id, Object, Region, Stored};
+use crate::error::Result;
+use crate::program::ModuleId;
+use crate::value::Value;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Name {
+    pub maker: Maker,
+    pub number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Maker {
+    Agent,
+    /// The number is the index of a frozen object.
+    Build,
+    /// The top level of this late module. What it names is never collected.
+    Module(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Named {
+    pub name: Name,
+    /// Whether it is this agent's own object of that name, rather than a copy of another agent's.
+    pub is_own: bool,
+    /// Whether the receiver of a copy uses its own object only if that has the same contents.
+    pub is_data: bool,
+}
+
+impl Name {
+    pub fn new(maker: Maker, text: &[u8], number: u64) -> Name {
+        Name { maker, number: XxHash3_64::oneshot_with_seed(number, text) }
+    }
+
+    pub fn of_frozen(object: Id) -> Name {
+        Name { maker: Maker::Build, number: object.index() as u64 }
+    }
+
+    fn of_part(self, position: u64) -> Name {
+        Name::new(self.maker, &position.to_le_bytes(), self.number)
+    }
+}
+
+impl Heap {
+    pub fn named(&self, object: Id) -> Option<Named> {
+        if object.region() == Region::Frozen {
+            return Some(Named { name: Name::of_frozen(object), is_own: true, is_data: true });
+        }
+        self.identities.borrow().names.get(&object).copied()
+    }
+
+    pub fn set_name(&mut self, object: Id, named: Named) {
+        self.identities.get_mut().names.insert(object, named);
+    }
+
+    /// Names what the globals of a late module reach, once its top level has run. Returns what it has named.
+    pub fn name_top_level(&mut self, module: ModuleId) -> Result<Vec<Value>> {
+        let (program, maker) = (self.program.clone(), Maker::Module(module.0));
+        let global = |slot: u32| {
+            let name = Name::new(maker, program.global_names[slot as usize].as_bytes(), 0);
+            (self.global(slot), name, true)
+        };
+        let mut waiting = VecDeque::from_iter(program.module(module).slots.clone().map(global));
+        let (mut seen, mut named) = (HashSet::default(), Vec::new());
+        // A function is the same everywhere if a global or a class holds it. Its position in a list may mean nothing.
+        while let Some((value, mut name, is_declared)) = waiting.pop_front() {
+            self.charge(1)?;
+            let Some(id) = value.as_object().filter(|id| id.region() != Region::Frozen) else {
+                continue;
+            };
+            let (object, earlier) = (self.get_or_tombstone(id)?, self.named(id));
+            if !seen.insert(id) || earlier.is_some_and(|it| it.name.maker != maker) {
+                continue;
+            }
+            name = earlier.map_or(name, |it| it.name);
+            let new = match object {
+                _ if earlier.is_some() => None,
+                Object::Function(function) => {
+                    let name = name.of_part(function.routine.0.into());
+                    Some(Named { name, is_own: true, is_data: !is_declared })
+                }
+                Object::Instance(it) if !self.is_container(it) => {
+                    Some(Named { name, is_own: true, is_data: true })
+                }
+                // It is never the receiver's own. The name only shows that it is module state, and does not move.
+                Object::Generator(_) => Some(Named { name, is_own: false, is_data: true }),
+                _ => None,
+            };
+            let (mut position, is_class) = (0, matches!(object, Object::Class(_)));
+            object.for_each_value(|part| {
+                position += 1;
+                if part.as_object().is_some() {
+                    waiting.push_back((part, name.of_part(position), is_class));
+                }
+            });
+            self.charge(position as usize)?;
+            if let Some(new) = new {
+                self.set_name(id, new);
+                named.push(value);
+            }
+        }
+        Ok(named)
+    }
+
+    /// The agent's own objects that have these names. It is free of charge, because the work depends on garbage.
+    pub fn find_named(&self, names: &HashSet<Name>, stack: &[Value]) -> Result<HashMap<Name, Id>> {
+        let (mut found, mut perhaps_garbage) = (HashMap::default(), HashMap::default());
+        for name in names.iter().filter(|name| name.maker == Maker::Build) {
+            let frozen = Id::frozen(name.number as usize);
+            found.extend(self.program.is_changeable(frozen).then_some((*name, frozen)));
+        }
+        for (id, Named { name, is_own, .. }) in &self.identities.borrow().names {
+            match name.maker {
+                _ if !is_own || !names.contains(name) => {}
+                Maker::Agent => drop(perhaps_garbage.insert(*id, *name)),
+                Maker::Build | Maker::Module(_) => drop(found.insert(*name, *id)),
+            }
+        }
+        // An agent must not be able to tell whether garbage has been collected, so only a live object counts.
+        let mut missing = HashSet::from_iter(perhaps_garbage.values().copied());
+        let (mut waiting, mut seen) = (VecDeque::new(), HashSet::default());
+        if !missing.is_empty() {
+            waiting.extend(stack.iter().rev().copied().chain(self.module_state.roots()));
+        }
+        while let Some(value) = waiting.pop_front().filter(|_| !missing.is_empty()) {
+            let id = value.as_object().filter(|id| id.region() != Region::Frozen);
+            let Some(id) = id.filter(|id| seen.insert(*id)) else { continue };
+            if let Some(name) = perhaps_garbage.get(&id).filter(|name| missing.remove(*name)) {
+                found.insert(*name, id);
+            }
+            if let Stored::Object(object) = self.stored(id)? {
+                object.for_each_value(|part| waiting.extend(part.as_object().map(|_| part)));
+            }
+        }
+        found.retain(|_, id| self.get(*id).is_ok());
+        Ok(found)
+    }
+}
