@@ -17,6 +17,7 @@ const PROMPT: RecoveryModel = RecoveryModel {
     delayed: 0,
     epochs: 0,
     setbacks: false,
+    exclusions: 0,
     deaths: false,
     removal: false,
     removal_first: false,
@@ -41,6 +42,7 @@ const WIDE: RecoveryModel = RecoveryModel {
     delayed: 1,
     epochs: 9,
     setbacks: true,
+    exclusions: 0,
     deaths: false,
     removal: true,
     removal_first: false,
@@ -129,6 +131,28 @@ fn each_flaw_in_moving_a_replica_is_found() {
         NewcomerNeverCampaigns,
     ] {
         let report = RecoveryModel { flaw: Some(flaw), ..WIDE }.walk(0..10_000);
+        assert!(report.violation.is_some(), "{flaw:?}");
+    }
+}
+
+/// Bounds for walks in which replicas exclude and readmit each other.
+const EXCLUDING: RecoveryModel =
+    RecoveryModel { exclusions: 16, delayed: 2, epochs: 0, removal: false, ..WIDE };
+
+#[test]
+fn excluding_a_replica_is_sound() {
+    require_sound(check(RecoveryModel { exclusions: 2, terms: 1, rollbacks: true, ..PROMPT }, 1));
+    require_sound(EXCLUDING.walk(0..1000));
+    require_sound(RecoveryModel { epochs: 9, removal: true, ..EXCLUDING }.walk(0..500));
+}
+
+#[test]
+fn each_flaw_in_excluding_a_replica_is_found() {
+    use recovery::Flaw::*;
+    for flaw in
+        [HearTheExcluded, VouchWhileBehind, PledgeWhileRecovering, TrustOwnExclusion, LateAnswers]
+    {
+        let report = RecoveryModel { flaw: Some(flaw), ..EXCLUDING }.walk(0..50_000);
         assert!(report.violation.is_some(), "{flaw:?}");
     }
 }

@@ -8,6 +8,8 @@ use waypoint_machine::{ModuleHash, ProgramHash};
 use waypoint_map::{ClusterMap, NodeId, Position};
 use waypoint_place::{Place, PlaceId};
 
+use crate::exclusion::Promises;
+
 /// Identifies a Raft group. A place's group has the same number as the place.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -49,6 +51,10 @@ pub enum Write {
     },
     DropBlob {
         key: BlobKey,
+    },
+    Exclusion {
+        group: GroupId,
+        promises: Promises,
     },
 }
 
@@ -103,6 +109,7 @@ pub struct StoredGroup {
     pub vote: Option<NodeId>,
     /// The commit index when it was last written. The true one may be higher.
     pub commit: u64,
+    pub exclusion: Promises,
     pub checkpoint: Option<Checkpoint>,
     /// Consecutive entries, starting just after the checkpoint.
     pub entries: Vec<Entry>,
@@ -156,6 +163,9 @@ impl Stored {
                 stored.entries.retain(|entry| !discards_log && entry.index > index);
                 stored.checkpoint = Some(Checkpoint { index, term, data });
             }
+            Write::Exclusion { group, promises } => {
+                self.groups.entry(group).or_default().exclusion = promises;
+            }
             Write::DropGroup { group } => drop(self.groups.remove(&group)),
             Write::PutBlob { key, data } => drop(self.blobs.insert(key, data)),
             Write::DropBlob { key } => drop(self.blobs.remove(&key)),
@@ -169,6 +179,7 @@ impl Write {
         let contents = match self {
             Write::Entries { entries, .. } => entries.iter().map(Entry::size_bytes).sum(),
             Write::Checkpoint { data, .. } | Write::PutBlob { data, .. } => data.len(),
+            Write::Exclusion { .. } => 0,
             Write::HardState { .. } | Write::DropGroup { .. } | Write::DropBlob { .. } => 0,
         };
         size_of::<Write>() + contents

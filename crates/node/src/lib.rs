@@ -36,6 +36,7 @@ mod code;
 mod coordinator;
 mod disk;
 mod encoded;
+pub mod exclusion;
 mod freshness;
 mod health;
 mod interface;

@@ -8,6 +8,7 @@ use waypoint_map::{NodeId, Report};
 use waypoint_place::{Body, Command, Hint, Message, Moment, PlaceId, Reply, Timestamp};
 
 use crate::disk::{Entry, GroupId};
+use crate::exclusion::{Pledge, Stance};
 use crate::metrics::{NodeMetrics, Status};
 use crate::recovery::{Answer, Position};
 use crate::request_id::RequestId;
@@ -176,6 +177,12 @@ pub enum Item {
         epoch: u64,
         nonce: Incarnation,
         answer: Answer,
+        stance: Stance,
+    },
+    Exclusion {
+        group: GroupId,
+        epoch: u64,
+        message: ExclusionMessage,
     },
 
     /// The sender leads `message.from` in this term.
@@ -285,6 +292,24 @@ pub enum RaftMessage {
     TimeoutNow,
 }
 
+/// A message about a silent member of the group. See `exclusion.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ExclusionMessage {
+    /// Asks the receiver to exclude this node. With none, asks it to stop vouching for the sender.
+    Propose(Ticket, Option<NodeId>),
+    Pledge(Ticket, Pledge),
+    /// The sender does not vouch for the receiver.
+    Refuse(Ticket),
+}
+
+/// Ties an answer to the proposer's incarnation, and to how many answers it had itself given.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub nonce: Incarnation,
+    pub pledges: u64,
+    pub refusals: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub position: Position,
@@ -379,6 +404,14 @@ impl Item {
 
     pub fn is_raft(&self) -> bool {
         matches!(self, Item::Raft { .. })
+    }
+
+    /// The group, if this is a recovery question or its answer.
+    pub fn recovering_group(&self) -> Option<GroupId> {
+        match self {
+            Item::Question { group, .. } | Item::Answer { group, .. } => Some(*group),
+            _ => None,
+        }
     }
 
     pub fn is_append(&self) -> bool {

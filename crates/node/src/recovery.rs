@@ -8,7 +8,7 @@
 //! it.
 //!
 //! 1. **Asking.** The replica takes no part in Raft until every peer has reported its term and the
-//!    position of the end of its log.
+//!    position of the end of its log. The exception is a peer that the others had excluded (`exclusion.rs`).
 //! 2. **Catching up.** The replica adopts the highest term reported, as if it had already voted in that
 //!    term, and acknowledges appends. It does not campaign, and it does not vote for a candidate whose
 //!    log is behind the highest position reported.
@@ -74,6 +74,11 @@ impl Recovery {
         }
         self.peers.insert(peer, Heard::Current(answer));
         self.highest(|answer| answer.term)
+    }
+
+    /// Does without the answer of a peer that this replica had excluded. See `exclusion.rs`.
+    pub(crate) fn skip(&mut self, peer: NodeId) {
+        self.peers.remove(&peer);
     }
 
     /// Marks the peer to be asked again. It may have lost the position that it reported, and then no

@@ -34,6 +34,8 @@ pub struct Settings {
     pub ask_again_after: Duration,
     /// How long a node that is leaving must stay silent before its replicas move without its help.
     pub presumed_dead_after: Duration,
+    /// How long a peer must be dead before a group's other replicas exclude it. See `exclusion.rs`.
+    pub exclude_after: Duration,
     /// How long a node may be down before its replicas are rebuilt on other nodes.
     pub replace_after: Duration,
     /// How often a silent neighbour is sent the cluster map, and the coordinator is told of a long outage.
@@ -177,6 +179,7 @@ impl Default for Settings {
             busy_agents: 100,
             ask_again_after: Duration::from_millis(300),
             presumed_dead_after: Duration::from_secs(10),
+            exclude_after: Duration::from_millis(1500),
             replace_after: Duration::from_secs(600),
             introduction_interval: Duration::from_secs(3),
             search_interval: Duration::from_millis(100),

@@ -14,6 +14,7 @@ const BOUNDS: RecoveryModel = RecoveryModel {
     delayed: 0,
     epochs: 4,
     setbacks: false,
+    exclusions: 0,
     deaths: false,
     removal: true,
     removal_first: false,
@@ -113,6 +114,33 @@ fn news_of_a_removal_must_not_come_before_the_map() {
         model.talk(state, 0, &[2]);
         model.play(state, &[Campaign(2)]);
         model.talk(state, 2, &[0]);
+        assert_eq!(state.has_lost_nothing(), flaw.is_none());
+    }
+}
+
+/// Node 1 is rolled back to an exclusion that has ended, and recovers. Node 0 then commits with node 2 and
+/// loses its disk. If node 1 still vouched for it, it would not ask node 2.
+#[test]
+fn a_replica_stops_vouching_for_a_pledge_that_is_not_renewed() {
+    for flaw in [None, Some(Flaw::KeepVouching)] {
+        let model = RecoveryModel { epochs: 0, exclusions: 9, removal: false, flaw, ..BOUNDS };
+        let state = &mut model.init_states().remove(0);
+        let force = |state: &mut State, action| *state = model.next_state(state, action).unwrap();
+        force(state, Campaign(0));
+        model.exchange(state, &[0, 1, 2]);
+        let message = Message::Propose(Some(2));
+        let packet = Packet { from: 1, to: 0, epoch: 0, message, is_from_earlier_life: false };
+        model.play(state, &[Negotiate(packet, Fate::Arrives)]);
+        force(state, BackUp(1));
+        model.readmit(state, &[0, 1]);
+        force(state, RollBack(1));
+        model.exchange(state, &[0, 1, 2]);
+        force(state, Propose(0));
+        model.talk(state, 0, &[2]);
+        force(state, Wipe(0));
+        model.talk(state, 0, &[1]);
+        force(state, Campaign(1));
+        model.talk(state, 1, &[0]);
         assert_eq!(state.has_lost_nothing(), flaw.is_none());
     }
 }

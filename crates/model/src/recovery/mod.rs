@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `--epochs` | Replicas move, and a group that begins with one or two (`--replicas`) grows to three. |
 //! | `--setbacks` | A move or a growth is cancelled. |
+//! | `--exclusions` | Two replicas exclude a third, and readmit it, at any time and whether or not it is silent. |
 //! | `--deaths` | A node is presumed dead. A pair then replaces it without barriers. |
 //! | `--removal` | One node is removed by force, at any stage of a move. Its peers drop it from their recovery as each hears of that, its slot is refilled without barriers, and other moves may follow. |
 //!
@@ -26,10 +27,14 @@
 //! - A pair's node that was replaced without barriers, until the newcomer has recovered **and the old
 //!   node has the new map or has stopped for good**. Otherwise the other node can be rolled back, and
 //!   the two can serve as a second group.
+//! - A node that was removed by force, for as long as it vouches for a replica (see `exclusion.rs`).
 //!
 //! # What the model assumes about the node
 //!
 //! - A message that was addressed to an earlier incarnation of a replica is dropped.
+//! - An answer to a proposal is dropped if the proposer may have contradicted it since it asked.
+//! - A node that has left a group is not given a replica of it again while it still vouches in it. The real
+//!   coordinator first waits for the node to have the map in which it left.
 //! - A node never goes back to a map in which its replica was alone, or to any before it.
 //! - A node hears of a removal only once it has the configuration in which that happened. The real node
 //!   takes such news only if its map is as new as the sender's. That is the same, unless the operator
@@ -53,7 +58,8 @@ mod walk;
 use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
-use waypoint_map::{Arrival, Configuration, Stage};
+use waypoint_map::{Arrival, Configuration, NodeId, Stage};
+use waypoint_node::exclusion::Pact;
 
 use self::replica::{Context, Disk, Log, Message, Outcome, Replica, Role, node};
 
@@ -61,6 +67,8 @@ pub const ONE_LEADER: &str = "a term has one leader";
 pub const NOTHING_LOST: &str = "no committed entry is lost";
 pub const CAN_RECOVER: &str = "the group can always recover";
 pub const SURVIVES_ONE: &str = "the group can go on without any one node";
+
+pub const TWO_SUFFICE: &str = "two replicas that have excluded the third can restart without it";
 
 const NODES_MAX: usize = 5;
 
@@ -95,6 +103,9 @@ pub struct RecoveryModel {
     /// Whether a move may be cancelled.
     #[arg(long)]
     pub setbacks: bool,
+    /// How many proposals to exclude a replica, or to be released, may be sent.
+    #[arg(long, default_value_t = 0)]
+    pub exclusions: u8,
     /// Whether a node may be presumed dead.
     #[arg(long)]
     pub deaths: bool,
@@ -149,6 +160,18 @@ pub enum Flaw {
     BadDiskBesideTheReplaced,
     /// A node takes news of a removal from a peer whose map is newer than its own.
     RemovalAheadOfTheMap,
+    /// A replica takes Raft's messages from a node that it has excluded.
+    HearTheExcluded,
+    /// A replica vouches for a peer before it has reached the peer's term and position.
+    VouchWhileBehind,
+    /// A replica pledges before it has recovered.
+    PledgeWhileRecovering,
+    /// A restarted replica believes its own disk, which says that a node is excluded.
+    TrustOwnExclusion,
+    /// A restarted replica vouches for a peer that does not renew its pledge.
+    KeepVouching,
+    /// A replica takes an answer to a proposal that it has since contradicted.
+    LateAnswers,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -183,6 +206,7 @@ pub struct State {
     writes: u8,
     crashes: u8,
     bad_disks: u8,
+    proposals: u8,
     /// The fields from here on are history for the properties. This one is the term of each
     /// election won, sorted.
     elections: Vec<u8>,
@@ -206,6 +230,8 @@ pub enum Action {
     /// Delivers a delayed packet. A copy stays delayed, so it can arrive again.
     Deliver(Packet, Fate),
     Lose(Packet),
+    /// Sends a proposal to exclude a node, or to be released.
+    Negotiate(Packet, Fate),
     Crash(u8),
     BackUp(u8),
     Wipe(u8),
@@ -337,6 +363,10 @@ impl State {
         Some(Packet { from, to, epoch, message, is_from_earlier_life: false })
     }
 
+    fn vouches(&self, me: u8) -> bool {
+        self.at(me).exclusion.has_pledge()
+    }
+
     fn has_one_leader_a_term(&self) -> bool {
         self.elections.windows(2).all(|pair| pair[0] != pair[1])
     }
@@ -430,6 +460,7 @@ impl RecoveryModel {
             return;
         }
         let Packet { from, to, message, is_from_earlier_life, .. } = packet;
+        self.void_proposals(state, to, &message);
         // To the node, a packet from an earlier incarnation looks like a restart of its sender, and
         // so does the next packet from the current one.
         if is_from_earlier_life {
@@ -467,6 +498,81 @@ impl RecoveryModel {
         }
     }
 
+    /// Stands for the counts in the node's tickets. A proposal that is still on its way is marked as from
+    /// an earlier life, so that its answer is dropped.
+    fn void_proposals(&self, state: &mut State, me: u8, heard: &Message) {
+        let (pledges, refuses) = match heard {
+            _ if self.has(Flaw::LateAnswers) || state.proposals == 0 => return,
+            Message::Question => (true, true),
+            Message::Propose(wish) => (wish.is_some(), wish.is_none()),
+            _ => return,
+        };
+        for mut packet in std::mem::take(&mut state.delayed) {
+            let is_void = match packet.message {
+                Message::Pledge(_) | Message::Propose(Some(_)) => refuses,
+                Message::Refuse | Message::Propose(None) => pledges,
+                _ => false,
+            };
+            match packet.message {
+                Message::Propose(_) => packet.is_from_earlier_life |= is_void && packet.from == me,
+                _ if is_void && packet.to == me => continue,
+                _ => {}
+            }
+            state.delayed.insert(packet);
+        }
+    }
+
+    /// The proposals that a replica might send.
+    fn proposals(&self, state: &State, from: u8) -> Vec<Packet> {
+        let (sender, known) = (state.at(from), state.known_to(from));
+        let (exclusion, peers) = (&sender.exclusion, Vec::from_iter(known.members()));
+        let pacts = peers.iter().filter_map(|excluded| Pact::of(known, node(from), *excluded));
+        let pacts = pacts.filter(|pact| exclusion.may_enter(*pact) && !exclusion.has_pledge());
+        let wishes = pacts.map(|pact| (pact.ally, Some(pact.excluded.0 as u8)));
+        let is_awaited = |it: &&NodeId| **it != node(from) && exclusion.is_in_force();
+        let releases = peers.iter().filter(is_awaited).map(|peer| (*peer, None));
+        let packets = wishes.chain(releases).map(|(to, wish)| {
+            let (to, epoch, message) = (to.0 as u8, sender.disk.epoch, Message::Propose(wish));
+            Packet { from, to, epoch, message, is_from_earlier_life: false }
+        });
+        packets.filter(|_| sender.recovery.may_acknowledge()).collect()
+    }
+
+    /// These replicas ask each other to be released from any exclusion.
+    fn readmit(&self, state: &mut State, among: &[u8]) {
+        for (from, to) in among.iter().flat_map(|from| among.iter().map(move |to| (*from, *to))) {
+            if from != to && state.at(from).exclusion.is_in_force() {
+                let (epoch, message) = (state.at(from).disk.epoch, Message::Propose(None));
+                let packet = Packet { from, to, epoch, message, is_from_earlier_life: false };
+                self.send(state, packet, Fate::Arrives);
+            }
+        }
+    }
+
+    /// If two of three replicas vouch for each other, they need only each other, even if both restart.
+    fn two_suffice(&self, state: &State) -> bool {
+        let all: Vec<u8> = members(state.newest()).collect();
+        let vouches = |me: u8, peer: u8, third: u8| {
+            let exclusion = &state.at(me).exclusion;
+            state.known_to(me) == state.newest()
+                && exclusion.pact() == Some(Pact { ally: node(peer), excluded: node(third) })
+                && exclusion.promises.vouches
+        };
+        let [x, y, z] = all[..] else { return true };
+        let is_settled = state.newest().pending().is_none() && state.removed_member().is_none();
+        [(x, y, z), (y, z, x), (z, x, y)].into_iter().all(|(a, b, third)| {
+            if !is_settled || !vouches(a, b, third) || !vouches(b, a, third) {
+                return true;
+            }
+            let mut state = state.clone();
+            for me in [a, b] {
+                let disk = state.at(me).synced();
+                self.restart(&mut state, me, disk);
+            }
+            self.can_go_on(&state, &[a, b])
+        })
+    }
+
     fn talk(&self, state: &mut State, from: u8, among: &[u8]) {
         for to in among {
             if let Some(packet) = state.next_packet(from, *to) {
@@ -488,6 +594,7 @@ impl RecoveryModel {
             }
         }
         among.iter().for_each(|me| self.talk(&mut state, *me, among));
+        self.readmit(&mut state, among);
         let may_campaign = among.iter().copied().filter(|me| self.may_campaign(&state, *me));
         let Some(best) = may_campaign.max_by_key(|me| state.at(*me).last()) else { return false };
         while state.at(best).disk.term <= self.terms {
@@ -516,7 +623,8 @@ impl RecoveryModel {
     }
 
     /// A move must not use up the group's tolerance of one failure. This holds whenever all the voters
-    /// have recovered, which is how the real coordinator leaves them unless a node is down.
+    /// have recovered, which is how the real coordinator leaves them unless a node is down. An exclusion does
+    /// use it up.
     fn survives_one_failure(&self, state: &State) -> bool {
         let newest = state.newest();
         let voters = || members(newest).filter(|it| newest.learner() != Some(node(*it)));
@@ -527,6 +635,7 @@ impl RecoveryModel {
             || newest.replicas.len() < 3
             || state.removed_member().is_some()
             || !voters().all(has_recovered)
+            || voters().any(|it| state.at(it).exclusion.is_in_force())
             || voters().all(|it| self.can_go_on(state, &without(it)))
     }
 
@@ -542,7 +651,9 @@ impl RecoveryModel {
             return;
         }
         let size = newest.replicas.len();
-        if !self.removal_first || state.removed_member().is_none() {
+        if (!self.removal_first || state.removed_member().is_none())
+            && !state.vouches(state.spare())
+        {
             actions.extend((size < 3).then_some(Action::Grow));
             actions.extend(members(newest).filter(|_| size > 1).map(Action::Move));
         }
@@ -589,6 +700,7 @@ impl RecoveryModel {
             counts(state.removed_member(), Flaw::BadDiskBesideTheRemoved),
             counts(state.refilling, refill_flaw),
             counts(state.replaced, Flaw::BadDiskBesideTheReplaced),
+            state.removed.filter(|it| state.vouches(*it)),
         ];
         state.newest().replicas != [node(me)] && bad.into_iter().flatten().all(|it| it == me)
     }
@@ -610,14 +722,16 @@ impl RecoveryModel {
         if state.bad_disks >= self.bad_disks || is_like_the_first {
             return;
         }
-        if self.rollbacks && self.epochs == 0 && state.backup.is_none() {
+        if self.rollbacks && (self.epochs == 0 || self.exclusions > 0) && state.backup.is_none() {
             actions.push(Action::BackUp(me));
         }
         if !self.may_be_bad(state, me) {
             return;
         }
         match (&state.backup, self.oldest_epoch(state, me)) {
-            (Some((of, _)), _) if *of == me => actions.push(Action::RollBack(me)),
+            (Some((of, disk)), oldest) if *of == me && disk.epoch >= oldest => {
+                actions.push(Action::RollBack(me))
+            }
             (_, oldest) if self.rollbacks && self.epochs > 0 => {
                 actions.extend(state.rollbacks(me, oldest))
             }
@@ -656,6 +770,7 @@ impl Model for RecoveryModel {
             writes: 0,
             crashes: 0,
             bad_disks: 0,
+            proposals: 0,
             elections: Vec::new(),
             committed: Log::new(),
             has_forked: false,
@@ -699,6 +814,11 @@ impl Model for RecoveryModel {
             for packet in state.peers(me).into_iter().filter_map(|to| state.next_packet(me, to)) {
                 actions.extend(fates.iter().map(|fate| Action::Send(packet.clone(), *fate)));
             }
+            if state.proposals < self.exclusions {
+                for packet in self.proposals(state, me) {
+                    actions.extend(fates.iter().map(|it| Action::Negotiate(packet.clone(), *it)));
+                }
+            }
             let newer = replica.disk.epoch + 1..state.configurations.len() as u8;
             let newer = newer.filter(|epoch| state.is_worth_adopting(me, *epoch));
             actions.extend(newer.map(|epoch| Action::Adopt(me, epoch)));
@@ -724,6 +844,10 @@ impl Model for RecoveryModel {
                 state.at_mut(me).propose();
             }
             Action::Send(packet, fate) | Action::Deliver(packet, fate) => {
+                self.send(&mut state, packet, fate);
+            }
+            Action::Negotiate(packet, fate) => {
+                state.proposals += 1;
                 self.send(&mut state, packet, fate);
             }
             Action::Lose(packet) => state.delayed.retain(|other| *other != packet),
@@ -775,6 +899,7 @@ impl Model for RecoveryModel {
             Property::always(NOTHING_LOST, |_, state: &State| state.has_lost_nothing()),
             Property::always(CAN_RECOVER, RecoveryModel::can_recover),
             Property::always(SURVIVES_ONE, RecoveryModel::survives_one_failure),
+            Property::always(TWO_SUFFICE, RecoveryModel::two_suffice),
         ]
     }
 }

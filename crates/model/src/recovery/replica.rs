@@ -2,6 +2,7 @@
 //! node's replica does.
 
 use waypoint_map::{Configuration, NodeId};
+use waypoint_node::exclusion::{Exclusion, Pact, Pledge, Promises, Stance};
 use waypoint_node::recovery::{Answer, Position, Recovery};
 
 use super::{Flaw, NODES_MAX};
@@ -18,6 +19,8 @@ pub struct Disk {
     pub term: u8,
     pub vote: Option<u8>,
     pub log: Log,
+    /// Up to date only in a copy of the disk. A running replica has them in its `exclusion`.
+    pub promises: Promises,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,7 +36,12 @@ pub enum Message {
     Answer {
         term: u8,
         last: Position,
+        stance: Stance,
     },
+    /// The receiver may agree or not, so the model chooses: with no node, it refuses.
+    Propose(Option<u8>),
+    Pledge(Pledge),
+    Refuse,
     WantVote {
         term: u8,
         last: Position,
@@ -68,6 +76,7 @@ pub struct Replica {
     unsynced: usize,
     pub role: Role,
     pub recovery: Recovery,
+    pub exclusion: Exclusion,
     /// Which nodes have voted for this candidate.
     votes: [bool; NODES_MAX],
     /// How much of this leader's log each voter has acknowledged, or 0 if that much is committed.
@@ -131,10 +140,11 @@ pub fn node(replica: u8) -> NodeId {
 }
 
 impl Replica {
-    pub fn recovered(me: u8, disk: Disk) -> Replica {
+    pub fn recovered(me: u8, mut disk: Disk) -> Replica {
+        let exclusion = Exclusion::new(std::mem::take(&mut disk.promises));
         let (role, recovery) = (Role::Follower, Recovery::new([]));
         let (votes, matched) = Default::default();
-        Replica { me, disk, unsynced: 0, role, recovery, votes, matched, barrier: 0 }
+        Replica { me, disk, unsynced: 0, role, recovery, exclusion, votes, matched, barrier: 0 }
     }
 
     pub fn start(me: u8, disk: Disk, context: Context<'_>) -> Replica {
@@ -150,6 +160,7 @@ impl Replica {
         }
         let was_alone = earlier.recovery_peers(self.me, self.disk.removed).next().is_none();
         (self.disk.epoch, self.unsynced) = (epoch, 0);
+        self.exclusion = Exclusion::new(self.exclusion.promises.clone());
         self.disk.removed.take_if(|it| !context.configuration.has_member(node(*it)));
         if !self.recovery.is_done() || was_alone {
             self.recovery = context.new_recovery(self.me, self.disk.removed);
@@ -204,7 +215,7 @@ impl Replica {
     }
 
     pub fn synced(&self) -> Disk {
-        let mut disk = self.disk.clone();
+        let mut disk = Disk { promises: self.exclusion.promises.clone(), ..self.disk.clone() };
         disk.log.truncate(disk.log.len() - self.unsynced);
         disk
     }
@@ -234,10 +245,24 @@ impl Replica {
                 let may_lead =
                     !context.is_learner(self.me) || flaw == Some(Flaw::LearnerSetsTheTarget);
                 let last = if may_lead { self.last() } else { Position::default() };
-                Outcome::Reply(Message::Answer { term: self.disk.term, last })
+                let stance = self.exclusion.stance_towards(node(from), context.is_learner(self.me));
+                Outcome::Reply(Message::Answer { term: self.disk.term, last, stance })
             }
-            Message::Answer { term, last } => self.handle_answer(from, term, last, flaw),
+            Message::Answer { term, last, stance } => {
+                self.handle_stance(from, stance, flaw);
+                self.handle_answer(from, term, last, flaw)
+            }
             _ if self.disk.removed == Some(from) => Outcome::Nothing,
+            Message::Propose(wish) => self.handle_proposal(from, wish.map(node), context),
+            Message::Pledge(pledge) => {
+                self.exclusion.handle_pledge(node(from), pledge);
+                Outcome::Nothing
+            }
+            Message::Refuse => {
+                self.exclusion.handle_refusal(node(from));
+                Outcome::Nothing
+            }
+            _ if from != self.me && self.ignores(from, context) => Outcome::Nothing,
             _ if from != self.me && !self.recovery.may_acknowledge() => Outcome::Nothing,
             Message::WantVote { term, last } => self.handle_want_vote(from, term, last, flaw),
             Message::Vote { term } if self.is(Role::Candidate, term) => {
@@ -253,7 +278,56 @@ impl Replica {
         };
         self.recovery.handle_own_position(self.last());
         self.propose_barrier(context);
+        self.advance_exclusion(context);
         outcome
+    }
+
+    fn ignores(&self, peer: u8, Context { configuration, flaw }: Context<'_>) -> bool {
+        match flaw {
+            Some(Flaw::HearTheExcluded) => false,
+            _ => self.exclusion.ignores(node(peer), configuration),
+        }
+    }
+
+    fn handle_proposal(&mut self, from: u8, wish: Option<NodeId>, context: Context<'_>) -> Outcome {
+        let flaw = context.flaw;
+        let Some(excluded) = wish else {
+            self.exclusion.refuse(node(from));
+            return Outcome::Reply(Message::Refuse);
+        };
+        let has_recovered = self.recovery.is_done() || flaw == Some(Flaw::PledgeWhileRecovering);
+        let pact = Pact { ally: node(from), excluded };
+        if !has_recovered || !self.exclusion.may_enter(pact) {
+            return Outcome::Nothing;
+        }
+        self.exclusion.enter(pact);
+        let (term, position) = match flaw {
+            Some(Flaw::VouchWhileBehind) => Default::default(),
+            _ => (self.disk.term.into(), self.last()),
+        };
+        Outcome::Reply(Message::Pledge(Pledge { excluded, term, position }))
+    }
+
+    fn handle_stance(&mut self, from: u8, mut stance: Stance, flaw: Option<Flaw>) {
+        match flaw {
+            Some(Flaw::KeepVouching) if !stance.vouches => return,
+            Some(Flaw::TrustOwnExclusion) if self.exclusion.is_in_force() => {
+                stance = self.exclusion.stance_towards(node(from), false);
+            }
+            _ => {}
+        }
+        self.exclusion.handle_stance(node(from), stance, &mut self.recovery);
+    }
+
+    fn advance_exclusion(&mut self, context: Context<'_>) {
+        let is_peer =
+            |it: &NodeId| *it != node(self.me) && self.disk.removed.map(node) != Some(*it);
+        if self.exclusion.is_in_force() && self.recovery.may_acknowledge() {
+            let peers: Vec<NodeId> = context.configuration.members().filter(is_peer).collect();
+            // The promises are written after the log, and synced with it.
+            self.unsynced = 0;
+            self.exclusion.advance(self.disk.term.into(), self.last(), &peers);
+        }
     }
 
     fn count_vote(&mut self, from: u8, context: Context<'_>) -> Outcome {

@@ -367,6 +367,10 @@ impl Peers {
             return self.local.push_back(item);
         }
         let (bytes, bytes_max) = (item.estimated_bytes(), self.settings.peer_flight_bytes_max);
+        if let Some(group) = item.recovering_group().filter(|_| !self.is_alive(to)) {
+            let is_alive = |id| self.neighbours.get(id).is_some_and(|it| it.confirmed_at.is_some());
+            self.overlay.send_through_group(group, is_alive, to, &item, &mut self.outbox);
+        }
         if !item.is_append() {
             let lane = item.lane(bytes, self.settings.bulk_bytes_min);
             self.overlay.send(to, lane, item, bytes, &mut self.outbox);

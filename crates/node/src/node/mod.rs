@@ -396,7 +396,7 @@ impl Node {
             map_version: self.topology.map.version,
             replicas: self.scheduler.ids().count() as u64,
             recovering: self.count_recovering(),
-            unsettled: self.scheduler.recovering().map(GroupId::place).collect(),
+            unsettled: self.unsettled_groups(),
             led: led.filter_map(|id| self.scheduler.lock(*id)?.led_place()).collect(),
             counters: self.counters,
             programs: self.code.programs().len() as u64,
@@ -407,6 +407,19 @@ impl Node {
             is_stopping: self.stopping.is_some(),
             release: self.release.clone(),
         }
+    }
+
+    /// The groups whose replicas here cannot go on without some peer, because they have yet to recover, or
+    /// are bound by an exclusion to an ally that is down.
+    fn unsettled_groups(&self) -> Vec<PlaceId> {
+        let is_dead = |node| !self.peers.is_alive(node);
+        let is_bound =
+            |id: &GroupId| self.scheduler.lock(*id).is_some_and(|it| it.allies().any(is_dead));
+        let mut groups: BTreeSet<GroupId> = self.scheduler.recovering().collect();
+        if self.peers.neighbours().any(is_dead) {
+            groups.extend(self.scheduler.ids().filter(is_bound));
+        }
+        groups.into_iter().map(GroupId::place).collect()
     }
 
     /// Reads the index of the last entry that this node's replica has applied, and the state after it.

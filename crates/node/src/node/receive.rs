@@ -120,8 +120,11 @@ impl Node {
                 self.scheduler.post(group, Input::Question { from, epoch, nonce });
             }
             Item::Answer { nonce, .. } if nonce != self.peers.incarnation() => {}
-            Item::Answer { group, epoch, answer, .. } => {
-                self.scheduler.post(group, Input::Answer { from, epoch, answer });
+            Item::Answer { group, epoch, answer, stance, .. } => {
+                self.scheduler.post(group, Input::Answer { from, epoch, answer, stance });
+            }
+            Item::Exclusion { group, epoch, message } => {
+                self.scheduler.post(group, Input::Exclusion { from, epoch, message });
             }
             Item::Place { message, .. }
                 if self.topology.directory.listing(message.from).is_none() => {}

@@ -17,6 +17,7 @@ use waypoint_place::Moment;
 use super::raft::Raft;
 use super::slots::Slots;
 use super::view::View;
+use crate::exclusion::Exclusion;
 use crate::random::Random;
 use crate::recovery::Recovery;
 use crate::timers::backoff;
@@ -51,14 +52,19 @@ impl Election {
         view: &View,
         raft: &mut Raft,
         slots: &Slots,
-        recovery: &Recovery,
+        (recovery, exclusion): (&Recovery, &Exclusion),
     ) -> Option<Moment> {
-        self.check_quorum(view, raft, slots);
+        let is_ignored = |node| node != view.me && exclusion.ignores(node, &slots.configuration);
+        let counts = |node| view.is_alive(node) && !is_ignored(node);
+        self.check_quorum(view, raft, should_step_down(view, slots, counts));
+        if let Some(leader) = raft.leader().filter(|leader| is_ignored(*leader)) {
+            raft.forget_leader_if(leader);
+        }
         if living_leader(view, raft).is_some()
             || !recovery.is_done()
             || slots.configuration.learner() == Some(view.me)
             || view.node(view.me).is_disk_hung
-            || !slots.has_quorum(|node| view.is_alive(node))
+            || !slots.has_quorum(counts)
         {
             (self.campaign_at, self.failures) = (None, 0);
             return self.step_down_at;
@@ -101,9 +107,9 @@ impl Election {
 
     /// Steps down if necessary, but only after a delay, because a broken connection usually comes back
     /// at once.
-    fn check_quorum(&mut self, view: &View, raft: &mut Raft, slots: &Slots) {
+    fn check_quorum(&mut self, view: &View, raft: &mut Raft, should_step_down: bool) {
         let step_down_at = self.step_down_at.take();
-        if !raft.is_leader() || !should_step_down(view, slots) {
+        if !raft.is_leader() || !should_step_down {
             return;
         }
         match step_down_at.unwrap_or(view.now + view.settings.dead_after) {
@@ -147,10 +153,10 @@ pub struct Candidate {
     pub last: Position,
 }
 
-fn should_step_down(view: &View, slots: &Slots) -> bool {
+fn should_step_down(view: &View, slots: &Slots, counts: impl Fn(NodeId) -> bool) -> bool {
     match view.node(view.me).is_disk_hung {
         // When all the disks have hung together, an election would only add to the delay.
-        true => slots.has_quorum(|node| view.is_alive(node) && !view.node(node).is_disk_hung),
-        false => !slots.has_quorum(|node| view.is_alive(node)),
+        true => slots.has_quorum(|node| counts(node) && !view.node(node).is_disk_hung),
+        false => !slots.has_quorum(counts),
     }
 }

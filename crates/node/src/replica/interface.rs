@@ -11,11 +11,12 @@ use waypoint_place::{
 };
 
 use crate::disk::{GroupId, Write};
+use crate::exclusion::Stance;
 use crate::job::{Decoded, Origin, Purpose, Work};
-use crate::packet::{Call, Item, RaftMessage, Snapshot};
+use crate::packet::{Call, ExclusionMessage, Item, RaftMessage, Snapshot};
 use crate::recovery::Answer;
 
-/// The first seven variants come from other nodes, and [`Item`] explains them.
+/// The first eight variants come from other nodes, and [`Item`] explains them.
 pub enum Input {
     /// The message must have been addressed to this incarnation of the node.
     Raft {
@@ -35,6 +36,12 @@ pub enum Input {
         from: NodeId,
         epoch: u64,
         answer: Answer,
+        stance: Stance,
+    },
+    Exclusion {
+        from: NodeId,
+        epoch: u64,
+        message: ExclusionMessage,
     },
     Message {
         from: NodeId,

@@ -25,6 +25,7 @@ impl Replica {
         let earlier = std::mem::replace(&mut self.slots, slots);
         if self.slots.configuration.epoch != earlier.configuration.epoch {
             self.enter_epoch(view);
+            self.restart_talks();
         } else if self.slots.recovery_peers == earlier.recovery_peers {
             return false;
         }

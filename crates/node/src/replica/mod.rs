@@ -22,6 +22,7 @@ mod lazy_follower;
 mod log;
 mod membership;
 mod raft;
+mod readmission;
 mod receive;
 mod slots;
 mod tenure;
@@ -45,12 +46,14 @@ use self::interface::OutputQueue;
 pub use self::interface::{Event, Input, Output, Permit, RunSummary, Totals};
 use self::lazy_follower::LazyFollower;
 use self::raft::{HardState, Outgoing, Raft};
+use self::readmission::Talks;
 use self::slots::Slots;
 use self::tenure::Tenure;
 use self::transfer::{Transfer, fit_to_lead};
 pub use self::view::{Pressure, View};
 use crate::balance::{self, Lead};
 use crate::disk::{Entry, GroupId, Room, StoredGroup, Write};
+use crate::exclusion::Exclusion;
 use crate::job::Decoded;
 use crate::metrics::{LedPlace, PlaceMetrics};
 use crate::packet::Item;
@@ -74,6 +77,9 @@ pub struct Replica {
     recovery: Recovery,
     /// When to next ask the peers whose answers recovery still needs.
     ask_at: Moment,
+    opened_at: Moment,
+    exclusion: Exclusion,
+    talks: Talks,
     /// The barrier that this replica last proposed in its epoch.
     barrier: Option<Position>,
 
@@ -142,7 +148,10 @@ impl Replica {
             tenure: None,
             recovery: Recovery::new(to_ask.iter().copied()),
             ask_at: view.now,
+            exclusion: Exclusion::new(stored.exclusion.clone()),
+            talks: Talks::new(stored.exclusion.clone()),
             barrier: None,
+            opened_at: view.now,
             questions: Vec::new(),
             askers: BTreeSet::new(),
             announced: None,
@@ -157,7 +166,8 @@ impl Replica {
     pub fn advance(&mut self, view: &View) -> RunSummary {
         self.recovery.handle_own_position(self.raft.last_position());
         let recovery = self.ask_peers(view);
-        let election = self.election.advance(view, &mut self.raft, &self.slots, &self.recovery);
+        let standing = (&self.recovery, &self.exclusion);
+        let election = self.election.advance(view, &mut self.raft, &self.slots, standing);
         self.end_tenure_if_deposed(view);
         let Replica { raft, outputs, slots, tenure, .. } = self;
         let transfer = self.transfer.advance(view, raft, outputs, slots, tenure.is_some());
@@ -176,13 +186,14 @@ impl Replica {
             self.checkpoints.advance(view, &mut self.outputs, &mut self.place, applied);
         self.trim(self.raft.held_by_all());
         self.announce_leader(view);
+        let exclusion = self.advance_exclusion(view);
         self.answer_questions(view);
         self.outputs.return_unused_permits();
 
         let more = self.raft.has_ready().then_some(view.now);
         let deadlines = [recovery, election, transfer, tick, turn, followers, checkpoint, more];
         RunSummary {
-            deadline: deadlines.into_iter().flatten().min(),
+            deadline: deadlines.into_iter().flatten().chain(exclusion).min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),
             has_backlog: turn.is_some_and(|due| due <= view.now),
             leading_term: self.leading_term(),
@@ -210,16 +221,20 @@ impl Replica {
         self.end_tenure_if_deposed(view);
     }
 
-    /// Asks the living peers for the answers that recovery needs, and returns when to ask again.
+    /// Asks the peers for the answers that recovery needs, and returns when to ask again. A peer that
+    /// stays dead is asked too, if another peer can pass the question on.
     fn ask_peers(&mut self, view: &View) -> Option<Moment> {
+        let has_relay = self.slots.recovery_peers.iter().any(|node| view.is_alive(*node));
+        let may_answer = |node| view.is_alive(node) || (has_relay && !view.node(node).is_disk_hung);
         let is_wanted =
-            |node: &&NodeId| self.recovery.wants_answer_from(**node) && view.is_alive(**node);
+            |node: &&NodeId| self.recovery.wants_answer_from(**node) && may_answer(**node);
+        let is_connecting = view.now.since(self.opened_at) < view.settings.dead_after;
         let mut peers = self.slots.recovery_peers.iter().filter(is_wanted).peekable();
         peers.peek()?;
         if self.ask_at <= view.now {
             self.ask_at = view.now + view.settings.ask_again_after;
             let (group, epoch) = (self.outputs.group, self.outputs.epoch);
-            for peer in peers {
+            for peer in peers.filter(|peer| view.is_alive(**peer) || !is_connecting) {
                 let question = Item::Question { group, epoch, nonce: view.incarnation };
                 self.outputs.push(Output::Send(*peer, question));
             }
@@ -235,12 +250,15 @@ impl Replica {
             let answer = match question {
                 Question::Recovery { epoch, nonce } if epoch == self.outputs.epoch => {
                     // A learner cannot lead, so a peer might never be able to catch up with it.
-                    let position = match self.slots.configuration.learner() == Some(view.me) {
+                    let is_learner = self.slots.configuration.learner() == Some(view.me);
+                    let position = match is_learner {
                         true => Position::default(),
                         false => self.raft.last_position(),
                     };
                     let answer = Answer { term: self.raft.term(), position };
-                    Item::Answer { group: self.outputs.group, epoch, nonce, answer }
+                    let stance = self.exclusion.stance_towards(from, is_learner);
+                    self.talks.void_proposals();
+                    Item::Answer { group: self.outputs.group, epoch, nonce, answer, stance }
                 }
                 Question::Receipt(number) if !is_busy => Item::Receipt(number),
                 // The sender will ask again.

@@ -16,7 +16,11 @@ impl Replica {
     /// Call [`Replica::advance`] after any number of inputs.
     pub fn handle(&mut self, view: &View, input: Input) {
         match input {
-            Input::Raft { epoch, .. } if epoch != self.outputs.epoch => {}
+            Input::Raft { epoch, .. }
+            | Input::Answer { epoch, .. }
+            | Input::Exclusion { epoch, .. }
+                if epoch != self.outputs.epoch => {}
+            Input::Exclusion { from, message, .. } => self.handle_exclusion(view, from, message),
             Input::Raft { from, term, message, clock, .. } => {
                 self.handle_raft(view, from, term, message, clock);
             }
@@ -24,11 +28,10 @@ impl Replica {
                 self.expect_progress(from);
                 self.questions.push((from, Question::Recovery { epoch, nonce }));
             }
-            Input::Answer { from, epoch, answer } => {
-                if epoch == self.outputs.epoch
-                    && answer.term < NUMBER_MAX
-                    && let Some(term) = self.recovery.handle_answer(from, answer)
-                {
+            Input::Answer { answer, .. } if answer.term >= NUMBER_MAX => {}
+            Input::Answer { from, answer, stance, .. } => {
+                self.exclusion.handle_stance(from, stance, &mut self.recovery);
+                if let Some(term) = self.recovery.handle_answer(from, answer) {
                     self.raft.take_term_as_voted(term);
                 }
             }
@@ -64,6 +67,7 @@ impl Replica {
             Input::PeerRevived(peer) => {
                 self.expect_progress(peer);
                 self.ask_at = view.now;
+                self.talks.ask_now();
             }
             Input::Rerouted(places) => {
                 places.iter().for_each(|place| self.place.handle_rerouted(view.context(), *place));
@@ -139,7 +143,7 @@ impl Replica {
         message: RaftMessage,
         clock: Option<Timestamp>,
     ) {
-        if !self.slots.trusted_peers.contains(&from)
+        if !self.listens_to(from)
             || !self.recovery.may_acknowledge()
             || !self.raft.is_possible(term, &message)
             || !has_readable_records(&message)
@@ -230,7 +234,7 @@ impl Replica {
         if let Some(decoded) = decoded
             && origin.incarnation == view.node(origin.node).incarnation
             && origin.epoch == self.outputs.epoch
-            && self.slots.trusted_peers.contains(&origin.node)
+            && self.listens_to(origin.node)
             && decoded.programs.iter().all(|hash| view.has_program(*hash))
             && self.raft.handle_snapshot(origin.node, origin.term, decoded.position)
         {

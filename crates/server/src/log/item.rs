@@ -24,6 +24,7 @@ pub enum Key {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Part {
     HardState,
+    Exclusion,
     Checkpoint,
     Entry(u64),
 }
@@ -71,6 +72,9 @@ fn add(draft: &mut Draft, write: &Write) {
             draft.remove(Key::entry(group, 0), Key::entry(group, last));
             draft.put(Key::Group(group, Part::Checkpoint), &(index, term), data);
         }
+        Write::Exclusion { group, ref promises } => {
+            draft.put(Key::Group(group, Part::Exclusion), promises, &Bytes::new());
+        }
         Write::DropGroup { group } => {
             draft.remove(Key::Group(group, Part::HardState), Key::entry(group, u64::MAX));
         }
@@ -92,6 +96,7 @@ pub fn stored_of(items: BTreeMap<Key, Bytes>) -> Option<Stored> {
         };
         match part {
             Part::HardState => (group.term, group.vote, group.commit) = split(&value)?.0,
+            Part::Exclusion => group.exclusion = split(&value)?.0,
             Part::Checkpoint => {
                 let ((index, term), data) = split(&value)?;
                 group.checkpoint = Some(Checkpoint { index, term, data });

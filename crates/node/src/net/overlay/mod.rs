@@ -14,7 +14,8 @@
 //!   size until the usual path works again.
 //!
 //! An answer returns along the path that its question took, because that path is known to work. The
-//! traffic between a group's replicas never uses the overlay.
+//! traffic between a group's replicas never uses the overlay, except that a recovery question and its
+//! answer go through the group's other members if the two ends do not hear each other.
 
 mod grid;
 mod relays;
@@ -35,6 +36,7 @@ use self::relays::{Relays, Volume};
 use self::search::{Searches, Watch};
 use super::outbox::Outbox;
 use super::table::NodeTable;
+use crate::disk::GroupId;
 use crate::packet::{Item, Lane, Path, Routed};
 use crate::settings::Settings;
 
@@ -160,6 +162,21 @@ impl Overlay {
         }
     }
 
+    /// Sends a copy of a small item through each living member of the group.
+    pub fn send_through_group(
+        &self,
+        group: GroupId,
+        is_alive: impl Fn(NodeId) -> bool,
+        to: NodeId,
+        item: &Item,
+        outbox: &mut Outbox,
+    ) {
+        for via in self.map.members(group.place()).filter(|node| is_alive(*node)) {
+            let path = Path::direct(self.me, to).via([Some(via), None]);
+            self.send_along(path, Lane::Control, item.clone(), 0, outbox);
+        }
+    }
+
     /// Chooses the paths of this round's items.
     pub fn route(&mut self, now: Moment, outbox: &mut Outbox) {
         let mut unrouted = take(&mut self.unrouted);
@@ -245,7 +262,8 @@ impl Overlay {
                 self.relays.note_forwarded(now, by, next);
             }
             let bytes = routed.item.estimated_bytes();
-            outbox.push_routed(next, Lane::Normal, routed, bytes);
+            let lane = routed.item.recovering_group().map_or(Lane::Normal, |_| Lane::Control);
+            outbox.push_routed(next, lane, routed, bytes);
             return None;
         }
         match routed.item {
@@ -256,6 +274,7 @@ impl Overlay {
                 outbox.open(node, Lane::Normal);
                 return Some(routed);
             }
+            Item::Question { .. } | Item::Answer { .. } => return Some(routed),
             _ => {
                 self.hear(now, path.from, role(&routed.item)?, Some(path));
                 return Some(routed);

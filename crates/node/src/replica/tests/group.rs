@@ -17,7 +17,7 @@ use waypoint_place::{Command, Moment, PlaceId};
 
 use crate::disk::{Entry, Stored, Write};
 use crate::job::{Done, Job};
-use crate::packet::{Call, Item, RaftMessage};
+use crate::packet::{Call, ExclusionMessage, Item, RaftMessage};
 use crate::replica::{Input, Output, Replica, RunSummary, View};
 use crate::request_id::RequestId;
 use crate::settings::Settings;
@@ -158,6 +158,14 @@ impl Group {
         let call = Call { incarnation: Incarnation::default(), id: RequestId(self.calls) };
         let command = Command::CreateTable(format!("table-{}", self.calls).into());
         self.give(node, Input::Command { from: NodeId(node), call, at: PLACE, command });
+    }
+
+    /// Sends a write to every node, and returns whether one of them confirms it within a second.
+    pub fn confirms_a_write(&mut self) -> bool {
+        self.skip();
+        self.running().into_iter().for_each(|node| self.write(node.0));
+        self.run_for(1000);
+        take(&mut self.transcript).contains("confirms write")
     }
 
     /// Calls a method of the node's replica, as its node would.
@@ -302,9 +310,14 @@ impl Group {
             Item::Question { epoch, nonce, .. } => {
                 ("recovery question".to_owned(), Input::Question { from, epoch, nonce })
             }
-            Item::Answer { epoch, answer, .. } => {
+            Item::Answer { epoch, answer, stance, .. } => {
                 let text = format!("term {}, log ends at {}", answer.term, at(answer.position));
-                (text, Input::Answer { from, epoch, answer })
+                let vouched = stance.excluded.filter(|_| stance.vouches);
+                let more = vouched.map(|node| format!(", you had excluded {node}"));
+                (text + &more.unwrap_or_default(), Input::Answer { from, epoch, answer, stance })
+            }
+            Item::Exclusion { epoch, message, .. } => {
+                (describe_exclusion(message), Input::Exclusion { from, epoch, message })
             }
             Item::Receipt(_) => ("receipt".to_owned(), Input::SnapshotSettled(from)),
             Item::Reply { call, .. } => {
@@ -339,7 +352,21 @@ fn describe_write(write: &Write) -> String {
         Write::HardState { term, vote: Some(vote), .. } => format!("term {term}, vote for {vote}"),
         Write::HardState { term, .. } => format!("term {term}"),
         Write::Checkpoint { term, index, .. } => format!("a checkpoint at {term}.{index}"),
+        Write::Exclusion { promises, .. } => match promises.pacts.first() {
+            Some(pact) if promises.vouches => format!("that it vouches for {}", pact.ally),
+            Some(pact) => format!("that it listens only to {}", pact.ally),
+            None => "that it listens to all".to_owned(),
+        },
         other => format!("{other:?}"),
+    }
+}
+
+fn describe_exclusion(message: ExclusionMessage) -> String {
+    match message {
+        ExclusionMessage::Propose(_, Some(node)) => format!("exclude {node}?"),
+        ExclusionMessage::Propose(_, None) => "release me".to_owned(),
+        ExclusionMessage::Pledge(_, it) => format!("pledge, log ends at {}", at(it.position)),
+        ExclusionMessage::Refuse(..) => "refusal".to_owned(),
     }
 }
 

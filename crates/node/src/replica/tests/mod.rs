@@ -2,6 +2,7 @@
 //! everything that the replicas say and write in it. `group.rs` explains the notation.
 
 mod elections;
+mod exclusion;
 mod group;
 mod membership;
 mod recovery;

@@ -1,0 +1,187 @@
+//! When a replica excludes a peer, and when it readmits one. `exclusion.rs` has the protocol, and safety
+//! depends on none of the timing here.
+//!
+//! A replica proposes to exclude a peer that has been dead for a moment, if the other one is alive. That one
+//! agrees only if it misses the same peer, so one broken link excludes nobody. The exclusion ends as soon as
+//! either of them hears the peer again, or the peer leaves the group.
+
+use waypoint_map::NodeId;
+use waypoint_place::Moment;
+
+use super::Replica;
+use super::interface::Output;
+use super::view::View;
+use crate::disk::Write;
+use crate::exclusion::{Exclusion, Pact, Pledge, Promises};
+use crate::packet::{ExclusionMessage, Item, Ticket};
+use crate::timers::backoff;
+
+/// A replica's progress in agreeing on an exclusion with its peers.
+#[derive(Default)]
+pub struct Talks {
+    /// The promises, as last written.
+    written: Promises,
+    /// How many pledges and refusals the replica has given. Each proposal carries the counts, and its
+    /// answer returns them.
+    pledges: u64,
+    refusals: u64,
+    /// The peer that was the first to die, and since when it has been dead.
+    missing: Option<(NodeId, Moment)>,
+    /// The pact that this replica wants.
+    wish: Option<Pact>,
+    ask_at: Moment,
+    times_asked: u32,
+    /// The answers that wait until the promises in them have been handed to the disk.
+    answers: Vec<(NodeId, ExclusionMessage)>,
+}
+
+impl Talks {
+    pub fn new(written: Promises) -> Talks {
+        Talks { written, ..Talks::default() }
+    }
+
+    pub fn ask_now(&mut self) {
+        (self.ask_at, self.times_asked) = Default::default();
+    }
+
+    /// Makes the answers to all proposals so far count for nothing.
+    pub fn void_proposals(&mut self) {
+        (self.pledges, self.refusals) = (self.pledges + 1, self.refusals + 1);
+    }
+}
+
+impl Replica {
+    /// Whether Raft may see the node's messages.
+    pub(super) fn listens_to(&self, node: NodeId) -> bool {
+        self.slots.trusted_peers.contains(&node)
+            && !self.exclusion.ignores(node, &self.slots.configuration)
+    }
+
+    /// The members whose consent this replica needs before it listens to any other.
+    pub fn allies(&self) -> impl Iterator<Item = NodeId> {
+        let allies = self.exclusion.promises.pacts.iter().map(|pact| pact.ally);
+        allies.filter(|ally| self.slots.trusted_peers.contains(ally))
+    }
+
+    pub(super) fn restart_talks(&mut self) {
+        self.exclusion = Exclusion::new(self.exclusion.promises.clone());
+        self.talks.answers.clear();
+        self.talks.ask_now();
+    }
+
+    /// Decides which peer should be excluded, and returns when that may change by itself. There is no
+    /// need to wait if another replica has waited, and has `proposed` the same peer.
+    fn update_wish(&mut self, view: &View, proposed: Option<NodeId>) -> Option<Moment> {
+        let (talks, configuration) = (&mut self.talks, &self.slots.configuration);
+        let pact_without = |node: NodeId| {
+            let is_trusted = |node| self.slots.trusted_peers.contains(&node);
+            let pact = Pact::of(configuration, view.me, node)?;
+            (!view.is_alive(node) && is_trusted(node) && is_trusted(pact.ally)).then_some(pact)
+        };
+        let mut missing = configuration.replicas.iter().filter_map(|node| pact_without(*node));
+        let missing = missing.find(|pact| view.is_alive(pact.ally));
+        let earlier = talks.missing.filter(|(node, _)| pact_without(*node).is_some());
+        let is_the_same = |(node, _): &(NodeId, _)| missing.is_none_or(|it| it.excluded == *node);
+        talks.missing = earlier.filter(is_the_same).or(missing.map(|it| (it.excluded, view.now)));
+        let due = talks.missing.map(|(_, since)| since + view.settings.exclude_after);
+        let is_due = |pact: &Pact| proposed == Some(pact.excluded) || due <= Some(view.now);
+        let wish = match self.exclusion.is_in_force() {
+            true => self.exclusion.pact().filter(|it| pact_without(it.excluded) == Some(*it)),
+            false => missing.filter(is_due),
+        };
+        if std::mem::replace(&mut talks.wish, wish) != wish {
+            talks.ask_now();
+        }
+        due.filter(|due| view.now < *due)
+    }
+
+    pub(super) fn handle_exclusion(&mut self, view: &View, from: NodeId, it: ExclusionMessage) {
+        if !self.slots.trusted_peers.contains(&from) {
+            return;
+        }
+        if let ExclusionMessage::Propose(_, proposed) = it {
+            self.update_wish(view, proposed);
+        }
+        let talks = &mut self.talks;
+        let is_mine = |ticket: Ticket| ticket.nonce == view.incarnation;
+        match it {
+            ExclusionMessage::Propose(_, Some(_)) if !self.recovery.is_done() => {}
+            ExclusionMessage::Propose(ticket, Some(excluded))
+                if talks.wish == Some(Pact { ally: from, excluded }) =>
+            {
+                self.exclusion.enter(Pact { ally: from, excluded });
+                talks.pledges += 1;
+                talks.ask_at = talks.ask_at.min(view.now + view.settings.search_interval);
+                let (term, position) = (self.raft.term(), self.raft.last_position());
+                let pledge = Pledge { excluded, term, position };
+                talks.answers.push((from, ExclusionMessage::Pledge(ticket, pledge)));
+            }
+            ExclusionMessage::Propose(ticket, _) => {
+                self.exclusion.refuse(from);
+                talks.refusals += 1;
+                talks.answers.push((from, ExclusionMessage::Refuse(ticket)));
+            }
+            ExclusionMessage::Pledge(ticket, pledge) => {
+                if is_mine(ticket)
+                    && ticket.refusals == talks.refusals
+                    && talks.wish == Some(Pact { ally: from, excluded: pledge.excluded })
+                {
+                    self.exclusion.handle_pledge(from, pledge);
+                }
+            }
+            ExclusionMessage::Refuse(ticket) => {
+                if is_mine(ticket) && ticket.pledges == talks.pledges {
+                    self.exclusion.handle_refusal(from);
+                }
+            }
+        }
+    }
+
+    /// Stores and sends what is due, and returns when to call it again. Raft's writes so far must have
+    /// been output, because the promises rely on them.
+    pub(super) fn advance_exclusion(&mut self, view: &View) -> Option<Moment> {
+        if self.recovery.may_acknowledge() {
+            let (term, position) = (self.raft.term(), self.raft.last_position());
+            self.exclusion.advance(term, position, &self.slots.trusted_peers);
+        }
+        let (group, epoch) = (self.outputs.group, self.outputs.epoch);
+        let has_changed = self.talks.written != self.exclusion.promises;
+        if has_changed {
+            let promises = self.exclusion.promises.clone();
+            self.talks.written = promises.clone();
+            self.outputs.push(Output::Write(Write::Exclusion { group, promises }));
+            self.followers.iter_mut().for_each(|follower| follower.expect_progress());
+        }
+        for (to, message) in self.talks.answers.drain(..) {
+            let item = Item::Exclusion { group, epoch, message };
+            self.outputs.push(Output::SendOnceSynced(to, item));
+        }
+        let deadlines = [self.update_wish(view, None), self.propose_exclusion(view)];
+        // An election may have become possible.
+        deadlines.into_iter().flatten().chain(has_changed.then_some(view.now)).min()
+    }
+
+    fn propose_exclusion(&mut self, view: &View) -> Option<Moment> {
+        let (talks, exclusion) = (&mut self.talks, &self.exclusion);
+        let wish = talks.wish;
+        let is_wanted = |peer: &&NodeId| match wish {
+            _ if !view.is_alive(**peer) || !self.recovery.may_acknowledge() => false,
+            Some(pact) => pact.ally == **peer && !exclusion.has_pledge(),
+            None => exclusion.awaits_refusal_from(**peer, &self.slots.trusted_peers),
+        };
+        let mut peers = self.slots.trusted_peers.iter().filter(is_wanted).peekable();
+        peers.peek()?;
+        if talks.ask_at <= view.now {
+            talks.ask_at = view.now + backoff(view.settings.ask_again_after, talks.times_asked);
+            talks.times_asked = talks.times_asked.saturating_add(1);
+            let (group, epoch) = (self.outputs.group, self.outputs.epoch);
+            let (pledges, refusals) = (talks.pledges, talks.refusals);
+            let ticket = Ticket { nonce: view.incarnation, pledges, refusals };
+            for peer in peers {
+                let message = ExclusionMessage::Propose(ticket, wish.map(|it| it.excluded));
+                self.outputs.push(Output::Send(*peer, Item::Exclusion { group, epoch, message }));
+            }
+        }
+        Some(talks.ask_at)
+    }
+}

@@ -1,0 +1,111 @@
+use expect_test::expect;
+
+use super::group::Group;
+
+/// Node 2 is dead, and the others have excluded it.
+fn without_the_third() -> Group {
+    let mut group = Group::led_by_first();
+    group.kill(2);
+    group.run_for(2000);
+    group.skip();
+    group
+}
+
+#[test]
+fn two_replicas_exclude_a_dead_third_and_readmit_it_when_it_returns() {
+    let mut group = Group::led_by_first();
+    group.kill(2);
+    group.run_for(5000);
+    group.expect(expect![[r#"
+        4000 ms: n0 -> n2: append [] after 1.1, commit 1 (lost)
+        5500 ms: n0 -> n1: exclude n2?
+        5500 ms: n1 syncs that it listens only to n0
+        5500 ms: n1 -> n0: pledge, log ends at 1.1
+        5500 ms: n1 -> n0: exclude n2?
+        5500 ms: n0 syncs that it vouches for n1
+        5500 ms: n0 -> n1: pledge, log ends at 1.1
+        5500 ms: n1 syncs that it vouches for n0
+    "#]]);
+    group.start(2);
+    group.run_for(0);
+    group.expect(expect![[r#"
+        9000 ms: n0 -> n2: heartbeat, commit 0
+        9000 ms: n0 -> n1: release me
+        9000 ms: n1 syncs that it listens only to n0
+        9000 ms: n1 -> n0: refusal
+        9000 ms: n1 -> n0: release me
+        9000 ms: n2 -> n0: recovery question
+        9000 ms: n2 -> n1: recovery question
+        9000 ms: n0 syncs that it listens to all
+        9000 ms: n0 -> n1: refusal
+        9000 ms: n0 -> n2: term 1, log ends at 1.1
+        9000 ms: n1 syncs that it listens to all
+        9000 ms: n1 -> n2: term 1, log ends at 1.1
+        9000 ms: n2 has recovered
+    "#]]);
+}
+
+#[test]
+fn both_of_the_others_can_restart_beside_an_excluded_replica() {
+    let mut group = without_the_third();
+    [0, 1].into_iter().for_each(|node| group.start(node));
+    group.run_for(1000);
+    assert!(group.confirms_a_write());
+}
+
+#[test]
+fn a_disk_from_before_the_exclusion_catches_up_from_the_one_other_replica() {
+    let mut group = Group::led_by_first();
+    let old_disk = group.disk(0).clone();
+    group.kill(2);
+    assert!(group.confirms_a_write());
+    group.run_for(2000);
+    *group.disk(0) = old_disk;
+    group.start(0);
+    group.run_for(2000);
+    assert!(group.confirms_a_write());
+    assert_eq!(group.update(0, |it, _| it.applied().0), group.update(1, |it, _| it.applied().0));
+}
+
+/// The last write is on the disks of nodes 0 and 2 only, and node 0 then goes back to a disk which says
+/// that node 2 is excluded.
+#[test]
+fn a_disk_from_an_exclusion_that_has_ended_does_not_make_two_replicas_enough() {
+    let mut group = without_the_third();
+    let old_disk = group.disk(0).clone();
+    group.start(2);
+    group.run_for(1000);
+    group.kill(1);
+    assert!(group.confirms_a_write());
+    group.kill(2);
+    *group.disk(0) = old_disk;
+    [0, 1].into_iter().for_each(|node| group.start(node));
+    group.run_for(5000);
+    assert!(!group.confirms_a_write());
+}
+
+/// Otherwise node 0 could commit with node 2, lose its disk, and recover from node 1 alone.
+#[test]
+fn an_excluded_replica_is_not_readmitted_while_the_one_that_vouches_is_down() {
+    let mut group = without_the_third();
+    group.start(2);
+    group.cut(0, 2);
+    group.cut(1, 2);
+    group.run_for(1000);
+    group.kill(1);
+    group.heal();
+    group.run_for(5000);
+    assert!(!group.confirms_a_write());
+    group.start(1);
+    group.run_for(2000);
+    assert!(group.confirms_a_write());
+}
+
+#[test]
+fn one_broken_link_excludes_nobody() {
+    let mut group = Group::led_by_first();
+    group.cut(1, 2);
+    group.run_for(5000);
+    group.kill(1);
+    assert!(group.confirms_a_write());
+}
