@@ -120,6 +120,9 @@ pub fn build_library_only(sources: &Sources, budget: Budget) -> Result<Vec<Modul
 /// How a run of the machine ended.
 type Outcome = Result<(), Box<Failure>>;
 
+/// As much as a launch may print.
+const OUTPUT_BYTES_MAX: usize = 64 << 20;
+
 /// One attempt at a build.
 struct Builder {
     machine: Machine,
@@ -195,6 +198,11 @@ impl Builder {
         loop {
             let stop = self.machine.run();
             self.output.extend(self.machine.take_output().into_iter().map(|Output::Text(it)| it));
+            // The output has left the machine, so the machine's budget no longer bounds it.
+            if self.output.len() > OUTPUT_BYTES_MAX {
+                let message = format!("the top levels print over {} MiB", OUTPUT_BYTES_MAX >> 20);
+                return Err(BuildError::TooLarge(message));
+            }
             match stop {
                 Stop::Built => return Ok(Ok(())),
                 Stop::Import(module) => match loader.load(&module)? {

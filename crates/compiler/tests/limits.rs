@@ -48,3 +48,16 @@ fn long_flat_code_compiles() {
         verify(&compile("long.py", &source).unwrap()).unwrap();
     }
 }
+
+#[test]
+fn a_top_level_cannot_print_without_bound_between_its_imports() {
+    let source = "
+for number in range(10):
+    print('x' * 10_000_000)
+    try: __import__(f'absent{number}')
+    except ImportError: pass
+";
+    let sources = waypoint_compiler::Sources::single("hostile.py", source);
+    let built = waypoint_compiler::build(&sources, waypoint_machine::Budget::default());
+    assert!(matches!(built, Err(BuildError::TooLarge(message)) if message.contains("print")));
+}

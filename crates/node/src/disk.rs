@@ -1,6 +1,6 @@
 //! What a node asks its disk to keep, and what it expects to find there when it starts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -113,6 +113,18 @@ pub struct StoredGroup {
     pub checkpoint: Option<Checkpoint>,
     /// Consecutive entries, starting just after the checkpoint.
     pub entries: Vec<Entry>,
+    /// Present if `checkpoint` is newer than the one on the disk. See [`Condenser`](crate::Condenser).
+    #[serde(skip)]
+    pub condensed: Option<Condensed>,
+}
+
+/// What the disk really holds in place of a group's condensed checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Condensed {
+    pub checkpoint_index: u64,
+    pub checkpoint_bytes: usize,
+    pub entry_bytes: usize,
+    pub programs: BTreeSet<ProgramHash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

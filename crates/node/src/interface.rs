@@ -104,6 +104,8 @@ pub enum Response {
         has_main: bool,
     },
     InvalidProgram(String),
+    /// The programs that are in use leave the node no room for this one.
+    NoRoomForProgram,
     /// The program's modules, in the order in which they are linked.
     Program(Vec<Bytes>),
     Status(Box<Status>),

@@ -31,8 +31,10 @@
 //! Raft is never ticked, so an idle group has no timer and sends nothing. A group wakes when it gets a
 //! message, or when one of its nodes is found to have died or returned.
 
+mod account;
 mod balance;
 mod code;
+mod condense;
 mod coordinator;
 mod disk;
 mod encoded;
@@ -60,6 +62,8 @@ mod timers;
 mod topology;
 mod writer;
 
+pub use account::DiskSpace;
+pub use condense::Condenser;
 pub use disk::{
     BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
 };

@@ -121,6 +121,8 @@ pub struct Envelope {
     pub is_hearing: bool,
     /// Whether the sender is short of disk space, and so should not be given leadership.
     pub is_short_of_disk: bool,
+    /// How much more the sender can hold.
+    pub account: crate::account::Account,
     /// Whether the sender's disk has hung. If so, the packet does not count as a sign that it is alive.
     pub is_disk_hung: bool,
     /// Whether the sender is about to stop.

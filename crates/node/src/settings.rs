@@ -98,9 +98,11 @@ pub struct Settings {
     pub wide_area_transit: Duration,
     /// With more bytes than this waiting to be synced, the node also starts very few launches.
     pub unsynced_bytes_max: usize,
-    /// With more bytes than this held by agents and waiting launches, the node does not even record new
-    /// launches.
+    /// With more bytes than this held by agents, waiting launches and the states of failed agents, the
+    /// node does not even record new launches.
     pub load_bytes_max: usize,
+    /// How much memory the node's host has for it, if that is known. See `account.rs`.
+    pub memory_bytes: Option<u64>,
 
     /// How many threads may run replicas at once. With one, the node's own thread runs them all.
     pub replica_threads: usize,
@@ -208,6 +210,7 @@ impl Default for Settings {
             wide_area_transit: Duration::from_millis(150),
             unsynced_bytes_max: 64 << 20,
             load_bytes_max: 1 << 30,
+            memory_bytes: None,
             replica_threads: 1,
             batch_cost_min: 32,
             batch_cost_max: 512,

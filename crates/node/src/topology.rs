@@ -32,6 +32,7 @@ pub struct NodeState {
     pub is_stopping: bool,
     pub is_short_of_disk: bool,
     pub is_disk_hung: bool,
+    pub account: crate::account::Account,
 }
 
 impl Topology {

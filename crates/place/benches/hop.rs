@@ -132,6 +132,7 @@ fn main() {
         load_percent: 0,
         is_short_of_room: false,
         holds_starts: false,
+        room: Default::default(),
         is_short_of_disk: false,
         is_impaired: false,
         transit: Duration::ZERO,

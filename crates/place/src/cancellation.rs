@@ -25,6 +25,8 @@ pub enum Cancellation {
     /// This is the only reason that stops one agent and lets the rest of the launch continue.
     MailboxFull,
     TooMuchKept,
+    /// The launch is much of the reason why a place has no room left. See `leader/room.rs`.
+    OutOfRoom,
     /// Some letters from the launch's agents to their home were lost with a place.
     LettersLost,
     /// Every agent that is left waits for another, after one was lost with a place.
@@ -67,6 +69,10 @@ impl Cancellation {
             Cancellation::MailboxFull => (
                 BUDGET_EXCEEDED,
                 "the agent's mailbox is full: receive sooner, or raise --max-mailbox",
+            ),
+            Cancellation::OutOfRoom => (
+                BUDGET_EXCEEDED,
+                "the launch's agents, messages or rows have outgrown the room at a place: hold less, or make room with `waypoint forget` and by deleting rows",
             ),
             Cancellation::TooMuchKept => (
                 BUDGET_EXCEEDED,

@@ -177,12 +177,21 @@ pub enum Rejection {
     Busy,
     /// The same as `Busy`, but the cause needs an operator's attention.
     #[error(
-        "the disk of its node is nearly full, and it takes no launches until some space is freed"
+        "the disk of its node is nearly full, and it takes no launches or new rows until some space \
+         is freed: delete rows, forget batches, or enlarge the disk"
     )]
     ShortOfDisk,
+    /// The same as `Busy`, but the cause may need the owner's attention.
+    #[error(
+        "its nodes are short of memory, and it takes no launches until some agents have ended or \
+         some batches are forgotten"
+    )]
+    ShortOfMemory,
     /// A registrar reports that this home cannot take the launch now. Nothing was done, so try again
     /// shortly.
-    #[error("it has too many launches waiting to start, or is short of memory or disk")]
+    #[error(
+        "it has too many launches waiting to start, or is short of memory or disk (forgetting a batch frees its outcomes and its failed agents' states)"
+    )]
     HomeBusy(PlaceId),
     /// A registrar reports that this home has not answered yet. The registrar keeps offering the
     /// launch, so ask again.

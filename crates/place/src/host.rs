@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 use waypoint_machine::{Program, ProgramHash};
 
 use crate::backstop::Backstop;
@@ -30,13 +31,16 @@ pub struct Context<'a> {
     /// node leads, as a percentage of its limit. A backlog of unsynced writes raises it too.
     /// Homes start launches more slowly from 50, and at a trickle from 100.
     pub load_percent: usize,
-    /// Whether the node is short of memory or disk. If so, the place accepts no new launches.
+    /// Whether agents, waiting launches and failed agents' states hold all the memory that the node
+    /// allows them. If so, the place accepts launches only from owners that have few of those.
     pub is_short_of_room: bool,
-    /// Whether the node's running agents hold all the memory that they may, or it is short of disk. If
-    /// so, no launch starts. Waiting launches do not count, because only starting makes them fewer.
+    /// Whether the node's running agents hold all the memory that they may. If so, launches start
+    /// only for owners that have few agents. Waiting launches do not count, because only starting
+    /// makes them fewer.
     pub holds_starts: bool,
-    /// Whether the node is short of disk in particular. If so, arrivals are also refused as full.
+    /// Whether the node is short of disk. If so, the place takes no launches and no arrivals.
     pub is_short_of_disk: bool,
+    pub room: Room,
     /// Whether the node's disk or link makes it far slower than its neighbours.
     pub is_impaired: bool,
     /// How long a verdict may take because of network distance alone, without any queueing. It is zero
@@ -45,6 +49,44 @@ pub struct Context<'a> {
     /// How many times longer than usual to wait for answers, because the node is short of CPU.
     pub slowdown: u32,
     pub backstop: &'a dyn Backstop,
+}
+
+/// How much more the nodes of a place's replicas can hold. `None` means that there is no limit.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Room {
+    pub memory: Option<Headroom>,
+    pub disk: Option<Headroom>,
+    /// What each owner and each table may hold at the place, however much the others have taken.
+    pub share_bytes: u64,
+    /// The size that the place had when the above was worked out. It may have grown since.
+    pub counted_bytes: u64,
+}
+
+/// How far a place could grow on one node. The unit is large so that every packet can carry this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Headroom {
+    /// It is negative if the node holds too much already.
+    pub free_mib: i32,
+    /// What would be free if the node held nothing.
+    pub whole_mib: u32,
+}
+
+impl Headroom {
+    pub fn new(whole_bytes: u64, used_bytes: u64) -> Headroom {
+        let mib = |bytes: u64| (bytes >> 20).min(i32::MAX as u64) as i32;
+        let whole_mib = mib(whole_bytes);
+        Headroom { free_mib: whole_mib - mib(used_bytes), whole_mib: whole_mib as u32 }
+    }
+
+    /// The free bytes that are left once this many thirty-seconds of the whole are set aside.
+    pub fn free_bytes(self, thirty_seconds: i64) -> i64 {
+        (i64::from(self.free_mib) << 20) - (i64::from(self.whole_mib) << 15) * thirty_seconds
+    }
+
+    /// The one that runs out first.
+    pub fn least(all: impl IntoIterator<Item = Headroom>) -> Option<Headroom> {
+        all.into_iter().min_by_key(|it| it.free_bytes(2))
+    }
 }
 
 /// What the node knows about whether its directory is current.

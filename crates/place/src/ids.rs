@@ -43,7 +43,16 @@ pub struct LaunchKey {
     pub id: Name,
 }
 
+/// The owner in a batch's full name, `@owner/batch`. The operator's name is empty.
+pub(crate) fn owner_of(batch: &str) -> &str {
+    batch.strip_prefix('@').and_then(|rest| rest.split_once('/')).map_or("", |(owner, _)| owner)
+}
+
 impl LaunchKey {
+    pub(crate) fn owner(&self) -> &str {
+        owner_of(&self.batch)
+    }
+
     pub fn registrar(&self, registrars: u32) -> PlaceId {
         let mut hasher = blake3::Hasher::new();
         hasher.update(self.batch.as_bytes()).update(&[0xff]).update(self.id.as_bytes());

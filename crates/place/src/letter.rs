@@ -21,9 +21,9 @@ pub enum Letter {
     /// From a machine to its launch's home.
     Posts(Posts),
     /// To a resident that waits for a letter.
-    Wakeup { resident: ResidentId, wakeup: Wakeup },
+    Wakeup { resident: ResidentId, owner: Name, wakeup: Wakeup },
     /// A call through a `resource` handle.
-    TableCall { reply_to: Address, table: String, operation: TableOperation },
+    TableCall { reply_to: Address, launch: LaunchKey, table: String, operation: TableOperation },
     /// The full list of what the sender wants stopped. It replaces any earlier version from that
     /// sender, and any list from `predecessors`, the retired places that the sender answers for.
     Cancellations {
@@ -91,11 +91,22 @@ impl Letter {
         of_handover_state.chain(states.map(|saved| saved.program))
     }
 
+    /// The owner whose agent it is from or for. The places' own letters count as the operator's.
+    pub fn owner(&self) -> &str {
+        match self {
+            Letter::Posts(Posts { launch, .. })
+            | Letter::TableCall { launch, .. }
+            | Letter::Stranded { launch, .. } => launch.owner(),
+            Letter::Wakeup { owner, .. } => owner,
+            _ => "",
+        }
+    }
+
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
             Letter::Posts(letter) => letter.posts.iter().map(Post::size_bytes).sum(),
             Letter::Wakeup { wakeup, .. } => wakeup.size_bytes(),
-            Letter::TableCall { operation: TableOperation::Put { value, .. }, .. } => value.len(),
+            Letter::TableCall { operation, .. } => crate::tables::operation_bytes(operation),
             Letter::HandoverState(handover_state) => handover_state.size_bytes(),
             Letter::Stranded { report, .. } => report.size_bytes() + report.saved_bytes(),
             Letter::Claims(launches) | Letter::LostRecords(launches) => {

@@ -57,6 +57,12 @@ impl Place {
         }
     }
 
+    /// The size of the state, with the changes that are not committed yet if they make it larger.
+    pub fn size_bytes(&self) -> u64 {
+        let speculative = self.leader.as_ref().map_or(0, |it| it.speculative().size_bytes());
+        self.committed.size_bytes().max(speculative)
+    }
+
     pub fn is_leading(&self) -> bool {
         self.leader.is_some()
     }

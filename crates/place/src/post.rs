@@ -64,6 +64,8 @@ pub enum Post {
     /// batch before the home does. Without this post, another agent could mistake the end for an
     /// ordinary failure and carry on.
     Cancelled,
+    /// The launch must stop, because it has outgrown the memory of a place's nodes.
+    OutOfRoom,
     /// A trace note, which is sent only if the launch is traced.
     Note(Box<Note>),
 }

@@ -87,8 +87,14 @@ pub enum Change {
     },
     /// At a home: records the launch, which then waits for room to start.
     Launch(Box<ClaimedLaunch>),
-    /// The launch that has waited longest takes its first step, in the changes that follow.
-    Start,
+    /// The launch at this position in the queue takes its first step, in the changes that follow.
+    Start(u64),
+    /// At a home: gives a large result to the next agent at the place `to` that has joined its agent.
+    AnswerJoin {
+        home: PlaceId,
+        launch: Box<LaunchKey>,
+        to: PlaceId,
+    },
     Cancel {
         home: PlaceId,
         launch: LaunchKey,

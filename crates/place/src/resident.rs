@@ -154,10 +154,17 @@ impl Wakeup {
     pub fn size_bytes(&self) -> usize {
         match self {
             Wakeup::Messages(all) => all.iter().map(Bytes::len).sum(),
-            Wakeup::Answer(Answer::Parcel(parcel)) => parcel.len(),
-            Wakeup::Answer(Answer::Json(text)) => text.len(),
+            Wakeup::Answer(answer) => answer_bytes(answer),
             _ => 0,
         }
+    }
+}
+
+pub fn answer_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::Parcel(parcel) => parcel.len(),
+        Answer::Json(text) | Answer::Error(_, text) => text.len(),
+        _ => 0,
     }
 }
 
@@ -203,7 +210,14 @@ impl Resident {
             Wait::Hop { traveller: Some(image), .. } => image.len(),
             _ => 0,
         };
-        size_of::<Resident>() + self.form.bytes().len() + traveller
+        let inboxes = self.boundaries.iter().flat_map(|boundary| &boundary.inbox);
+        let unread = inboxes.map(Bytes::len).sum::<usize>() + self.answer_bytes();
+        size_of::<Resident>() + self.form.bytes().len() + traveller + unread
+    }
+
+    /// The size of the answer with which its next step begins.
+    pub fn answer_bytes(&self) -> usize {
+        if let Wait::Over(wakeup) = &self.wait { wakeup.size_bytes() } else { 0 }
     }
 
     /// Notes that the resident has begun a new wait, which may end its series of refusals.

@@ -32,6 +32,7 @@ pub struct Rows {
     volumes: Parts<Parts<Page>>,
     paged_count: usize,
     large: OrdMap<Name, Name>,
+    bytes: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -44,6 +45,21 @@ struct Page {
 impl Rows {
     pub fn len(&self) -> usize {
         self.paged_count + self.large.len()
+    }
+
+    /// About how much memory the rows take.
+    pub fn size_bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// How much larger the rows would be after this call of [`Rows::set`].
+    pub fn growth_bytes(&self, key: &str, value: Option<&str>) -> i64 {
+        let size = |value: Option<&str>| value.map_or(0, |value| row_bytes(key, value) as i64);
+        size(value) - size(self.get(key))
+    }
+
+    pub fn has_large(&self, key: &str) -> bool {
+        self.large.contains_key(key)
     }
 
     pub fn get(&self, key: &str) -> Option<&str> {
@@ -74,6 +90,7 @@ impl Rows {
 
     /// With `None` it deletes the row.
     pub fn set(&mut self, key: Name, value: Option<Name>) {
+        self.bytes = self.bytes.saturating_add_signed(self.growth_bytes(&key, value.as_deref()));
         if self.large.contains_key(&key) {
             self.large.remove(&key);
         }
@@ -95,7 +112,7 @@ impl Rows {
             (lowest.clone(), Arc::new(volume.iter().map(page).collect()))
         };
         let volumes = self.volumes.iter().map(volume).collect();
-        Rows { volumes, paged_count: self.paged_count, large: self.large.clone() }
+        Rows { volumes, large: self.large.clone(), ..*self }
     }
 
     fn put(&mut self, key: Name, value: &str) {
@@ -147,6 +164,11 @@ impl Rows {
 
 fn is_paged(key: &str, value: &str) -> bool {
     key.len() + value.len() <= PAGED_ROW_BYTES_MAX
+}
+
+fn row_bytes(key: &str, value: &str) -> u64 {
+    let overhead = if is_paged(key, value) { 12 } else { 128 };
+    (overhead + key.len() + value.len()) as u64
 }
 
 /// The position of the part that holds this key, if any does.
@@ -243,13 +265,14 @@ impl<'de> Deserialize<'de> for Rows {
         if !rows.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(serde::de::Error::custom("a table's rows are out of order"));
         }
+        let bytes = rows.iter().map(|(key, value)| row_bytes(key, value)).sum();
         let large = rows.extract_if(.., |(key, value)| !is_paged(key, value)).collect();
         let page = |rows: &[(&str, &str)]| (rows[0].0.into(), Arc::new(Page::of(rows)));
         let volume = |rows: &[(&str, &str)]| {
             (rows[0].0.into(), Arc::new(rows.chunks(PAGE_ROWS_MAX).map(page).collect()))
         };
         let volumes = rows.chunks(PAGE_ROWS_MAX * VOLUME_PAGES_MAX / 2).map(volume).collect();
-        Ok(Rows { volumes, paged_count: rows.len(), large })
+        Ok(Rows { volumes, paged_count: rows.len(), large, bytes })
     }
 }
 
@@ -288,7 +311,7 @@ mod tests {
             }
             let earlier = rows;
             rows = postcard::from_bytes(&postcard::to_stdvec(&earlier).unwrap()).unwrap();
-            assert_eq!(rows, earlier);
+            assert_eq!((&rows, rows.size_bytes()), (&earlier, earlier.size_bytes()));
         }
     }
 

@@ -60,6 +60,23 @@ impl Tables {
         self.tables.values().map(|rows| rows.len() as u64).sum()
     }
 
+    pub fn size_bytes(&self) -> u64 {
+        self.tables.values().map(Rows::size_bytes).sum()
+    }
+
+    pub fn size_bytes_of(&self, table: &str) -> u64 {
+        self.tables.get(table).map_or(0, Rows::size_bytes)
+    }
+
+    /// How much larger the table would be if this row were set.
+    pub fn growth_bytes(&self, table: &str, key: &str, value: Option<&str>) -> i64 {
+        self.tables.get(table).map_or(0, |rows| rows.growth_bytes(key, value))
+    }
+
+    pub fn has_large_row(&self, table: &str, key: &str) -> bool {
+        self.tables.get(table).is_some_and(|rows| rows.has_large(key))
+    }
+
     pub fn repack(&mut self) {
         self.tables =
             self.tables.iter().map(|(name, rows)| (name.clone(), rows.repacked())).collect();

@@ -186,6 +186,7 @@ impl Driver {
                 self.node.cancel_request(id);
             }
             Input::CheckpointsWanted(groups) => self.node.handle_checkpoints_wanted(groups),
+            Input::DiskSpace(space) => self.node.handle_disk_space(now, space),
             Input::Room(room) => self.node.handle_room(now, room),
             Input::StopWanted => self.node.handle_stop_wanted(now),
             Input::Stop => {}

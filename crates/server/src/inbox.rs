@@ -34,6 +34,7 @@ pub enum Input {
     CancelRequest(RequestId),
     CheckpointsWanted(Vec<GroupId>),
     Room(Room),
+    DiskSpace(waypoint_node::DiskSpace),
     /// Asks the node to transfer its leaderships to other replicas, and then stop.
     StopWanted,
     Stop,

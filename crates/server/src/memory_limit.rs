@@ -1,4 +1,4 @@
-//! Works out the most memory that this host can give one agent.
+//! Works out the most memory that this host can give a node, and one agent.
 //!
 //! An allocation that fails aborts the process. If the kernel grants an allocation and later cannot
 //! back it, the kernel kills the process. So an agent must be stopped before it outgrows the host,
@@ -18,10 +18,37 @@ const ASSUMED_HOST_BYTES: u64 = 8 << 30;
 /// Returns the most memory that one agent may use on this host. The result is never less than the
 /// default budget, so a program that stays within that budget behaves the same on every host.
 pub fn agent_bytes_max() -> u64 {
+    (host_bytes() / HOST_BYTES_PER_BUDGET_BYTE).max(Budget::default().memory_bytes)
+}
+
+/// The most memory that building or linking one program may take.
+pub fn build_bytes_max() -> u64 {
+    (host_bytes() / 3).max(HOST_BYTES_PER_BUDGET_BYTE * Budget::default().memory_bytes)
+}
+
+/// The most memory that turning one failed agent's state into text may take. The answer takes about twice
+/// as much again.
+pub fn text_bytes_max() -> u64 {
+    host_bytes() / 6
+}
+
+/// How many long steps a node with this much memory can run at once, if each uses its default budget.
+pub fn steps_max(node_bytes: u64) -> usize {
+    let step_bytes = HOST_BYTES_PER_BUDGET_BYTE * Budget::default().memory_bytes;
+    (node_bytes / 2 / step_bytes).max(2) as usize
+}
+
+/// The memory for one of this many nodes on the host. Nodes that share a host seldom fill up together, so
+/// each may count on a few gibibytes however many there are.
+pub fn node_bytes(nodes: usize) -> u64 {
+    let host_bytes = host_bytes();
+    (host_bytes / nodes.max(1) as u64).max(host_bytes.min(ASSUMED_HOST_BYTES))
+}
+
+fn host_bytes() -> u64 {
     let of_process = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
     let limits = of_process.into_iter().chain([control_group_bytes()]).flatten();
-    let host_bytes = limits.fold(physical_bytes().unwrap_or(ASSUMED_HOST_BYTES), u64::min);
-    (host_bytes / HOST_BYTES_PER_BUDGET_BYTE).max(Budget::default().memory_bytes)
+    limits.fold(physical_bytes().unwrap_or(ASSUMED_HOST_BYTES), u64::min)
 }
 
 fn physical_bytes() -> Option<u64> {

@@ -57,7 +57,8 @@ pub fn serve(
 
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
-    let settings = configuration.apply(Settings::for_cores(cores));
+    let memory_bytes = Some(crate::memory_limit::node_bytes(nodes_on_host(cluster.map(), id)));
+    let settings = configuration.apply(Settings { memory_bytes, ..Settings::for_cores(cores) });
     configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
     let outcome = runtime.block_on(run(&cluster, id, &data, &settings, cores, release));
@@ -136,6 +137,8 @@ fn assemble(
         release: release.to_owned(),
         cores,
     });
+    let steps_max = STEP_THREADS_MAX
+        .min(crate::memory_limit::steps_max(settings.memory_bytes.unwrap_or(u64::MAX)));
     let driver = Driver {
         removed: Arc::default(),
         maps,
@@ -147,7 +150,7 @@ fn assemble(
         log: LogWriter::start(log, cores, Arc::clone(&inbox), meters)?,
         inbox,
         transport,
-        workers: Workers::new(settings.replica_threads, cores.min(STEP_THREADS_MAX), supervisor),
+        workers: Workers::new(settings.replica_threads, cores.min(steps_max), supervisor),
         pace: Pace::new(Instant::now(), settings.replica_threads),
         responders: Default::default(),
     };
@@ -157,9 +160,13 @@ fn assemble(
 /// This machine's cores, divided among the cluster's nodes that run on it.
 fn share_of_cores(map: &ClusterMap, id: NodeId) -> usize {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    let Some(me) = map.node(id) else { return cores };
+    (cores / nodes_on_host(map, id)).max(1)
+}
+
+fn nodes_on_host(map: &ClusterMap, id: NodeId) -> usize {
+    let Some(me) = map.node(id) else { return 1 };
     let is_here = |node: &&NodeEntry| node.host == me.host || is_loopback(&node.host);
-    (cores / map.nodes.iter().filter(is_here).count()).max(1)
+    map.nodes.iter().filter(is_here).count()
 }
 
 /// With a core or two to itself, a node does its networking on the thread that called `serve`.

@@ -55,6 +55,16 @@ impl Program {
         Program::link_any(modules)
     }
 
+    /// About how much memory the program takes. This takes time in proportion to its objects.
+    pub fn size_bytes(&self) -> usize {
+        // Each op is also held in its fused form, with its depth and its line.
+        let of_code =
+            self.routines.iter().map(|it| size_of_val(it) + 4 * size_of_val(&*it.code.ops));
+        let of_sources = self.modules.iter().map(|module| module.source.len());
+        let of_objects = self.objects.iter().map(|object| object.size_bytes());
+        of_code.chain(of_sources).chain(of_objects).sum()
+    }
+
     pub fn hash(&self) -> ProgramHash {
         self.provenance.hash
     }

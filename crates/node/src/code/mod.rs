@@ -37,6 +37,10 @@ pub struct Code {
     /// When each program in `programs` was last used.
     used_at: BTreeMap<ProgramHash, Moment>,
     modules: BTreeMap<ModuleHash, Module>,
+    /// The size of each program in `programs`, and their sum. Programs share no memory.
+    sizes: BTreeMap<ProgramHash, u64>,
+    linked_bytes: u64,
+    module_bytes: u64,
     fetches: Fetches,
     swept_at: Moment,
 }
@@ -50,8 +54,19 @@ impl Code {
         now: Moment,
         writer: &mut Writer,
     ) -> Code {
-        let (programs, used_at, modules, fetches) = Default::default();
-        let mut code = Code { settings, programs, used_at, modules, fetches, swept_at: now };
+        let (programs, used_at, modules, fetches, sizes, linked_bytes, module_bytes) =
+            Default::default();
+        let mut code = Code {
+            settings,
+            programs,
+            used_at,
+            modules,
+            sizes,
+            linked_bytes,
+            module_bytes,
+            fetches,
+            swept_at: now,
+        };
         // Backwards, because modules sort after the manifests that need them.
         for (key, data) in blobs.into_iter().rev() {
             if code.recover_blob(now, key, data).is_none() {
@@ -66,12 +81,13 @@ impl Code {
             BlobKey::Map | BlobKey::Removed | BlobKey::Salvage => {}
             BlobKey::Module(hash) => {
                 let module = Module::from_bytes(data).ok().filter(|it| it.hash() == hash)?;
+                self.module_bytes += module.bytes().len() as u64;
                 self.modules.insert(hash, module);
             }
             BlobKey::Manifest(hash) => {
                 let modules = self.modules_of(&postcard::from_bytes(&data).ok()?)?;
                 let program = Program::link(&modules).ok().filter(|it| it.hash() == hash)?;
-                Arc::make_mut(&mut self.programs).insert(hash, Arc::new(program));
+                self.insert(Arc::new(program));
                 self.used_at.insert(hash, now);
             }
         }
@@ -112,6 +128,7 @@ impl Code {
     fn put_module(&mut self, writer: &mut Writer, module: Module) {
         self.modules.entry(module.hash()).or_insert_with_key(|hash| {
             let data = module.bytes().clone();
+            self.module_bytes += data.len() as u64;
             writer.write(Write::PutBlob { key: BlobKey::Module(*hash), data });
             module
         });
@@ -192,7 +209,28 @@ impl Code {
         modules.into_iter().for_each(|module| self.put_module(writer, module));
         let data = postcard::to_stdvec(program.manifest()).expect("a manifest can be encoded");
         writer.write(Write::PutBlob { key: BlobKey::Manifest(hash), data: data.into() });
-        Arc::make_mut(&mut self.programs).insert(hash, program);
+        self.insert(program);
+    }
+
+    fn insert(&mut self, program: Arc<Program>) {
+        let bytes = program.size_bytes() as u64;
+        self.sizes.insert(program.hash(), bytes);
+        self.linked_bytes += bytes;
+        Arc::make_mut(&mut self.programs).insert(program.hash(), program);
+    }
+
+    pub fn linked_bytes(&self) -> u64 {
+        self.linked_bytes
+    }
+
+    pub fn module_bytes(&self) -> u64 {
+        self.module_bytes
+    }
+
+    /// How much of these modules the store lacks.
+    pub fn new_module_bytes(&self, modules: &[Module]) -> u64 {
+        let new = modules.iter().filter(|module| !self.modules.contains_key(&module.hash()));
+        new.map(|module| module.bytes().len() as u64).sum()
     }
 
     pub fn next_sweep(&self) -> Option<Moment> {
@@ -214,11 +252,13 @@ impl Code {
                 needed.extend(&self.programs[hash].manifest().modules);
             } else {
                 Arc::make_mut(&mut self.programs).remove(hash);
+                self.linked_bytes -= self.sizes.remove(hash).unwrap_or(0);
                 writer.write(Write::DropBlob { key: BlobKey::Manifest(*hash) });
             }
             is_kept
         });
-        for (hash, _) in self.modules.extract_if(.., |hash, _| !needed.contains(hash)) {
+        for (hash, module) in self.modules.extract_if(.., |hash, _| !needed.contains(hash)) {
+            self.module_bytes -= module.bytes().len() as u64;
             writer.write(Write::DropBlob { key: BlobKey::Module(hash) });
         }
     }

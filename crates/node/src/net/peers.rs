@@ -22,6 +22,7 @@ use super::outbox::{Contents, Outbox};
 use super::overlay::Overlay;
 use super::table::NodeTable;
 use super::window::Window;
+use crate::account::Account;
 use crate::disk::Room;
 use crate::interface::Output;
 use crate::now::Now;
@@ -47,6 +48,7 @@ pub struct Peers {
     /// Removals that the map does not show yet.
     removed: Vec<NodeId>,
     room: Room,
+    account: Account,
     is_disk_hung: bool,
     is_stopping: bool,
     load_report: LoadReport,
@@ -74,6 +76,7 @@ struct Neighbour {
     alive_since: Moment,
     control_sent_at: Moment,
     is_short_of_disk: bool,
+    account: Account,
     is_disk_hung: bool,
     is_stopping: bool,
     load_report: LoadReport,
@@ -118,6 +121,7 @@ impl Peers {
             directory_version: 0,
             removed: Vec::new(),
             room: Room::Plenty,
+            account: Account::default(),
             is_disk_hung: false,
             is_stopping: false,
             load_report: LoadReport::default(),
@@ -164,6 +168,7 @@ impl Peers {
             alive_since: Some(Moment::default()),
             is_stopping: self.is_stopping,
             is_short_of_disk: self.room != Room::Plenty,
+            account: self.account,
             is_disk_hung: self.is_disk_hung,
         };
         let state_of = |neighbour: &Neighbour| NodeState {
@@ -171,6 +176,7 @@ impl Peers {
             alive_since: neighbour.confirmed_at.is_some().then_some(neighbour.alive_since),
             is_stopping: neighbour.is_stopping,
             is_short_of_disk: neighbour.is_short_of_disk,
+            account: neighbour.account,
             is_disk_hung: neighbour.is_disk_hung,
         };
         let neighbours =
@@ -199,6 +205,10 @@ impl Peers {
 
     pub fn set_room(&mut self, room: Room) {
         self.room = room;
+    }
+
+    pub fn set_account(&mut self, account: Account) {
+        self.account = account;
     }
 
     pub fn set_load_report(&mut self, load_report: LoadReport) {
@@ -245,6 +255,7 @@ impl Peers {
         neighbour.slowdown = envelope.slowdown.min(SLOWDOWN_MAX);
         neighbour.load_report = envelope.load_report;
         neighbour.is_short_of_disk = envelope.is_short_of_disk;
+        neighbour.account = envelope.account;
         neighbour.is_disk_hung = envelope.is_disk_hung;
         // The flag is never cleared: an older packet may arrive late in another lane, and a stop is
         // final.
@@ -453,6 +464,7 @@ impl Peers {
                 receiver: neighbour.incarnation,
                 is_hearing: neighbour.heard_at.is_some(),
                 is_short_of_disk: self.room != Room::Plenty,
+                account: self.account,
                 is_disk_hung: self.is_disk_hung,
                 is_stopping: self.is_stopping,
                 slowdown: self.slowdown,

@@ -34,6 +34,7 @@ use self::outages::Outages;
 use self::remap::Tasks;
 use self::salvage::Salvage;
 use self::stop::Stopping;
+use crate::account::DiskSpace;
 use crate::balance::Balancer;
 use crate::code::Code;
 use crate::coordinator::Coordinator;
@@ -85,6 +86,7 @@ pub struct Node {
     // The disk.
     writer: Writer,
     room: Room,
+    disk_space: Option<DiskSpace>,
 
     // The cluster.
     topology: Arc<Topology>,
@@ -158,6 +160,7 @@ impl Node {
             early: EarlyPackets::default(),
             writer,
             room: Room::Plenty,
+            disk_space: None,
             topology,
             awaited_map: None,
             freshness: Freshness::new(now.moment),
@@ -268,6 +271,12 @@ impl Node {
         self.scheduler.wake_all();
     }
 
+    /// Reports how much space the disk has. Until then, the node sets its places no limit on that account.
+    pub fn handle_disk_space(&mut self, now: Now, space: DiskSpace) {
+        self.note_input(now);
+        self.disk_space = Some(space);
+    }
+
     pub fn handle_job_done(&mut self, now: Now, done: JobDone) {
         self.note_input(now);
         match done.0 {
@@ -277,6 +286,11 @@ impl Node {
             }
             Done::Decoded { group, origin, decoded } => {
                 self.scheduler.post(group, Input::Decoded(origin, decoded));
+            }
+            Done::Linked(ref linked @ crate::job::Linked { request: Some(id), .. })
+                if !self.has_room_for(linked) =>
+            {
+                self.outputs.respond(id, Response::NoRoomForProgram);
             }
             Done::Linked(linked) => {
                 let (writer, outputs) = (&mut self.writer, &mut self.outputs);

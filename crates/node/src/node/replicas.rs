@@ -5,9 +5,11 @@ use std::sync::Arc;
 use waypoint_map::NodeId;
 
 use super::Node;
+use crate::account::{Account, DiskSpace, Holdings};
 use crate::disk::{GroupId, Room};
 use crate::health::Status;
 use crate::interface::{self};
+use crate::job::Linked;
 use crate::now::Now;
 use crate::packet::Item;
 use crate::replica::{Event, Input, Output, Pressure, View};
@@ -37,7 +39,12 @@ impl Node {
                 disk: self.room,
                 load_percent: self.load_percent(),
                 is_short_of_room: self.is_short_of_room(),
-                holds_starts: self.holds_starts(),
+                holds_starts: self.scheduler.load().agent_bytes > self.settings.load_bytes_max,
+                share_bytes: self
+                    .account()
+                    .share_bytes(self.settings.load_bytes_max, self.scheduler.replica_count()),
+                disk_free_bytes: self.disk_space().map(|space| space.free_bytes),
+                replicas: self.scheduler.replica_count(),
                 is_impaired: self.health.assessment().status == Status::Slow,
                 retains_much: retained_bytes > self.settings.retained_bytes_max / 2,
             },
@@ -53,18 +60,43 @@ impl Node {
     }
 
     fn is_short_of_room(&self) -> bool {
-        self.scheduler.load().agent_bytes > self.settings.load_bytes_max
-            || self.room != Room::Plenty
+        self.scheduler.load().load_bytes > self.settings.load_bytes_max
     }
 
-    fn holds_starts(&self) -> bool {
-        let load = self.scheduler.load();
-        load.agent_bytes - load.waiting_bytes > self.settings.load_bytes_max
-            || self.room != Room::Plenty
+    pub(super) fn account(&self) -> Account {
+        let held = Holdings {
+            state_bytes: self.scheduler.load().state_bytes as u64,
+            largest_state_bytes: self.scheduler.largest_state_bytes() as u64,
+            code_bytes: self.code.linked_bytes() + self.code.module_bytes(),
+            module_bytes: self.code.module_bytes(),
+        };
+        Account::new(held, self.settings.memory_bytes, self.disk_space())
+    }
+
+    /// Whether a client's program may be kept. One that a peer has must be, because an entry may name it.
+    pub(super) fn has_room_for(&self, linked: &Linked) -> bool {
+        let Some(program) = linked.program.as_ref().ok().filter(|_| !self.code.has(linked.hash))
+        else {
+            return true;
+        };
+        let new = (program.size_bytes() as u64, self.code.new_module_bytes(&linked.modules));
+        self.account().has_room_for_code(self.settings.memory_bytes, self.code.linked_bytes(), new)
+    }
+
+    /// What the disk will have once the writes that are under way are done.
+    fn disk_space(&self) -> Option<DiskSpace> {
+        let space = self.disk_space?;
+        let free_bytes = space.free_bytes.saturating_sub(self.writer.unsynced_bytes() as u64);
+        Some(DiskSpace { free_bytes, ..space })
     }
 
     pub(super) fn is_congested(&self) -> bool {
-        self.load_percent() >= 100 || self.is_short_of_room()
+        let Account { memory, disk, .. } = self.account();
+        let is_nearly_full = memory.into_iter().chain(disk).any(|it| it.free_bytes(9) < 0);
+        self.load_percent() >= 100
+            || self.is_short_of_room()
+            || self.room != Room::Plenty
+            || is_nearly_full
     }
 
     /// Runs the replicas that are ready, on this thread or on others.
@@ -73,6 +105,7 @@ impl Node {
         if self.scheduler.is_backlogged() {
             self.drain_replicas();
         }
+        self.peers.set_account(self.account());
         if !self.scheduler.can_start_batch() {
             return;
         }

@@ -4,12 +4,14 @@
 //! A *checkpoint* is the replica's whole state, written to the log so that earlier entries can be
 //! deleted. A busy group takes one when its log has grown to four times the size of the previous one,
 //! so checkpoints add at most a quarter to what the group writes. A quiet group eventually takes one
-//! however little it has logged, because a small record can free a lot of state.
+//! however little it has logged, because a small record can free a lot of state. So does a group whose
+//! state has shrunk to a small part of what it has on disk.
 //!
 //! A busy place is full of agents that will soon leave. The group therefore copies its state, and waits
 //! for a moment. It then writes the copy without the images of the agents that have left in the meantime.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use waypoint_machine::ProgramHash;
 use waypoint_map::Position;
@@ -29,12 +31,18 @@ const SMALL_LOG_TIMEOUT: u32 = 6;
 /// To repack a place whose checkpoint is larger would hold up its node for several milliseconds.
 const REPACKED_BYTES_MAX: usize = 2 << 20;
 
+/// While the disk is short of room, a checkpoint is taken as soon as it would free this much.
+const SHRINKAGE_BYTES_MIN: usize = 256 << 10;
+const SPACE_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub struct Checkpoints {
     /// The index of the last checkpoint. The next two fields describe the same checkpoint.
     index: u64,
     bytes: usize,
     programs: BTreeSet<ProgramHash>,
+    /// What the state counted as its size when it was last copied, if that was in this run.
+    counted_bytes: Option<usize>,
     /// The programs that entries refer to, each with the index of the last entry that may refer to it.
     logged: BTreeMap<ProgramHash, u64>,
     /// The size of the entries that have been applied since the last checkpoint was begun.
@@ -50,6 +58,10 @@ struct StateCopy {
     position: Position,
     state: Box<State>,
     write_at: Moment,
+}
+
+fn is_short_of_disk(view: &View) -> bool {
+    view.pressure.disk != Room::Plenty || view.node(view.me).account.is_disk_cramped
 }
 
 impl Checkpoints {
@@ -105,13 +117,18 @@ impl Checkpoints {
             return None;
         }
         if self.copy.is_none() {
-            let due = self.due(view);
+            let state_bytes = place.state().size_bytes() as usize;
+            let due = self.due(view, state_bytes);
             if view.now < due {
                 return Some(due);
             }
+            // The log would only postpone a checkpoint that does not fit, and hold it in memory.
+            if view.pressure.disk_free_bytes.is_some_and(|free| free < state_bytes as u64) {
+                return Some(view.now + SPACE_RECHECK_INTERVAL);
+            }
             // A node that is short of disk needs its log shortened now.
-            let may_wait = !self.is_quiet(view) && view.pressure.disk == Room::Plenty;
-            if may_wait && place.state().load_bytes() > 0 {
+            let may_wait = !self.is_quiet(view) && !is_short_of_disk(view);
+            if may_wait && place.state().usage().agent_bytes > 0 {
                 let write_at = view.now + view.settings.checkpoint_delay;
                 self.copy = Some(self.copy_state(place, applied, write_at));
             }
@@ -132,13 +149,19 @@ impl Checkpoints {
 
     fn copy_state(&mut self, place: &mut Place, position: Position, write_at: Moment) -> StateCopy {
         (self.log_bytes, self.is_wanted) = (0, false);
+        self.counted_bytes = Some(place.state().size_bytes() as usize);
         StateCopy { position, state: Box::new(place.copy_state()), write_at }
     }
 
-    fn due(&self, view: &View) -> Moment {
+    fn due(&self, view: &View, state_bytes: usize) -> Moment {
         let settings = &view.settings;
         let log_bytes_max = settings.checkpoint_log_bytes_min.max(LOG_PER_CHECKPOINT * self.bytes);
-        if self.is_wanted || self.log_bytes >= log_bytes_max {
+        let old_bytes = self.counted_bytes.map_or(self.bytes, |it| it.min(self.bytes));
+        let has_shrunk = match is_short_of_disk(view) {
+            false => old_bytes > 2 * state_bytes + settings.checkpoint_log_bytes_min,
+            true => old_bytes + self.log_bytes > state_bytes * 5 / 4 + SHRINKAGE_BYTES_MIN,
+        };
+        if self.is_wanted || has_shrunk || self.log_bytes >= log_bytes_max {
             view.now
         } else if self.log_bytes >= settings.quiet_log_bytes_min.max(self.bytes / 4) {
             self.applied_at + settings.quiet_after

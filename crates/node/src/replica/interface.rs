@@ -173,8 +173,9 @@ pub struct RunSummary {
 pub struct Totals {
     pub agents_under_way: usize,
     pub agent_bytes: usize,
-    /// The part of `agent_bytes` that belongs to launches which have not started.
-    pub waiting_bytes: usize,
+    /// `agent_bytes`, and the size of the waiting launches and the failed agents' states.
+    pub load_bytes: usize,
+    pub state_bytes: usize,
     pub retained_bytes: usize,
 }
 
@@ -183,7 +184,8 @@ impl Totals {
     pub fn replace(&mut self, old: Totals, new: Totals) {
         self.agents_under_way = self.agents_under_way + new.agents_under_way - old.agents_under_way;
         self.agent_bytes = self.agent_bytes + new.agent_bytes - old.agent_bytes;
-        self.waiting_bytes = self.waiting_bytes + new.waiting_bytes - old.waiting_bytes;
+        self.load_bytes = self.load_bytes + new.load_bytes - old.load_bytes;
+        self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;
         self.retained_bytes = self.retained_bytes + new.retained_bytes - old.retained_bytes;
     }
 }
@@ -196,6 +198,8 @@ pub struct OutputQueue {
     /// The place's steady clock, once this replica has led or has heard from one that knows it. Every
     /// Raft message carries its reading.
     pub clock: Option<SteadyClock>,
+    /// The size of the place, as the replica last told its node.
+    pub counted_bytes: u64,
     queue: VecDeque<Output>,
     permits: [PermitState; Permit::ALL.len()],
 }
@@ -214,6 +218,7 @@ impl OutputQueue {
             group,
             epoch,
             clock: None,
+            counted_bytes: 0,
             queue: VecDeque::new(),
             permits: Default::default(),
         }

@@ -126,6 +126,11 @@ impl Replica {
         let raft = Raft::new(view.me, &slots.configuration, stored, &view.settings)?;
         let bytes = stored.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.data.len());
         let mut checkpoints = Checkpoints::new(stored.base().index, bytes, state.programs());
+        if let Some(disk) = &stored.condensed {
+            let programs = disk.programs.iter().copied().chain(checkpoints.programs()).collect();
+            checkpoints = Checkpoints::new(disk.checkpoint_index, disk.checkpoint_bytes, programs);
+            checkpoints.note_applied(view.now, disk.entry_bytes);
+        }
         checkpoints.note_logged(&stored.entries);
         if let Some(hash) = checkpoints.programs().find(|hash| !view.has_program(*hash)) {
             return Err(format!("the program {hash} is missing"));
@@ -192,6 +197,8 @@ impl Replica {
 
         let more = self.raft.has_ready().then_some(view.now);
         let deadlines = [recovery, election, transfer, tick, turn, followers, checkpoint, more];
+        self.outputs.counted_bytes = self.place.size_bytes();
+        let usage = self.place.state().usage();
         RunSummary {
             deadline: deadlines.into_iter().flatten().chain(exclusion).min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),
@@ -202,8 +209,9 @@ impl Replica {
                 .filter(|it| self.raft.log().base().index < *it),
             load: Totals {
                 agents_under_way: self.place.agents_under_way(),
-                agent_bytes: self.place.state().load_bytes(),
-                waiting_bytes: self.place.state().waiting_bytes(),
+                agent_bytes: usage.agent_bytes as usize,
+                load_bytes: usage.load_bytes() as usize,
+                state_bytes: self.outputs.counted_bytes as usize,
                 retained_bytes: self.raft.log().size_bytes(),
             },
         }

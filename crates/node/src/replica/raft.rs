@@ -24,6 +24,7 @@ use crate::settings::Settings;
 pub const NUMBER_MAX: u64 = 1 << 62;
 /// A replica that is far behind applies this much at a time, so that other replicas get their turns.
 const APPLY_BYTES_MAX: u64 = 4 << 20;
+const BYTES_PER_STORED_COMMIT: usize = 256 << 10;
 /// A probe whose entries are larger than this is sent without them.
 const PROBE_BYTES_MAX: usize = 1 << 10;
 
@@ -32,6 +33,8 @@ pub struct Raft {
     appends_in_flight_max: usize,
     /// The term and the vote, as last written.
     written_vote: (u64, u64),
+    /// The size of the entries that have been written since the commit index was.
+    bytes_since_commit: usize,
     /// The number of the last [`Ready`] that had writes, and of the last one that is synced.
     written: u64,
     synced: u64,
@@ -125,6 +128,7 @@ impl Raft {
         let raw = RawNode::new(&config, Storage { initial, log }, &logger)
             .map_err(|error| error.to_string())?;
         Ok(Raft {
+            bytes_since_commit: 0,
             written_vote: (raw.raft.term, raw.raft.vote),
             raw,
             appends_in_flight_max: config.max_inflight_msgs,
@@ -451,9 +455,13 @@ impl Raft {
         let entries: Vec<Entry> = ready.take_entries().into_iter().map(entry_from_raft).collect();
         self.log_mut().append(&entries);
         // A new commit index alone is not worth a write, because the leader repeats it after a restart.
+        // But a start holds all the entries after the stored one in memory, so it is written now and then.
         let eraftpb::HardState { term, vote, commit, .. } = self.raw.raft.hard_state();
         let has_voted = std::mem::replace(&mut self.written_vote, (term, vote)) != (term, vote);
-        let hard_state = has_voted.then_some(HardState { term, vote: node_id(vote), commit });
+        self.bytes_since_commit += entries.iter().map(Entry::size_bytes).sum::<usize>();
+        let is_due = has_voted || self.bytes_since_commit > BYTES_PER_STORED_COMMIT;
+        self.bytes_since_commit *= usize::from(!is_due);
+        let hard_state = is_due.then_some(HardState { term, vote: node_id(vote), commit });
 
         let at_once = ready.take_messages().into_iter().map(|message| (message, false));
         let held = ready.take_persisted_messages().into_iter().map(|message| (message, true));

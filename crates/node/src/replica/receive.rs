@@ -52,7 +52,10 @@ impl Replica {
                 self.follower(node).into_iter().for_each(|it| it.handle_snapshot_settled());
             }
             Input::Stepped(stepped) => {
-                self.place.handle_stepped(view.context(), *stepped);
+                self.place.handle_stepped(
+                    view.context_at(self.outputs.group.place(), self.outputs.counted_bytes),
+                    *stepped,
+                );
                 self.request_turn();
             }
             Input::Encoded(Purpose::Checkpoint, snapshot) => self.handle_checkpoint(view, snapshot),

@@ -23,11 +23,17 @@ use crate::packet::{Call, Item};
 /// measured, and is included in its node's load.
 const ROUNDS_LED_MIN: u32 = 4;
 
+/// What all the places of a node may write together while a disk is cramped, so that checkpoints can catch up.
+const CRAMPED_BYTES_PER_SECOND: f64 = 30e6;
+const CRAMPED_PAUSE_MAX: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub struct Tenure {
     pub term: u64,
     /// Whether the place has had an input since its last turn.
     wants_turn: bool,
+    /// The place takes no turn before this, because it has written much to a cramped disk.
+    paused_until: Moment,
     /// Commands that the place has yet to reply to.
     callers: BTreeMap<Ticket, (NodeId, Call)>,
     /// The same commands by caller, so that a command that is sent again is not queued twice.
@@ -82,12 +88,20 @@ impl Tenure {
         place: &mut Place,
     ) {
         for _ in 0..view.turns_max {
+            if view.now < self.paused_until {
+                return;
+            }
             let is_due = || place.next_deadline(view.now).is_some_and(|due| due <= view.now);
             if !std::mem::take(&mut self.wants_turn) && !is_due() {
                 return;
             }
-            place.advance(view.context());
+            place.advance(view.context_at(outputs.group.place(), outputs.counted_bytes));
             while let Some(proposal) = place.poll_proposal(view.now) {
+                if view.has_cramped_disk(outputs.group.place()) {
+                    let bytes = proposal.record.len() * view.pressure.replicas;
+                    let pause = Duration::from_secs_f64(bytes as f64 / CRAMPED_BYTES_PER_SECOND);
+                    self.paused_until = view.now + pause.min(CRAMPED_PAUSE_MAX);
+                }
                 let programs = proposal.programs;
                 raft.propose(&Entry { data: proposal.record, programs, index: 0, term: 0 });
                 self.timed.get_or_insert((raft.last_index(), view.now));
@@ -98,7 +112,8 @@ impl Tenure {
 
     /// When the place needs its next turn.
     pub fn deadline(&self, now: Moment, place: &Place) -> Option<Moment> {
-        if self.wants_turn { Some(now) } else { place.next_deadline(now) }
+        let due = if self.wants_turn { Some(now) } else { place.next_deadline(now) };
+        due.map(|due| due.max(self.paused_until))
     }
 
     /// Notes that a record has been applied, and returns what leading added to its cost.

@@ -6,8 +6,11 @@ use std::time::Duration;
 use foldhash::HashMap;
 use waypoint_machine::{Program, ProgramHash};
 use waypoint_map::{Incarnation, NodeId};
-use waypoint_place::{Backstop, Context, Hints, MapFreshness, Moment, Timestamp};
+use waypoint_place::{
+    Backstop, Context, Headroom, Hints, MapFreshness, Moment, PlaceId, Timestamp,
+};
 
+use crate::account::Account;
 use crate::disk::Room;
 use crate::health::FollowerLatencies;
 use crate::settings::Settings;
@@ -46,6 +49,10 @@ pub struct Pressure {
     pub load_percent: usize,
     pub is_short_of_room: bool,
     pub holds_starts: bool,
+    pub share_bytes: u64,
+    pub replicas: usize,
+    /// What the log could write now, if that is known.
+    pub disk_free_bytes: Option<u64>,
     pub is_impaired: bool,
     /// Whether log entries take much of the memory that is allowed for them.
     pub retains_much: bool,
@@ -65,6 +72,33 @@ impl View {
         self.programs.contains_key(&hash)
     }
 
+    fn living_members(&self, place: PlaceId) -> impl Iterator<Item = (NodeId, NodeState)> {
+        let members = self.topology.map.members(place).map(|node| (node, self.node(node)));
+        members.filter(|(_, state)| state.alive_since.is_some())
+    }
+
+    /// The accounts of the disks that limit the place. It carries on without a follower whose disk is full.
+    fn disk_accounts(&self, place: PlaceId) -> impl Iterator<Item = Account> {
+        let members = self.living_members(place);
+        members.filter(|(node, it)| *node == self.me || !it.is_short_of_disk).map(|it| it.1.account)
+    }
+
+    pub fn has_cramped_disk(&self, place: PlaceId) -> bool {
+        self.disk_accounts(place).any(|account| account.is_disk_cramped)
+    }
+
+    /// The context for a call in which the place decides what may grow.
+    pub fn context_at(&self, place: PlaceId, counted_bytes: u64) -> Context<'_> {
+        let memory = self.living_members(place).filter_map(|(_, it)| it.account.memory);
+        let room = waypoint_place::Room {
+            memory: Headroom::least(memory),
+            disk: Headroom::least(self.disk_accounts(place).filter_map(|it| it.disk)),
+            share_bytes: self.pressure.share_bytes,
+            counted_bytes,
+        };
+        Context { room, ..self.context() }
+    }
+
     pub fn context(&self) -> Context<'_> {
         Context {
             now: self.now,
@@ -78,6 +112,7 @@ impl View {
             is_short_of_room: self.pressure.is_short_of_room,
             holds_starts: self.pressure.holds_starts,
             is_short_of_disk: self.pressure.disk != Room::Plenty,
+            room: Default::default(),
             is_impaired: self.pressure.is_impaired,
             slowdown: self.slowdown.into(),
             transit: match self.topology.map.region_of_node(self.me) {

@@ -27,6 +27,9 @@ pub struct Batch {
     /// needs them.
     programs_of_failures: BTreeSet<ProgramHash>,
     pub outcomes: Outcomes,
+    /// What the batch adds to its home's two ledgers.
+    pub counted_bytes: usize,
+    pub saved_bytes: usize,
     pub began: Option<Timestamp>,
     last_ended: Option<Timestamp>,
     failed: u64,

@@ -20,12 +20,13 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{LaunchKey, Name, PlaceId};
+use crate::ids::{LaunchKey, Name, PlaceId, owner_of};
 use crate::launch::KnownLaunch;
+use crate::ledger::Ledger;
 
 /// The ids that are taken at one registrar, by batch. They are kept until the batch is forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Claims(BTreeMap<Name, BatchClaims>);
+pub struct Claims(BTreeMap<Name, BatchClaims>, Ledger);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct BatchClaims(
@@ -41,7 +42,17 @@ pub struct Claim {
     pub arguments: Bytes,
 }
 
+impl Claim {
+    fn size_bytes(&self, id: &Name) -> usize {
+        size_of::<(Name, Claim)>() + id.len() + self.arguments.len()
+    }
+}
+
 impl Claims {
+    pub fn bytes(&self) -> &Ledger {
+        &self.1
+    }
+
     pub fn get(&self, key: &LaunchKey) -> Option<&Claim> {
         self.0.get(&key.batch)?.0.get(&key.id)
     }
@@ -65,16 +76,20 @@ impl Claims {
     }
 
     pub fn forget(&mut self, batch: &Name) {
-        self.0.remove(batch);
+        let claims = self.0.remove(batch).unwrap_or_default().0;
+        self.1.subtract(owner_of(batch), claims.iter().map(|(id, it)| it.size_bytes(id)).sum());
     }
 
     pub fn set(&mut self, key: &LaunchKey, claim: Claim) {
-        self.0.entry(key.batch.clone()).or_default().0.insert(key.id.clone(), claim);
+        let new_bytes = claim.size_bytes(&key.id);
+        let old = self.0.entry(key.batch.clone()).or_default().0.insert(key.id.clone(), claim);
+        self.1.replace(key.owner(), old.map_or(0, |old| old.size_bytes(&key.id)), new_bytes);
     }
 
     pub fn remove(&mut self, key: &LaunchKey) {
         let Some(claims) = self.0.get_mut(&key.batch) else { return };
-        claims.0.remove(&key.id);
+        let old = claims.0.remove(&key.id);
+        self.1.subtract(key.owner(), old.map_or(0, |old| old.size_bytes(&key.id)));
         if claims.0.is_empty() {
             self.0.remove(&key.batch);
         }

@@ -6,7 +6,7 @@
 //! post that announced the machine. The home therefore sees events in causal order, and can tell that
 //! the launch has ended by counting the agents that were born and the agents that ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,11 @@ pub struct Launch {
     saved_bytes: u64,
     /// The size of the values and reports of the agents that have ended.
     kept_bytes: u64,
+    /// The size of the messages and calls that wait, and of the letters that cannot be read yet.
+    pub(super) mail_bytes: usize,
+    /// The agents that have joined one with a large result, and have yet to be given it. They are
+    /// listed by the place where they wait, each with the agent that it has joined.
+    pub(super) owed: BTreeMap<PlaceId, VecDeque<(AgentId, AgentId)>>,
 }
 
 /// A machine, as its home knows it.
@@ -154,6 +159,8 @@ impl Launch {
             failures_bytes: 0,
             saved_bytes: 0,
             kept_bytes: 0,
+            mail_bytes: 0,
+            owed: BTreeMap::new(),
         }
     }
 
@@ -163,6 +170,19 @@ impl Launch {
         let mut launch = Launch { is_rebuilt: true, ..Launch::blank() };
         launch.list_living_agents(false);
         launch
+    }
+
+    /// About how much memory the record takes.
+    pub fn size_bytes(&self) -> usize {
+        let of_main = match &self.result {
+            Some(Ok(json)) => json.len(),
+            Some(Err(report)) => report.saved_bytes(),
+            None => 0,
+        };
+        let of_agents = self.members.len() * size_of::<(AgentId, Member)>()
+            + (self.kept_bytes + self.saved_bytes) as usize;
+        let texts = self.arguments.len() + self.output.len();
+        size_of::<Launch>() + texts + of_main + of_agents + self.mail_bytes
     }
 
     pub fn arguments(&self) -> &[u8] {
@@ -249,6 +269,7 @@ impl Launch {
         if self.has_lost_letters {
             return self.read_after_gap(letter.address, letter.posts, effects);
         }
+        self.mail_bytes += posts_bytes(&letter.posts);
         let correspondent = self.machines.entry(letter.machine).or_default();
         correspondent.early.insert(letter.number, (letter.address, letter.posts));
         let mut readable = vec![letter.machine];
@@ -294,6 +315,7 @@ impl Launch {
         let correspondent = self.machines.get_mut(&machine).filter(|each| each.is_announced)?;
         let letter = correspondent.early.remove(&correspondent.letters_read)?;
         correspondent.letters_read += 1;
+        self.mail_bytes = self.mail_bytes.saturating_sub(posts_bytes(&letter.1));
         Some(letter)
     }
 
@@ -310,6 +332,7 @@ impl Launch {
             Post::Output(text) => self.print(&text, effects),
             Post::Note(note) => self.note(*note, address, effects),
             Post::Cancelled => self.cancel(Cancellation::Requested, effects),
+            Post::OutOfRoom => self.cancel(Cancellation::OutOfRoom, effects),
             Post::Born { agent, is_server } => self.admit(agent, is_server, effects),
             Post::Parted { agent } => {
                 self.machines.entry(agent).or_default().is_announced = true;
@@ -434,6 +457,7 @@ impl Launch {
             return;
         }
         self.cancellation = Some(cancellation);
+        self.owed.clear();
         let waiting = self.members.iter().filter(|(_, member)| member.is_waiting());
         let waiting: Vec<AgentId> = waiting.map(|(agent, _)| *agent).collect();
         let is_everyone = waiting.len() as u64 == self.live_agents + self.live_servers;
@@ -448,6 +472,10 @@ impl Launch {
             effects.cancellations.push((None, cancellation));
         }
     }
+}
+
+fn posts_bytes(posts: &[Post]) -> usize {
+    posts.iter().map(Post::size_bytes).sum()
 }
 
 #[cfg(test)]

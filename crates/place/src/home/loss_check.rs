@@ -152,7 +152,8 @@ impl Launch {
     /// Only another agent of the launch can end a wait that has no timeout, and a machine that waits
     /// here has no letter in flight. So once every machine is in such a wait, none can ever continue.
     pub(super) fn stop_if_deadlocked_by_loss(&mut self, effects: &mut Effects) {
-        if self.has_lost_an_agent && self.untimed_waiters == self.machines.len() as u64 {
+        let all_wait = self.untimed_waiters == self.machines.len() as u64 && self.owed.is_empty();
+        if self.has_lost_an_agent && all_wait {
             self.cancel(Cancellation::WaitsForLostAgent, effects);
         }
     }

@@ -12,9 +12,10 @@ use waypoint_machine::{Answer, Problem};
 
 use super::launch::{Effects, Launch};
 use crate::cancellation::Cancellation;
-use crate::ids::{AgentId, Timestamp};
+use crate::ids::{AgentId, PlaceId, Timestamp};
+use crate::ledger::SMALL_ANSWER_BYTES_MAX;
 use crate::post::{Address, Awaited, End};
-use crate::resident::Wakeup;
+use crate::resident::{Wakeup, answer_bytes};
 use crate::view::{Cause, Seen, Waited};
 
 /// A receiver is given up to this much at once, to save a round trip for each message.
@@ -96,6 +97,10 @@ impl Member {
         self.message_bytes -= bytes as u64;
         handed
     }
+}
+
+fn mail_bytes(parcel: &Bytes) -> usize {
+    size_of::<Bytes>() + parcel.len()
 }
 
 fn gone() -> Answer {
@@ -187,15 +192,21 @@ impl Launch {
         match member.wants() {
             Some(Wants::Message { .. }) if !member.messages.is_empty() => {
                 let messages = member.take_messages();
+                self.discount_mail(&messages);
                 self.wake(agent, Wakeup::Messages(messages), effects);
             }
             Some(Wants::Call) => {
                 let Some((caller, call)) = member.calls.pop_front() else { return };
                 member.serving = Some(caller);
+                self.discount_mail([&call]);
                 self.answer(agent, Answer::Parcel(call), effects);
             }
             _ => {}
         }
+    }
+
+    fn discount_mail<'a>(&mut self, mail: impl IntoIterator<Item = &'a Bytes>) {
+        self.mail_bytes = self.mail_bytes.saturating_sub(mail.into_iter().map(mail_bytes).sum());
     }
 
     pub fn translate_timeouts(&mut self, translate: impl Fn(Timestamp) -> Timestamp) {
@@ -219,6 +230,7 @@ impl Launch {
             self.dead_letters += 1;
             return;
         };
+        self.mail_bytes += mail_bytes(&message);
         member.message_bytes += message.len() as u64;
         member.messages.push_back(message);
         self.hand_over(to, effects);
@@ -236,12 +248,37 @@ impl Launch {
 
     fn join(&mut self, agent: AgentId, other: AgentId, effects: &mut Effects) {
         match self.members.get_mut(&other) {
-            Some(Member { end: Some(end), .. }) => {
+            Some(Member { end: Some(end), .. }) if answer_bytes(end) <= SMALL_ANSWER_BYTES_MAX => {
                 let end = end.clone();
                 self.answer(agent, end, effects);
             }
+            Some(Member { end: Some(_), .. }) => {
+                if let Some(waiter) = self.members.get(&agent).and_then(|it| it.waiter.as_ref()) {
+                    self.owed.entry(waiter.address.place).or_default().push_back((agent, other));
+                }
+            }
             Some(member) => member.joiners.push(agent),
             None => self.answer(agent, gone(), effects),
+        }
+    }
+
+    /// The places where a join waits for [`Launch::answer_join`].
+    pub fn owed_places(&self) -> impl Iterator<Item = PlaceId> {
+        self.owed.keys().copied()
+    }
+
+    /// Gives a large result to the agent that has waited longest for one at the place `to`. The leader
+    /// decides when, so that only a few copies of the result exist at a time.
+    pub fn answer_join(&mut self, to: PlaceId, effects: &mut Effects) {
+        let Some(queue) = self.owed.get_mut(&to) else { return };
+        let next = queue.pop_front();
+        if queue.is_empty() {
+            self.owed.remove(&to);
+        }
+        if let Some((agent, other)) = next
+            && let Some(end) = self.members.get(&other).and_then(|it| it.end.clone())
+        {
+            self.answer(agent, end, effects);
         }
     }
 
@@ -265,6 +302,7 @@ impl Launch {
         else {
             return self.answer(agent, gone(), effects);
         };
+        self.mail_bytes += mail_bytes(&call);
         member.calls.push_back((agent, call));
         self.machines.entry(machine).or_default().calling = Some(server);
         self.hand_over(server, effects);
@@ -294,13 +332,14 @@ impl Launch {
             End::Closed => gone(),
         };
         let member = self.members.get_mut(&agent).filter(|member| member.end.is_none())?;
-        let ended = Member { end: Some(answer.clone()), ..Member::new(member.is_server) };
+        let ended = Member { end: Some(answer), ..Member::new(member.is_server) };
         let member = std::mem::replace(member, ended);
+        self.discount_mail(member.messages.iter().chain(member.calls.iter().map(|it| &it.1)));
         self.dead_letters += member.messages.len() as u64;
         self.untimed_waiters -= u64::from(member.waiter.is_some_and(|it| it.is_untimed()));
         // If the first agent has failed, those who wait for it are stopped rather than told.
         if agent != AgentId::FIRST || !matches!(end, End::Failed(_)) {
-            member.joiners.iter().for_each(|joiner| self.answer(*joiner, answer.clone(), effects));
+            member.joiners.iter().for_each(|joiner| self.join(*joiner, agent, effects));
         }
         for caller in
             member.serving.into_iter().chain(member.calls.iter().map(|(caller, _)| *caller))

@@ -22,8 +22,9 @@ pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{Effects, Launch};
 use self::outcomes::outcome_bytes;
 use crate::command::{Rejection, Reply, Results};
-use crate::ids::{Era, LaunchKey, Name, PlaceId};
+use crate::ids::{Era, LaunchKey, Name, PlaceId, owner_of};
 use crate::launch::KnownLaunch;
+use crate::ledger::Ledger;
 use crate::report::Outcome;
 use crate::trace::Trace;
 use crate::view::{Tally, View};
@@ -45,6 +46,12 @@ pub struct Home {
     pub forgotten: BTreeSet<Name>,
     /// The home accepts only the sequence numbers of this era.
     pub era: Era,
+    /// The size of the launch records and outcomes.
+    pub bytes: Ledger,
+    /// The part of `bytes` that is the states of failed agents, in outcomes.
+    pub saved_bytes: Ledger,
+    /// The launches in which a join waits for [`Launch::answer_join`].
+    pub owing: BTreeSet<LaunchKey>,
 }
 
 /// Whether this home stands in for one that was lost with all its records.
@@ -78,6 +85,22 @@ impl Home {
     /// The answer for a launch of which there is no record or claim here.
     pub fn no_such_launch(&self, batch: &Name) -> Rejection {
         if self.may_lack_launches_of(batch) { Rejection::Lost } else { Rejection::NoSuchLaunch }
+    }
+
+    /// Notes that a launch record has changed its size, or has become an outcome with saved states.
+    pub fn recount(&mut self, name: &Name, old_bytes: usize, new_bytes: usize, saved_bytes: usize) {
+        let Some(batch) = self.batches.get_mut(name) else { return };
+        let earlier_bytes = batch.counted_bytes;
+        batch.counted_bytes = (earlier_bytes + new_bytes).saturating_sub(old_bytes);
+        batch.saved_bytes += saved_bytes;
+        self.bytes.replace(owner_of(name), earlier_bytes, batch.counted_bytes);
+        self.saved_bytes.add(owner_of(name), saved_bytes);
+    }
+
+    pub fn remove_batch(&mut self, name: &Name) {
+        let Some(batch) = self.batches.remove(name) else { return };
+        self.bytes.subtract(owner_of(name), batch.counted_bytes);
+        self.saved_bytes.subtract(owner_of(name), batch.saved_bytes);
     }
 
     pub fn batch_names(&self) -> impl Iterator<Item = Name> {

@@ -74,7 +74,7 @@ impl Outcomes {
     /// The whole states of failed agents are left out, since they are sent only on request.
     pub fn starting_at(&self, position: u64) -> impl Iterator<Item = Arc<Outcome>> {
         self.with_states_from(position).map(|mut outcome| {
-            if saved_bytes(&outcome) > 0 {
+            if outcome.saved_bytes() > 0 {
                 let Outcome { result, failures, .. } = Arc::make_mut(&mut outcome);
                 let reports = result.as_mut().err().map(|it| &mut **it).into_iter().chain(failures);
                 reports.for_each(|report| report.failure.saved = None);
@@ -101,7 +101,7 @@ impl Outcomes {
 
     /// Adds an outcome, and returns whether that filled a block.
     pub fn push(&mut self, outcome: Outcome) -> bool {
-        let bytes = (outcome_bytes(&outcome) + saved_bytes(&outcome)) as u64;
+        let bytes = outcome.stored_bytes() as u64;
         self.bytes += outcome.id.len() as u64 + bytes;
         self.open_bytes += bytes;
         self.positions.insert(outcome.id.clone(), self.len());
@@ -138,8 +138,14 @@ pub fn outcome_bytes(outcome: &Outcome) -> usize {
         + outcome.failures.iter().map(Report::size_bytes).sum::<usize>()
 }
 
-fn saved_bytes(outcome: &Outcome) -> usize {
-    outcome.reports().map(Report::saved_bytes).sum()
+impl Outcome {
+    pub(crate) fn saved_bytes(&self) -> usize {
+        self.reports().map(Report::saved_bytes).sum()
+    }
+
+    pub(crate) fn stored_bytes(&self) -> usize {
+        outcome_bytes(self) + self.saved_bytes()
+    }
 }
 
 impl Block {

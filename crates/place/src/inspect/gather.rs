@@ -32,6 +32,8 @@ pub struct Inspector<'a> {
     pub now: Timestamp,
     /// For how long this leader has been offering an item of the outbox, if it has no verdict.
     pub offered_for: &'a dyn Fn(PlaceId, Sequence) -> Option<Duration>,
+    /// Whether the resident's step waits for the place to have room for it.
+    pub lacks_room: &'a dyn Fn(crate::ids::ResidentId) -> bool,
 }
 
 impl<'a> Inspector<'a> {

@@ -30,7 +30,8 @@ impl<'a> Inspector<'a> {
             Bookmark::Mailbox(..) => (PAST_RESIDENTS, PAST_OUTBOX, u64::MAX),
         };
         let residents = self.state.residents.starting_at(resident);
-        let residents = residents.map(move |(id, it)| (Bookmark::Resident(id), self.resident(it)));
+        let residents =
+            residents.map(move |(id, it)| (Bookmark::Resident(id), self.resident(id, it)));
         let items = self.state.outbox.starting_at(item).map(move |(&(to, sequence), item)| {
             (Bookmark::Outbox(to, sequence), self.item(to, sequence, item))
         });
@@ -64,9 +65,13 @@ impl<'a> Inspector<'a> {
 
     /// Describes the resident's innermost agent, which is the only one that can wait for anything
     /// outside the machine.
-    fn resident(self, resident: &Resident) -> Option<(LaunchKey, Seen)> {
+    fn resident(self, id: ResidentId, resident: &Resident) -> Option<(LaunchKey, Seen)> {
         let boundary = resident.boundaries.last()?;
-        let seen = Seen::of(boundary, self.state.id, self.wait_of(resident));
+        let wait = match (self.lacks_room)(id) {
+            true => Waited::new(Cause::Refused, resident.since, self.now).towards(self.state.id),
+            false => self.wait_of(resident),
+        };
+        let seen = Seen::of(boundary, self.state.id, wait);
         Some((resident.terms.launch.clone(), seen))
     }
 

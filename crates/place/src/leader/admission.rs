@@ -72,6 +72,11 @@ impl Admission {
         is_due
     }
 
+    /// Notes that no launch asks to be admitted now.
+    pub fn put_off(&mut self, now: Moment) {
+        self.next_try = now + RECHECK_INTERVAL;
+    }
+
     /// When a waiting launch should next ask to be admitted.
     pub fn next_try(&self, now: Moment) -> Moment {
         self.next_try.max(now)
@@ -80,7 +85,7 @@ impl Admission {
     /// The least time between two starts, or `None` if there is no room for any.
     fn gap(&self, state: &State, context: Context<'_>) -> Option<Duration> {
         let half = state.capacity.div_ceil(2);
-        let has_no_room = context.holds_starts
+        let has_no_room = context.is_short_of_disk
             || state.residents.agents() >= state.capacity
             || state.residents.in_doubt() >= half
             || (is_crowded(state) && context.now < self.refused_until);

@@ -8,7 +8,7 @@ use super::draft::Held;
 use super::{Input, Leader};
 use crate::home::{Inbound, Known, Verdict};
 use crate::host::{Context, Output};
-use crate::ids::{Era, LaunchKey, PlaceId, Sequence};
+use crate::ids::{Era, PlaceId, Sequence};
 use crate::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
@@ -45,7 +45,8 @@ impl Leader {
         let key = (message.to, message.from, message.sequence);
         let is_scanned = message.to == committed.id
             && self.scanned_offers.contains(&(message.from, message.sequence));
-        if !self.is_undecided(&message) || self.queued_offers.contains(&key) || is_scanned {
+        let is_queued = self.queued_offers.contains(&key) || self.put_off.contains(&message);
+        if !self.is_undecided(&message) || is_queued || is_scanned {
             return;
         }
         match message.body {
@@ -82,16 +83,26 @@ impl Leader {
         context: Context<'_>,
         at: PlaceId,
         kind: CargoKind,
-        launch: Option<&LaunchKey>,
+        cargo: Option<&Cargo>,
     ) -> Verdict {
         let state = self.draft.state();
+        let has_room = || match cargo {
+            Some(cargo @ Cargo::Agent(traveller)) => {
+                self.has_room_for(context, traveller.terms.launch.owner(), cargo.size_bytes())
+            }
+            _ => true,
+        };
         if kind == CargoKind::Letter {
             Verdict::Accepted
         } else if kind == CargoKind::Launch {
+            let launch = if let Some(Cargo::Launch(it)) = cargo { Some(&it.launch) } else { None };
             self.judge_launch(context, at, launch)
         } else if at != state.id || state.lifecycle != Lifecycle::Open {
             Verdict::Refused(RefusalReason::Retired)
-        } else if state.residents.agents() >= state.capacity || context.is_short_of_disk {
+        } else if state.residents.agents() >= state.capacity
+            || context.is_short_of_disk
+            || !has_room()
+        {
             Verdict::Refused(RefusalReason::Full)
         } else {
             Verdict::Accepted
@@ -119,20 +130,25 @@ impl Leader {
     }
 
     /// Decides an offer that has reached the front of the input queue.
-    pub(super) fn decide(&mut self, context: Context<'_>, message: Message) {
-        self.queued_offers.remove(&(message.to, message.from, message.sequence));
+    pub(super) fn decide(&mut self, context: Context<'_>, mut message: Message) {
+        let was_queued = self.queued_offers.remove(&(message.to, message.from, message.sequence));
         let Body::Offer { floor, ref cargo } = message.body else { return };
         let kind = cargo.kind();
-        self.queued_launches -= usize::from(kind == CargoKind::Launch);
+        self.queued_launches -= usize::from(was_queued && kind == CargoKind::Launch);
         let has_code = message.programs().all(|program| context.programs.contains_key(&program));
-        if !self.is_undecided(&message) || !has_code || self.put_off_long_scan(&message) {
+        if !self.is_undecided(&message)
+            || !has_code
+            || self.put_off_large_answer(&message)
+            || self.put_off_long_scan(&message)
+        {
             return;
         }
-        let launch = match cargo {
-            Cargo::Launch(claimed) => Some(&claimed.launch.terms.launch),
-            Cargo::Agent(_) | Cargo::Letter(_) => None,
-        };
-        let verdict = self.judge(context, message.to, kind, launch);
+        let verdict = self.judge(context, message.to, kind, Some(cargo));
+        if let Body::Offer { cargo: Cargo::Letter(letter), .. } = &mut message.body
+            && !self.admit_letter(context, message.to, letter)
+        {
+            return;
+        }
         self.record_verdict(&message, floor, kind, verdict);
         match message.body {
             _ if verdict != Verdict::Accepted => {}

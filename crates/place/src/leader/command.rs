@@ -6,6 +6,7 @@ use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
 use super::draft::Held;
+use super::room::Lack;
 use crate::command::{Command, LossRecoveryOrder, Once, Rejection, Reply, Ticket};
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
@@ -20,6 +21,9 @@ const WATCHERS_MAX: usize = 4096;
 /// The limit on the answers to one write, because every replica stores the last answers of each
 /// session.
 const REMEMBERED_BYTES_MAX: usize = 1 << 20;
+
+const NO_ROOM: &str = "the place has no room for more rows, so nothing was written: delete some rows, \
+                       forget some batches, or use another place";
 
 /// A long poll: a command that waits for new output or outcomes. It is answered from the committed
 /// state, in which output and outcomes only grow, so the reply is correct even if this leader has been
@@ -67,13 +71,16 @@ impl Leader {
                 };
                 result
             }
-            command => self.perform(at, command),
+            command => self.perform(context, at, command),
         };
         match result.unwrap_or_else(Reply::Rejected) {
             // These rejections say nothing about the state, and a flood of them must not cost a record
             // each.
             reply @ Reply::Rejected(
-                Rejection::Busy | Rejection::ShortOfDisk | Rejection::HomeBusy(_),
+                Rejection::Busy
+                | Rejection::ShortOfDisk
+                | Rejection::ShortOfMemory
+                | Rejection::HomeBusy(_),
             ) => self.outputs.push_back(Output::Reply { ticket, reply }),
             reply => self.draft.hold(Held::Reply(ticket, reply)),
         }
@@ -94,7 +101,7 @@ impl Leader {
         });
     }
 
-    fn perform(&mut self, at: PlaceId, command: Command) -> CommandResult {
+    fn perform(&mut self, context: Context<'_>, at: PlaceId, command: Command) -> CommandResult {
         let state = self.draft.state();
         let change = match command {
             Command::Freeze { attempt, successor, drops_tables } => {
@@ -144,7 +151,7 @@ impl Leader {
             }
             Command::Table { name, operations, once } => {
                 own(state, at)?;
-                return self.use_table(name, &operations, once);
+                return self.use_table(context, name, &operations, once);
             }
             Command::Launch(_) => unreachable!("a launch comes this way only at a frozen place"),
             Command::Locate(launch) => {
@@ -219,6 +226,7 @@ impl Leader {
 
     fn use_table(
         &mut self,
+        context: Context<'_>,
         name: Name,
         operations: &[TableOperation],
         once: Option<Once>,
@@ -244,6 +252,13 @@ impl Leader {
                 Vec::new(),
             );
         } else if let Some(error) = error {
+            (answers, writes) = (vec![error], Vec::new());
+        } else if let Some((lack, _)) = self.lack_for_writes(context, &writes) {
+            // Space on a disk may come back by itself, so the client may go on trying.
+            if lack == Lack::Disk {
+                return Err(Rejection::ShortOfDisk);
+            }
+            let error = Answer::Error(waypoint_machine::Problem::ValueError, NO_ROOM.to_owned());
             (answers, writes) = (vec![error], Vec::new());
         }
         writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));

@@ -33,6 +33,8 @@ const UNCOMMITTED_RECORDS_MAX: usize = 16;
 /// No more work is taken on while the open record is over either of these.
 const OPEN_BYTES_MAX: usize = 2 << 20;
 const OPEN_CHANGES_MAX: usize = 4096;
+/// Nor while the uncommitted records together are over this.
+const PROPOSED_BYTES_MAX: usize = 128 << 20;
 /// Enough for one hop, and for a few verdicts in the same record.
 const USUAL_CHANGES: usize = 6;
 /// How long a change that is not urgent may wait to share a record with one that is.
@@ -137,7 +139,10 @@ impl Draft {
     }
 
     pub fn has_room(&self) -> bool {
-        self.open.bytes < OPEN_BYTES_MAX && self.open.changes.len() < OPEN_CHANGES_MAX
+        self.open.bytes < OPEN_BYTES_MAX
+            && self.open.changes.len() < OPEN_CHANGES_MAX
+            && self.proposed.iter().map(|(record, _)| record.bytes).sum::<usize>()
+                < PROPOSED_BYTES_MAX
     }
 
     pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {

@@ -43,7 +43,14 @@ impl Leader {
         let Some((ticket, at, query)) = self.inspect_queue.waiting.pop_front() else { return };
         let offered_for = |to, sequence| self.transmitter.offered_for(context.now, to, sequence);
         let (programs, now) = (context.programs, self.clock.now());
-        let inspector = Inspector { state: committed, programs, now, offered_for: &offered_for };
+        let lacks_room = |id| self.shortage.is_held(id);
+        let inspector = Inspector {
+            state: committed,
+            programs,
+            now,
+            offered_for: &offered_for,
+            lacks_room: &lacks_room,
+        };
         let launch = match &query {
             InspectQuery::Agents { launch, .. } | InspectQuery::Launch { launch, .. } => {
                 Some(launch.clone())

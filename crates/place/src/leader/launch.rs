@@ -8,6 +8,7 @@ use waypoint_machine::RefusalReason;
 
 use super::Leader;
 use super::admission::{SATURATED_PERCENT, weight};
+use super::room::{self, Lack, Priority};
 use crate::command::{Rejection, Reply, Ticket};
 use crate::home::Verdict;
 use crate::host::{Context, Output};
@@ -19,7 +20,7 @@ use crate::state::State;
 
 /// A home with more launches than this waiting to start takes no more.
 const WAITING_LAUNCHES_MAX: usize = 16_384;
-const WAITING_BYTES_MAX: usize = 32 << 20;
+const WAITING_BYTES_MAX: u64 = 32 << 20;
 /// While their threads are saturated, all homes together keep about this many waiting. Clients keep
 /// the rest, where they cost the cluster nothing.
 const BACKLOG_LAUNCHES_MAX: usize = 65_536;
@@ -104,47 +105,89 @@ impl Leader {
     }
 
     /// The home's verdict on a launch. A launch that can never start here is accepted, so that it gets
-    /// an outcome. `key` is `None` for a probe.
+    /// an outcome. `launch` is `None` for a probe, which does not say whose launch it is.
     pub(super) fn judge_launch(
         &self,
         context: Context<'_>,
         at: PlaceId,
-        key: Option<&LaunchKey>,
+        launch: Option<&NewLaunch>,
     ) -> Verdict {
         let state = self.draft.state();
+        let Some(launch) = launch else { return Verdict::Accepted };
+        let (key, waiting) = (&launch.terms.launch, state.queue.bytes());
         let has_its_share = context.load_percent >= SATURATED_PERCENT
             && state.queue.len() * context.directory.places().len() >= BACKLOG_LAUNCHES_MAX;
         let is_queue_full = has_its_share
             || state.queue.len() >= WAITING_LAUNCHES_MAX
-            || state.queue.size_bytes() >= WAITING_BYTES_MAX;
-        let is_held = key.is_some_and(|key| {
-            let holds = (key.batch.clone(), 0)..=(key.batch.clone(), u64::MAX);
-            state.launch_holds.range(holds).any(|(_, until)| *until > self.clock.now())
-        });
-        if key.is_some_and(|key| state.forgotten.contains(&key.batch)) {
+            || waiting.total() >= WAITING_BYTES_MAX;
+        // One owner's launches may be unable to start, and must not keep the others' out.
+        let is_minor =
+            waiting.of(key.owner()) + (launch.arguments.len() as u64) < waiting.total() / 16;
+        let holds = (key.batch.clone(), 0)..=(key.batch.clone(), u64::MAX);
+        let is_held = state.launch_holds.range(holds).any(|(_, until)| *until > self.clock.now());
+        if state.forgotten.contains(&key.batch) {
             Verdict::Refused(RefusalReason::Retired)
-        } else if is_held || context.is_short_of_room || (is_queue_full && at == state.id) {
+        } else if is_held
+            || check_room(state, context, launch).is_err()
+            || (is_queue_full && !is_minor && at == state.id)
+        {
             Verdict::Refused(RefusalReason::Full)
         } else {
             Verdict::Accepted
         }
     }
 
-    /// At the home. Starts the launch that has waited longest, and says whether it could.
+    /// At the home. Starts the launch that has waited longest, among those whose owners have room, and
+    /// says whether it could.
     pub(super) fn start_launch(&mut self, context: Context<'_>) -> bool {
         let state = self.draft.state();
-        let Some(launch) = state.queue.oldest() else { return false };
+        if state.queue.len() == 0 {
+            return false;
+        }
         debug_assert_eq!(state.lifecycle, Lifecycle::Open, "closing a place empties its queue");
+        let owners = state.queue.bytes().owners();
+        let owners: Vec<_> = owners.filter(|owner| may_start(state, context, owner)).collect();
+        if owners.is_empty() {
+            self.admission.put_off(context.now);
+            return false;
+        }
         if !self.admission.admit(state, context) {
             return false;
         }
-        let resident = Resident::first_of(launch.clone());
+        let may_go = |it: &NewLaunch| owners.iter().any(|owner| *owner == it.terms.launch.owner());
+        let next = state.queue.starting_at(0).find(|(_, queued)| may_go(&queued.launch));
+        let Some((&position, queued)) = next else { return false };
+        let resident = Resident::first_of(queued.launch.clone());
         let earlier_bytes = self.draft.open_bytes();
-        self.draft.change(Change::Start);
+        self.draft.change(Change::Start(position));
         self.receive_agent(context, resident);
         self.draft.count_start(weight(self.draft.open_bytes() - earlier_bytes));
         true
     }
+}
+
+/// Whether the place has room to record one more launch of this owner's.
+fn check_room(state: &State, context: Context<'_>, launch: &NewLaunch) -> Result<(), Rejection> {
+    let (usage, bytes) = (state.usage_of(launch.terms.launch.owner()), launch.size_bytes() as u64);
+    let is_overloaded =
+        context.is_short_of_room && usage.load_bytes() + bytes > context.room.share_bytes;
+    match room::check(state, context, Priority::Launch, usage.total_bytes, bytes) {
+        _ if context.is_short_of_disk => Err(Rejection::ShortOfDisk),
+        Err(Lack::Disk) => Err(Rejection::ShortOfDisk),
+        Ok(()) if !is_overloaded => Ok(()),
+        _ => Err(Rejection::ShortOfMemory),
+    }
+}
+
+/// The launches that wait are not held against their owner, because only starting makes them fewer.
+fn may_start(state: &State, context: Context<'_>, owner: &str) -> bool {
+    let usage = state.usage_of(owner);
+    let is_overloaded = context.holds_starts && usage.agent_bytes >= context.room.share_bytes;
+    // Without agents here, the owner has nothing that will end and make room. Its first step may still
+    // be held back.
+    !is_overloaded
+        && (usage.agent_bytes == 0
+            || room::check(state, context, Priority::Start, usage.total_bytes, 0).is_ok())
 }
 
 fn check_new_claim(
@@ -161,13 +204,11 @@ fn check_new_claim(
     {
         return Err(Rejection::Lost);
     }
-    if context.is_short_of_disk {
-        return Err(Rejection::ShortOfDisk);
-    }
-    if context.is_short_of_room || !context.programs.contains_key(&launch.terms.program) {
+    check_room(state, context, launch)?;
+    if !context.programs.contains_key(&launch.terms.program) {
         return Err(Rejection::Busy);
     }
-    if state.outbox.is_backed_up(home) {
+    if state.outbox.is_backed_up(home, launch.terms.launch.owner()) {
         return Err(Rejection::HomeBusy(home));
     }
     Ok(())

@@ -6,6 +6,7 @@
 
 mod admission;
 mod announce;
+mod answers;
 mod arrive;
 mod clock;
 mod command;
@@ -15,6 +16,7 @@ mod draft;
 mod inspect;
 mod launch;
 mod retire;
+mod room;
 mod scan;
 mod schedule;
 mod transmit;
@@ -26,6 +28,7 @@ use waypoint_machine::ProgramHash;
 
 use self::admission::Admission;
 use self::announce::Announcer;
+use self::answers::PutOff;
 use self::clock::Clock;
 pub use self::clock::SteadyClock;
 use self::command::Watcher;
@@ -33,6 +36,7 @@ use self::confirm::Unconfirmed;
 use self::draft::{Draft, Held};
 use self::inspect::InspectQueue;
 use self::launch::WaitingClients;
+use self::room::Shortage;
 use self::schedule::Scheduler;
 use self::transmit::Transmitter;
 use crate::cancellation::Target;
@@ -62,6 +66,8 @@ pub struct Leader {
     /// How many scans worker threads are running. `scanned_offers` lists the offers that wait for one.
     long_scans: usize,
     scanned_offers: BTreeSet<(PlaceId, Sequence)>,
+    put_off: PutOff,
+    shortage: Shortage,
     admission: Admission,
     scheduler: Scheduler,
     unconfirmed: Unconfirmed,
@@ -109,6 +115,8 @@ impl Leader {
             queued_launches: 0,
             long_scans: 0,
             scanned_offers: BTreeSet::new(),
+            put_off: PutOff::default(),
+            shortage: Shortage::default(),
             admission: Admission::default(),
             scheduler: Scheduler::new(committed, seed),
             unconfirmed: Unconfirmed::default(),
@@ -135,6 +143,7 @@ impl Leader {
         self.draft.repack(committed);
         self.queued_offers = self.queued_offers.clone();
         self.scheduler = self.scheduler.clone();
+        self.shortage.forget_light_writers();
         self.waiting_clients = self.waiting_clients.clone();
         self.transmitter = self.transmitter.clone();
         self.inputs.shrink_to_fit();
@@ -237,12 +246,14 @@ impl Leader {
         for id in self.unconfirmed.release(context.now, context.map_freshness, must_stop) {
             self.scheduler.wake(id);
         }
+        self.review_held_steps(context);
         for _ in 0..WORK_PER_TURN_MAX / 2 {
             let did_input = self.can_work() && self.take_input(committed, context);
             let did_step = self.can_work() && self.run_next(context);
             let did_start = self.can_work() && self.start_launch(context);
+            let did_answer = self.can_work() && self.give_answer(context);
             self.take_events();
-            if !did_input && !did_step && !did_start {
+            if !did_input && !did_step && !did_start && !did_answer {
                 break;
             }
         }
@@ -338,7 +349,9 @@ impl Leader {
     }
 
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
-        let has_work = !self.inputs.is_empty() || self.scheduler.can_start(self.draft.state());
+        let has_work = !self.inputs.is_empty()
+            || self.scheduler.can_start(self.draft.state())
+            || self.has_answer_to_give();
         let alarm = self.draft.state().next_alarm().map(|due| self.clock.next_deadline(due));
         let work = if has_work { Some(now) } else { alarm };
         let watchers = self.watchers.iter().map(|watcher| watcher.due);
@@ -351,6 +364,7 @@ impl Leader {
             work.filter(|_| self.can_work()),
             self.draft.next_deadline(now),
             self.unconfirmed.next_deadline(),
+            self.shortage.next_deadline(),
             start.filter(|_| self.can_work()),
             self.announcer.next_deadline(),
             self.transmitter.next_deadline(),

@@ -60,7 +60,7 @@ impl Leader {
     /// replicated.
     pub(super) fn put_off_long_scan(&mut self, offer: &Message) -> bool {
         let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return false };
-        let Letter::TableCall { reply_to, table, operation } = &**letter else { return false };
+        let Letter::TableCall { reply_to, table, operation, .. } = &**letter else { return false };
         let tables = self.draft.tables();
         let is_long = matches!(operation, TableOperation::Scan { .. })
             && offer.to == self.draft.state().id
@@ -86,12 +86,15 @@ impl Leader {
         let RemoteScan { offer, reply_to, .. } = call;
         self.long_scans -= 1;
         self.scanned_offers.remove(&(offer.from, offer.sequence));
-        if let Body::Offer { floor, .. } = offer.body
+        if let Body::Offer { floor, cargo: Cargo::Letter(ref call) } = offer.body
             && self.is_undecided(&offer)
         {
             self.record_verdict(&offer, floor, CargoKind::Letter, Verdict::Accepted);
-            let letter =
-                Letter::Wakeup { resident: reply_to.resident, wakeup: Wakeup::Answer(answer) };
+            let letter = Letter::Wakeup {
+                resident: reply_to.resident,
+                owner: call.owner().into(),
+                wakeup: Wakeup::Answer(answer),
+            };
             self.draft.change(Change::Mail { to: reply_to.place, letter: Box::new(letter) });
         }
     }

@@ -9,7 +9,7 @@
 //! Steps that the host's backstop isolates get no inline attempt. They have their own queue and run one
 //! at a time, so that they do not delay other agents' long steps.
 //!
-//! While the outbox holds too many letters for a home, a step that would add to them is discarded and
+//! While the outbox holds too many of an owner's letters for a home, a step that would add to them is discarded and
 //! its agent is held back. So is any long step of that home's launches. A held agent remains a
 //! resident, so the place's capacity limits how many are held.
 
@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::Leader;
 use crate::host::{Context, Output};
-use crate::ids::{PlaceId, ResidentId};
+use crate::ids::{Name, PlaceId, ResidentId};
 use crate::letter::Letter;
 use crate::long::{Done, Step, Stepped, Work};
 use crate::post::{Address, Posts};
@@ -31,6 +31,9 @@ const INLINE_FUEL: u64 = 100_000;
 /// Merely restoring and saving a larger image takes too long to do inline.
 const INLINE_BYTES_MAX: usize = 6 << 20;
 const LONG_STEPS_AT_ONCE_MAX: usize = 4;
+
+/// A home, and an owner whose letters go there.
+type Channel = (PlaceId, Name);
 
 #[derive(Clone)]
 pub struct Scheduler {
@@ -49,8 +52,9 @@ pub struct Scheduler {
     running_isolated: Option<ResidentId>,
     /// The residents whose long step conflicted with another write to the tables.
     contended: VecDeque<ResidentId>,
-    /// The residents that wait for the letters towards their home to drain, by home. No queue is empty.
-    held: BTreeMap<PlaceId, VecDeque<ResidentId>>,
+    /// The residents that wait for the letters towards their home to drain, by home and owner. No
+    /// queue is empty.
+    held: BTreeMap<Channel, VecDeque<ResidentId>>,
     running: usize,
     exclusive: Option<ResidentId>,
 }
@@ -59,8 +63,10 @@ pub struct Scheduler {
 enum Deferred {
     TooLong,
     BackedUp {
-        home: PlaceId,
+        home: Channel,
     },
+    /// It waits in `room.rs`.
+    NoRoom,
     /// It waits in `confirm.rs`.
     MapUnconfirmed,
 }
@@ -107,11 +113,11 @@ impl Scheduler {
             || self.drained_home(state).is_some()
     }
 
-    fn drained_home(&self, state: &State) -> Option<PlaceId> {
-        self.held.keys().copied().find(|home| !state.outbox.is_backed_up(*home))
+    fn drained_home(&self, state: &State) -> Option<Channel> {
+        self.held.keys().find(|(home, owner)| !state.outbox.is_backed_up(*home, owner)).cloned()
     }
 
-    fn hold(&mut self, home: PlaceId, id: ResidentId) {
+    fn hold(&mut self, home: Channel, id: ResidentId) {
         self.held.entry(home).or_default().push_back(id);
     }
 
@@ -130,7 +136,7 @@ impl Scheduler {
         match reason {
             Deferred::TooLong => self.long.push_back(id),
             Deferred::BackedUp { home } => self.hold(home, id),
-            Deferred::MapUnconfirmed => {}
+            Deferred::NoRoom | Deferred::MapUnconfirmed => {}
         }
     }
 
@@ -243,7 +249,8 @@ impl Leader {
             seed: self.scheduler.seed_for(id),
             cancellation: state
                 .cancellation_of(&resident)
-                .or_else(|| context.hints.cancellation_of(&resident)),
+                .or_else(|| context.hints.cancellation_of(&resident))
+                .or_else(|| self.shortage.cancellation_of(id)),
             resident,
             host_memory_bytes: context.backstop.memory_bytes_max(),
             fault: None,
@@ -251,12 +258,13 @@ impl Leader {
         }
     }
 
-    fn backed_up_home(&self, resident: &Resident) -> Option<PlaceId> {
-        let home = resident.terms.home;
+    fn backed_up_home(&self, resident: &Resident) -> Option<Channel> {
+        let (home, owner) = (resident.terms.home, resident.terms.launch.owner());
         // Letters to a lost home drain only after the loss recovery, which waits for stranded agents.
         // Holding a stranded agent back would therefore deadlock.
         let is_stranded = resident.wait == Wait::Over(Wakeup::Stranded);
-        (!is_stranded && self.draft.state().outbox.is_backed_up(home)).then_some(home)
+        (!is_stranded && self.draft.state().outbox.is_backed_up(home, owner))
+            .then(|| (home, owner.into()))
     }
 
     /// Records the resident's step if it finishes inline. Otherwise gives the resident back unchanged.
@@ -274,7 +282,9 @@ impl Leader {
         // Drop the step's copy of the tables first, so that its writes need not copy any pages.
         let AgentStep { tables, resident, seed, .. } = step;
         drop(tables);
-        let reason = self.finish_inline(context, id, attempt.map(|(effects, _)| effects)).err()?;
+        let reason = self
+            .finish_inline(context, id, &resident, attempt.map(|(effects, _)| effects))
+            .err()?;
         self.scheduler.keep_seed(id, seed);
         Some((reason, resident))
     }
@@ -283,6 +293,7 @@ impl Leader {
         &mut self,
         context: Context<'_>,
         id: ResidentId,
+        before: &Resident,
         effects: Option<Effects>,
     ) -> Result<(), Deferred> {
         let effects = effects.ok_or(Deferred::TooLong)?;
@@ -290,6 +301,10 @@ impl Leader {
             && let Some(home) = self.backed_up_home(&effects.resident)
         {
             return Err(Deferred::BackedUp { home });
+        }
+        if let Some(growth) = self.lack_for_step(context, id, before, &effects) {
+            self.shortage.hold(id, growth);
+            return Err(Deferred::NoRoom);
         }
         if self.must_confirm_map(context, id, &effects) {
             return Err(Deferred::MapUnconfirmed);
@@ -346,6 +361,10 @@ impl Leader {
         if would_disturb || !stepped.reads.still_hold(self.draft.tables()) {
             return self.scheduler.contended.push_back(stepped.id);
         }
+        let before = self.runnable(stepped.id);
+        if let Some(growth) = self.lack_for_step(context, stepped.id, &before, &stepped.effects) {
+            return self.shortage.hold(stepped.id, growth);
+        }
         if self.must_confirm_map(context, stepped.id, &stepped.effects) {
             return;
         }
@@ -376,14 +395,19 @@ impl Leader {
         }
         self.draft.counters().steps += 1;
         self.draft.change(Change::Clock(self.clock.now()));
+        let (launch, rows_bytes) = (&resident.terms.launch, self.draft.tables().size_bytes());
         writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));
+        self.shortage
+            .note_rows(launch, self.draft.tables().size_bytes().saturating_sub(rows_bytes));
+        self.shortage.note_step(id);
         let (home, number) = (resident.terms.home, resident.letters_sent);
         let posts = (!posts.is_empty()).then(|| {
             resident.letters_sent += 1;
             Posts { launch: resident.terms.launch.clone(), machine, number, address, posts }
         });
         if let Some(TableCall { place, table, operation }) = table_call {
-            let letter = Letter::TableCall { reply_to: address, table, operation };
+            let launch = resident.terms.launch.clone();
+            let letter = Letter::TableCall { reply_to: address, launch, table, operation };
             self.draft.change(Change::Mail { to: place, letter: Box::new(letter) });
         }
         if let Some(letter) = stranded {

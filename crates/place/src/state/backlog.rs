@@ -26,10 +26,16 @@ impl Backlogged {
     pub fn write(&mut self, write: Write) {
         let value_bytes = write.value.as_deref().map_or(0, str::len);
         self.bytes += size_of::<Write>() + write.key.len() + value_bytes;
+        // The room that a large row takes must come free at once, because others may wait for it.
+        let frees_much = self.tables.has_large_row(&write.table, &write.key);
         self.writes.push(write);
-        if self.bytes >= BACKLOG_BYTES_MAX {
+        if self.bytes >= BACKLOG_BYTES_MAX || frees_much {
             self.catch_up();
         }
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.tables.size_bytes() + self.bytes as u64
     }
 
     pub fn catch_up(&mut self) -> &mut Tables {

@@ -2,7 +2,7 @@
 
 use super::{Event, Item, State};
 use crate::cancellation::{Cancellation, Target};
-use crate::ids::PlaceId;
+use crate::ids::{LaunchKey, PlaceId};
 use crate::letter::Letter;
 use crate::resident::{Resident, Wait};
 
@@ -20,6 +20,14 @@ impl State {
         }
         let heard = Target::find(&self.cancellations.heard, launch, resident.innermost());
         heard.map(|(cancellation, _)| *cancellation)
+    }
+
+    /// Why all of this launch's agents must stop, as far as this place knows.
+    pub(crate) fn cancellation_of_launch(&self, launch: &LaunchKey) -> Option<Cancellation> {
+        if self.cancellations.cancelled_batches.contains(&launch.batch) {
+            return Some(Cancellation::Requested);
+        }
+        Target::find(&self.cancellations.heard, launch, None).map(|(cancellation, _)| *cancellation)
     }
 
     /// Wakes the sleeping agents that are cancelled. Every other kind of wait ends by itself, and the

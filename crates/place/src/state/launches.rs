@@ -61,7 +61,9 @@ impl State {
     fn add_record(&mut self, home: PlaceId, key: &LaunchKey, record: Launch) -> Option<&mut Batch> {
         let time_of_day = self.time_of_day();
         let home = Some(self.homes.entry(home).or_default()).filter(|it| !it.has_record_of(key))?;
+        home.bytes.add(key.owner(), record.size_bytes());
         let batch = home.batches.entry(key.batch.clone()).or_default();
+        batch.counted_bytes += record.size_bytes();
         batch.running.insert(key.id.clone(), record);
         batch.began.get_or_insert(time_of_day);
         Some(batch)
@@ -163,7 +165,7 @@ impl State {
 
     pub(super) fn forget(&mut self, batch: Name, events: &mut Vec<Event>) {
         for home in self.homes.values_mut() {
-            home.batches.remove(&batch);
+            home.remove_batch(&batch);
             home.claims.forget(&batch);
             home.forgotten.remove(&batch);
         }
@@ -241,7 +243,7 @@ impl State {
             self.with_launch(home, &key, events, |launch, effects| launch.read(letter, effects));
         } else if matches!(letter.posts.last(), Some(Post::Await { .. })) {
             // An agent outlives its launch's record only when a place has been lost.
-            self.answer(letter.address, Wakeup::Cancelled(Cancellation::PlaceLost), events);
+            self.answer(letter.address, &key, Wakeup::Cancelled(Cancellation::PlaceLost), events);
         }
     }
 
@@ -262,15 +264,25 @@ impl State {
         };
         let Some(launch) = batch.running.get_mut(&key.id) else { return };
         let mut effects = Effects::new(self.clock);
+        let old_bytes = launch.size_bytes();
         act(launch, &mut effects);
-        let has_ended = launch.has_ended();
+        let (has_ended, owes_joins) = (launch.has_ended(), launch.owed_places().next().is_some());
+        let (mut new_bytes, mut saved_bytes) = (launch.size_bytes(), 0);
         batch.note_failed_children(&key.id, &effects.failed_children);
         if has_ended && let Some(launch) = batch.running.remove(&key.id) {
             let outcome = launch.into_outcome(key.id.clone(), self.id);
             events.push(Event::Ended { has_failed: outcome.result.is_err() });
+            (new_bytes, saved_bytes) = (outcome.stored_bytes(), outcome.saved_bytes());
             if batch.file(outcome, time_of_day) {
                 events.push(Event::BlockFull { home, batch: key.batch.clone() });
             }
+        }
+        if let Some(home) = self.homes.get_mut(&home) {
+            home.recount(&key.batch, old_bytes, new_bytes, saved_bytes);
+            match owes_joins && !has_ended {
+                true => home.owing.insert(key.clone()),
+                false => home.owing.remove(key),
+            };
         }
         if has_ended || effects.has_news {
             events.push(Event::News);
@@ -290,7 +302,7 @@ impl State {
         events: &mut Vec<Event>,
     ) {
         for (address, wakeup) in effects.wakeups {
-            self.answer(address, wakeup, events);
+            self.answer(address, key, wakeup, events);
         }
         for (agent, due, is_set) in effects.alarms {
             let alarm = (due, Alarm::Receive { home, launch: key.clone(), agent });

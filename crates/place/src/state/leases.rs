@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use crate::command::{Lease, LeaseState};
-use crate::ids::Name;
+use crate::ids::{Name, owner_of};
 
 /// Beyond this many, an owner's lease that was written longest ago is dropped. If owners shared the
 /// limit, one could displace another's live lease, and so make its `results --wait` end early.
@@ -41,7 +41,7 @@ impl Leases {
         }
     }
 
-    fn keep_to_limit(&mut self, owner: Option<&str>) {
+    fn keep_to_limit(&mut self, owner: &str) {
         let own = self.all.iter().filter(|((batch, _), _)| owner_of(batch) == owner);
         let writes: Vec<u64> = own.map(|(_, (_, write))| *write).collect();
         if writes.len() > LEASES_PER_OWNER_MAX {
@@ -58,11 +58,6 @@ impl Leases {
     pub fn forget(&mut self, batch: &Name) {
         self.all.retain(|(name, _), _| name != batch);
     }
-}
-
-/// An owner's batch is named `@OWNER/BATCH`. Any other is the operator's.
-fn owner_of(batch: &str) -> Option<&str> {
-    Some(batch.strip_prefix('@')?.split_once('/')?.0)
 }
 
 impl State {

@@ -35,12 +35,16 @@ use crate::command::Document;
 use crate::encoding;
 use crate::encoding::Malformed;
 use crate::home::{Home, Launch};
-use crate::ids::{Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
+use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
 use crate::launch::KnownLaunch;
+use crate::ledger::{Ledger, Usage};
 use crate::letter::Letter;
 use crate::post::Address;
 use crate::record::{Change, Lifecycle};
 use crate::resident::{Alarm, Wakeup};
+
+/// The limit on the large answers that wait at one place for the steps of one owner's agents.
+const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
 
 /// A copy is cheap enough for every checkpoint: tables, outcomes and images are shared.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -143,7 +147,7 @@ impl State {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encoding::encode(self, 0)
+        encoding::encode(self, self.size_bytes().min(u32::MAX.into()) as usize)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<State, Malformed> {
@@ -175,13 +179,36 @@ impl State {
         of_residents.chain(of_homes).chain(on_their_way).collect()
     }
 
-    /// The memory that is held by agents and by waiting launches, which is what grows under overload.
-    pub fn load_bytes(&self) -> usize {
-        self.residents.size_bytes() + self.queue.size_bytes()
+    /// About how much memory the whole state takes.
+    pub fn size_bytes(&self) -> u64 {
+        self.usage().total_bytes + self.tables.size_bytes() + self.sessions.size_bytes()
     }
 
-    pub fn waiting_bytes(&self) -> usize {
-        self.queue.size_bytes()
+    /// What all owners together hold.
+    pub fn usage(&self) -> Usage {
+        self.sum_ledgers(Ledger::total)
+    }
+
+    pub(crate) fn usage_of(&self, owner: &str) -> Usage {
+        self.sum_ledgers(|ledger| ledger.of(owner))
+    }
+
+    fn sum_ledgers(&self, read: impl Fn(&Ledger) -> u64) -> Usage {
+        let (agent_bytes, waiting_bytes) = (read(self.residents.bytes()), read(self.queue.bytes()));
+        let homes = || self.homes.values();
+        let of_homes: u64 = homes().map(|it| read(&it.bytes) + read(it.claims.bytes())).sum();
+        Usage {
+            agent_bytes,
+            waiting_bytes,
+            saved_bytes: homes().map(|home| read(&home.saved_bytes)).sum(),
+            total_bytes: agent_bytes + waiting_bytes + of_homes + read(self.outbox.bytes()),
+        }
+    }
+
+    /// Whether another large answer may be given to one of the owner's agents at the place `to`.
+    pub(crate) fn can_answer(&self, to: PlaceId, owner: &str) -> bool {
+        !self.outbox.are_answers_backed_up(to, owner)
+            && (to != self.id || self.residents.answer_bytes().of(owner) < UNUSED_ANSWERS_BYTES_MAX)
     }
 
     pub fn document(&self) -> &Document {
@@ -253,7 +280,12 @@ impl State {
             Change::Claim { registrar, launch } => self.claim(registrar, launch, events),
             Change::Salvage { registrar, launches } => self.salvage(registrar, launches, events),
             Change::Launch(claimed) => self.launch(*claimed, events),
-            Change::Start => self.queue.remove_oldest(),
+            Change::Start(position) => self.queue.remove(position),
+            Change::AnswerJoin { home, launch, to } => {
+                self.with_launch(home, &launch, events, |launch, effects| {
+                    launch.answer_join(to, effects)
+                })
+            }
             Change::Cancel { home, launch } => self.cancel(home, &launch, events),
             Change::CancelBatch(batch) => self.cancel_batch(batch, events),
             Change::HoldLaunches { batch, holder, now, until } => {
@@ -289,12 +321,19 @@ impl State {
     }
 
     /// Ends the wait of the machine at this address.
-    fn answer(&mut self, address: Address, wakeup: Wakeup, events: &mut Vec<Event>) {
+    fn answer(
+        &mut self,
+        address: Address,
+        launch: &LaunchKey,
+        wakeup: Wakeup,
+        events: &mut Vec<Event>,
+    ) {
         let Address { place, resident } = address;
         if self.is_here(place) {
             return self.wake_by_letter(resident, wakeup, events);
         }
-        self.outbox.push(place, Item::letter(Letter::Wakeup { resident, wakeup }), events);
+        let letter = Letter::Wakeup { resident, owner: launch.owner().into(), wakeup };
+        self.outbox.push(place, Item::letter(letter), events);
     }
 
     fn read(&mut self, at: PlaceId, from: PlaceId, letter: Letter, events: &mut Vec<Event>) {
@@ -318,11 +357,11 @@ impl State {
                 launches.into_iter().for_each(|launch| self.read_lost_record(launch, events))
             }
             Letter::ClosedBatches(closed) => self.close_batches(closed, events),
-            Letter::Wakeup { resident, wakeup } if at == self.id => {
+            Letter::Wakeup { resident, wakeup, .. } if at == self.id => {
                 self.wake_by_letter(resident, wakeup, events)
             }
             Letter::Wakeup { .. } => {}
-            Letter::TableCall { reply_to, table, operation } => {
+            Letter::TableCall { reply_to, launch, table, operation } => {
                 let tables = self.tables.catch_up();
                 let mut transaction = crate::tables::Transaction::new(tables);
                 let answer = match at == self.id {
@@ -330,7 +369,7 @@ impl State {
                     false => crate::tables::no_such_table(&table),
                 };
                 transaction.into_writes().into_iter().for_each(|write| tables.write(write));
-                self.answer(reply_to, Wakeup::Answer(answer), events);
+                self.answer(reply_to, &launch, Wakeup::Answer(answer), events);
             }
             Letter::HandoverState(handover_state) => self.take_over(*handover_state, events),
             Letter::Cancellations { version, predecessors, cancellations } => {

@@ -10,19 +10,22 @@ use super::Event;
 use crate::by_place::ByPlace;
 use crate::ids::{Era, PlaceId, ResidentId, Sequence};
 use crate::launch::ClaimedLaunch;
+use crate::ledger::Ledger;
 use crate::letter::Letter;
 
-/// The limit on unsettled letters and launches towards one place. The step that crosses the limit is
-/// still committed in full.
-const BACKLOG_BYTES_MAX: usize = 2 << 20;
+/// The limit on one owner's unsettled letters and launches towards one place. The step that crosses the
+/// limit is still committed in full.
+const BACKLOG_BYTES_MAX: u64 = 2 << 20;
 
 /// What this place has committed to send, and has no verdict on.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outbox {
     next: ByPlace<Sequence>,
     items: BTreeMap<(PlaceId, Sequence), Item>,
-    /// Only for places that have letters or launches on their way.
-    backlog_bytes: BTreeMap<PlaceId, usize>,
+    /// Only for places that have letters or launches on their way. Answers (`true`) are counted apart,
+    /// because they may wait for a step that must itself post before it can finish.
+    backlog_bytes: BTreeMap<(PlaceId, bool), Ledger>,
+    bytes: Ledger,
 }
 
 /// One entry of the outbox. Nearly all are hops, so the other variants are boxed to keep the tree
@@ -38,44 +41,52 @@ impl Item {
     pub fn letter(letter: Letter) -> Item {
         Item::Letter(Box::new(letter))
     }
-
-    /// `None` for a hop, whose agent is counted among the residents.
-    fn size_bytes(&self) -> Option<usize> {
-        match self {
-            Item::Hop(_) => None,
-            Item::Launch(claimed) => Some(claimed.launch.size_bytes()),
-            Item::Letter(letter) => Some(letter.size_bytes()),
-        }
-    }
 }
 
 impl Outbox {
+    fn count(&mut self, to: PlaceId, item: &Item, change: fn(&mut Ledger, &str, usize)) {
+        let (owner, bytes, is_answer) = match item {
+            // Its agent is counted among the residents.
+            Item::Hop(_) => return,
+            Item::Launch(it) => (it.launch.terms.launch.owner(), it.launch.size_bytes(), false),
+            Item::Letter(it) => {
+                (it.owner(), it.size_bytes(), matches!(**it, Letter::Wakeup { .. }))
+            }
+        };
+        change(&mut self.bytes, owner, bytes);
+        let backlog = self.backlog_bytes.entry((to, is_answer)).or_default();
+        change(backlog, owner, bytes);
+        if backlog.total() == 0 {
+            self.backlog_bytes.remove(&(to, is_answer));
+        }
+    }
+
     pub fn push(&mut self, to: PlaceId, item: Item, events: &mut Vec<Event>) {
         let next = self.next.get_mut(to);
         let sequence = std::mem::replace(next, Sequence(next.0 + 1));
-        if let Some(size) = item.size_bytes() {
-            *self.backlog_bytes.entry(to).or_default() += size;
-        }
+        self.count(to, &item, Ledger::add);
         self.items.insert((to, sequence), item);
         events.push(Event::Outbound { to, sequence });
     }
 
     pub fn remove(&mut self, to: PlaceId, sequence: Sequence) -> Option<Item> {
         let item = self.items.remove(&(to, sequence))?;
-        if let Some(size) = item.size_bytes()
-            && let Some(bytes) = self.backlog_bytes.get_mut(&to)
-        {
-            *bytes = bytes.saturating_sub(size);
-            if *bytes == 0 {
-                self.backlog_bytes.remove(&to);
-            }
-        }
+        self.count(to, &item, Ledger::subtract);
         Some(item)
     }
 
-    /// Whether agents must wait before they post more to this place, and clients before they launch.
-    pub fn is_backed_up(&self, to: PlaceId) -> bool {
-        self.backlog_bytes.get(&to).is_some_and(|bytes| *bytes >= BACKLOG_BYTES_MAX)
+    pub fn bytes(&self) -> &Ledger {
+        &self.bytes
+    }
+
+    /// Whether the owner's agents must wait before they post more to this place, and its clients before
+    /// they launch.
+    pub fn is_backed_up(&self, to: PlaceId, owner: &str) -> bool {
+        self.backlog_bytes.get(&(to, false)).is_some_and(|it| it.of(owner) >= BACKLOG_BYTES_MAX)
+    }
+
+    pub fn are_answers_backed_up(&self, to: PlaceId, owner: &str) -> bool {
+        self.backlog_bytes.get(&(to, true)).is_some_and(|it| it.of(owner) >= BACKLOG_BYTES_MAX)
     }
 
     pub fn has_issued(&self, to: PlaceId, sequence: Sequence) -> bool {
@@ -86,10 +97,11 @@ impl Outbox {
     /// Restarts the channel to a lost place in a new era, and returns the items that had no verdict.
     pub fn begin_again(&mut self, to: PlaceId, era: Era) -> Vec<Item> {
         *self.next.get_mut(to) = era.first_sequence();
-        self.backlog_bytes.remove(&to);
         let removed =
             self.items.extract_if((to, Sequence(0))..=(to, Sequence(u64::MAX)), |_, _| true);
-        removed.map(|(_, item)| item).collect()
+        let removed: Vec<Item> = removed.map(|(_, item)| item).collect();
+        removed.iter().for_each(|item| self.count(to, item, Ledger::subtract));
+        removed
     }
 
     /// For each channel with something unsettled, the floor that would show all of that settled.

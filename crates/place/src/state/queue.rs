@@ -7,13 +7,14 @@ use waypoint_machine::ProgramHash;
 
 use crate::ids::{LaunchKey, Timestamp};
 use crate::launch::NewLaunch;
+use crate::ledger::Ledger;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Queue {
     /// By the order in which they were accepted.
     waiting: BTreeMap<u64, Queued>,
     accepted: u64,
-    bytes: u64,
+    bytes: Ledger,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,8 +28,8 @@ impl Queue {
         self.waiting.len()
     }
 
-    pub fn size_bytes(&self) -> usize {
-        self.bytes as usize
+    pub fn bytes(&self) -> &Ledger {
+        &self.bytes
     }
 
     pub fn oldest(&self) -> Option<&NewLaunch> {
@@ -49,20 +50,22 @@ impl Queue {
 
     pub(super) fn push(&mut self, launch: NewLaunch, since: Timestamp) {
         self.accepted += 1;
-        self.bytes += launch.arguments.len() as u64;
+        self.bytes.add(launch.terms.launch.owner(), launch.arguments.len());
         self.waiting.insert(self.accepted, Queued { since, launch });
     }
 
-    pub(super) fn remove_oldest(&mut self) {
-        if let Some((_, queued)) = self.waiting.pop_first() {
-            self.bytes -= queued.launch.arguments.len() as u64;
+    pub(super) fn remove(&mut self, position: u64) {
+        if let Some(Queued { launch, .. }) = self.waiting.remove(&position) {
+            self.bytes.subtract(launch.terms.launch.owner(), launch.arguments.len());
         }
     }
 
     pub(super) fn remove_all(&mut self, matches: impl Fn(&LaunchKey) -> bool) -> Vec<NewLaunch> {
         let removed = self.waiting.extract_if(.., |_, queued| matches(&queued.launch.terms.launch));
         let removed: Vec<NewLaunch> = removed.map(|(_, queued)| queued.launch).collect();
-        self.bytes -= removed.iter().map(|launch| launch.arguments.len() as u64).sum::<u64>();
+        for launch in &removed {
+            self.bytes.subtract(launch.terms.launch.owner(), launch.arguments.len());
+        }
         removed
     }
 }

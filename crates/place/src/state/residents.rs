@@ -8,6 +8,7 @@ use waypoint_machine::{Answer, RefusalReason};
 use super::{Event, Item, State};
 use crate::home::Verdict;
 use crate::ids::ResidentId;
+use crate::ledger::{Ledger, SMALL_ANSWER_BYTES_MAX};
 use crate::resident::{Alarm, Resident, Wait, Wakeup};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,17 +19,20 @@ pub struct Residents {
     totals: Totals,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Totals {
     agents: u64,
     servers: u64,
     in_doubt: u64,
     servers_in_doubt: u64,
-    bytes: u64,
+    bytes: Ledger,
+    /// The large answers that no step has used yet.
+    answer_bytes: Ledger,
 }
 
 impl Totals {
-    fn count(&mut self, resident: &Resident, change: fn(u64, u64) -> u64) {
+    fn count(&mut self, resident: &Resident, is_added: bool) {
+        let change = if is_added { u64::saturating_add } else { u64::saturating_sub };
         let servers =
             resident.boundaries.iter().filter(|boundary| boundary.is_server).count() as u64;
         self.servers = change(self.servers, servers);
@@ -37,7 +41,12 @@ impl Totals {
         let is_server = resident.boundaries.last().is_some_and(|innermost| innermost.is_server);
         self.in_doubt = change(self.in_doubt, u64::from(is_in_doubt));
         self.servers_in_doubt = change(self.servers_in_doubt, u64::from(is_in_doubt && is_server));
-        self.bytes = change(self.bytes, resident.size_bytes() as u64);
+        let change = if is_added { Ledger::add } else { Ledger::subtract };
+        let owner = resident.terms.launch.owner();
+        change(&mut self.bytes, owner, resident.size_bytes());
+        if resident.answer_bytes() > SMALL_ANSWER_BYTES_MAX {
+            change(&mut self.answer_bytes, owner, resident.answer_bytes());
+        }
     }
 }
 
@@ -80,8 +89,12 @@ impl Residents {
         self.totals.servers_in_doubt
     }
 
-    pub fn size_bytes(&self) -> usize {
-        self.totals.bytes as usize
+    pub fn bytes(&self) -> &Ledger {
+        &self.totals.bytes
+    }
+
+    pub fn answer_bytes(&self) -> &Ledger {
+        &self.totals.answer_bytes
     }
 }
 
@@ -115,9 +128,9 @@ impl State {
     fn hollow_out(&mut self, is_chosen: impl Fn(ResidentId) -> bool) {
         let Residents { all, totals, .. } = &mut self.residents;
         for (_, resident) in all.iter_mut().filter(|(id, _)| is_chosen(**id)) {
-            totals.count(resident, u64::saturating_sub);
+            totals.count(resident, false);
             resident.hollow_out();
-            totals.count(resident, u64::saturating_add);
+            totals.count(resident, true);
         }
     }
 
@@ -151,13 +164,13 @@ impl State {
         }
         let residents = &mut self.residents;
         residents.next_id = residents.next_id.max(ResidentId(id.0 + 1));
-        residents.totals.count(&resident, u64::saturating_add);
+        residents.totals.count(&resident, true);
         residents.all.insert(id, resident);
     }
 
     pub(super) fn take(&mut self, id: ResidentId) -> Option<Box<Resident>> {
         let resident = self.residents.all.remove(&id)?;
-        self.residents.totals.count(&resident, u64::saturating_sub);
+        self.residents.totals.count(&resident, false);
         if let Wait::Sleep { until } = resident.wait {
             self.alarms.remove(&(until, Alarm::Sleep(id)));
         }

@@ -10,15 +10,19 @@ use waypoint_machine::Answer;
 
 use crate::command::Once;
 use crate::ids::SessionId;
+use crate::resident::answer_bytes;
 
 /// Beyond this many, the one that has been idle longest is forgotten.
 const SESSIONS_MAX: usize = 2048;
+/// Beyond this total of answers, the idlest session that has large answers is forgotten.
+const ANSWERS_BYTES_MAX: u64 = 32 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sessions {
     all: BTreeMap<SessionId, Session>,
     opened: u64,
     uses: u64,
+    answer_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,16 +40,36 @@ pub enum Recalled {
     Expired,
 }
 
+impl Session {
+    fn answer_bytes(&self) -> u64 {
+        let size = |(answer, _): &(Answer, u32)| size_of::<(Answer, u32)>() + answer_bytes(answer);
+        self.last_answers.iter().map(size).sum::<usize>() as u64
+    }
+}
+
 impl Sessions {
+    pub fn size_bytes(&self) -> u64 {
+        self.answer_bytes
+    }
+
+    /// Forgets the session that has been idle longest, among those with answers of at least this size.
+    /// Returns whether that freed any answers.
+    fn expire_idlest(&mut self, bytes_min: u64) -> bool {
+        let large =
+            self.all.iter().filter(|(_, it)| bytes_min == 0 || it.answer_bytes() >= bytes_min);
+        let idlest = large.min_by_key(|(_, session)| session.last_use).map(|(id, _)| *id);
+        let bytes = idlest.and_then(|id| self.all.remove(&id)).map_or(0, |it| it.answer_bytes());
+        self.answer_bytes = self.answer_bytes.saturating_sub(bytes);
+        bytes > 0
+    }
+
     pub fn newest(&self) -> SessionId {
         SessionId(self.opened)
     }
 
     pub fn open(&mut self) {
         if self.all.len() >= SESSIONS_MAX {
-            let idlest =
-                self.all.iter().min_by_key(|(_, session)| session.last_use).map(|(id, _)| *id);
-            idlest.and_then(|id| self.all.remove(&id));
+            self.expire_idlest(0);
         }
         self.opened += 1;
         self.remember(Once { session: self.newest(), number: 0 }, Vec::new());
@@ -55,10 +79,13 @@ impl Sessions {
         self.uses += 1;
         let runs = answers.chunk_by(|left, right| left == right);
         let last_answers = runs.map(|run| (run[0].clone(), run.len() as u32)).collect();
-        self.all.insert(
-            once.session,
-            Session { last_number: once.number, last_answers, last_use: self.uses },
-        );
+        let session = Session { last_number: once.number, last_answers, last_use: self.uses };
+        let (old_total, new_bytes) = (self.answer_bytes, session.answer_bytes());
+        let old_bytes = self.all.insert(once.session, session).map_or(0, |it| it.answer_bytes());
+        self.answer_bytes = (old_total + new_bytes).saturating_sub(old_bytes);
+        while self.answer_bytes > ANSWERS_BYTES_MAX
+            && self.expire_idlest(ANSWERS_BYTES_MAX / SESSIONS_MAX as u64)
+        {}
     }
 
     pub fn recall(&self, once: Once) -> Recalled {

@@ -32,6 +32,8 @@ impl AgentStep {
         });
         if cancellation == Cancellation::Requested {
             effects.posts.insert(0, Post::Cancelled);
+        } else if cancellation == Cancellation::OutOfRoom {
+            effects.posts.insert(0, Post::OutOfRoom);
         }
         effects
     }

@@ -14,6 +14,7 @@ mod launches;
 mod messages;
 mod reports;
 mod retirement;
+mod room;
 mod scans;
 mod stale_maps;
 mod talk;

@@ -11,8 +11,8 @@ use waypoint_compiler::Sources;
 use waypoint_machine::{Answer, Budget, Program, ProgramHash, TableOperation};
 use waypoint_place::{
     Backstop, Command, Context, Directory, Hints, LaunchKey, Limits, Listing, MapFreshness,
-    Message, Moment, NewLaunch, Outcome, Output, Place, PlaceId, Reply, Standing, State, Step,
-    Summary, Terms, Ticket, Timestamp,
+    Message, Moment, NewLaunch, Outcome, Output, Place, PlaceId, Reply, Room, Standing, State,
+    Step, Summary, Terms, Ticket, Timestamp,
 };
 
 /// The registrar and the home of every launch.
@@ -40,6 +40,10 @@ pub struct World {
     pub severed: Option<(PlaceId, PlaceId)>,
     /// All that have been committed, oldest first.
     records: Vec<(PlaceId, Bytes)>,
+    /// How much each place's node can hold, as a function of the size of the place.
+    pub room: fn(PlaceId, u64) -> Room,
+    /// The largest that the committed state of any place has been.
+    pub peak_bytes: u64,
     around: Surroundings,
     /// Sent and not yet delivered, oldest first.
     pub wire: VecDeque<Message>,
@@ -54,6 +58,7 @@ struct Surroundings {
     hints: Hints,
     load_percent: usize,
     short_of_room: Option<PlaceId>,
+    rooms: [Room; 3],
     /// How far ahead the wall clock of each place is.
     skews: [Duration; 3],
     directory: Arc<Directory>,
@@ -87,6 +92,7 @@ impl Surroundings {
             backstop: self.backstop,
             is_short_of_room: self.short_of_room == Some(at),
             holds_starts: false,
+            room: self.rooms[at.0 as usize],
             is_short_of_disk: false,
         }
     }
@@ -110,12 +116,15 @@ impl World {
             unreachable: None,
             severed: None,
             records: Vec::new(),
+            room: |_, _| Room::default(),
+            peak_bytes: 0,
             around: Surroundings {
                 backstop: &(),
                 now: Moment(0),
                 hints: Hints::default(),
                 load_percent: 0,
                 short_of_room: None,
+                rooms: Default::default(),
                 skews: Default::default(),
                 directory,
                 old_directory: None,
@@ -201,6 +210,9 @@ impl World {
 
     /// The place does all that it can without a commit.
     pub fn think(&mut self, at: PlaceId) {
+        let size_bytes = self.state(at).size_bytes();
+        self.peak_bytes = self.peak_bytes.max(size_bytes);
+        self.around.rooms[at.0 as usize] = (self.room)(at, size_bytes);
         let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
         place.advance(context);
         let mut hints = Vec::new();

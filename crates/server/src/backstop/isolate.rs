@@ -12,6 +12,7 @@
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::io::retry_on_intr;
@@ -26,6 +27,10 @@ const DEADLOCK_SECONDS: u32 = 10;
 /// Each verdict is the child's exit status at the same index.
 const VERDICTS: [Option<Fault>; 3] = [None, Some(Fault::Hang), Some(Fault::Crash)];
 const NO_VERDICT: i32 = VERDICTS.len() as i32;
+const OUT_OF_MEMORY: i32 = NO_VERDICT + 1;
+
+/// Set in a child that has a limit on its memory: the peak at which it gives up.
+static PEAK_BYTES_MAX: AtomicU64 = AtomicU64::new(u64::MAX);
 
 /// Runs `work` in a child process, and returns its fault, or `None` if it finished. The work has no
 /// effect on this process. `unmetered` is extra CPU time to allow for work that spends no fuel.
@@ -43,6 +48,38 @@ pub fn isolate<T>(unmetered: Duration, work: impl FnOnce() -> T) -> io::Result<O
     run_child(2 * UNPAID_TIME_MAX + unmetered, &mut work)
 }
 
+/// Like [`isolate`], but fails with [`io::ErrorKind::OutOfMemory`] if the work takes more than about this
+/// much memory.
+pub fn isolate_within<T>(
+    bytes_max: u64,
+    unmetered: Duration,
+    work: impl FnOnce() -> T,
+) -> io::Result<Option<Fault>> {
+    isolate(unmetered, || {
+        PEAK_BYTES_MAX.store(peak_bytes().saturating_add(bytes_max), Relaxed);
+        std::mem::forget(std::hint::black_box(work()));
+        exit_if_too_large();
+    })
+}
+
+/// The most memory that this process has had. A child begins with what its parent had at the fork.
+fn peak_bytes() -> u64 {
+    // SAFETY: zeros are a valid value, and the call only writes to it.
+    unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+        (usage.ru_maxrss as u64) << 10
+    }
+}
+
+/// Ends a child that has passed its limit on memory. This is safe to call in a signal handler.
+pub fn exit_if_too_large() {
+    if peak_bytes() > PEAK_BYTES_MAX.load(Relaxed) {
+        // SAFETY: it only ends the process.
+        unsafe { libc::_exit(OUT_OF_MEMORY) }
+    }
+}
+
 fn run_child(unpaid_time_max: Duration, work: &mut dyn FnMut()) -> io::Result<Option<Fault>> {
     let parent = process::getpid();
     // SAFETY: the child never returns from here, and shares no memory that it could harm. To it, the
@@ -54,6 +91,9 @@ fn run_child(unpaid_time_max: Duration, work: &mut dyn FnMut()) -> io::Result<Op
     };
     let status = retry_on_intr(|| process::waitpid(child, WaitOptions::empty()))?;
     let status = status.map(|(_, status)| status);
+    if status.and_then(|status| status.exit_status()) == Some(OUT_OF_MEMORY) {
+        return Err(io::ErrorKind::OutOfMemory.into());
+    }
     let verdict = status.and_then(|status| VERDICTS.get(status.exit_status()? as usize));
     verdict
         .copied()
@@ -116,5 +156,10 @@ mod tests {
             }
         });
         assert_eq!(verdict.unwrap(), None);
+
+        // The handlers can be installed only once, so this shares the test.
+        let fill = |bytes| isolate_within(50 << 20, Duration::ZERO, || vec![1u8; bytes]);
+        assert_eq!(fill(1 << 20).unwrap(), None);
+        assert_eq!(fill(200 << 20).unwrap_err().kind(), io::ErrorKind::OutOfMemory);
     }
 }

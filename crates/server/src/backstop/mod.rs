@@ -36,7 +36,7 @@ use waypoint_node::{Job, JobDone};
 use waypoint_place::{Backstop, Fault, LaunchKey};
 
 #[cfg(target_os = "linux")]
-pub use self::isolate::isolate;
+pub use self::isolate::{isolate, isolate_within};
 use crate::{logging, memory_limit, process};
 
 /// The environment variable that carries the suspects through a restart, as a JSON list.
@@ -205,4 +205,13 @@ fn tidy_after_restart() {
 #[cfg(not(target_os = "linux"))]
 pub fn isolate<T>(_: Duration, _: impl FnOnce() -> T) -> io::Result<Option<Fault>> {
     Ok(None)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn isolate_within<T>(
+    _: u64,
+    unmetered: Duration,
+    work: impl FnOnce() -> T,
+) -> io::Result<Option<Fault>> {
+    isolate(unmetered, work)
 }

@@ -130,7 +130,10 @@ extern "C" fn on_tick(_: c_int, info: &libc::siginfo_t, _: *mut c_void) {
         Some(launch) if has_hung => report(launch, Fault::Hang),
         Some(_) => {}
         None if has_hung => isolate::exit_child(Some(Fault::Hang)),
-        None => isolate::postpone_deadlock_alarm(),
+        None => {
+            isolate::exit_if_too_large();
+            isolate::postpone_deadlock_alarm();
+        }
     }
 }
 

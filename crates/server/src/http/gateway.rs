@@ -230,7 +230,7 @@ pub fn disk_hung() -> Problem {
 pub fn rejected(place: &str, rejection: Rejection) -> Problem {
     let code = match rejection {
         Rejection::Busy => return Problem::new(Code::Busy, format!("{place} is busy")),
-        Rejection::ShortOfDisk | Rejection::HomeBusy(_) => Code::Busy,
+        Rejection::ShortOfDisk | Rejection::ShortOfMemory | Rejection::HomeBusy(_) => Code::Busy,
         Rejection::HomeSilent(_) => Code::Unavailable,
         Rejection::NoSuchTable(_) => Code::NoSuchTable,
         Rejection::NoSuchLaunch => return Problem::new(Code::NoSuchLaunch, rejection.to_string()),

@@ -1,5 +1,7 @@
 //! Uploads a program to this node, compiled or as source. Other nodes fetch it when they need it.
 
+use std::io::ErrorKind;
+
 use axum::body::Bytes;
 use axum::extract::Path;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -14,7 +16,8 @@ use super::caller::{Caller, check_seal};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::openapi::SourceText;
-use crate::backstop::{OPERATOR, isolate};
+use crate::backstop::{OPERATOR, isolate_within};
+use crate::memory_limit::build_bytes_max;
 
 /// Give this node a compiled program.
 #[utoipa::path(post, path = "/v1/programs", operation_id = "upload_program",
@@ -92,7 +95,14 @@ fn try_in_isolation<T>(
     size_bytes: usize,
     work: impl FnOnce() -> T,
 ) -> Result<(), Problem> {
-    let verdict = isolate(unmetered_time(size_bytes), work).map_err(|error| {
+    let bytes_max = build_bytes_max();
+    let verdict = isolate_within(bytes_max, unmetered_time(size_bytes), work).map_err(|error| {
+        if error.kind() == ErrorKind::OutOfMemory {
+            return invalid(format!(
+                "building the program takes more than the {} MiB of memory that the node can spare",
+                bytes_max >> 20
+            ));
+        }
         Problem::new(Code::Unavailable, format!("the node could not try the program: {error}"))
     })?;
     let Some(fault) = verdict else { return Ok(()) };
@@ -132,6 +142,11 @@ async fn store(call: &Call, modules: Vec<Module>) -> Answered {
             Ok(json(&Uploaded { program: name(call, program), has_main }))
         }
         Response::InvalidProgram(reason) => Err(invalid(reason).into()),
+        Response::NoRoomForProgram => {
+            let message = "the node has no room for this program beside those that are in use: make its \
+                           top-level data smaller, or let the launches of other programs end and forget them";
+            Err(Problem::new(Code::Busy, message).into())
+        }
         Response::DiskFull => Err(super::gateway::disk_full().into()),
         Response::DiskHung => Err(super::gateway::disk_hung().into()),
         // These responses mean that the node is stopping, or has too many requests.

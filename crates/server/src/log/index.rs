@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use waypoint_node::GroupId;
 
 use super::frame::{Change, Digest, Sources};
-use super::item::Key;
+use super::item::{Key, Part};
 
 /// An upper bound on the space that an item takes in a frame, apart from its value.
 const ITEM_OVERHEAD_BYTES: usize = 80;
@@ -29,7 +29,7 @@ impl Location {
     }
 
     /// The space that a full copy of the item would take, without deduplication.
-    fn whole_bytes(self) -> usize {
+    pub fn whole_bytes(self) -> usize {
         self.sources.map_or(self.value.size_bytes, |it| it.whole_bytes) + ITEM_OVERHEAD_BYTES
     }
 }
@@ -87,9 +87,23 @@ impl Index {
         }
     }
 
+    /// The items of each group, and the blobs.
+    pub fn groups(&self) -> impl ExactSizeIterator<Item = &BTreeMap<Key, Location>> {
+        self.by_group.values()
+    }
+
+    #[cfg(test)]
     pub fn deduplicated(&self) -> impl Iterator<Item = (Key, Location)> {
         let items = self.by_group.values().flatten().filter(|(_, it)| it.sources.is_some());
         items.map(|(key, location)| (*key, *location))
+    }
+
+    /// The size of the largest checkpoint of any other group.
+    pub fn largest_checkpoint_bytes(&self, except: GroupId) -> usize {
+        let others = self.by_group.iter().filter(|(group, _)| **group != Some(except));
+        let checkpoints =
+            others.filter_map(|(group, items)| items.get(&Key::Group((*group)?, Part::Checkpoint)));
+        checkpoints.map(|location| location.whole_bytes()).max().unwrap_or(0)
     }
 
     /// Returns the groups that have entries which need this segment or an older one.

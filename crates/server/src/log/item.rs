@@ -6,12 +6,10 @@
 //! nothing, so any item can be copied to the end of the log independently of the others. That is
 //! how old segments are freed.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use waypoint_node::{BlobKey, Checkpoint, Entry, GroupId, Stored, Write};
+use waypoint_node::{BlobKey, Checkpoint, Condenser, Entry, GroupId, Stored, Write};
 
 use super::frame::Draft;
 
@@ -83,10 +81,16 @@ fn add(draft: &mut Draft, write: &Write) {
     }
 }
 
-/// `None` if a value is not one that [`draft_of`] makes.
-pub fn stored_of(items: BTreeMap<Key, Bytes>) -> Option<Stored> {
-    let mut stored = Stored::default();
+/// Adds all the items of one group, or all the blobs, in the order of their keys. Returns `None` if a
+/// value is not one that [`draft_of`] makes.
+pub fn add_items(
+    stored: &mut Stored,
+    mut condenser: Condenser,
+    items: impl Iterator<Item = (Key, Bytes)>,
+) -> Option<()> {
+    let mut id = None;
     for (key, value) in items {
+        id = key.group();
         let (group, part) = match key {
             Key::Group(group, part) => (stored.groups.entry(group).or_default(), part),
             Key::Blob(key) => {
@@ -103,11 +107,14 @@ pub fn stored_of(items: BTreeMap<Key, Bytes>) -> Option<Stored> {
             }
             Part::Entry(index) => {
                 let ((term, programs), data) = split(&value)?;
-                group.entries.push(Entry { index, term, data, programs });
+                condenser.push(group, Entry { index, term, data, programs });
             }
         }
     }
-    Some(stored)
+    if let Some(group) = id.and_then(|id| stored.groups.get_mut(&id)) {
+        condenser.finish(group);
+    }
+    Some(())
 }
 
 fn split<Fields: DeserializeOwned>(value: &Bytes) -> Option<(Fields, Bytes)> {

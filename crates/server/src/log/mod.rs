@@ -17,6 +17,7 @@
 //! | `store`, `index` | adding a frame, and knowing where each item lies |
 //! | `deduplicate`, `anchors` | referring to earlier frames instead of repeating their bytes |
 //! | `reclaim` | freeing segments, and watching the free space on the disk |
+//! | `postpone` | keeping a checkpoint back until the disk has room for it |
 //! | `recover` | reading it all back, and telling a torn tail from damage |
 //! | `writer` | the thread, and what it does about a disk that is full or fails |
 //! | `files` | the file system, behind a trait so that tests can inject faults |
@@ -28,6 +29,7 @@ mod files;
 mod frame;
 mod index;
 mod item;
+mod postpone;
 mod reclaim;
 mod recover;
 mod segment;

@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use waypoint_node::{GroupId, Room};
+use waypoint_node::{DiskSpace, GroupId, Room};
 
 use super::deduplicate::read_value;
 use super::files::Files;
@@ -45,8 +45,8 @@ const RESERVE_BYTES: usize = 256 << 10;
 
 pub struct Space {
     usual_budget_bytes: usize,
-    /// The free space on the disk, as last measured.
-    available_bytes: usize,
+    /// The free space on the disk and the size of the log's own files together, as last measured.
+    usable_bytes: usize,
     pub is_short: bool,
     has_reserve: bool,
     /// The last segment whose groups have been asked to checkpoint.
@@ -62,7 +62,7 @@ impl Space {
     pub fn with_budget(usual_budget_bytes: usize) -> Space {
         Space {
             usual_budget_bytes,
-            available_bytes: usize::MAX,
+            usable_bytes: usize::MAX,
             is_short: false,
             has_reserve: false,
             asked_through: 0,
@@ -84,20 +84,68 @@ impl<F: Files> Log<F> {
         self.spares.iter().map(|segment| segment.size_bytes).sum()
     }
 
-    /// The size above which the log asks for checkpoints and frees segments. The budget is lower on
-    /// a small disk, so that the log does not itself cause a shortage of space.
+    /// The space at the end of the last segment, which a write that failed may have left.
+    fn tail_bytes(&self) -> usize {
+        self.segments.back().map_or(0, |last| last.size_bytes.saturating_sub(last.used_bytes))
+    }
+
+    /// Measures how much the log could write now.
+    pub(super) fn free_bytes(&mut self) -> Result<usize, LogError> {
+        Ok(self.files.available_bytes()?.saturating_add(self.spare_bytes() + self.tail_bytes()))
+    }
+
+    /// Frees segments until the log could write this much, and returns whether it could.
+    pub(super) fn make_room_for(&mut self, bytes: usize) -> Result<bool, LogError> {
+        // A frame takes whole blocks, so some of what is not live cannot be freed.
+        let kept_bytes = self.index.tally.live_bytes() + self.tail_bytes() + GARBAGE_BYTES_MIN;
+        if self.free_bytes()?.saturating_add(self.used_bytes().saturating_sub(kept_bytes)) >= bytes
+        {
+            for _ in 1..self.segments.len() {
+                if self.free_bytes()? < bytes {
+                    self.free_oldest()?;
+                }
+            }
+        }
+        self.remove_spares()?;
+        Ok(self.free_bytes()? >= bytes)
+    }
+
+    /// The space as it was last measured.
+    pub fn disk_space(&self) -> DiskSpace {
+        let usable_bytes = self.space.usable_bytes as u64;
+        DiskSpace {
+            usable_bytes,
+            free_bytes: usable_bytes.saturating_sub((self.used_bytes() - self.tail_bytes()) as u64),
+        }
+    }
+
+    /// The most that the log should take of a small disk. The rest is for the checkpoints that must be
+    /// written before any segment can be freed, and for what is written meanwhile.
+    fn affordable_bytes(&self) -> usize {
+        let least = self.index.tally.settled_bytes * 5 / 4 + 2 * self.space.segment_bytes();
+        (self.space.usable_bytes.saturating_sub(LOW_WATER_BYTES) / 3).max(least)
+    }
+
+    /// The size above which the log asks for checkpoints and frees segments.
     fn budget_bytes(&self) -> usize {
-        let own_bytes = self.used_bytes() + self.spare_bytes();
-        let within_reach = self.space.available_bytes.saturating_add(own_bytes);
-        let affordable = within_reach.saturating_sub(LOW_WATER_BYTES) / 3;
-        let least = 2 * self.space.segment_bytes();
-        let budget_bytes = affordable.clamp(least, self.space.usual_budget_bytes);
-        budget_bytes.max(self.index.tally.settled_bytes * BUDGET_PER_SETTLED_BYTE)
+        let for_settled = self.index.tally.settled_bytes * BUDGET_PER_SETTLED_BYTE;
+        self.space.usual_budget_bytes.max(for_settled).min(self.affordable_bytes())
     }
 
     /// How large the log may grow while it waits for checkpoints.
     fn limit_bytes(&self) -> usize {
-        (self.budget_bytes() * 3 / 2).max(2 * self.index.tally.live_bytes())
+        let live_bytes = self.index.tally.live_bytes();
+        let on_this_disk = (self.affordable_bytes() * 3 / 2).max(live_bytes * 5 / 4);
+        (self.budget_bytes() * 3 / 2).max(2 * live_bytes).min(on_this_disk)
+    }
+
+    /// Whether the disk is so small for the log that no segment should wait to be freed.
+    pub fn is_cramped(&self) -> bool {
+        self.used_bytes() > self.affordable_bytes()
+    }
+
+    pub fn segment_count(&self) -> usize {
+        self.segments.len()
     }
 
     /// Returns the segments that a new entry may refer to, oldest first.
@@ -180,10 +228,10 @@ impl<F: Files> Log<F> {
     /// Measures the free space. The result is never [`Room::Full`], which only a failed write can
     /// show.
     pub fn measure_room(&mut self) -> Result<Room, LogError> {
-        self.space.available_bytes = self.files.available_bytes()?;
+        let room_bytes = self.files.available_bytes()?.saturating_add(self.spare_bytes());
+        self.space.usable_bytes = room_bytes.saturating_add(self.used_bytes());
         // The threshold for recovering is higher, so that the result does not flip at every write.
         let mark_bytes = LOW_WATER_BYTES + usize::from(self.space.is_short) * LOW_WATER_BYTES / 4;
-        let room_bytes = self.space.available_bytes.saturating_add(self.spare_bytes());
         self.space.is_short = room_bytes < mark_bytes;
         if !self.space.is_short && !self.space.has_reserve {
             // If the file system cannot preallocate space, the log works without a reserve.
@@ -200,9 +248,15 @@ impl<F: Files> Log<F> {
     /// Copies the live items out of the oldest segment, and frees it. There must be a later
     /// segment.
     fn free_oldest(&mut self) -> Result<(), LogError> {
+        let items = self.index.items_through(self.segments[0].number);
+        // A large write that fails would leave the disk with no space at all.
+        let bytes: usize = items.iter().map(|(_, location)| location.whole_bytes()).sum();
+        if bytes > GARBAGE_BYTES_MIN && bytes > self.free_bytes()? {
+            return Err(LogError::Full);
+        }
         let oldest = &self.segments[0];
         let mut draft = Draft::default();
-        for (key, location) in self.index.items_through(oldest.number) {
+        for (key, location) in items {
             let (value, bytes) = read_value(&mut self.files, self.segments.iter(), location)?;
             draft.put_again(key, value, bytes);
         }
@@ -212,7 +266,11 @@ impl<F: Files> Log<F> {
 
     pub(super) fn release_unneeded(&mut self) -> Result<(), LogError> {
         while let Some(old) = self.segments.pop_front_if(|old| old.end <= self.next.oldest_needed) {
-            if self.used_bytes() + self.spare_bytes() > self.limit_bytes() {
+            // A large frame cannot use the space that spares take, so a small disk keeps few.
+            let own_bytes = self.used_bytes() + self.spare_bytes();
+            if own_bytes > self.limit_bytes()
+                || own_bytes + old.size_bytes > self.affordable_bytes()
+            {
                 self.files.remove(&old.name)?;
                 continue;
             }

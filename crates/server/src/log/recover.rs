@@ -11,17 +11,14 @@
 //! becomes idle or is closed ends with an empty frame, the *end marker*, whose loss does not
 //! matter.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
-use waypoint_node::Stored;
+use waypoint_node::{Condenser, Stored};
 
 use super::LogError;
 use super::deduplicate::read_value;
 use super::files::{BLOCK_BYTES, Files};
-use super::frame::{self, Change, Found, Frame, Sequence};
+use super::frame::{self, Found, Frame, Sequence};
 use super::index::Index;
-use super::item::{self, Key};
+use super::item;
 use super::segment::Segment;
 
 #[derive(Default)]
@@ -30,7 +27,6 @@ pub struct Replay {
     pub index: Index,
     pub oldest_needed: Sequence,
     pub next: Sequence,
-    values: BTreeMap<Key, Bytes>,
     /// Where the unbroken run that ends at `next` begins.
     run_start: Sequence,
     /// The highest sequence number in any valid header, even that of a broken frame.
@@ -53,13 +49,21 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
         replay.read_segment(segment, &bytes);
     }
     replay.check()?;
-    // References are resolved last, because items that are no longer live may refer to freed
-    // segments.
-    for (key, location) in replay.index.deduplicated() {
-        replay.values.insert(key, read_value(files, replay.segments.iter(), location)?.1);
+    drop(bytes);
+    // The values are read only now, one group at a time, because together they may not fit in memory.
+    let mut stored = Stored::default();
+    for locations in replay.index.groups() {
+        let mut failure = Ok(());
+        let items = locations.iter().map_while(|(key, location)| {
+            let read = read_value(files, replay.segments.iter(), *location);
+            Some((*key, read.map_err(|error| failure = Err(error)).ok()?.1))
+        });
+        let added =
+            item::add_items(&mut stored, Condenser::new(replay.index.groups().len()), items);
+        failure?;
+        added.ok_or(LogError::Senseless)?;
     }
-    let stored = item::stored_of(std::mem::take(&mut replay.values));
-    Ok((replay, stored.ok_or(LogError::Senseless)?))
+    Ok((replay, stored))
 }
 
 impl Replay {
@@ -73,7 +77,7 @@ impl Replay {
                     offset += BLOCK_BYTES;
                 }
                 Found::Whole(frame) => {
-                    self.apply(&frame, segment.number, offset + frame.values_offset, bytes);
+                    self.apply(&frame, segment.number, offset + frame.values_offset);
                     offset += frame.size_bytes;
                     segment.used_bytes = offset;
                 }
@@ -83,30 +87,16 @@ impl Replay {
         self.segments.push(segment);
     }
 
-    fn apply(&mut self, frame: &Frame, segment: u64, mut offset: usize, bytes: &[u8]) {
+    fn apply(&mut self, frame: &Frame, segment: u64, offset: usize) {
         let sequence = frame.header.sequence;
         if sequence != self.next {
             // The missing frames may have removed the items that were read so far.
-            (self.index, self.values) = Default::default();
+            self.index = Index::default();
             self.run_start = sequence;
         }
         (self.next, self.oldest_needed) = (sequence.next(), frame.header.oldest_needed);
         self.begun = self.begun.max(sequence);
         self.index.apply(&frame.changes, segment, offset);
-        for change in &frame.changes {
-            match *change {
-                Change::Put { key, value } => {
-                    // A copy, so that a small live item does not keep a whole segment in memory.
-                    let copy = Bytes::copy_from_slice(&bytes[offset..][..value.size_bytes]);
-                    self.values.insert(key, copy);
-                    offset += value.size_bytes;
-                }
-                Change::PutDeduplicated { value, .. } => offset += value.size_bytes,
-                Change::Remove { first, last } => {
-                    self.values.extract_if(first..=last, |_, _| true).for_each(drop);
-                }
-            }
-        }
     }
 
     fn check(&self) -> Result<(), LogError> {

@@ -10,11 +10,12 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use waypoint_node::{Room, Write, WriteNumber};
+use waypoint_node::{DiskSpace, Room, Write, WriteNumber};
 
 use super::batch::Batch;
 use super::deduplicate::Deduplicator;
 use super::files::{Files, Progress};
+use super::postpone::Postponed;
 use super::{Directory, Log, LogError};
 use crate::inbox::{Inbox, Input};
 use crate::pool::Pool;
@@ -96,7 +97,18 @@ pub(super) fn write_or_halt(
 ) {
     let now = Instant::now();
     let (room, measured_at, busy_at) = (Room::Plenty, now, now);
-    let writer = Writer { log, queue, deferred: None, inbox, meters, room, measured_at, busy_at };
+    let writer = Writer {
+        log,
+        queue,
+        deferred: None,
+        inbox,
+        meters,
+        room,
+        space: None,
+        postponed: Postponed::default(),
+        measured_at,
+        busy_at,
+    };
     writer.run().unwrap_or_else(|error| fail(&error));
 }
 
@@ -105,10 +117,13 @@ struct Writer<F> {
     queue: Receiver<Arc<Batch>>,
     /// A batch that was taken from the queue, and left for the next frame.
     deferred: Option<Arc<Batch>>,
+    postponed: Postponed,
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
     /// The state of the disk's free space that was last reported to the node.
     room: Room,
+    /// The space that was last reported to the node.
+    space: Option<DiskSpace>,
     measured_at: Instant,
     busy_at: Instant,
 }
@@ -131,6 +146,8 @@ impl<F: Files> Writer<F> {
             if self.measured_at.elapsed() >= MEASURE_INTERVAL {
                 self.measure_room()?;
             }
+            unless_full(self.postponed.retry(&mut self.log))?;
+            self.report_space();
         }
     }
 
@@ -147,6 +164,8 @@ impl<F: Files> Writer<F> {
                 Ok(batch) if batch.writes.is_empty() => {
                     self.log.probe()?;
                     self.inbox.push(Input::Synced(batch.number));
+                    // The node may be idle because it waits for space.
+                    self.measure_room()?;
                 }
                 next => return Ok(next),
             }
@@ -155,7 +174,7 @@ impl<F: Files> Writer<F> {
 
     /// How long to wait for writes before doing maintenance.
     fn timeout(&self) -> Duration {
-        if self.room != Room::Plenty {
+        if self.room != Room::Plenty || !self.postponed.is_empty() {
             MEASURE_INTERVAL
         } else if self.log.is_mostly_garbage() || !self.log.has_end_marker() {
             IDLE_AFTER
@@ -179,6 +198,7 @@ impl<F: Files> Writer<F> {
             size_bytes += next.size_bytes;
             batches.push(next);
         }
+        self.postponed.sift(&mut self.log, &mut batches)?;
         match self.log.commit(&batches) {
             Err(LogError::Full) => return self.commit_when_there_is_room(batches),
             outcome => outcome?,
@@ -192,6 +212,7 @@ impl<F: Files> Writer<F> {
         batches.extend(self.deferred.take());
         loop {
             unless_full(self.log.make_room())?;
+            self.postponed.sift(&mut self.log, &mut batches)?;
             match self.log.commit(&batches) {
                 Err(LogError::Full) => self.report_room(Room::Full),
                 outcome => break outcome?,
@@ -222,7 +243,9 @@ impl<F: Files> Writer<F> {
         if !groups.is_empty() {
             self.inbox.push(Input::CheckpointsWanted(groups));
         }
-        for _ in 0..SEGMENTS_FREED_PER_SYNC_MAX {
+        let is_cramped = self.log.is_cramped();
+        for _ in 0..if is_cramped { self.log.segment_count() } else { SEGMENTS_FREED_PER_SYNC_MAX }
+        {
             if !unless_full(self.log.reclaim())? {
                 break;
             }
@@ -234,6 +257,10 @@ impl<F: Files> Writer<F> {
     /// any.
     fn tidy(&mut self) -> Result<Option<Arc<Batch>>, LogError> {
         if self.busy_at.elapsed() < IDLE_AFTER {
+            // Another program may have taken space, and so lowered the budget.
+            if self.room != Room::Plenty && self.log.is_mostly_garbage() {
+                self.reclaim()?;
+            }
             return Ok(None);
         }
         let mut next = None;
@@ -252,7 +279,21 @@ impl<F: Files> Writer<F> {
         self.measured_at = Instant::now();
         let room = self.log.measure_room()?;
         self.report_room(room);
+        self.report_space();
         Ok(())
+    }
+
+    /// Tells the node of any change that is large enough to matter.
+    fn report_space(&mut self) {
+        let space = self.log.disk_space();
+        let differs = |old: u64, new: u64| old.abs_diff(new) > (old.min(new) / 64).max(1 << 20);
+        if self.space.is_none_or(|old| {
+            differs(old.free_bytes, space.free_bytes)
+                || differs(old.usable_bytes, space.usable_bytes)
+        }) {
+            self.space = Some(space);
+            self.inbox.push(Input::DiskSpace(space));
+        }
     }
 
     fn report_room(&mut self, room: Room) {

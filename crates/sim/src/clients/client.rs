@@ -51,6 +51,7 @@ impl<'a> Client<'a> {
                     Some(Response::Reply(Reply::Rejected(
                         Rejection::Busy
                         | Rejection::ShortOfDisk
+                        | Rejection::ShortOfMemory
                         | Rejection::HomeBusy(_)
                         | Rejection::HomeSilent(_),
                     ))),

@@ -89,3 +89,30 @@ fn a_replica_that_is_moving_away_keeps_the_code_that_its_disk_names() {
         },
     );
 }
+
+#[test]
+fn a_node_refuses_a_program_that_does_not_fit_beside_the_others_until_those_are_freed() {
+    let first = release(source!("castaways"), 0);
+    let program_bytes =
+        waypoint_machine::Program::link(&first.modules).unwrap().size_bytes() as u64;
+    let scenario = || {
+        let mut scenario = freeing_code_soon(3);
+        scenario.settings.code_kept_for = 15 * SECOND;
+        scenario.settings.memory_bytes = Some(10 * program_bytes);
+        scenario
+    };
+    run(scenario, async |sim| {
+        let is_taken = async |version| {
+            let code = release(source!("castaways"), version);
+            let modules = code.modules.iter().map(|module| module.bytes().clone()).collect();
+            let request = Request::PutProgram { manifest: code.manifest.clone(), modules };
+            let response = sim.ask(N0, request, SECOND).await;
+            matches!(response, Some(waypoint_node::Response::ProgramStored { .. }))
+        };
+        require!(is_taken(0).await && is_taken(1).await, "a program that fits was refused");
+        require!(!is_taken(2).await, "a program that does not fit was taken");
+        wait_until_the_code_is_freed(sim).await?;
+        require!(is_taken(2).await, "the room has not come back");
+        Ok(())
+    });
+}

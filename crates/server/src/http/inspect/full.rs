@@ -2,8 +2,10 @@
 //!
 //! The home only returns the bytes that it has saved, one part at a time. This node renders them as
 //! text, so that a large state does not slow the home. It tries the rendering in a child process
-//! first, because this may be the very state that made a step hang or crash.
+//! first, because this may be the very state that made a step hang or crash. A state whose text
+//! does not fit in the memory that the node can spare keeps its short form.
 
+use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,10 +16,11 @@ use waypoint_machine::{Module, Program, ProgramHash, SavedState};
 use waypoint_node::{Request, Response};
 use waypoint_place::{Command, InspectQuery, LaunchKey, PlaceId, Reply, View, unmetered_time};
 
-use crate::backstop::{OPERATOR, isolate};
+use crate::backstop::{OPERATOR, isolate_within};
 use crate::http::body::on_a_thread;
 use crate::http::gateway::{Call, unexpected};
 use crate::http::outcomes;
+use crate::memory_limit::text_bytes_max;
 
 /// Once an answer holds this much text, its further agents keep their short form.
 const ANSWER_BYTES_MAX: usize = 256 << 20;
@@ -48,21 +51,24 @@ impl<'a> Reader<'a> {
         if self.text_bytes > ANSWER_BYTES_MAX {
             return Ok(());
         }
+        // The turn is taken first, so that only one state is in memory however many are asked for.
+        let turn = self.call.gateway.renderer.clone().acquire_owned().await;
+        let room_bytes = text_bytes_max().saturating_sub(self.text_bytes as u64);
         let Some(saved) = self.fetch(child).await? else { return Ok(()) };
         let program = self.program(saved.program).await?;
-        let turn = self.call.gateway.renderer.clone().acquire_owned().await;
         let (batch, id) = (self.launch.batch.clone(), self.launch.id.clone());
         let rendered = on_a_thread(move || {
             let _turn = turn;
             let bytes_max = EXPANDED_BYTES_BASE + EXPANSION_MAX * saved.bytes.len();
             let render = || saved.frames(program.clone(), bytes_max);
-            let fault =
-                isolate(unmetered_time(bytes_max / EXPANSION_MAX), render).map_err(|error| {
-                    Problem::new(
-                        Code::Unavailable,
-                        format!("the node could not read the state: {error}"),
-                    )
-                })?;
+            let time = unmetered_time(bytes_max / EXPANSION_MAX);
+            let fault = match isolate_within(room_bytes, time, render) {
+                Err(error) if error.kind() == ErrorKind::OutOfMemory => return Ok(None),
+                outcome => outcome.map_err(|error| {
+                    let message = format!("the node could not read the state: {error}");
+                    Problem::new(Code::Unavailable, message)
+                })?,
+            };
             if let Some(fault) = fault {
                 let (owner, batch, id) =
                     (owner_of_batch(&batch).unwrap_or(OPERATOR), &*batch, &*id);

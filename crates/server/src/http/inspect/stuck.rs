@@ -187,7 +187,9 @@ impl Troubles {
             Cause::Refused | Cause::NotStarted if self.full.contains(&place) => {
                 format!("{name} is full. {make_room}")
             }
-            Cause::Refused => format!("{name} is often full, or short of disk. {make_room}"),
+            Cause::Refused => format!(
+                "{name} is often full, or short of disk or memory. {make_room}\nSo do `waypoint forget` and deleting rows, if its nodes are short"
+            ),
             Cause::NotStarted => return None,
             _ => format!(
                 "{name} answers now.\nIf these stay, it is overloaded or cut off from where they \

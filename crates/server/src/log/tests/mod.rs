@@ -6,6 +6,7 @@ mod disk;
 mod failed_sync;
 mod model;
 mod pinned;
+mod small_disk;
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -1,0 +1,110 @@
+//! The node's accounts of memory and of disk: how much larger its places may become. Every packet tells
+//! a neighbour the result, and a place's leader keeps within the least of its replicas' nodes. The module
+//! `leader/room.rs` of `waypoint_place` decides what is put off.
+//!
+//! Both accounts leave room for what a state needs besides itself. It must be possible to checkpoint it, to
+//! send it to a replica, and to read it at a start.
+
+use serde::{Deserialize, Serialize};
+use waypoint_place::Headroom;
+
+/// What a host needs whatever its places hold: for the program, packets, retained entries and running
+/// steps. It is this part of its memory.
+const MEMORY_RESERVED_FRACTION: u64 = 3;
+/// What is kept free on a disk for small records, and for the segments that wait to be reused.
+const DISK_RESERVED_BYTES: u64 = 48 << 20;
+/// The bounds on what each owner and each table may hold at a place in any case.
+const SHARE_BYTES_MIN: u64 = 64 << 10;
+const SHARE_BYTES_MAX: u64 = 16 << 20;
+
+const SMALL_PROGRAM_BYTES_MAX: u64 = 8 << 20;
+
+/// The space on a node's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    /// What the log could write now.
+    pub free_bytes: u64,
+    /// That, and what the log takes already.
+    pub usable_bytes: u64,
+}
+
+/// What a node holds.
+#[derive(Clone, Copy)]
+pub struct Holdings {
+    pub state_bytes: u64,
+    pub largest_state_bytes: u64,
+    /// The size of the programs in memory, and of their modules on the disk.
+    pub code_bytes: u64,
+    pub module_bytes: u64,
+}
+
+/// `None` means that there is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    pub memory: Option<Headroom>,
+    pub disk: Option<Headroom>,
+    /// The log is about to take the space that a checkpoint needs. Until checkpoints have freed some, the
+    /// node's places write slowly.
+    pub is_disk_cramped: bool,
+}
+
+impl Account {
+    pub fn new(held: Holdings, memory_bytes: Option<u64>, disk: Option<DiskSpace>) -> Account {
+        // A replica that takes a snapshot holds the packet, the new state and the write, besides its old
+        // state. A disk holds the old checkpoint until the new one is written, and may have to copy that of
+        // another place before it can free the old one.
+        let memory = memory_bytes.map(|bytes| {
+            held.headroom(bytes - bytes / MEMORY_RESERVED_FRACTION, 3, held.code_bytes)
+        });
+        let reserved_bytes = disk.map_or(0, |it| DISK_RESERVED_BYTES.min(it.usable_bytes / 2));
+        let usable_bytes = disk.map(|it| it.usable_bytes - reserved_bytes);
+        let other_bytes =
+            held.largest_state_bytes.min(held.state_bytes.saturating_sub(held.largest_state_bytes));
+        let needed_bytes = held.largest_state_bytes + other_bytes + reserved_bytes;
+        let is_disk_cramped = disk
+            .is_some_and(|it| it.free_bytes < needed_bytes + (it.usable_bytes / 8).min(256 << 20));
+        Account {
+            memory,
+            is_disk_cramped,
+            disk: usable_bytes
+                .map(|bytes| held.headroom(bytes, 1, other_bytes + held.module_bytes)),
+        }
+    }
+
+    /// Whether a program of this size in memory, and on the disk, may be added to those that are held. Small
+    /// programs may take a larger part of the memory, so that one owner's large ones do not keep them out.
+    pub fn has_room_for_code(
+        self,
+        memory_bytes: Option<u64>,
+        held_bytes: u64,
+        (linked_bytes, stored_bytes): (u64, u64),
+    ) -> bool {
+        let is_small = linked_bytes <= SMALL_PROGRAM_BYTES_MAX;
+        let fraction = if is_small { 4 } else { 6 };
+        let fits = |room: Option<Headroom>, bytes: u64| {
+            room.is_none_or(|it| it.free_bytes(0) >= bytes as i64 / 2)
+        };
+        memory_bytes.is_none_or(|all| held_bytes + linked_bytes <= all / fraction)
+            && (is_small || fits(self.memory, linked_bytes))
+            && (stored_bytes <= SMALL_PROGRAM_BYTES_MAX || fits(self.disk, stored_bytes))
+    }
+
+    /// What each owner and each table may hold at each of the node's places, whatever the others hold.
+    pub fn share_bytes(self, load_bytes_max: usize, replicas: usize) -> u64 {
+        let wholes =
+            self.memory.into_iter().chain(self.disk).map(|it| u64::from(it.whole_mib) << 20);
+        let whole_bytes = wholes.fold(load_bytes_max as u64 / 2, u64::min);
+        (whole_bytes / 8 / replicas.max(1) as u64).clamp(SHARE_BYTES_MIN, SHARE_BYTES_MAX)
+    }
+}
+
+impl Holdings {
+    /// The states take half as much again as their size, because a leader has two copies of some parts and
+    /// a log has entries besides its checkpoints. There is also room for some copies of the largest. The
+    /// result is in terms of the growth of that one, which costs most.
+    fn headroom(self, limit_bytes: u64, copies: u64, other_bytes: u64) -> Headroom {
+        let used_bytes = self.state_bytes * 3 / 2 + copies * self.largest_state_bytes + other_bytes;
+        let as_growth = |bytes: u64| bytes.saturating_mul(2) / (3 + 2 * copies);
+        Headroom::new(as_growth(limit_bytes), as_growth(used_bytes))
+    }
+}

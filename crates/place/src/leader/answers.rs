@@ -1,0 +1,104 @@
+//! Flow control for large answers.
+//!
+//! Any number of agents may join one agent, or read one row through `resource`, and each gets a copy of the
+//! value. So a place makes a copy only while few are on their way to that agent's place, and accepts one
+//! only while few wait there for their agents' steps. See [`State::can_answer`].
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use waypoint_machine::TableOperation;
+
+use super::{Leader, QUEUED_BYTES_MAX};
+use crate::host::Context;
+use crate::ids::{Name, PlaceId, Sequence};
+use crate::ledger::SMALL_ANSWER_BYTES_MAX;
+use crate::letter::Letter;
+use crate::message::{Body, Cargo, Message};
+use crate::record::Change;
+use crate::state::State;
+
+/// The offers that would make or bring a large answer, and wait for their turn.
+#[derive(Clone, Default)]
+pub struct PutOff {
+    /// By the place and the owner of the agent that is to be answered. No queue is empty.
+    queues: BTreeMap<(PlaceId, Name), VecDeque<Message>>,
+    offers: BTreeSet<(PlaceId, PlaceId, Sequence)>,
+    bytes: usize,
+}
+
+impl PutOff {
+    pub fn contains(&self, offer: &Message) -> bool {
+        self.offers.contains(&(offer.to, offer.from, offer.sequence))
+    }
+
+    fn ready(&self, state: &State) -> Option<(PlaceId, Name)> {
+        self.queues.keys().find(|(to, owner)| state.can_answer(*to, owner)).cloned()
+    }
+
+    fn pop(&mut self, state: &State) -> Option<Message> {
+        let key = self.ready(state)?;
+        let queue = self.queues.get_mut(&key)?;
+        let offer = queue.pop_front()?;
+        if queue.is_empty() {
+            self.queues.remove(&key);
+        }
+        self.offers.remove(&(offer.to, offer.from, offer.sequence));
+        self.bytes -= offer.cargo_bytes();
+        Some(offer)
+    }
+}
+
+/// The change that answers a join which can be answered now.
+fn next_join(state: &State) -> Option<Change> {
+    state.homes.iter().find_map(|(id, home)| {
+        home.owing.iter().find_map(|key| {
+            let to =
+                home.launch(key)?.owed_places().find(|to| state.can_answer(*to, key.owner()))?;
+            Some(Change::AnswerJoin { home: *id, launch: Box::new(key.clone()), to })
+        })
+    })
+}
+
+impl Leader {
+    /// Returns whether the offer must wait. If too many wait already, it is dropped, and offered again.
+    pub(super) fn put_off_large_answer(&mut self, offer: &Message) -> bool {
+        let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return false };
+        let state = self.draft.state();
+        let (to, bytes) = match &**letter {
+            Letter::Wakeup { wakeup, .. } => (state.id, wakeup.size_bytes()),
+            Letter::TableCall { reply_to, table, operation, .. } => match operation {
+                TableOperation::Get { key } | TableOperation::Add { key, .. } => {
+                    (reply_to.place, -self.draft.tables().growth_bytes(table, key, None) as usize)
+                }
+                TableOperation::Scan { .. } => (reply_to.place, usize::MAX),
+                _ => return false,
+            },
+            _ => return false,
+        };
+        let must_wait = bytes > SMALL_ANSWER_BYTES_MAX && !state.can_answer(to, letter.owner());
+        let put_off = &mut self.put_off;
+        if must_wait && put_off.bytes < QUEUED_BYTES_MAX {
+            put_off.bytes += offer.cargo_bytes();
+            put_off.offers.insert((offer.to, offer.from, offer.sequence));
+            put_off.queues.entry((to, letter.owner().into())).or_default().push_back(offer.clone());
+        }
+        must_wait
+    }
+
+    pub(super) fn has_answer_to_give(&self) -> bool {
+        let state = self.draft.state();
+        self.put_off.ready(state).is_some() || next_join(state).is_some()
+    }
+
+    /// Gives one answer that has had to wait, and returns whether there was any.
+    pub(super) fn give_answer(&mut self, context: Context<'_>) -> bool {
+        if let Some(offer) = self.put_off.pop(self.draft.state()) {
+            self.decide(context, offer);
+        } else if let Some(change) = next_join(self.draft.state()) {
+            self.draft.change(change);
+        } else {
+            return false;
+        }
+        true
+    }
+}

@@ -1,0 +1,388 @@
+//! Deciding what may make a place larger, so that no node runs out of memory or disk, and no place
+//! outgrows what a replica can be sent.
+//!
+//! Every byte of a place belongs to a *holder*, which is an owner or a table. There is one rule: **a holder
+//! may grow only while it holds less than a few times the room that is still free.** This is the dynamic
+//! threshold by which a network switch shares its buffers. The largest holder stops first, and leaves
+//! room for the others. Each holder also has a small *share* that it may always use.
+//!
+//! What does not fit is put off, and nothing of it is stored:
+//!
+//! | what would grow | what happens |
+//! |---|---|
+//! | a launch, or a client's write | It is refused. |
+//! | an arrival | It is refused as full. |
+//! | a step | It is discarded, and runs again when there is room. |
+//! | a letter | It gets no verdict, so its source offers it again. |
+//!
+//! Whatever does not grow the place always goes ahead: reads, deletes, cancelling and forgetting.
+//!
+//! A launch is *at fault* if it accounts for much of a holder that has no room in memory. Once the place
+//! has been short for some seconds, such a launch is stopped, with a report. A lack of disk stops no launch,
+//! because another program may be the cause.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use waypoint_machine::TableOperation;
+
+use super::Leader;
+use crate::cancellation::Cancellation;
+use crate::host::{Context, Headroom};
+use crate::ids::{LaunchKey, Moment, Name, PlaceId, ResidentId};
+use crate::letter::Letter;
+use crate::post::{End, Post, Posts};
+use crate::report::Report;
+use crate::resident::{Resident, Wait, Wakeup};
+use crate::state::State;
+use crate::step::Effects;
+use crate::tables::Write;
+
+/// A snapshot is one packet of at most 4,000 MiB. The rest is for what is admitted without a check.
+const PLACE_BYTES_MAX: u64 = 3584 << 20;
+/// A holder that is alone takes six sevenths of the room.
+const HELD_PER_FREE_BYTE: i64 = 6;
+/// Growth up to this size is small. An agent that leaves or ends may always grow by this much.
+const SMALL_BYTES_MAX: u64 = 16 << 10;
+/// A launch is at fault if it accounts for one part in this many of its holder.
+const FAULT_FRACTION: u64 = 16;
+/// How long the place must have been short of memory before a launch is stopped.
+const GRACE: Duration = Duration::from_secs(5);
+const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
+const WRITERS_MAX: usize = 1024;
+
+/// What asks for room. Each value is how many thirty-seconds of the whole it must leave free. So new work
+/// stops first, and the work that is under way has room to finish.
+#[derive(Clone, Copy)]
+pub enum Priority {
+    Launch = 5,
+    Start = 4,
+    Large = 2,
+    Small = 0,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lack {
+    /// The nodes' memory, or the limit on the size of a place.
+    Memory,
+    Disk,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Holder {
+    Owner(Name),
+    Table(Name),
+}
+
+/// A holder, and how much larger it would become.
+#[derive(Clone)]
+pub struct Growth {
+    holder: Holder,
+    bytes: u64,
+}
+
+#[derive(Clone, Default)]
+pub struct Shortage {
+    /// The residents whose steps did not fit.
+    held: BTreeMap<ResidentId, Growth>,
+    /// The residents whose next step is to stop their launch.
+    at_fault: BTreeMap<ResidentId, Cancellation>,
+    next_check: Moment,
+    /// When the current run of refusals for lack of memory began, and when it last had one.
+    span: Option<(Moment, Moment)>,
+    /// The bytes of rows that the heaviest writers have added under this leader.
+    writers: BTreeMap<LaunchKey, u64>,
+}
+
+impl Shortage {
+    pub fn next_deadline(&self) -> Option<Moment> {
+        (!self.held.is_empty()).then_some(self.next_check)
+    }
+
+    pub fn is_held(&self, id: ResidentId) -> bool {
+        self.held.contains_key(&id)
+    }
+
+    pub fn hold(&mut self, id: ResidentId, growth: Growth) {
+        self.held.insert(id, growth);
+    }
+
+    pub fn cancellation_of(&self, id: ResidentId) -> Option<Cancellation> {
+        self.at_fault.get(&id).copied()
+    }
+
+    pub fn note_step(&mut self, id: ResidentId) {
+        self.at_fault.remove(&id);
+    }
+
+    pub fn note_rows(&mut self, launch: &LaunchKey, bytes: u64) {
+        if bytes == 0 {
+            return;
+        }
+        *self.writers.entry(launch.clone()).or_default() += bytes;
+        if self.writers.len() > WRITERS_MAX {
+            let mean = self.writers.values().sum::<u64>() / WRITERS_MAX as u64;
+            self.writers.retain(|_, bytes| *bytes > 2 * mean);
+        }
+    }
+
+    pub fn forget_light_writers(&mut self) {
+        self.writers.retain(|_, bytes| *bytes > SMALL_BYTES_MAX);
+    }
+
+    /// Notes a refusal for lack of memory, and returns whether those have gone on for long.
+    fn has_lasted(&mut self, now: Moment) -> bool {
+        let current = self.span.filter(|(_, last)| now.since(*last) < GRACE);
+        let since = current.map_or(now, |(since, _)| since);
+        self.span = Some((since, now));
+        now.since(since) >= GRACE
+    }
+}
+
+/// Whether a holder of `held_bytes` may grow by `more_bytes`.
+pub fn check(
+    state: &State,
+    context: Context<'_>,
+    priority: Priority,
+    held_bytes: u64,
+    more_bytes: u64,
+) -> Result<(), Lack> {
+    let (room, size_bytes) = (context.room, state.size_bytes());
+    let wanted = (held_bytes + more_bytes) as i64;
+    let uncounted_bytes = size_bytes.saturating_sub(room.counted_bytes);
+    let fits = |headroom: Headroom| {
+        let left = headroom.free_bytes(priority as i64) - (uncounted_bytes + more_bytes) as i64;
+        wanted <= room.share_bytes as i64 || wanted <= left.saturating_mul(HELD_PER_FREE_BYTE)
+    };
+    let fits_a_snapshot = size_bytes < PLACE_BYTES_MAX
+        && fits(Headroom::new(PLACE_BYTES_MAX, size_bytes - uncounted_bytes));
+    if !fits_a_snapshot || !room.memory.is_none_or(fits) {
+        return Err(Lack::Memory);
+    }
+    room.disk.is_none_or(fits).then_some(()).ok_or(Lack::Disk)
+}
+
+/// What an agent may add to the place as it leaves or ends is not counted, because that frees room.
+fn net_bytes(bytes: usize, is_leaving: bool) -> u64 {
+    Some(bytes as u64).filter(|it| !is_leaving || *it > SMALL_BYTES_MAX).unwrap_or(0)
+}
+
+impl Leader {
+    fn held_by(&self, holder: &Holder) -> u64 {
+        match holder {
+            Holder::Owner(owner) => self.draft.state().usage_of(owner).total_bytes,
+            Holder::Table(table) => self.draft.tables().size_bytes_of(table),
+        }
+    }
+
+    fn check_growth(&self, context: Context<'_>, growth: &Growth) -> Result<(), Lack> {
+        let priority = match growth.bytes {
+            0 => return Ok(()),
+            1..=SMALL_BYTES_MAX => Priority::Small,
+            _ => Priority::Large,
+        };
+        check(self.draft.state(), context, priority, self.held_by(&growth.holder), growth.bytes)
+    }
+
+    /// The first table that has no room for these writes.
+    pub(super) fn lack_for_writes(
+        &self,
+        context: Context<'_>,
+        writes: &[Write],
+    ) -> Option<(Lack, Growth)> {
+        let tables = self.draft.tables();
+        writes.chunk_by(|a, b| a.table == b.table).find_map(|writes| {
+            let of_write =
+                |it: &Write| tables.growth_bytes(&it.table, &it.key, it.value.as_deref());
+            let bytes = writes.iter().map(of_write).sum::<i64>().max(0) as u64;
+            let growth = Growth { holder: Holder::Table(writes[0].table.clone()), bytes };
+            Some((self.check_growth(context, &growth).err()?, growth))
+        })
+    }
+
+    pub(super) fn has_room_for(&self, context: Context<'_>, owner: &str, bytes: usize) -> bool {
+        let growth = Growth { holder: Holder::Owner(owner.into()), bytes: bytes as u64 };
+        self.check_growth(context, &growth).is_ok()
+    }
+
+    /// The growth for which a step has no room, if there is any. `before` is the resident that took it.
+    pub(super) fn lack_for_step(
+        &self,
+        context: Context<'_>,
+        id: ResidentId,
+        before: &Resident,
+        effects: &Effects,
+    ) -> Option<Growth> {
+        if self.must_stop(context, id, before) {
+            return None;
+        }
+        let (after, has_ended) = (&effects.resident, effects.resident.boundaries.is_empty());
+        let call = effects.table_call.as_ref();
+        let new_bytes = (if has_ended { 0 } else { after.size_bytes() })
+            + effects.posts.iter().map(Post::size_bytes).sum::<usize>()
+            + effects.spawned.iter().map(Resident::size_bytes).sum::<usize>()
+            + call.map_or(0, |call| crate::tables::operation_bytes(&call.operation));
+        // An answer that the agent keeps is a new copy, so it counts as growth.
+        let old_bytes = before.size_bytes() - before.answer_bytes();
+        let is_leaving = effects.spawned.is_empty()
+            && (has_ended || matches!(after.wait, Wait::Hop { traveller: None, .. }));
+        let bytes = net_bytes(new_bytes.saturating_sub(old_bytes), is_leaving);
+        let growth = Growth { holder: Holder::Owner(after.terms.launch.owner().into()), bytes };
+        match self.check_growth(context, &growth) {
+            Ok(()) => self.lack_for_writes(context, &effects.writes).map(|(_, growth)| growth),
+            Err(_) => Some(growth),
+        }
+    }
+
+    fn must_stop(&self, context: Context<'_>, id: ResidentId, resident: &Resident) -> bool {
+        matches!(resident.wait, Wait::Over(Wakeup::Cancelled(_) | Wakeup::Stranded))
+            || self.draft.state().cancellation_of(resident).is_some()
+            || context.hints.cancellation_of(resident).is_some()
+            || self.shortage.at_fault.contains_key(&id)
+    }
+
+    /// `agent_bytes` is the size of the launch's residents at this place.
+    fn is_at_fault(&self, launch: &LaunchKey, agent_bytes: u64, growth: &Growth) -> bool {
+        let own_bytes = match growth.holder {
+            Holder::Table(_) => self.shortage.writers.get(launch).copied().unwrap_or(0),
+            Holder::Owner(_) => {
+                let records = self.draft.state().homes.values().filter_map(|it| it.launch(launch));
+                agent_bytes + records.map(|record| record.size_bytes() as u64).sum::<u64>()
+            }
+        };
+        let all_bytes = self.held_by(&growth.holder) + growth.bytes;
+        own_bytes + growth.bytes > SMALL_BYTES_MAX.max(all_bytes / FAULT_FRACTION)
+    }
+
+    /// Lets the held steps run again if they now fit, or if their agents are to stop.
+    pub(super) fn review_held_steps(&mut self, context: Context<'_>) {
+        if self.shortage.next_deadline().is_none_or(|due| context.now < due) {
+            return;
+        }
+        self.shortage.next_check = context.now + RECHECK_INTERVAL;
+        let mut by_launch: Option<BTreeMap<LaunchKey, u64>> = None;
+        // Steps are released only as far as they fit together, or most would be discarded again.
+        let mut released: BTreeMap<Holder, u64> = BTreeMap::new();
+        for (id, growth) in std::mem::take(&mut self.shortage.held) {
+            let state = self.draft.state();
+            let Some(resident) = state.residents.get(id) else { continue };
+            let (launch, earlier) = (&resident.terms.launch, released.get(&growth.holder).copied());
+            let together = Growth { bytes: earlier.unwrap_or(0) + growth.bytes, ..growth.clone() };
+            let lack = self.check_growth(context, &together).err();
+            let is_at_fault = lack == Some(Lack::Memory)
+                && earlier.is_none()
+                && self.shortage.has_lasted(context.now)
+                && {
+                    let sizes = by_launch.get_or_insert_with(|| agent_bytes_by_launch(state));
+                    self.is_at_fault(launch, sizes.get(launch).copied().unwrap_or(0), &growth)
+                };
+            if is_at_fault {
+                self.shortage.at_fault.insert(id, Cancellation::OutOfRoom);
+            } else if lack.is_none() {
+                released.insert(together.holder, together.bytes);
+            } else if !self.must_stop(context, id, resident) {
+                self.shortage.hold(id, growth);
+                continue;
+            }
+            self.scheduler.wake(id);
+        }
+    }
+
+    /// Decides whether a letter for the home `at` may be read now. It may be changed so that it stops its
+    /// launch, or takes less room.
+    pub(super) fn admit_letter(
+        &mut self,
+        context: Context<'_>,
+        at: PlaceId,
+        letter: &mut Letter,
+    ) -> bool {
+        let (launch, growth) = match &*letter {
+            Letter::Posts(Posts { launch, posts, .. }) => {
+                // An agent that only waits or ends is never put off, because others may wait for it.
+                let adds = |post: &Post| matches!(post, Post::Send { .. } | Post::Output(_));
+                let ends = posts.iter().any(|post| matches!(post, Post::Ended { .. }));
+                let bytes = net_bytes(letter.size_bytes(), ends || !posts.iter().any(adds));
+                (launch.clone(), Growth { holder: Holder::Owner(launch.owner().into()), bytes })
+            }
+            Letter::TableCall { launch, table, operation, .. } => {
+                let (TableOperation::Put { key, value }
+                | TableOperation::Add { key, amount: value }) = operation
+                else {
+                    return true;
+                };
+                let bytes = self.draft.tables().growth_bytes(table, key, Some(value)).max(0) as u64;
+                (launch.clone(), Growth { holder: Holder::Table(table.into()), bytes })
+            }
+            _ => return true,
+        };
+        let Err(lack) = self.check_growth(context, &growth) else {
+            if let Holder::Table(_) = growth.holder {
+                self.shortage.note_rows(&launch, growth.bytes);
+            }
+            return true;
+        };
+        let state = self.draft.state();
+        let record = state.homes.get(&at).and_then(|home| home.launch(&launch));
+        let cancellation = state.cancellation_of_launch(&launch).or_else(|| {
+            let has_lasted = lack == Lack::Memory && self.shortage.has_lasted(context.now);
+            has_lasted.then_some(Cancellation::OutOfRoom)
+        });
+        let is_stopping = state.cancellation_of_launch(&launch).is_some()
+            || record.is_some_and(|record| record.is_cancelled());
+        if !is_stopping && (cancellation.is_none() || !self.is_at_fault(&launch, 0, &growth)) {
+            return false;
+        }
+        match letter {
+            Letter::Posts(Posts { posts, .. }) => {
+                let of_place = Headroom::new(PLACE_BYTES_MAX, state.size_bytes());
+                let mut limits = context.room.memory.into_iter().chain([of_place]);
+                if limits.any(|it| it.free_bytes(0) < growth.bytes as i64) {
+                    posts.iter_mut().for_each(|post| shed(post, at));
+                }
+                if !is_stopping {
+                    posts.insert(0, Post::OutOfRoom);
+                }
+            }
+            Letter::TableCall { reply_to, .. } => {
+                let wakeup = Wakeup::Cancelled(cancellation.unwrap_or(Cancellation::Requested));
+                let (to, resident) = (reply_to.place, reply_to.resident);
+                let answer = Letter::Wakeup { resident, owner: launch.owner().into(), wakeup };
+                self.draft.change(crate::record::Change::Mail { to, letter: Box::new(answer) });
+                // The call is not made. A letter with no agents in it has no effect.
+                *letter = Letter::LiveAgents(Vec::new());
+            }
+            _ => {}
+        }
+        true
+    }
+}
+
+fn agent_bytes_by_launch(state: &State) -> BTreeMap<LaunchKey, u64> {
+    let mut sizes = BTreeMap::new();
+    for (_, resident) in state.residents.iter() {
+        *sizes.entry(resident.terms.launch.clone()).or_default() += resident.size_bytes() as u64;
+    }
+    sizes
+}
+
+/// The last resort, for a launch that is being stopped while its home has no memory left at all. The home
+/// must read the post, or the launch could never end and be forgotten. So the post loses its bulk.
+fn shed(post: &mut Post, home: PlaceId) {
+    const NOT_KEPT: &str = "its whole state was not kept, because its home had no room for it";
+    if post.size_bytes() as u64 <= SMALL_BYTES_MAX {
+        return;
+    }
+    match post {
+        // Nobody in a launch that is being stopped receives anything.
+        Post::Send { message, .. } => *message = Bytes::new(),
+        Post::Ended { end: End::Failed(report), .. } => {
+            (report.failure.saved, report.failure.help) = (None, Some(NOT_KEPT.to_owned()));
+        }
+        Post::Ended { end, .. } => {
+            let (kind, message) = Cancellation::OutOfRoom.describe();
+            *end = End::Failed(Box::new(Report::bare(kind, message, home)));
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,206 @@
+//! Places whose nodes have little memory or disk.
+
+use std::sync::Arc;
+
+use serde_json::json;
+use waypoint_machine::TableOperation;
+use waypoint_place::{
+    Command, Headroom, LaunchKey, Limits, NewLaunch, Once, PlaceId, Rejection, Reply, Room, Terms,
+};
+
+use crate::world::{A, B, HOME, World, failures, result};
+
+const WHOLE_BYTES: u64 = 16 << 20;
+
+fn little_memory(_: PlaceId, size_bytes: u64) -> Room {
+    Room {
+        memory: Some(Headroom::new(WHOLE_BYTES, size_bytes)),
+        disk: None,
+        share_bytes: 64 << 10,
+        counted_bytes: size_bytes,
+    }
+}
+
+fn little_disk(at: PlaceId, size_bytes: u64) -> Room {
+    let room = little_memory(at, size_bytes);
+    Room { memory: None, disk: room.memory, ..room }
+}
+
+fn launch_as(world: &mut World, batch: &str, id: usize, source: &str) -> Reply {
+    let first = world.new_launch(Limits::default(), source, "[]");
+    let launch = LaunchKey { batch: batch.into(), id: id.to_string().into() };
+    let terms = Arc::new(Terms { launch, home: A, ..Terms::clone(&first.terms) });
+    world.submit(NewLaunch { terms, ..first })
+}
+
+fn write(world: &mut World, key: usize, value: Option<String>) -> Reply {
+    let Reply::Session(session) = world.ask(A, Command::OpenSession) else { panic!() };
+    let key = key.to_string();
+    let operations = vec![match value {
+        Some(value) => TableOperation::Put { key, value: json!(value).to_string() },
+        None => TableOperation::Delete { key },
+    }];
+    let once = Some(Once { session, number: 1 });
+    world.ask(A, Command::Table { name: "stock".into(), operations, once })
+}
+
+#[track_caller]
+fn assert_stopped_in_time(source: &str) {
+    let mut world = World::new();
+    world.room = little_memory;
+    world.launch(Limits::default(), source);
+    let outcome = world.finish();
+    assert!(failures(&outcome).contains(&"BudgetExceeded"), "{:?}", failures(&outcome));
+    assert!(world.peak_bytes < WHOLE_BYTES * 5 / 4, "a place reached {}", world.peak_bytes);
+    for at in [HOME, A, B] {
+        assert_eq!(world.ask(at, Command::Forget("batch".into())), Reply::Done);
+        world.pass(1.0);
+        assert_eq!(world.state(at).usage().total_bytes, 0, "something is still counted at {at:?}");
+    }
+}
+
+#[test]
+fn a_launch_whose_agents_keep_spawning_is_stopped() {
+    assert_stopped_in_time(
+        "
+def split(depth):
+    cargo = 'x' * 100_000
+    if depth:
+        spawn(split, depth - 1)
+        spawn(split, depth - 1)
+    sleep(30)
+    return len(cargo)
+def main():
+    split(8)
+",
+    );
+}
+
+#[test]
+fn a_launch_that_fills_mailboxes_is_stopped() {
+    assert_stopped_in_time(
+        "
+def main():
+    for _ in range(50):
+        send(spawn(sleep, 30), 'x' * 1_000_000)
+        sleep(0)
+",
+    );
+}
+
+#[test]
+fn a_launch_that_keeps_adding_rows_is_stopped() {
+    assert_stopped_in_time(
+        "
+def main():
+    for number in range(50):
+        stock.put(str(number), 'x' * 1_000_000)
+        sleep(0)
+",
+    );
+}
+
+#[test]
+fn a_launch_that_keeps_adding_rows_from_another_place_is_stopped() {
+    assert_stopped_in_time(
+        "
+from waypoint import resource
+def main():
+    table = resource('stock')
+    travel('b')
+    for number in range(50):
+        table.put(str(number), 'x' * 1_000_000)
+",
+    );
+}
+
+#[test]
+fn a_lack_of_disk_holds_a_step_back_and_fails_nobody() {
+    let source = "
+def main():
+    for number in range(30):
+        stock.put(str(number), 'x' * 1_000_000)
+        sleep(0)
+    return 'done'
+";
+    let mut world = World::new();
+    world.room = little_disk;
+    world.launch(Limits::default(), source);
+    world.pass(30.0);
+    assert!(world.peak_bytes < WHOLE_BYTES, "a place reached {}", world.peak_bytes);
+    let reply = write(&mut world, 100, Some("x".repeat(1 << 20)));
+    assert_eq!(reply, Reply::Rejected(Rejection::ShortOfDisk));
+    world.room = |_, _| Room::default();
+    assert_eq!(result(&world.finish()), json!("done"));
+}
+
+#[test]
+fn a_full_place_refuses_new_rows_and_still_overwrites_and_deletes() {
+    let mut world = World::new();
+    world.room = little_memory;
+    let row = || Some("x".repeat(1 << 20));
+    let is_done = |reply| matches!(reply, Reply::Answers(_));
+    let held = (0..30).take_while(|key| is_done(write(&mut world, *key, row()))).count();
+    assert!((8..16).contains(&held), "{held} rows were taken");
+    assert!(is_done(write(&mut world, 0, row())));
+    assert!(is_done(write(&mut world, 1, None)) && is_done(write(&mut world, held, row())));
+}
+
+#[test]
+fn the_states_of_failed_agents_keep_out_their_owners_launches_and_nobody_elses() {
+    let source = "def main():\n    cargo = 'x' * 1_000_000\n    raise ValueError(len(cargo))\n";
+    let mut world = World::new();
+    world.room = little_memory;
+    let mut is_taken = |id: &usize| {
+        let reply = launch_as(&mut world, "@bob/bad", *id, source);
+        world.pass(0.1);
+        reply == Reply::Done
+    };
+    assert!((0..30).take_while(|id| is_taken(id)).count() < 16);
+    assert_eq!(launch_as(&mut world, "@ann/good", 0, "def main(): pass"), Reply::Done);
+    world.pass(1.0);
+    assert_eq!(world.summary(A).launches_running, 0);
+    assert_eq!(world.ask(A, Command::Forget("@bob/bad".into())), Reply::Done);
+    assert_eq!(launch_as(&mut world, "@bob/next", 0, source), Reply::Done);
+}
+
+/// The workers wait at each of the three places, and the home is one of them.
+#[track_caller]
+fn assert_few_copies(setup: &str, fetch: &str) {
+    let source = format!(
+        "
+from waypoint import resource
+def make():
+    sleep(1)
+    return 'x' * 1_000_000
+def work(shared, place):
+    travel(place)
+    return len({fetch})
+def main():
+    {setup}
+    workers = [spawn(work, shared, place) for place in ['home', 'a', 'b'] * 40]
+    return sum(worker.join() for worker in workers)
+"
+    );
+    let mut world = World::new();
+    world.launch(Limits::default(), &source);
+    world.pass(0.5);
+    world.unreachable = Some(B);
+    world.pass(5.0);
+    world.unreachable = None;
+    assert_eq!(result(&world.finish()), json!(120_000_000));
+    assert!(world.peak_bytes < 30 << 20, "a place reached {}", world.peak_bytes);
+}
+
+#[test]
+fn many_agents_that_join_one_get_its_result_a_few_at_a_time() {
+    assert_few_copies("shared = spawn(make)", "shared.join()");
+}
+
+#[test]
+fn many_agents_that_read_one_row_get_it_a_few_at_a_time() {
+    assert_few_copies(
+        "stock.put('k', 'x' * 1_000_000); shared = resource('stock')",
+        "sleep(1) or shared.get('k')",
+    );
+}

@@ -1,0 +1,84 @@
+//! A disk that is only a few times as large as what the log must keep.
+
+use waypoint_node::{BlobKey, Entry, GroupId};
+use waypoint_place::{PlaceId, State};
+
+use super::super::postpone::Postponed;
+use super::*;
+
+const MB: usize = 1 << 20;
+
+fn checkpoint(group: u32, index: u64, bytes: usize) -> Write {
+    let (group, data) = (GroupId(group), vec![index as u8; bytes].into());
+    Write::Checkpoint { group, index, term: 1, data, discards_log: false }
+}
+
+fn entry(index: u64, data: Vec<u8>) -> Write {
+    let entry = Entry { index, term: 1, data: data.into(), programs: Vec::new() };
+    Write::Entries { group: GroupId(0), entries: vec![entry] }
+}
+
+fn log_on_a_disk_of(capacity_bytes: usize) -> (Disk, Log<Disk>) {
+    let disk = Disk::default();
+    disk.contents().capacity_bytes = Some(capacity_bytes);
+    let (mut log, _) = open(disk.clone(), &mut Model::new(0)).unwrap();
+    log.measure_room().unwrap();
+    (disk, log)
+}
+
+#[test]
+fn the_log_asks_for_a_checkpoint_while_the_disk_still_has_room_for_it() {
+    let (_, mut log) = log_on_a_disk_of(56 * MB);
+    log.write_and_sync(&[checkpoint(0, 0, 10 * MB)]).unwrap();
+    for index in 1..100 {
+        let mut data = vec![0; MB];
+        fastrand::Rng::with_seed(index).fill(&mut data);
+        log.write_and_sync(&[entry(index, data)]).unwrap();
+        if !log.ask_for_checkpoints().is_empty() {
+            log.write_and_sync(&[checkpoint(0, index, 10 * MB)]).unwrap();
+        }
+        while log.reclaim().unwrap() {}
+    }
+}
+
+#[test]
+fn a_checkpoint_that_does_not_fit_holds_up_no_other_write_and_keeps_its_code() {
+    let (disk, mut log) = log_on_a_disk_of(8 * MB);
+    let key = BlobKey::Manifest(Default::default());
+    log.write_and_sync(&[Write::PutBlob { key, data: "code".into() }, entry(1, vec![1])]).unwrap();
+    let mut postponed = Postponed::default();
+    let mut batches =
+        [batch(vec![checkpoint(0, 1, 10 * MB), Write::DropBlob { key }, entry(2, vec![2])])];
+    postponed.sift(&mut log, &mut batches).unwrap();
+    log.commit(&batches).unwrap();
+    postponed.retry(&mut log).unwrap();
+    let stored = || open(disk.clone(), &mut Model::new(0)).unwrap().1;
+    assert_eq!((stored().groups[&GroupId(0)].entries.len(), stored().blobs.len()), (2, 1));
+
+    disk.contents().capacity_bytes = None;
+    while !postponed.is_empty() {
+        postponed.retry(&mut log).unwrap();
+    }
+    assert_eq!((stored().groups[&GroupId(0)].entries.len(), stored().blobs.len()), (1, 0));
+}
+
+#[test]
+fn a_start_applies_committed_entries_as_it_reads_them() {
+    let (group, state) = (GroupId(0), State::new(PlaceId(0), 1, &[]));
+    let data = state.encode().into();
+    let (disk, mut log) = log_on_a_disk_of(1 << 30);
+    log.write_and_sync(&[Write::Checkpoint { group, index: 0, term: 0, data, discards_log: true }])
+        .unwrap();
+    // Each group may keep less if there are many.
+    let hard_state =
+        |group| Write::HardState { group: GroupId(group), term: 1, vote: None, commit: 90 };
+    log.write_and_sync(&(0..200).map(hard_state).collect::<Vec<_>>()).unwrap();
+    // A record that has no images and no changes, and then padding.
+    let record = [&state.encode()[..1], &[0; 100_000]].concat();
+    (1..=100).for_each(|index| log.write_and_sync(&[entry(index, record.clone())]).unwrap());
+
+    let stored = open(disk, &mut Model::new(0)).unwrap().1.groups.remove(&group).unwrap();
+    assert_eq!((stored.base().index, stored.entries[0].index, stored.entries.len()), (90, 91, 10));
+    assert_eq!(State::decode(&stored.checkpoint.unwrap().data), Ok(state));
+    assert_eq!(stored.condensed.unwrap().checkpoint_index, 0);
+}

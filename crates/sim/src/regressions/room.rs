@@ -1,0 +1,74 @@
+//! Nodes that have little memory, and places that shrink.
+
+use waypoint_machine::TableOperation;
+use waypoint_place::Once;
+
+use super::*;
+
+const ROW_BYTES: usize = 100_000;
+
+/// Writes or deletes a row, and returns whether the place took it.
+async fn set_row(sim: &Sim, key: usize, is_present: bool) -> bool {
+    let (key, mut client) = (key.to_string(), Client::new(sim));
+    let once =
+        Some(Once { session: waypoint_place::SessionId(write(sim, PLACE).await), number: 1 });
+    let operations = vec![match is_present {
+        true => TableOperation::Put { key, value: format!("{:?}", "x".repeat(ROW_BYTES)) },
+        false => TableOperation::Delete { key },
+    }];
+    let command = Command::Table { name: "stock".into(), operations, once };
+    matches!(client.command(PLACE, command).await, Reply::Answers(_))
+}
+
+#[test]
+fn a_place_stops_growing_well_within_the_memory_of_its_nodes() {
+    let scenario = || {
+        let mut scenario = cluster(3, 1);
+        scenario.settings.memory_bytes = Some(40 << 20);
+        scenario
+    };
+    run(scenario, async |sim| {
+        Client::new(sim).command(PLACE, Command::CreateTable("stock".into())).await;
+        let mut rows = 0;
+        while set_row(sim, rows, true).await {
+            rows += 1;
+            require!(rows < 80, "nothing is refused");
+        }
+        require!(rows > 20, "only {rows} rows were taken");
+        for row in 0..20 {
+            require!(set_row(sim, row, false).await, "a delete was refused");
+        }
+        sim.sleep(SECOND).await;
+        require!(set_row(sim, rows, true).await, "the room has not come back");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_place_that_has_shrunk_checkpoints_although_it_is_not_quiet() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            Client::new(sim).command(PLACE, Command::CreateTable("stock".into())).await;
+            let checkpoint_bytes = || {
+                let mut world = sim.world();
+                let stored = &world.host(N0).disk.durable.groups[&PLACE.into()];
+                stored.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.data.len())
+            };
+            for row in 0..50 {
+                set_row(sim, row, true).await;
+            }
+            wait_until(sim, "the rows are checkpointed", || checkpoint_bytes() > 50 * ROW_BYTES)
+                .await?;
+            for row in 0..50 {
+                set_row(sim, row, false).await;
+            }
+            for _ in 0..3 {
+                write(sim, PLACE).await;
+                sim.sleep(SECOND).await;
+            }
+            require!(checkpoint_bytes() < 25 * ROW_BYTES, "the deleted rows still take the disk");
+            Ok(())
+        },
+    );
+}

@@ -1,0 +1,13 @@
+# H2. Unread messages, or rows, grew until the cluster was down for good
+
+**How it showed.** An agent sent 1 MB to each of many sleeping children, or wrote a new row of 1 MB at each step. The nodes were killed for memory at every start.
+
+**Cause.** Neither mailboxes nor tables were counted, and no limit stopped a step or a letter for the sake of its node.
+
+**Fix.** Both are in [the account of memory](H1-agents-that-keep-spawning.md). A home gives no verdict on a letter that does not fit, so its sender is held back. The
+limit on unsettled letters now applies to each owner, so that this holds up nobody else. A write through `resource` is treated in the same way, and a client's is refused.
+
+**Test.** `a_launch_that_fills_mailboxes_is_stopped` and the two tests of rows after it in `crates/place/tests/transcripts/room.rs`, and the cases `runaway:full_mailboxes` and `runaway:endless_rows`.
+
+**Cost.** A letter that is put off is sent again. If a launch is being stopped while its home has no memory left at all, its large reports lose their saved states, and
+say so. Otherwise it could never end, and so never be forgotten. Records, states and packets have new fields.
