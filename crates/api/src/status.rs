@@ -12,6 +12,9 @@ pub struct Status {
     /// The metadata group that leads the cluster map.
     #[serde(default)]
     pub map_leader: Option<String>,
+    /// Why the metadata group has halted, and what to do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub map_halt: Option<String>,
     pub totals: Totals,
 }
 
@@ -53,8 +56,11 @@ pub struct PlaceStatus {
     /// Those of them that wait for room at their first place.
     pub launches_waiting: Option<u64>,
     pub rows: Option<u64>,
-    /// Its disks have forgotten what it had committed, and it has stopped until it is declared lost.
+    /// Its disks have forgotten what it had committed, or may have, and it has stopped serving.
     pub halted: bool,
+    /// Why it has halted, and what to do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub halt: Option<String>,
 }
 
 /// Summed over the nodes that answered, each since it last started.

@@ -38,11 +38,13 @@ fn describe_problem(Status { nodes, places, .. }: &Status) -> Option<String> {
     let of_nodes = |is_ill: fn(&NodeStatus) -> bool, cure| {
         awaited(nodes.iter().filter(|node| is_ill(node)).map(|node| &node.name), cure)
     };
-    let idle = places.iter().filter(|place| place.leader.is_none() || place.halted);
+    let idle = places.iter().filter(|place| place.leader.is_none());
+    let halted = places.iter().filter(|place| place.halted).map(|place| &place.name);
     of_nodes(|node| !node.up, "to be up or removed")
         .or_else(|| of_nodes(|node| node.stopping, "to stop and come back"))
         .or_else(|| of_nodes(|node| node.disk_full, "to have room on disk"))
         .or_else(|| of_nodes(|node| node.disk_hung, "to have a disk that responds"))
+        .or_else(|| awaited(halted, "to be mended, as `waypoint status` says"))
         .or_else(|| of_nodes(|node| node.recovering != Some(0), "to recover"))
         .or_else(|| awaited(idle.map(|place| &place.name), "to serve"))
 }

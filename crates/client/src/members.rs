@@ -206,12 +206,33 @@ impl Client {
         }
     }
 
+    /// Lists what has halted because most of its disks have lost data, and could go on from another copy.
+    pub async fn halted_with_a_copy(&self) -> Result<AtRisk> {
+        self.call(&mut Route::anywhere(), &acceptance_of(&AtRisk::default())).await
+    }
+
+    /// Lets these go on from the best copy that is left, and returns when none of them is halted.
+    pub async fn accept_loss(&self, lose: &AtRisk) -> Result<()> {
+        let (mut route, request) = (Route::anywhere(), acceptance_of(lose));
+        loop {
+            let AtRisk { places, map } = self.call(&mut route, &request).await?;
+            if !(map && lose.map || places.iter().any(|place| lose.places.contains(place))) {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// Returns once it serves, with the tables that the other places have.
     pub async fn add_place(&self, place: &str, region: Option<String>) -> Result<()> {
         check_name("a place's name", place)?;
         let request = Request::new(Method::PUT, &["places", place]).with(&NewPlace { region });
         self.tell(Route::anywhere(), request).await
     }
+}
+
+fn acceptance_of(lose: &AtRisk) -> Request {
+    Request::new(Method::POST, &["halts", "accept"]).with(lose)
 }
 
 fn removal_of(node: &str, remove: &Remove) -> Request {

@@ -7,6 +7,7 @@
 //! DIR/credentials/n0.pem, n1.pem, …  secret: each node's certificate and key
 //! DIR/credentials/operator.token     secret: the bearer token of the HTTP API
 //! DIR/waypoint.toml                  optional: the operator's settings, which the server reads
+//! DIR/n0.started, …                  each node's watermark, which the server keeps
 //! DIR/n0/, DIR/n0.pid, …             each node's data, by default; not this crate's concern
 //! ```
 //!

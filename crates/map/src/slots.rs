@@ -59,12 +59,9 @@ impl ClusterMap {
     /// Whether so many of the group's disks are gone that something committed may be on none.
     pub fn is_beyond_repair(&self, place: PlaceId, removed: &BTreeSet<NodeId>) -> bool {
         let configuration = self.configuration(place);
-        let is_gone = |node: &&NodeId| {
-            removed.contains(node) || configuration.lacks_a_removed_disk(**node, removed)
-        };
-        let is_quorum_gone =
-            |voters: &Vec<NodeId>| voters.iter().filter(is_gone).count() > voters.len() / 2;
-        configuration.sets_of_voters().iter().any(is_quorum_gone)
+        configuration.has_lost_a_quorum(|node| {
+            removed.contains(&node) || configuration.lacks_a_removed_disk(node, removed)
+        })
     }
 
     /// Whether the group cannot continue in its current configuration. This includes a group of two with
@@ -151,6 +148,14 @@ impl Configuration {
     fn sets_of_voters(&self) -> Vec<Vec<NodeId>> {
         let incoming = self.is_joint().then(|| self.final_replicas());
         [self.replicas.clone()].into_iter().chain(incoming).collect()
+    }
+
+    /// Whether something committed may have been only on the disks that are gone.
+    pub fn has_lost_a_quorum(&self, is_gone: impl Fn(NodeId) -> bool) -> bool {
+        let is_quorum_gone = |voters: &Vec<NodeId>| {
+            voters.iter().filter(|node| is_gone(**node)).count() > voters.len() / 2
+        };
+        self.sets_of_voters().iter().any(is_quorum_gone)
     }
 
     /// Whether the node took its slot from one that was removed by force, and has yet to recover what

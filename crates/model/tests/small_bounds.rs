@@ -1,7 +1,9 @@
 //! Each protocol keeps its properties within small bounds, and each flaw breaks the one expected.
 
 use waypoint_model::handoff::{self, CAN_FINISH, Handoff, ONE_LIVE_COPY};
-use waypoint_model::recovery::{self, CAN_RECOVER, NOTHING_LOST, ONE_LEADER, RecoveryModel};
+use waypoint_model::recovery::{
+    self, CAN_RECOVER, NO_FORK, NOTHING_LOST, ONE_LEADER, RecoveryModel,
+};
 use waypoint_model::{Report, check};
 
 const HANDOFF: Handoff = Handoff { places: 2, agents: 2, hops: 2, drafts: 1, flaw: None };
@@ -14,6 +16,7 @@ const PROMPT: RecoveryModel = RecoveryModel {
     crashes: 0,
     bad_disks: 1,
     rollbacks: false,
+    empty_together: false,
     delayed: 0,
     epochs: 0,
     setbacks: false,
@@ -39,6 +42,7 @@ const WIDE: RecoveryModel = RecoveryModel {
     crashes: 4,
     bad_disks: 4,
     rollbacks: true,
+    empty_together: false,
     delayed: 1,
     epochs: 9,
     setbacks: true,
@@ -109,6 +113,17 @@ fn each_flaw_in_the_recovery_rule_is_found() {
         let report = check(RecoveryModel { flaw: Some(flaw), ..bounds }, 1);
         assert_eq!(broken(report), Some(property), "{flaw:?}");
     }
+}
+
+#[test]
+fn emptied_disks_halt_the_group_before_it_commits_anything_over_what_they_lost() {
+    let model = RecoveryModel { empty_together: true, bad_disks: 2, crashes: 1, ..PROMPT };
+    require_sound(check(model, 1));
+    require_sound(
+        RecoveryModel { terms: 6, bad_disks: 4, crashes: 4, writes: 2, ..model }.walk(0..500),
+    );
+    let flawed = RecoveryModel { flaw: Some(recovery::Flaw::LossNotStored), ..model };
+    assert_eq!(broken(check(flawed, 1)), Some(NO_FORK));
 }
 
 #[test]

@@ -9,6 +9,8 @@ use waypoint_map::{ClusterMap, NodeId, Position};
 use waypoint_place::{Place, PlaceId};
 
 use crate::exclusion::Promises;
+use crate::provenance::Provenance;
+use crate::watermark::Watermark;
 
 /// Identifies a Raft group. A place's group has the same number as the place.
 #[derive(
@@ -56,6 +58,10 @@ pub enum Write {
         group: GroupId,
         promises: Promises,
     },
+    Provenance {
+        group: GroupId,
+        provenance: Provenance,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +86,8 @@ pub enum BlobKey {
     /// The launches that this node's replicas of lost places knew of, until their registrars have been
     /// told.
     Salvage,
+    /// The watermark which showed that this disk has lost data. See `node/losses.rs`.
+    Loss,
 }
 
 /// How much more a node's disk can take.
@@ -101,6 +109,8 @@ pub enum Room {
 pub struct Stored {
     pub groups: BTreeMap<GroupId, StoredGroup>,
     pub blobs: BTreeMap<BlobKey, Bytes>,
+    /// The host keeps this elsewhere, and adds it at a start. There is none at a node's first start.
+    pub watermark: Option<Watermark>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +120,7 @@ pub struct StoredGroup {
     /// The commit index when it was last written. The true one may be higher.
     pub commit: u64,
     pub exclusion: Promises,
+    pub provenance: Provenance,
     pub checkpoint: Option<Checkpoint>,
     /// Consecutive entries, starting just after the checkpoint.
     pub entries: Vec<Entry>,
@@ -178,6 +189,9 @@ impl Stored {
             Write::Exclusion { group, promises } => {
                 self.groups.entry(group).or_default().exclusion = promises;
             }
+            Write::Provenance { group, provenance } => {
+                self.groups.entry(group).or_default().provenance = provenance;
+            }
             Write::DropGroup { group } => drop(self.groups.remove(&group)),
             Write::PutBlob { key, data } => drop(self.blobs.insert(key, data)),
             Write::DropBlob { key } => drop(self.blobs.remove(&key)),
@@ -191,8 +205,11 @@ impl Write {
         let contents = match self {
             Write::Entries { entries, .. } => entries.iter().map(Entry::size_bytes).sum(),
             Write::Checkpoint { data, .. } | Write::PutBlob { data, .. } => data.len(),
-            Write::Exclusion { .. } => 0,
-            Write::HardState { .. } | Write::DropGroup { .. } | Write::DropBlob { .. } => 0,
+            Write::Exclusion { .. }
+            | Write::HardState { .. }
+            | Write::Provenance { .. }
+            | Write::DropGroup { .. }
+            | Write::DropBlob { .. } => 0,
         };
         size_of::<Write>() + contents
     }
@@ -211,6 +228,10 @@ impl From<PlaceId> for GroupId {
 }
 
 impl StoredGroup {
+    pub fn last_position(&self) -> Position {
+        self.entries.last().map_or(self.base(), |it| Position { term: it.term, index: it.index })
+    }
+
     /// The position of the checkpoint, after which the entries begin.
     pub fn base(&self) -> Position {
         let checkpoint = self.checkpoint.as_ref();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waypoint_machine::{Manifest, ProgramHash};
-use waypoint_map::{ClusterMap, Edit, EditError, NodeId};
+use waypoint_map::{ClusterMap, Edit, EditError, Incarnation, NodeId};
 use waypoint_place::{Command, PlaceId, Reply};
 
 use crate::disk::{GroupId, Write, WriteNumber};
@@ -47,10 +47,10 @@ pub enum Output {
     /// is a node that has since been replaced. If it started from one of those with an empty or old disk,
     /// no peer would correct it, and it would begin a second history.
     StartFrom(Arc<ClusterMap>),
-    /// The node has served as a group's only replica, because both its disk and its map dated from
-    /// before the group gained other replicas. The host must stop the node, and never use its disk
-    /// again.
-    Forked,
+    /// The node's disk dates from before a group of which it was the only replica gained others, as this
+    /// map shows. It may have served alone since. The host must stop the node, save the map as for
+    /// `StartFrom`, set the disk's contents aside, and start the node again.
+    Forked(Arc<ClusterMap>),
     /// The node has been removed from the cluster, and is to stop for good.
     Removed,
     /// A report for the operator, at most every few seconds, of peers that do not answer by the usual
@@ -85,6 +85,9 @@ pub enum Request {
     /// once by `Map` or `EditRefused`. The host should repeat the request until a later map shows the
     /// removal.
     ForceRemoval { node: NodeId, may_lose: BTreeSet<PlaceId> },
+    /// Lets a halted group go on without what its replica at this run of a node has lost. Answered at once
+    /// by `Reply`. The host should repeat the request while that node's status shows the halt.
+    AcceptLoss { node: NodeId, incarnation: Incarnation, place: PlaceId },
     /// Answered at once by `Status`.
     Status,
     /// Answered by `Status` or `Unreachable`. A peer that is silent but still connected is asked again.
@@ -132,6 +135,9 @@ pub enum StartError {
          `waypoint node add` to give this machine a new node"
     )]
     Removed(NodeId),
+    /// The cluster's only node has less data than its watermark shows.
+    #[error("the cluster's only node has lost data")]
+    OnlyCopyLost,
     /// A group's stored data is invalid.
     #[error("the stored replica of place {} cannot be used: {reason}", group.0)]
     DamagedGroup { group: GroupId, reason: String },

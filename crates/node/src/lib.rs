@@ -50,6 +50,7 @@ mod now;
 mod outputs;
 mod packet;
 mod permits;
+pub mod provenance;
 mod random;
 pub mod recovery;
 mod replica;
@@ -60,6 +61,7 @@ mod scheduler;
 mod settings;
 mod timers;
 mod topology;
+mod watermark;
 mod writer;
 
 pub use account::DiskSpace;
@@ -77,9 +79,11 @@ pub use metrics::{
 pub use node::Node;
 pub use now::Now;
 pub use packet::{Incarnation, Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
+pub use provenance::Halt;
 pub use request_id::RequestId;
 pub use scheduler::ReplicaBatch;
 pub use settings::Settings;
+pub use watermark::Watermark;
 pub use waypoint_map::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
 pub use waypoint_map::{
     Arrival, ClusterMap, Edit, EditError, Handover, LossRecovery, METADATA_GROUP, Membership,

@@ -10,6 +10,7 @@ use waypoint_place::{Body, Command, Hint, Message, Moment, PlaceId, Reply, Times
 use crate::disk::{Entry, GroupId};
 use crate::exclusion::{Pledge, Stance};
 use crate::metrics::{NodeMetrics, Status};
+use crate::provenance::History;
 use crate::recovery::{Answer, Position};
 use crate::request_id::RequestId;
 
@@ -166,6 +167,7 @@ pub enum Item {
         message: RaftMessage,
         /// The place's steady clock, if the sender knows it.
         clock: Option<Timestamp>,
+        history: History,
     },
     /// A recovering replica asks for the receiver's term and log position. The nonce is its node's
     /// incarnation.
@@ -185,6 +187,17 @@ pub enum Item {
         group: GroupId,
         epoch: u64,
         message: ExclusionMessage,
+    },
+    /// The sender's recovery has found that the group's replicas have different histories. This is its own.
+    OtherHistory {
+        group: GroupId,
+        history: History,
+        epoch: u64,
+    },
+    /// The operator accepts what the replica of this incarnation of the receiver has lost.
+    AcceptLoss {
+        group: GroupId,
+        incarnation: Incarnation,
     },
 
     /// The sender leads `message.from` in this term.

@@ -15,8 +15,8 @@
 //! 3. **Done.** Recovery ends when the replica's own log has reached that position.
 //!
 //! The caller must ensure that each answer was given after this start, and that the peer had synced
-//! what it reports. This module depends on nothing else in the node, so that `crates/model` can check
-//! it.
+//! what it reports. It must also check the answers for signs of more than one bad disk (`provenance.rs`).
+//! These modules depend on nothing else in the node, so that `crates/model` can check them.
 
 use std::collections::BTreeMap;
 
@@ -24,11 +24,14 @@ use serde::{Deserialize, Serialize};
 use waypoint_map::NodeId;
 pub use waypoint_map::Position;
 
+use crate::provenance::Provenance;
+
 /// What a peer has on its disk. A peer answers even while it is itself recovering.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Answer {
     pub term: u64,
     pub position: Position,
+    pub provenance: Provenance,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -79,6 +82,10 @@ impl Recovery {
     /// Does without the answer of a peer that this replica had excluded. See `exclusion.rs`.
     pub(crate) fn skip(&mut self, peer: NodeId) {
         self.peers.remove(&peer);
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = (NodeId, Answer)> {
+        self.peers.iter().filter_map(|(peer, heard)| Some((*peer, heard.answer()?)))
     }
 
     /// Marks the peer to be asked again. It may have lost the position that it reported, and then no
@@ -134,7 +141,10 @@ mod tests {
     #[test]
     fn one_answer_is_not_enough() {
         let mut recovery = Recovery::new([A, B]);
-        assert_eq!(recovery.handle_answer(A, Answer { term: 3, position: at(3, 9) }), None);
+        assert_eq!(
+            recovery.handle_answer(A, Answer { term: 3, position: at(3, 9), ..Answer::default() }),
+            None
+        );
         recovery.handle_own_position(at(9, 99));
         assert!(
             !recovery.may_acknowledge() && !recovery.may_vote_for(at(9, 99)) && !recovery.is_done()
@@ -144,8 +154,14 @@ mod tests {
     #[test]
     fn a_longer_log_of_an_older_term_is_behind() {
         let mut recovery = Recovery::new([A, B]);
-        assert_eq!(recovery.handle_answer(A, Answer { term: 5, position: at(2, 50) }), None);
-        assert_eq!(recovery.handle_answer(B, Answer { term: 3, position: at(3, 9) }), Some(5));
+        assert_eq!(
+            recovery.handle_answer(A, Answer { term: 5, position: at(2, 50), ..Answer::default() }),
+            None
+        );
+        assert_eq!(
+            recovery.handle_answer(B, Answer { term: 3, position: at(3, 9), ..Answer::default() }),
+            Some(5)
+        );
         assert!(recovery.may_acknowledge());
         assert!(!recovery.may_vote_for(at(2, 50)) && recovery.may_vote_for(at(3, 9)));
         recovery.handle_own_position(at(3, 8));
@@ -157,7 +173,10 @@ mod tests {
     #[test]
     fn a_restarted_peer_is_asked_again_and_its_old_answer_binds_meanwhile() {
         let mut recovery = Recovery::new([A]);
-        assert_eq!(recovery.handle_answer(A, Answer { term: 3, position: at(3, 9) }), Some(3));
+        assert_eq!(
+            recovery.handle_answer(A, Answer { term: 3, position: at(3, 9), ..Answer::default() }),
+            Some(3)
+        );
         recovery.handle_peer_restarted(A);
         assert!(recovery.wants_answer_from(A) && !recovery.may_vote_for(at(3, 8)));
         assert_eq!(recovery.handle_answer(A, Answer::default()), Some(0));

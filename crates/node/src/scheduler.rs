@@ -465,8 +465,9 @@ impl Scheduler {
             let bytes = summary.load.retained_bytes;
             self.retained.push_back(Retained { group: id, index, bytes, since: now });
         }
-        if summary.has_caught_up
-            && let Some(write) = self.recovering.get_mut(&id)
+        if !summary.has_caught_up {
+            self.recovering.insert(id, None);
+        } else if let Some(write) = self.recovering.get_mut(&id)
             && writer.is_synced(*write.get_or_insert(queue.last_write))
         {
             self.recovering.remove(&id);

@@ -183,6 +183,10 @@ impl DataDirectory {
         create_durably(&self.log_path()).map_err(unusable)
     }
 
+    pub fn has_set_a_log_aside(&self) -> bool {
+        self.path.join("damaged-1").exists()
+    }
+
     fn check_identity(&self, found: Identity, expected: &Identity) -> Result<(), ServeError> {
         let path = self.path.clone();
         if found.cluster != expected.cluster {
@@ -207,6 +211,12 @@ impl DataDirectory {
         fs::rename(draft_path, self.path.join(IDENTITY_FILE))?;
         self.locked.sync_all()
     }
+}
+
+/// Makes the next start set the log aside. A running node cannot do that, because it has the log open.
+pub fn disown(path: &Path) -> io::Result<()> {
+    fs::remove_file(path.join(IDENTITY_FILE))?;
+    File::open(path)?.sync_all()
 }
 
 /// Returns false if another process keeps the lock.

@@ -6,6 +6,7 @@
 //! log, a socket or a long step. Inputs that arrive during one round are handled together in the
 //! next, so batching grows with the load: each record, write and packet carries more.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -19,6 +20,7 @@ use waypoint_place::Backstop;
 
 use crate::backstop::Supervisor;
 use crate::clock::Clock;
+use crate::data_directory;
 use crate::inbox::{Inbox, Input};
 use crate::log::LogWriter;
 use crate::logging::{self, EventLog};
@@ -85,6 +87,7 @@ impl Workers {
 pub struct Driver {
     pub node: Node,
     pub cluster: Cluster,
+    pub data_path: PathBuf,
     pub clock: Clock,
     pub inbox: Arc<Inbox>,
     pub log: LogWriter,
@@ -117,6 +120,22 @@ impl Driver {
                  or it could not survive the loss of its data. Let it write there, and start it again"
             ));
         }
+    }
+
+    fn start_afresh(&mut self, map: &ClusterMap) -> ! {
+        tracing::error!(
+            event = "forked",
+            "this node's data dates from when it was a place's only replica, and the cluster has \
+             grown since. Anything that it has confirmed from that data is not in the cluster. It \
+             restarts itself, sets its log aside, and catches up from the other replicas"
+        );
+        self.start_from(map);
+        if let Err(error) = data_directory::disown(&self.data_path) {
+            process::halt_for_good(format_args!(
+                "{error}; move its data aside, and start it again"
+            ));
+        }
+        process::restart([])
     }
 
     /// Returns after [`Input::Stop`] or [`Input::StopWanted`], when the log is closed.
@@ -215,12 +234,7 @@ impl Driver {
                 Output::Map(map) => self.adopt(map),
                 Output::MapConfirmed => drop(self.is_map_confirmed.send_replace(true)),
                 Output::StartFrom(map) => self.start_from(&map),
-                Output::Forked => process::halt_for_good(
-                    "it was started as a place's only replica, but the cluster has grown since its \
-                     data and its cluster.json were written. Nothing that it has confirmed since it \
-                     started is in the cluster. Move its data aside, give it another node's \
-                     cluster.json, and start it again",
-                ),
+                Output::Forked(map) => self.start_afresh(&map),
                 Output::Removed => self.removed.notify_one(),
                 Output::OutOfReach { detoured, silent } => {
                     logging::tell_of_reach(self.node.map(), detoured, silent)

@@ -61,9 +61,16 @@ pub enum ServeError {
     /// The data is damaged, and some places have no other replica from which to recover it.
     #[error(
         "the data in {path} cannot be trusted: {reason}. It is the only copy of some places, so it \
-         was left as it is; to start those places empty, move it aside"
+         was left as it is; to start those places empty, move it aside, and delete the \
+         node's .started file in the cluster's directory"
     )]
     OnlyCopyDamaged { path: PathBuf, reason: String },
+    /// The cluster's only node has less data than it once had.
+    #[error(
+        "the data in {path} lacks writes that this node has confirmed, and there is no other copy; \
+         mount or restore the right disk, or delete {watermark} to go on from what is left"
+    )]
+    OnlyCopyLost { path: PathBuf, watermark: PathBuf },
     /// The operating system refused to let the log be read.
     #[error("the log in {path} cannot be read: {source}")]
     LogUnreadable { path: PathBuf, source: LogError },
@@ -85,6 +92,7 @@ impl ServeError {
         !matches!(
             self,
             Self::OnlyCopyDamaged { .. }
+                | Self::OnlyCopyLost { .. }
                 | Self::LogUnreadable { .. }
                 | Self::Node(_)
                 | Self::System(_)

@@ -36,6 +36,7 @@ mod recovery;
 mod serve;
 pub mod transport;
 mod usage;
+mod watermark;
 
 pub use error::ServeError;
 pub use http::openapi_document;

@@ -2,10 +2,12 @@
 //! exits.
 
 use std::fmt::Display;
-use std::io;
+use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
+use std::{env, io};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -56,6 +58,23 @@ pub fn halt(reason: impl Display) -> ! {
 /// Like [`halt`], but with the exit status that tells a service manager not to restart the node.
 pub fn halt_for_good(reason: impl Display) -> ! {
     exit(2, reason)
+}
+
+/// Starts the node again with `exec`, and with these variables added to its environment. The process
+/// keeps its id, and needs no service manager. Its peers see an ordinary crash and restart.
+pub fn restart<const COUNT: usize>(variables: [(&str, String); COUNT]) -> ! {
+    write_last_lines();
+    if is_told_to_stop() {
+        halt("it has been told to stop, so it does not restart after all");
+    }
+    let mut arguments = env::args_os();
+    // This path names the running binary, even if an upgrade has replaced its file.
+    let error = Command::new("/proc/self/exe")
+        .arg0(arguments.next().unwrap_or_default())
+        .args(arguments)
+        .envs(variables)
+        .exec();
+    halt(format_args!("it could not restart itself: {error}"))
 }
 
 fn exit(status: i32, reason: impl Display) -> ! {

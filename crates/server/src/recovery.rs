@@ -7,12 +7,13 @@
 use std::io;
 use std::sync::Arc;
 
-use waypoint_node::{ClusterMap, Node, NodeId, Settings, StartError};
+use waypoint_node::{ClusterMap, Node, NodeId, Settings, StartError, Watermark};
 
 use crate::clock::Clock;
 use crate::data_directory::DataDirectory;
 use crate::error::ServeError;
 use crate::log::{Directory, Log, LogError, Space};
+use crate::watermark::WatermarkFile;
 
 /// Opens the log and builds the node. Damage anywhere causes the whole log to be set aside. A
 /// replica can safely forget everything, because it consults its peers before it votes again, but
@@ -22,11 +23,12 @@ pub fn recover(
     map: &Arc<ClusterMap>,
     id: NodeId,
     data: &DataDirectory,
+    watermark: &mut WatermarkFile,
     clock: &Clock,
     release: &str,
 ) -> Result<(Log<Directory>, Node), ServeError> {
     let unless_upgraded = |reason: String| data.check_release(release, &reason).map(|()| reason);
-    let reason = match start_from_log(settings, map, id, data, clock, release) {
+    let reason = match start_from_log(settings, map, id, data, watermark, clock, release) {
         // A wrong checksum means that the disk is at fault, whichever release finds it.
         Err(ServeError::LogUnreadable { source: LogError::Damaged(reason), .. }) => reason,
         Err(ServeError::LogUnreadable { source: error @ LogError::Senseless, .. }) => {
@@ -38,7 +40,7 @@ pub fn recover(
         outcome => return outcome,
     };
     data.set_log_aside(&reason)?;
-    start_from_log(settings, map, id, data, clock, release)
+    start_from_log(settings, map, id, data, watermark, clock, release)
 }
 
 fn start_from_log(
@@ -46,6 +48,7 @@ fn start_from_log(
     map: &Arc<ClusterMap>,
     id: NodeId,
     data: &DataDirectory,
+    watermark: &mut WatermarkFile,
     clock: &Clock,
     release: &str,
 ) -> Result<(Log<Directory>, Node), ServeError> {
@@ -55,15 +58,24 @@ fn start_from_log(
 
     let path = data.log_path();
     let replicas = map.places.iter().filter(|place| place.replicas.contains(&id)).count();
-    let (log, stored) = Log::open(Directory::open(&path)?, Space::for_replicas(replicas), log_seed)
-        .map_err(|source| ServeError::LogUnreadable { path, source })?;
+    let (log, mut stored) =
+        Log::open(Directory::open(&path)?, Space::for_replicas(replicas), log_seed)
+            .map_err(|source| ServeError::LogUnreadable { path, source })?;
     if data.is_new_release(release)
         && let Some(reason) = stored.find_unreadable()
     {
         data.check_release(release, &reason)?;
     }
-    let node = Node::new(settings.clone(), id, Arc::clone(map), stored, seed, clock.now())?;
-    Ok((log, node))
+    // A log that has been set aside shows that the node has run, as well as the watermark does.
+    stored.watermark = watermark.read().or(data.has_set_a_log_aside().then(Watermark::default));
+    watermark.begin(Watermark::of(&stored));
+    match Node::new(settings.clone(), id, Arc::clone(map), stored, seed, clock.now()) {
+        Err(StartError::OnlyCopyLost) => Err(ServeError::OnlyCopyLost {
+            path: data.path().to_owned(),
+            watermark: watermark.path.clone(),
+        }),
+        node => Ok((log, node?)),
+    }
 }
 
 #[cfg(test)]
@@ -81,6 +93,7 @@ mod tests {
     struct Machine {
         map: Arc<ClusterMap>,
         data: DataDirectory,
+        cluster: Cluster,
         _root: tempfile::TempDir,
     }
 
@@ -103,7 +116,7 @@ mod tests {
             let identity = Identity::new("c".into(), "n0".into());
             let data = DataDirectory::claim(&root.path().join("n0"), &identity, Copies::Elsewhere);
             let map = Arc::new(cluster.map().clone());
-            let machine = Machine { map, data: data.unwrap(), _root: root };
+            let machine = Machine { map, data: data.unwrap(), cluster, _root: root };
             machine.data.note_release("old");
             let mut log = machine.start("old").unwrap();
             log.write_and_sync(writes).unwrap();
@@ -117,6 +130,7 @@ mod tests {
                 &self.map,
                 NodeId(0),
                 &self.data,
+                &mut WatermarkFile::new(&self.cluster, "n0"),
                 &Clock::start(),
                 release,
             )

@@ -28,6 +28,7 @@ use crate::process::{self, StopSignals};
 use crate::recovery::recover;
 use crate::transport::Transport;
 use crate::usage::Meters;
+use crate::watermark::WatermarkFile;
 
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
@@ -51,7 +52,7 @@ pub fn serve(
     let id = cluster.find_node(name)?;
     let configuration = Configuration::read(cluster_directory)?;
     let identity = Identity::new(cluster.id().to_string(), name.to_owned());
-    let is_alone = cluster.map().places.iter().any(|place| place.replicas == [id]);
+    let is_alone = cluster.map().place_ids().any(|place| cluster.map().is_alone_in(place, id));
     let copies = if is_alone { Copies::OnlyHere } else { Copies::Elsewhere };
     let data = DataDirectory::claim(data_path, &identity, copies)?;
 
@@ -112,8 +113,16 @@ fn assemble(
     release: &str,
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
-    let (log, node) =
-        recover(settings, &Arc::new(cluster.map().clone()), id, data, &clock, release)?;
+    let mut watermark = WatermarkFile::new(cluster, &cluster.node(id)?.name);
+    let (log, node) = recover(
+        settings,
+        &Arc::new(cluster.map().clone()),
+        id,
+        data,
+        &mut watermark,
+        &clock,
+        release,
+    )?;
     data.note_release(release);
     let supervisor = Supervisor::start()?;
     let node = node.with_release(release).with_backstop(supervisor);
@@ -145,9 +154,10 @@ fn assemble(
         is_map_confirmed: confirmation,
         node,
         cluster: cluster.clone(),
+        data_path: data.path().to_owned(),
         event_log: EventLog::new(clock.now().moment),
         clock,
-        log: LogWriter::start(log, cores, Arc::clone(&inbox), meters)?,
+        log: LogWriter::start(log, watermark, cores, Arc::clone(&inbox), meters)?,
         inbox,
         transport,
         workers: Workers::new(settings.replica_threads, cores.min(steps_max), supervisor),

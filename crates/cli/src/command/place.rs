@@ -2,6 +2,9 @@
 
 use waypoint_map::ClusterMap;
 
+use waypoint_client::Client;
+use waypoint_client::api::AtRisk;
+
 use crate::connection::ClusterOption;
 use crate::error::Error;
 use crate::output;
@@ -35,6 +38,19 @@ pub enum Place {
         #[arg(long)]
         drop_tables: bool,
     },
+    /// Let places that have halted, because most of their disks lost data, go on from the copy that is left
+    ///
+    /// That copy may lack the last writes. Without --force, this only says what may be lost.
+    AcceptLoss {
+        /// Their names [default: every such place, and the cluster map]
+        places: Vec<String>,
+        /// The cluster map, which can halt in the same way
+        #[arg(long)]
+        map: bool,
+        /// Accept the loss. This cannot be undone
+        #[arg(long)]
+        force: bool,
+    },
     /// Give your word that its disks are gone for good, and have the agents lost with it reported
     ///
     /// This cannot be undone. It returns when the loss recovery is over, or says which places hold it up.
@@ -50,6 +66,9 @@ impl Place {
             Place::Add { place, region } => Ok(client.add_place(&place, region).await?),
             Place::Set { place, capacity } => Ok(client.set_capacity(&place, capacity).await?),
             Place::Retire { place, drop_tables } => Ok(client.retire(&place, drop_tables).await?),
+            Place::AcceptLoss { places, map, force } => {
+                accept_loss(&client, AtRisk { places, map }, force).await
+            }
             Place::DeclareLost { place } => {
                 announce_loss(&client.map().await, &place);
                 let silent = client.declare_lost(&place).await?.join(", ");
@@ -78,4 +97,27 @@ fn announce_loss(map: &ClusterMap, name: &str) {
         let retiring = directory.name(handover.place);
         output::note(&format!("{retiring} is retiring into {name}, and is given up with it"));
     }
+}
+
+async fn accept_loss(client: &Client, named: AtRisk, force: bool) -> Result<(), Error> {
+    let halted = client.halted_with_a_copy().await?;
+    let lose = if named == AtRisk::default() { halted.clone() } else { named };
+    if lose == AtRisk::default() || !halted.covers(&lose) {
+        let message = "only what has halted and has a copy left can go on: see `waypoint status`";
+        return Err(Error::Input(message.to_owned()));
+    }
+    let places = (!lose.places.is_empty()).then(|| {
+        format!(
+            "the last writes, launches and hops at {} may be lost, and an agent that had just left \
+             may run again",
+            lose.places.join(", ")
+        )
+    });
+    let map = lose.map.then(|| "the latest changes to the cluster map may be lost".to_owned());
+    let risk = places.into_iter().chain(map).collect::<Vec<_>>().join("; ");
+    if !force {
+        return Err(Error::Work(format!("{risk}: add --force to accept that")));
+    }
+    output::note(&format!("warning: {risk}"));
+    Ok(client.accept_loss(&lose).await?)
 }

@@ -51,11 +51,10 @@ impl Status {
 
 fn describe(mut status: api::Status, rows_max: usize) -> String {
     let mut summary = summary(&status) + &versions(&status.nodes) + &stalls(&status, rows_max);
-    for PlaceStatus { name, .. } in status.places.iter().filter(|place| place.halted) {
-        summary += &format!(
-            "{name} has HALTED: its disks have forgotten what it had committed. Restore them, or \
-             run `waypoint place declare-lost {name}`\n"
-        );
+    let halts = status.places.iter().filter_map(|it| Some((it.name.as_str(), it.halt.as_ref()?)));
+    let map_halt = status.map_halt.iter().map(|halt| ("the cluster map", halt));
+    for (name, halt) in map_halt.chain(halts).take(rows_max) {
+        summary += &format!("{name} has HALTED: {halt}\n");
     }
     for NodeStatus { name, .. } in status.nodes.iter().filter(|it| it.disk_hung).take(rows_max) {
         summary += &format!(

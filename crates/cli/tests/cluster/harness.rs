@@ -191,6 +191,17 @@ impl Cluster {
         self.start_nodes(0..self.nodes.node_count());
     }
 
+    /// Lets whatever has halted go on from the copy that is left, until this place and the map are led.
+    pub fn accept_losses_at(&self, place: &str) {
+        wait_until("it goes on", || {
+            self.run(&["place", "accept-loss", "--force"], "");
+            let status = self.status();
+            let mut places = status["places"].as_array().unwrap().iter();
+            status["map_leader"].is_string()
+                && places.any(|it| it["name"] == place && it["leader"].is_string())
+        });
+    }
+
     pub fn wait_until_serving(&self) {
         self.run(&["status", "--wait"], "").succeeds();
     }

@@ -179,12 +179,13 @@ fn a_place_whose_disks_are_all_wiped_halts_until_it_is_declared_lost() {
     wait_until("all have started", || cluster.stock("depot-0", "started") == COUNT);
     assert_eq!(place(&cluster, "depot-1")["halted"], false);
 
-    // That is two of the three disks of depot-0 as well, and it recovers from the third.
+    // That is two of the three disks of depot-0 as well, which goes on from the third.
     cluster.kill_nodes([1, 2, 3]);
     for node in [1, 2, 3] {
         std::fs::remove_dir_all(cluster.directory().join(format!("n{node}"))).unwrap();
     }
     cluster.start_nodes([1, 2, 3]);
+    cluster.accept_losses_at("depot-0");
     cluster.open_gate("depot-0", "leave");
     wait_until("depot-1 has halted", || place(&cluster, "depot-1")["halted"] == true);
     assert!(cluster.run(&["status"], "").succeeds().stdout.contains("depot-1 has HALTED"));

@@ -9,6 +9,7 @@ mod bad_input;
 mod batches;
 mod console;
 mod costs;
+mod disks;
 mod documents;
 mod doubt;
 mod examples;

@@ -282,21 +282,26 @@ fn the_first_node_of_a_cluster_that_grew_can_lose_its_disk() {
 }
 
 #[test]
-fn a_founder_that_has_forgotten_all_growth_stops_before_its_history_reaches_the_others() {
+fn a_founder_that_has_forgotten_all_growth_catches_up_and_keeps_its_history_from_the_others() {
     let mut cluster = start_touring(1, 3);
     let (directory, description) = (cluster.directory(), cluster.directory().join("cluster.json"));
     let first = std::fs::read(&description).unwrap();
     let _added = [add_node(&cluster, "n1"), add_node(&cluster, "n2")];
     wait_until("all have recovered", || is_settled(&cluster.status()));
-    let latest = std::fs::read(&description).unwrap();
-    cluster.kill_nodes([0]);
-    std::fs::remove_dir_all(directory.join("n0")).unwrap();
-    std::fs::write(&description, first).unwrap();
-    run(&mut waypoint(&["serve", text(&directory), "n0"]), "").fails(2, "the cluster has grown");
-
-    std::fs::remove_dir_all(directory.join("n0")).unwrap();
-    std::fs::write(&description, latest).unwrap();
-    cluster.start_nodes([0]);
+    // Without its watermark too, it founds the cluster again before its peers reach it.
+    for is_all_forgotten in [false, true] {
+        cluster.kill_nodes([0]);
+        std::fs::remove_dir_all(directory.join("n0")).unwrap();
+        if is_all_forgotten {
+            std::fs::remove_file(directory.join("n0.started")).unwrap();
+        }
+        std::fs::write(&description, &first).unwrap();
+        cluster.start_nodes([0]);
+        wait_until("it has recovered", || {
+            let status = cluster.status();
+            list(&status, "nodes").len() == 3 && is_settled(&status)
+        });
+    }
     finish_touring(&cluster, &["n0", "n1", "n2"]);
 }
 

@@ -35,8 +35,11 @@ fn hops_that_wait_and_a_place_that_has_halted_are_told_of() {
         fs::remove_dir_all(cluster.directory().join(format!("n{node}"))).unwrap();
     }
     cluster.start_nodes(3..6);
-    wait_until("it says so", || has_logged(&cluster, "places_halted", "places=\"depot-3\""));
-    wait_until("the metric agrees", || metric(&cluster, "waypoint_places_halted") == 1.0);
+    // That is two of the three disks of depot-2 as well, which goes on from the third.
+    cluster.accept_losses_at("depot-2");
+    wait_until("it says so", || has_logged(&cluster, "places_halted", "depot-3"));
+    // Each of its replicas reports it.
+    wait_until("the metric agrees", || metric(&cluster, "waypoint_places_halted") == 3.0);
     wait_until("the overview agrees", || overview(&cluster, 0)["places"][3]["health"] == "halted");
 
     cluster.run(&["place", "declare-lost", "depot-3"], "").succeeds();

@@ -11,6 +11,7 @@ const BOUNDS: RecoveryModel = RecoveryModel {
     crashes: 0,
     bad_disks: 2,
     rollbacks: true,
+    empty_together: false,
     delayed: 0,
     epochs: 4,
     setbacks: false,

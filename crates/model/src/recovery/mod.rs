@@ -9,6 +9,10 @@
 //! | `--deaths` | A node is presumed dead. A pair then replaces it without barriers. |
 //! | `--removal` | One node is removed by force, at any stage of a move. Its peers drop it from their recovery as each hears of that, its slot is refilled without barriers, and other moves may follow. |
 //!
+//! The model runs the real `find_halt` too. With one bad disk it must never halt the group, and with any
+//! number of emptied disks (`--empty-together`) it must halt the group before an entry is committed over
+//! another.
+//!
 //! The model's coordinator is more reckless than the real one. It begins or cancels a move
 //! at any time, and goes on to the next stage as soon as the barrier is committed, whether or not the
 //! newcomer has anything. Each node learns of each map at any later time, or skips it. Moves multiply
@@ -65,6 +69,7 @@ use self::replica::{Context, Disk, Log, Message, Outcome, Replica, Role, node};
 
 pub const ONE_LEADER: &str = "a term has one leader";
 pub const NOTHING_LOST: &str = "no committed entry is lost";
+pub const NO_FORK: &str = "no entry is committed over another";
 pub const CAN_RECOVER: &str = "the group can always recover";
 pub const SURVIVES_ONE: &str = "the group can go on without any one node";
 
@@ -94,6 +99,9 @@ pub struct RecoveryModel {
     /// Whether a bad disk may be an old copy, as well as empty.
     #[arg(long)]
     pub rollbacks: bool,
+    /// Whether disks may be emptied while others are bad. The group may then halt, and lose entries.
+    #[arg(long, conflicts_with_all = ["rollbacks", "epochs"])]
+    pub empty_together: bool,
     /// How many messages may be delayed at once.
     #[arg(long, default_value_t = 1)]
     pub delayed: usize,
@@ -132,6 +140,8 @@ pub enum Flaw {
     /// It takes what was addressed to an earlier incarnation.
     NoNonce,
     TwoBadDisks,
+    /// An emptied replica forgets that it was emptied when it restarts.
+    LossNotStored,
     /// Its disk is taken to be good again before what it has caught up on is synced.
     GoodBeforeSync,
     /// A move goes to its next stage without waiting for the barrier.
@@ -593,7 +603,8 @@ impl RecoveryModel {
                 self.adopt(&mut state, me, newest);
             }
         }
-        among.iter().for_each(|me| self.talk(&mut state, *me, among));
+        // Answers that are out of date can make a replica halt, and ask again.
+        among.iter().chain(among).for_each(|me| self.talk(&mut state, *me, among));
         self.readmit(&mut state, among);
         let may_campaign = among.iter().copied().filter(|me| self.may_campaign(&state, *me));
         let Some(best) = may_campaign.max_by_key(|me| state.at(*me).last()) else { return false };
@@ -702,7 +713,8 @@ impl RecoveryModel {
             counts(state.replaced, Flaw::BadDiskBesideTheReplaced),
             state.removed.filter(|it| state.vouches(*it)),
         ];
-        state.newest().replicas != [node(me)] && bad.into_iter().flatten().all(|it| it == me)
+        let is_only_one = bad.into_iter().flatten().all(|it| it == me);
+        state.newest().replicas != [node(me)] && (is_only_one || self.empty_together)
     }
 
     /// The oldest epoch that a bad disk can take the node back to. Before a lone replica lets another
@@ -853,10 +865,14 @@ impl Model for RecoveryModel {
             Action::Lose(packet) => state.delayed.retain(|other| *other != packet),
             Action::Crash(me) => {
                 state.crashes += 1;
-                self.restart(&mut state, me, before.at(me).synced());
+                let mut disk = before.at(me).synced();
+                disk.is_lost &= !self.has(Flaw::LossNotStored);
+                self.restart(&mut state, me, disk);
             }
             Action::BackUp(me) => state.backup = Some((me, before.at(me).synced())),
-            Action::Wipe(me) => self.spoil(&mut state, me, Disk::default()),
+            Action::Wipe(me) => {
+                self.spoil(&mut state, me, Disk { is_lost: true, ..Disk::default() })
+            }
             Action::RollBack(me) => {
                 let (_, disk) = state.backup.take()?;
                 self.spoil(&mut state, me, disk);
@@ -894,6 +910,9 @@ impl Model for RecoveryModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        if self.empty_together {
+            return vec![Property::always(NO_FORK, |_, state: &State| !state.has_forked)];
+        }
         vec![
             Property::always(ONE_LEADER, |_, state: &State| state.has_one_leader_a_term()),
             Property::always(NOTHING_LOST, |_, state: &State| state.has_lost_nothing()),

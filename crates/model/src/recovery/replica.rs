@@ -3,6 +3,7 @@
 
 use waypoint_map::{Configuration, NodeId};
 use waypoint_node::exclusion::{Exclusion, Pact, Pledge, Promises, Stance};
+use waypoint_node::provenance::{ANY_POSITION, Provenance, find_halt};
 use waypoint_node::recovery::{Answer, Position, Recovery};
 
 use super::{Flaw, NODES_MAX};
@@ -21,6 +22,8 @@ pub struct Disk {
     pub log: Log,
     /// Up to date only in a copy of the disk. A running replica has them in its `exclusion`.
     pub promises: Promises,
+    /// Whether the disk was emptied, and its replica has not recovered since.
+    pub is_lost: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,6 +40,7 @@ pub enum Message {
         term: u8,
         last: Position,
         stance: Stance,
+        is_lost: bool,
     },
     /// The receiver may agree or not, so the model chooses: with no node, it refuses.
     Propose(Option<u8>),
@@ -133,6 +137,11 @@ impl Context<'_> {
         let peers = self.recovery_peers(me, removed).filter(|it| !is_skipped(*it));
         Recovery::new(peers.take(asked))
     }
+}
+
+fn answer(term: u8, position: Position, is_lost: bool) -> Answer {
+    let provenance = Provenance { lost: is_lost.then_some(ANY_POSITION), ..Provenance::default() };
+    Answer { term: term.into(), position, provenance }
 }
 
 pub fn node(replica: u8) -> NodeId {
@@ -246,11 +255,16 @@ impl Replica {
                     !context.is_learner(self.me) || flaw == Some(Flaw::LearnerSetsTheTarget);
                 let last = if may_lead { self.last() } else { Position::default() };
                 let stance = self.exclusion.stance_towards(node(from), context.is_learner(self.me));
-                Outcome::Reply(Message::Answer { term: self.disk.term, last, stance })
+                Outcome::Reply(Message::Answer {
+                    term: self.disk.term,
+                    last,
+                    stance,
+                    is_lost: self.disk.is_lost,
+                })
             }
-            Message::Answer { term, last, stance } => {
+            Message::Answer { term, last, stance, is_lost } => {
                 self.handle_stance(from, stance, flaw);
-                self.handle_answer(from, term, last, flaw)
+                self.handle_answer(from, answer(term, last, is_lost), context)
             }
             _ if self.disk.removed == Some(from) => Outcome::Nothing,
             Message::Propose(wish) => self.handle_proposal(from, wish.map(node), context),
@@ -277,6 +291,7 @@ impl Replica {
             _ => Outcome::Nothing,
         };
         self.recovery.handle_own_position(self.last());
+        self.disk.is_lost &= !self.recovery.is_done();
         self.propose_barrier(context);
         self.advance_exclusion(context);
         outcome
@@ -370,10 +385,15 @@ impl Replica {
         }
     }
 
-    fn handle_answer(&mut self, from: u8, term: u8, last: Position, flaw: Option<Flaw>) -> Outcome {
-        let answer = Answer { term: term.into(), position: last };
-        if let Some(highest) = self.recovery.handle_answer(node(from), answer) {
-            self.take_term_as_voted(highest as u8, flaw);
+    fn handle_answer(&mut self, from: u8, theirs: Answer, context: Context<'_>) -> Outcome {
+        if let Some(highest) = self.recovery.handle_answer(node(from), theirs) {
+            let own = answer(self.disk.term, self.last(), self.disk.is_lost);
+            let answers = self.recovery.answers().chain([(node(self.me), own)]).collect();
+            let removed = self.disk.removed.map(node).into_iter().collect();
+            match find_halt(context.configuration, &removed, &answers) {
+                Some(_) => self.recovery = context.new_recovery(self.me, self.disk.removed),
+                None => self.take_term_as_voted(highest as u8, context.flaw),
+            }
         }
         Outcome::Nothing
     }

@@ -26,6 +26,8 @@ pub struct NodeMetrics {
     pub recovering: u64,
     /// The groups whose replicas on this node know of no serving leader.
     pub leaderless: Vec<PlaceId>,
+    /// The groups whose replicas on this node cannot recover, because more than one disk is bad.
+    pub halted: Vec<PlaceId>,
     /// The places that the node leads, not including the metadata group.
     pub led: Vec<PlaceMetrics>,
     /// How many nodes share a group with it.

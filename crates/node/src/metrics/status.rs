@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use waypoint_map::{Incarnation, NodeId};
 use waypoint_place::{PlaceId, Summary};
 
+use crate::provenance::Halt;
+
 /// One node's report on itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -15,6 +17,8 @@ pub struct Status {
     pub recovering: u64,
     /// The groups of those replicas. Each may have lost data that only its peers still have.
     pub unsettled: Vec<PlaceId>,
+    /// Those of them that cannot recover, because more than one of the group's disks is bad.
+    pub halted: Vec<(PlaceId, Halt)>,
     /// The groups that the node leads, including the metadata group. If two nodes claim the same group,
     /// the one with the higher term is right.
     pub led: Vec<LedPlace>,

@@ -15,6 +15,7 @@ use waypoint_map::{ClusterMap, NodeId};
 use waypoint_place::PlaceId;
 
 use super::Node;
+use super::losses::has_forked;
 use crate::disk::{BlobKey, GroupId, StoredGroup, Write};
 use crate::interface::{Output, StartError};
 
@@ -95,6 +96,18 @@ impl Node {
         }
         self.regroup();
         Ok(())
+    }
+
+    /// See [`has_forked`].
+    pub(super) fn is_forked_from(&self, map: &ClusterMap) -> bool {
+        let Some(AwaitedMap { stored_map, stored_groups, .. }) = &self.awaited_map else {
+            let has_entries = |id| self.scheduler.lock(id).is_some_and(|it| it.has_entries());
+            return has_forked((&self.topology.map, map), self.me, has_entries);
+        };
+        let has_entries =
+            |id| stored_groups.get(&id).is_some_and(|it| it.last_position().index > 0);
+        let mut older = stored_map.iter().filter(|it| it.version < map.version);
+        older.any(|older| has_forked((older, map), self.me, has_entries))
     }
 
     /// Gets ready to adopt a real map, and returns whether the node may adopt it.

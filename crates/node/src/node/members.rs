@@ -123,7 +123,7 @@ impl Node {
     pub(super) fn handle_introduction(&mut self, packet: Packet) {
         for item in packet.items {
             if let Item::Map(bytes) = item {
-                self.handle_map_from_peer(&bytes);
+                self.handle_map(&bytes);
             }
         }
     }
@@ -219,7 +219,9 @@ impl Node {
         let map = &self.topology.map;
         let agrees = |it: &&Report| it.map_version == map.version && it.removed == survey.removed;
         if survey.reports.values().filter(agrees).count() == remaining {
-            self.handle_map(&map.with_metadata_group_refounded(self.me, &survey.removed).encode());
+            let map = map.with_metadata_group_refounded(self.me, &survey.removed);
+            self.forget_loss();
+            self.handle_map(&map.encode());
         }
     }
 }

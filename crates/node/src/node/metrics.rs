@@ -19,6 +19,7 @@ impl Node {
             replicas: self.scheduler.ids().count() as u64,
             recovering: self.count_recovering(),
             leaderless: leaderless.map(|id| id.place()).collect(),
+            halted: self.halted_replicas().map(|(place, _)| place).collect(),
             led: led.filter_map(|id| self.scheduler.lock(*id)?.metrics(self.now.moment)).collect(),
             neighbours: peers.neighbours().count() as u64,
             unreachable: dead

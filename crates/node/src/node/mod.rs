@@ -8,6 +8,7 @@ mod advance;
 mod early;
 mod first_map;
 mod gossip;
+mod losses;
 mod members;
 mod metrics;
 mod outages;
@@ -56,6 +57,7 @@ use crate::requests::{RequestBody, Requests, Target};
 use crate::scheduler::Scheduler;
 use crate::settings::Settings;
 use crate::topology::Topology;
+use crate::watermark::Watermark;
 use crate::writer::{Held, Writer};
 
 pub struct Node {
@@ -87,6 +89,8 @@ pub struct Node {
     writer: Writer,
     room: Room,
     disk_space: Option<DiskSpace>,
+    /// Present if the disk has lost data. See `losses.rs`.
+    loss: Option<Watermark>,
 
     // The cluster.
     topology: Arc<Topology>,
@@ -132,6 +136,11 @@ impl Node {
         if topology.removed.contains(&me) || given.removed().contains(&me) {
             return Err(StartError::Removed(me));
         }
+        let loss = losses::find(&stored, &mut writer);
+        let has_peers = topology.map.nodes.len() > 1 || Watermark::of(&stored).has_peers;
+        if loss.is_some() && !has_peers {
+            return Err(StartError::OnlyCopyLost);
+        }
         let (settings, mut random) = (Arc::new(settings), Random::new(seed));
         let incarnation = Incarnation(random.bytes());
         let mut node = Node {
@@ -161,6 +170,7 @@ impl Node {
             writer,
             room: Room::Plenty,
             disk_space: None,
+            loss,
             topology,
             awaited_map: None,
             freshness: Freshness::new(now.moment),
@@ -343,6 +353,10 @@ impl Node {
                 let response = self.force_removal(node, &may_lose);
                 self.outputs.respond(id, response);
             }
+            Request::AcceptLoss { node, incarnation, place } => {
+                self.peers.send(node, Item::AcceptLoss { group: place.into(), incarnation });
+                self.outputs.respond(id, Response::Reply(Reply::Done));
+            }
             Request::Status => self.outputs.respond(id, Response::Status(Box::new(self.status()))),
             Request::PeerStatus(node) => self.ask_node(id, node, RequestBody::Status),
             Request::NodeMetrics { node, since } => {
@@ -411,6 +425,7 @@ impl Node {
             replicas: self.scheduler.ids().count() as u64,
             recovering: self.count_recovering(),
             unsettled: self.unsettled_groups(),
+            halted: self.halted_replicas().collect(),
             led: led.filter_map(|id| self.scheduler.lock(*id)?.led_place()).collect(),
             counters: self.counters,
             programs: self.code.programs().len() as u64,

@@ -113,8 +113,9 @@ impl Node {
     pub(super) fn handle_item(&mut self, from: NodeId, item: Item) {
         let now = self.now.moment;
         match item {
-            Item::Raft { group, epoch, term, message, clock } => {
-                self.scheduler.post(group, Input::Raft { from, epoch, term, message, clock });
+            Item::Raft { group, epoch, term, message, clock, history } => {
+                self.scheduler
+                    .post(group, Input::Raft { from, epoch, term, message, clock, history });
             }
             Item::Question { group, epoch, nonce } => {
                 self.scheduler.post(group, Input::Question { from, epoch, nonce });
@@ -126,6 +127,11 @@ impl Node {
             Item::Exclusion { group, epoch, message } => {
                 self.scheduler.post(group, Input::Exclusion { from, epoch, message });
             }
+            Item::OtherHistory { group, epoch, history } => {
+                self.scheduler.post(group, Input::OtherHistory { from, epoch, history });
+            }
+            Item::AcceptLoss { incarnation, .. } if incarnation != self.peers.incarnation() => {}
+            Item::AcceptLoss { group, .. } => self.scheduler.post(group, Input::AcceptLoss),
             Item::Place { message, .. }
                 if self.topology.directory.listing(message.from).is_none() => {}
             Item::Place { term, message } => {
@@ -172,7 +178,7 @@ impl Node {
             Item::WantMap | Item::WantReport | Item::WantStatus(_)
                 if self.topology.map.is_placeholder() => {}
             Item::WantMap => self.peers.send(from, Item::Map(self.topology.map.encode())),
-            Item::Map(bytes) => self.handle_map_from_peer(&bytes),
+            Item::Map(bytes) => self.handle_map(&bytes),
             Item::WantReceipt { group, number } => self.handle_want_receipt(from, group, number),
             Item::Receipt(number) => {
                 if let Some(group) = self.replica_sender.handle_receipt(from, number) {

@@ -24,7 +24,8 @@ impl Node {
         }
         let damaged = |reason| StartError::DamagedGroup { group: id, reason };
         let state = Replica::stored_state(&self.topology.map, id, &stored).map_err(damaged)?;
-        let replica = Replica::open(&self.view(), id, &stored, state, self.random.bytes());
+        let lost = self.loss.as_ref().and_then(|watermark| watermark.lost_by(id, &stored));
+        let replica = Replica::open(&self.view(), id, &stored, state, lost, self.random.bytes());
         self.scheduler.insert(id, replica.map_err(damaged)?);
         self.scheduler.begin_recovery(id, &self.writer);
         self.ask_at = self.now.moment;

@@ -137,6 +137,7 @@ impl Node {
         let (now, version) = (self.now.moment, self.topology.map.version);
         if self.freshness.poll_first_confirmation(now, version, have_peers_answered) {
             self.outputs.push(Output::MapConfirmed);
+            self.forget_loss();
         }
     }
 
@@ -200,28 +201,7 @@ impl Node {
         !self.topology.map.is_placeholder()
     }
 
-    /// Adopts a peer's map, unless the map shows that this node has *forked* a group.
-    ///
-    /// A group's only replica has no peer to ask during recovery, so it serves at once from whatever
-    /// its disk holds. If the node then learns that the group had gained other replicas, it has begun a
-    /// second history. Raft could not tell those entries from the true ones, so the node must never
-    /// take part in the group.
-    pub(super) fn handle_map_from_peer(&mut self, bytes: &Bytes) {
-        let (own, me) = (&self.topology.map, self.me);
-        let Some(map) = ClusterMap::decode(bytes).filter(|map| map.version > own.version) else {
-            return;
-        };
-        let has_forked = |place| {
-            own.is_alone_in(place, me)
-                && own.slot_assignment(place).founded == map.slot_assignment(place).founded
-                && map.has_needed(me, place)
-        };
-        if !own.is_placeholder() && own.groups().any(has_forked) {
-            return self.outputs.push(Output::Forked);
-        }
-        self.handle_map(bytes);
-    }
-
+    /// Adopts the map if it is newer, unless it shows that this node's log must not be used again.
     pub(super) fn handle_map(&mut self, bytes: &Bytes) {
         let Some(map) =
             ClusterMap::decode(bytes).filter(|map| map.version > self.topology.map.version)
@@ -229,7 +209,9 @@ impl Node {
             return;
         };
         self.drain_replicas();
-        if self.leave_placeholder_for(&map) {
+        if self.is_forked_from(&map) {
+            self.outputs.push(Output::Forked(Arc::new(map)));
+        } else if self.leave_placeholder_for(&map) {
             self.replace_map(Arc::new(map), bytes);
         }
     }

@@ -168,8 +168,14 @@ impl Follower {
         if sending.index == snapshot.position.index && !sending.is_encoded {
             (sending.is_encoded, self.is_snapshot_in_flight) = (true, true);
             let (group, message) = (outputs.group, RaftMessage::Snapshot(snapshot));
-            let item =
-                Item::Raft { group, epoch: outputs.epoch, term: raft.term(), message, clock: None };
+            let item = Item::Raft {
+                group,
+                epoch: outputs.epoch,
+                term: raft.term(),
+                message,
+                clock: None,
+                history: outputs.provenance.history,
+            };
             outputs.push(Output::SendSnapshot(self.node, item));
             outputs.note(Event::SnapshotSent);
         }

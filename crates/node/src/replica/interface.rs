@@ -14,9 +14,10 @@ use crate::disk::{GroupId, Write};
 use crate::exclusion::Stance;
 use crate::job::{Decoded, Origin, Purpose, Work};
 use crate::packet::{Call, ExclusionMessage, Item, RaftMessage, Snapshot};
+use crate::provenance::{History, Provenance};
 use crate::recovery::Answer;
 
-/// The first eight variants come from other nodes, and [`Item`] explains them.
+/// The variants up to `WantReceipt` come from other nodes, and [`Item`] explains them.
 pub enum Input {
     /// The message must have been addressed to this incarnation of the node.
     Raft {
@@ -25,6 +26,7 @@ pub enum Input {
         term: u64,
         message: RaftMessage,
         clock: Option<Timestamp>,
+        history: History,
     },
     Question {
         from: NodeId,
@@ -43,6 +45,12 @@ pub enum Input {
         epoch: u64,
         message: ExclusionMessage,
     },
+    OtherHistory {
+        from: NodeId,
+        history: History,
+        epoch: u64,
+    },
+    AcceptLoss,
     Message {
         from: NodeId,
         term: u64,
@@ -200,6 +208,8 @@ pub struct OutputQueue {
     pub clock: Option<SteadyClock>,
     /// The size of the place, as the replica last told its node.
     pub counted_bytes: u64,
+    /// As it was last written. Every Raft message carries its history.
+    pub provenance: Provenance,
     queue: VecDeque<Output>,
     permits: [PermitState; Permit::ALL.len()],
 }
@@ -219,6 +229,7 @@ impl OutputQueue {
             epoch,
             clock: None,
             counted_bytes: 0,
+            provenance: Provenance::default(),
             queue: VecDeque::new(),
             permits: Default::default(),
         }
@@ -243,6 +254,7 @@ impl OutputQueue {
             term,
             message,
             clock: self.clock.map(|it| it.at(now)),
+            history: self.provenance.history,
         }
     }
 

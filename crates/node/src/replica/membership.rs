@@ -11,7 +11,6 @@ use super::slots::Slots;
 use super::view::View;
 use crate::disk::Entry;
 use crate::packet::RaftMessage;
-use crate::recovery::Recovery;
 
 impl Replica {
     pub fn is_founded_as_in(&self, map: &ClusterMap) -> bool {
@@ -31,8 +30,7 @@ impl Replica {
         }
         // A replica that had no peers to ask may have been using an old map, so it recovers again too.
         if !self.recovery.is_done() || earlier.recovery_peers.is_empty() {
-            self.recovery = Recovery::new(self.slots.recovery_peers.iter().copied());
-            self.ask_at = view.now;
+            self.begin_recovery(view);
         }
         true
     }
@@ -42,6 +40,7 @@ impl Replica {
     fn enter_epoch(&mut self, view: &View) {
         let Replica { raft, outputs, followers, .. } = self;
         let configuration = &self.slots.configuration;
+        self.other_histories.clear();
         self.lazy_follower.end(raft, &self.place);
         followers.iter_mut().for_each(|follower| follower.end_snapshot(outputs));
         followers.retain(|follower| configuration.has_member(follower.node));

@@ -21,6 +21,7 @@ mod interface;
 mod lazy_follower;
 mod log;
 mod membership;
+mod provenance;
 mod raft;
 mod readmission;
 mod receive;
@@ -31,7 +32,7 @@ mod tests;
 mod transfer;
 mod view;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -57,8 +58,9 @@ use crate::exclusion::Exclusion;
 use crate::job::Decoded;
 use crate::metrics::{LedPlace, PlaceMetrics};
 use crate::packet::Item;
+use crate::provenance::{Halt, History};
 use crate::random::Random;
-use crate::recovery::{Answer, Recovery};
+use crate::recovery::Recovery;
 
 pub struct Replica {
     slots: Slots,
@@ -80,6 +82,10 @@ pub struct Replica {
     opened_at: Moment,
     exclusion: Exclusion,
     talks: Talks,
+    /// Why the last answers did not let recovery go on.
+    halt: Option<Halt>,
+    /// The peers that have said, since they last started, that their history is another.
+    other_histories: BTreeMap<NodeId, History>,
     /// The barrier that this replica last proposed in its epoch.
     barrier: Option<Position>,
 
@@ -114,12 +120,14 @@ impl Replica {
         }
     }
 
-    /// Rebuilds a replica from what was stored. The error says what is wrong with the stored data.
+    /// Rebuilds a replica from what was stored. `lost` is how far its log may have reached, if its node
+    /// knows that it has lost entries. The error says what is wrong with the stored data.
     pub fn open(
         view: &View,
         id: GroupId,
         stored: &StoredGroup,
         state: State,
+        lost: Option<Position>,
         seed: [u8; 32],
     ) -> Result<Replica, String> {
         let slots = Slots::of(view, id.place());
@@ -137,10 +145,9 @@ impl Replica {
         }
         let first_runs = view.topology.map.slot_assignment(id.place()).first_runs;
         let is_first_run = first_runs.contains(&Some(view.incarnation));
-        let to_ask = if is_first_run { &[] } else { &slots.recovery_peers[..] };
         let peers = slots.configuration.members().filter(|node| *node != view.me);
         let mut random = Random::new(seed);
-        Ok(Replica {
+        let mut replica = Replica {
             raft,
             place: Place::new(state),
             outputs: OutputQueue::new(id, slots.configuration.epoch),
@@ -151,7 +158,9 @@ impl Replica {
             lazy_follower: LazyFollower::default(),
             checkpoints,
             tenure: None,
-            recovery: Recovery::new(to_ask.iter().copied()),
+            recovery: Recovery::new([]),
+            halt: None,
+            other_histories: BTreeMap::new(),
             ask_at: view.now,
             exclusion: Exclusion::new(stored.exclusion.clone()),
             talks: Talks::new(stored.exclusion.clone()),
@@ -164,7 +173,9 @@ impl Replica {
             is_decoding: false,
             installing: None,
             slots,
-        })
+        };
+        replica.open_provenance(view, stored, lost, is_first_run);
+        Ok(replica)
     }
 
     /// Does whatever is due. The view must be no older than any that the replica has seen.
@@ -177,12 +188,14 @@ impl Replica {
         let Replica { raft, outputs, slots, tenure, .. } = self;
         let transfer = self.transfer.advance(view, raft, outputs, slots, tenure.is_some());
 
+        self.name_history();
         // Commits are applied first, because they can give the place more to do in its turn.
         self.handle_ready(view);
         self.propose_barrier();
         self.take_turn(view);
         let tick = self.advance_lazy_follower(view);
         self.handle_ready(view);
+        self.advance_provenance();
         let turn = self.end_turn(view);
         let followers = self.advance_followers(view);
 
@@ -257,13 +270,8 @@ impl Replica {
             let is_busy = self.is_decoding || self.awaited_program(view).is_some();
             let answer = match question {
                 Question::Recovery { epoch, nonce } if epoch == self.outputs.epoch => {
-                    // A learner cannot lead, so a peer might never be able to catch up with it.
                     let is_learner = self.slots.configuration.learner() == Some(view.me);
-                    let position = match is_learner {
-                        true => Position::default(),
-                        false => self.raft.last_position(),
-                    };
-                    let answer = Answer { term: self.raft.term(), position };
+                    let answer = self.own_answer(view);
                     let stance = self.exclusion.stance_towards(from, is_learner);
                     self.talks.void_proposals();
                     Item::Answer { group: self.outputs.group, epoch, nonce, answer, stance }

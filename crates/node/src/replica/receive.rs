@@ -11,6 +11,7 @@ use super::view::View;
 use super::{Question, Replica};
 use crate::job::{Decoded, Origin, Purpose, Work};
 use crate::packet::{Call, Item, RaftMessage, Snapshot};
+use crate::provenance::History;
 
 impl Replica {
     /// Call [`Replica::advance`] after any number of inputs.
@@ -19,10 +20,11 @@ impl Replica {
             Input::Raft { epoch, .. }
             | Input::Answer { epoch, .. }
             | Input::Exclusion { epoch, .. }
+            | Input::OtherHistory { epoch, .. }
                 if epoch != self.outputs.epoch => {}
             Input::Exclusion { from, message, .. } => self.handle_exclusion(view, from, message),
-            Input::Raft { from, term, message, clock, .. } => {
-                self.handle_raft(view, from, term, message, clock);
+            Input::Raft { from, term, message, clock, history, .. } => {
+                self.handle_raft(view, from, term, message, clock, history);
             }
             Input::Question { from, epoch, nonce } => {
                 self.expect_progress(from);
@@ -31,10 +33,16 @@ impl Replica {
             Input::Answer { answer, .. } if answer.term >= NUMBER_MAX => {}
             Input::Answer { from, answer, stance, .. } => {
                 self.exclusion.handle_stance(from, stance, &mut self.recovery);
-                if let Some(term) = self.recovery.handle_answer(from, answer) {
+                if let Some(term) = self.recovery.handle_answer(from, answer)
+                    && self.examine_answers(view)
+                {
                     self.raft.take_term_as_voted(term);
                 }
             }
+            Input::OtherHistory { from, history, .. } => {
+                self.handle_other_history(view, from, history)
+            }
+            Input::AcceptLoss => self.accept_loss(view),
             Input::Message { from, term, message } => {
                 self.handle_message(view, from, term, message)
             }
@@ -101,6 +109,7 @@ impl Replica {
         let Some(follower) = self.followers.iter_mut().find(|it| it.node == peer) else { return };
         follower.end_snapshot(&mut self.outputs);
         self.recovery.handle_peer_restarted(peer);
+        self.other_histories.remove(&peer);
         self.raft.forget_peer(peer);
     }
 
@@ -145,11 +154,13 @@ impl Replica {
         term: u64,
         message: RaftMessage,
         clock: Option<Timestamp>,
+        history: History,
     ) {
         if !self.listens_to(from)
             || !self.recovery.may_acknowledge()
             || !self.raft.is_possible(term, &message)
             || !has_readable_records(&message)
+            || !self.hear_history(term, &message, history)
         {
             return;
         }
@@ -157,7 +168,7 @@ impl Replica {
         if let Some(hash) = self.missing_program(view, &message) {
             self.awaited_program = Some((hash, view.now));
             let (group, epoch) = (self.outputs.group, self.outputs.epoch);
-            let item = Item::Raft { group, epoch, term, message, clock: None };
+            let item = Item::Raft { group, epoch, term, message, clock: None, history };
             return self.park(hash, from, item);
         }
         match message {

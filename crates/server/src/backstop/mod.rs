@@ -24,8 +24,6 @@ mod isolate;
 mod watch;
 
 use std::ffi::CString;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
@@ -37,7 +35,7 @@ use waypoint_place::{Backstop, Fault, LaunchKey};
 
 #[cfg(target_os = "linux")]
 pub use self::isolate::{isolate, isolate_within};
-use crate::{logging, memory_limit, process};
+use crate::{memory_limit, process};
 
 /// The environment variable that carries the suspects through a restart, as a JSON list.
 const SUSPECTS_VARIABLE: &str = "WAYPOINT_SUSPECTS";
@@ -85,9 +83,7 @@ impl Supervisor {
         self.has_suspects.store(true, Relaxed);
     }
 
-    /// Restarts the node with `exec`, because the faulty thread cannot be stopped or unwound. The
-    /// process keeps its id, and needs no service manager. Its peers see an ordinary crash and
-    /// restart.
+    /// Restarts the node, because the faulty thread cannot be stopped or unwound.
     fn restart(&self, launch: &LaunchKey, fault: Fault) -> ! {
         let (owner, batch, id) = (owner_name(launch), &*launch.batch, &*launch.id);
         tracing::error!(
@@ -98,20 +94,9 @@ impl Supervisor {
             "a step of this launch {fault}, so this node restarts itself. It will then try such \
              steps in a separate process first, and fail only an agent that does it again there"
         );
-        logging::write_last_lines();
-        if process::is_told_to_stop() {
-            process::halt("it has been told to stop, so it does not restart after all");
-        }
         self.suspect(suspect_of(launch));
         let names: Vec<String> = self.suspects.lock().iter().map(|it| it.0.clone()).collect();
-        let mut arguments = env::args_os();
-        // This path names the running binary, even if an upgrade has replaced its file.
-        let error = Command::new("/proc/self/exe")
-            .arg0(arguments.next().unwrap_or_default())
-            .args(arguments)
-            .env(SUSPECTS_VARIABLE, serde_json::json!(names).to_string())
-            .exec();
-        process::halt(format_args!("it could not restart itself: {error}"))
+        process::restart([(SUSPECTS_VARIABLE, serde_json::json!(names).to_string())])
     }
 
     pub fn run_watched(&self, job: Job) -> JobDone {

@@ -9,14 +9,15 @@ use axum::extract::Path;
 use tokio::time::timeout;
 use waypoint_api::{AtRisk, Code, NewPlace, Problem, Removal, Remove, check_name};
 use waypoint_node::{
-    ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeEntry, NodeId, Request, Response,
-    Status,
+    ClusterMap, Edit, EditError, Halt, METADATA_GROUP, Membership, NodeEntry, NodeId, Request,
+    Response, Status,
 };
 use waypoint_place::{Command, PlaceId, Reply};
 
 use super::body::{Done, Payload, done, json};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
+use super::halts::{accept, halts};
 use super::openapi::{Map, Node};
 use super::status::views;
 
@@ -84,6 +85,8 @@ pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload
             checked.map_err(|error| Problem::new(Code::Invalid, error.to_string()))?;
             return Ok(json(&would_lose));
         }
+        // The groups that the operator has agreed to lose go on from what is left, if anything is.
+        accept(&call, &map, &views, &lose).await;
         force_removal(&call, node, is_up, at_risk).await?;
         return Ok(json(&progress(&map, &views, node)));
     }
@@ -129,7 +132,7 @@ async fn working_views(call: &Call, map: &ClusterMap) -> Vec<Option<Status>> {
     views.into_iter().map(|view| view.filter(|view| !view.is_disk_hung)).collect()
 }
 
-fn name_groups(map: &ClusterMap, groups: impl IntoIterator<Item = PlaceId>) -> AtRisk {
+pub fn name_groups(map: &ClusterMap, groups: impl IntoIterator<Item = PlaceId>) -> AtRisk {
     let mut named = AtRisk::default();
     for place in groups {
         match place {
@@ -151,8 +154,11 @@ fn progress(map: &ClusterMap, views: &[Option<Status>], node: NodeId) -> Removal
     let is_unfinished = |place: &PlaceId| map.depends_on(*place, node);
     let removed = map.removed();
     let is_led = |place| views.iter().flatten().flat_map(|it| &it.led).any(|it| it.place == place);
-    let is_lost =
-        |it: &PlaceId| *it != METADATA_GROUP && map.is_beyond_repair(*it, &removed) && !is_led(*it);
+    let halts = halts(views);
+    let is_lost = |it: &PlaceId| {
+        let is_gone = map.is_beyond_repair(*it, &removed) || halts.get(it) == Some(&Halt::NoCopy);
+        *it != METADATA_GROUP && is_gone && !is_led(*it)
+    };
     let (lost, moving): (Vec<_>, Vec<_>) = map.groups().filter(is_unfinished).partition(is_lost);
     let staying: Vec<NodeId> = map.node_ids().filter(|it| map.membership(*it).stays()).collect();
     let has_nowhere_to_go = |place: &PlaceId| {

@@ -86,7 +86,7 @@ impl Page {
             (
                 "places_halted",
                 "Places that have halted because they have lost committed data.",
-                sum(|it| it.is_halted.into()),
+                sum(|it| it.is_halted.into()) + metrics.halted.len() as u64,
             ),
             ("agents", "Agents at the places led here.", sum(|it| it.agents)),
             ("hops_in_doubt", "Hops from them that have no verdict.", sum(|it| it.in_doubt)),

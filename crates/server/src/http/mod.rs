@@ -17,6 +17,7 @@ mod console;
 mod current;
 mod gateway;
 mod guard;
+mod halts;
 mod homes;
 mod inspect;
 mod launches;
@@ -111,6 +112,7 @@ fn routes() -> Vec<Route> {
         routes!(members::add_node),
         routes!(members::remove_node),
         routes!(members::add_place),
+        routes!(halts::accept_loss),
         routes!(lost::declare),
         routes!(retire::retire),
     ]

@@ -18,6 +18,7 @@ use waypoint_place::{Command, PlaceId, SessionId, Standing};
 use super::body::{Done, Payload, done, json};
 use super::gateway::{Call, Gateway};
 use super::guard::Answered;
+use super::halts::{explain, halts};
 use super::openapi::Map;
 use super::tables::new_session;
 
@@ -157,9 +158,15 @@ fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Status {
         }
     }
     let of_node = |node: NodeId| Some(node_status(views.get(node.0 as usize)?.as_ref()?));
-    let of_place = |place| leaders.get(&place).map(|(leader, led)| place_status(leader, led));
+    let halts = halts(views);
+    let halt_of = |place| halts.get(&place).map(|halt| explain(map, place, *halt));
+    let of_place = |place| match halt_of(place) {
+        None => leaders.get(&place).map(|(leader, led)| place_status(map, leader, led)),
+        halt => Some(PlaceStatus { halted: true, halt, ..PlaceStatus::default() }),
+    };
     Status {
         map_leader: leaders.get(&METADATA_GROUP).map(|(name, _)| (*name).to_owned()),
+        map_halt: halt_of(METADATA_GROUP),
         totals: totals(views),
         ..Status::list(
             map,
@@ -181,7 +188,15 @@ fn node_status(view: &waypoint_node::Status) -> NodeStatus {
     }
 }
 
-fn place_status(leader: &str, LedPlace { summary, .. }: &LedPlace) -> PlaceStatus {
+fn place_status(map: &ClusterMap, leader: &str, led: &LedPlace) -> PlaceStatus {
+    let LedPlace { place, summary, .. } = led;
+    let halt = summary.is_halted.then(|| {
+        format!(
+            "its disks have forgotten what it had committed. Restore them, or run `waypoint place \
+             declare-lost {}`",
+            map.places[place.0 as usize].listing.name
+        )
+    });
     PlaceStatus {
         leader: Some(leader.to_owned()),
         agents: Some(summary.agents),
@@ -193,6 +208,7 @@ fn place_status(leader: &str, LedPlace { summary, .. }: &LedPlace) -> PlaceStatu
         launches_waiting: Some(summary.launches_waiting),
         rows: Some(summary.rows),
         halted: summary.is_halted,
+        halt,
         ..PlaceStatus::default()
     }
 }

@@ -23,6 +23,7 @@ pub enum Key {
 pub enum Part {
     HardState,
     Exclusion,
+    Provenance,
     Checkpoint,
     Entry(u64),
 }
@@ -73,6 +74,9 @@ fn add(draft: &mut Draft, write: &Write) {
         Write::Exclusion { group, ref promises } => {
             draft.put(Key::Group(group, Part::Exclusion), promises, &Bytes::new());
         }
+        Write::Provenance { group, provenance } => {
+            draft.put(Key::Group(group, Part::Provenance), &provenance, &Bytes::new());
+        }
         Write::DropGroup { group } => {
             draft.remove(Key::Group(group, Part::HardState), Key::entry(group, u64::MAX));
         }
@@ -101,6 +105,7 @@ pub fn add_items(
         match part {
             Part::HardState => (group.term, group.vote, group.commit) = split(&value)?.0,
             Part::Exclusion => group.exclusion = split(&value)?.0,
+            Part::Provenance => group.provenance = split(&value)?.0,
             Part::Checkpoint => {
                 let ((index, term), data) = split(&value)?;
                 group.checkpoint = Some(Checkpoint { index, term, data });

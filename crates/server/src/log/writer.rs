@@ -21,6 +21,7 @@ use crate::inbox::{Inbox, Input};
 use crate::pool::Pool;
 use crate::process;
 use crate::usage::Meters;
+use crate::watermark::WatermarkFile;
 
 /// A sync takes no more batches once it has this many bytes, so that its first batch is not delayed
 /// long.
@@ -35,6 +36,9 @@ const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// After this long without a write, the log shrinks to what is live.
 const IDLE_AFTER: Duration = Duration::from_secs(8);
+
+/// After this long without a write, the watermark is brought up to date.
+const QUIET_AFTER: Duration = Duration::from_millis(200);
 
 /// A smaller batch takes less time to prepare than to hand to another thread.
 const HANDED_OVER_BYTES_MIN: usize = 64 << 10;
@@ -54,6 +58,7 @@ pub struct LogWriter {
 impl LogWriter {
     pub fn start(
         log: Log<Directory>,
+        watermark: WatermarkFile,
         cores: usize,
         inbox: Arc<Inbox>,
         meters: Arc<Meters>,
@@ -62,7 +67,9 @@ impl LogWriter {
         let (progress, deduplicator) = (log.files.progress.clone(), log.deduplicator.clone());
         let threads = cores / CORES_PER_PREPARER;
         let preparers = (threads > 0).then(|| Pool::new("prepare", threads, 0));
-        let thread = process::spawn_critical("log", || write_or_halt(log, queue, inbox, meters))?;
+        let thread = process::spawn_critical("log", || {
+            write_or_halt(log, Some(watermark), queue, inbox, meters)
+        })?;
         Ok(LogWriter { batches, preparers, deduplicator, thread, progress })
     }
 
@@ -91,6 +98,7 @@ impl LogWriter {
 /// Returns when the queue is closed.
 pub(super) fn write_or_halt(
     log: Log<impl Files>,
+    watermark: Option<WatermarkFile>,
     queue: Receiver<Arc<Batch>>,
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
@@ -99,6 +107,7 @@ pub(super) fn write_or_halt(
     let (room, measured_at, busy_at) = (Room::Plenty, now, now);
     let writer = Writer {
         log,
+        watermark,
         queue,
         deferred: None,
         inbox,
@@ -114,6 +123,7 @@ pub(super) fn write_or_halt(
 
 struct Writer<F> {
     log: Log<F>,
+    watermark: Option<WatermarkFile>,
     queue: Receiver<Arc<Batch>>,
     /// A batch that was taken from the queue, and left for the next frame.
     deferred: Option<Arc<Batch>>,
@@ -132,7 +142,9 @@ impl<F: Files> Writer<F> {
     fn run(mut self) -> Result<(), LogError> {
         self.measure_room()?;
         loop {
-            let next = match self.wait_for_writes()? {
+            let next = self.wait_for_writes()?;
+            self.watermark.iter_mut().filter(|_| next.is_err()).for_each(WatermarkFile::catch_up);
+            let next = match next {
                 Ok(batch) => Some(batch),
                 Err(RecvTimeoutError::Timeout) => self.tidy()?,
                 Err(RecvTimeoutError::Disconnected) => {
@@ -174,7 +186,9 @@ impl<F: Files> Writer<F> {
 
     /// How long to wait for writes before doing maintenance.
     fn timeout(&self) -> Duration {
-        if self.room != Room::Plenty || !self.postponed.is_empty() {
+        if self.watermark.as_ref().is_some_and(WatermarkFile::is_behind) {
+            QUIET_AFTER
+        } else if self.room != Room::Plenty || !self.postponed.is_empty() {
             MEASURE_INTERVAL
         } else if self.log.is_mostly_garbage() || !self.log.has_end_marker() {
             IDLE_AFTER
@@ -233,6 +247,9 @@ impl<F: Files> Writer<F> {
     }
 
     fn report_synced(&mut self, batches: &[Arc<Batch>]) {
+        if let Some(watermark) = &mut self.watermark {
+            watermark.note(batches.iter().flat_map(|batch| &batch.writes));
+        }
         self.inbox.push(Input::Synced(batches.last().expect("a commit has a batch").number));
         self.meters.count_sync(self.log.take_written_bytes());
         self.busy_at = Instant::now();

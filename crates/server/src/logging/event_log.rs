@@ -73,7 +73,7 @@ impl EventLog {
         let halted = metrics.led.iter().filter(|led| led.place_summary.is_halted);
         let mut outlook = Outlook {
             led: metrics.led.iter().map(|led| (led.place, led.term)).collect(),
-            halted: halted.map(|led| led.place).collect(),
+            halted: halted.map(|led| led.place).chain(metrics.halted).collect(),
             awaited: long_doubts.map(|doubt| doubt.to).collect(),
             is_recovering: metrics.recovering > 0,
             is_disk_hung: metrics.is_disk_hung,

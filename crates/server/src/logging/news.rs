@@ -109,7 +109,7 @@ fn tell_of_places(before: &Outlook, after: &Outlook, map: &ClusterMap) {
         info!(event = "hops_moving", "no hop from here has long been in doubt any more");
     }
     if let Some((count, places)) = places(map, &after.halted - &before.halted) {
-        let message = "places have lost committed data, and wait for `waypoint place declare-lost`";
+        let message = "places have lost committed data, or may have, and have stopped: `waypoint status` says what to do";
         error!(event = "places_halted", count, places, "{message}");
     }
 }

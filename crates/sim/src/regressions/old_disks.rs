@@ -111,3 +111,70 @@ fn a_rolled_back_only_replica_starts_no_term_before_it_adopts_the_newer_map() {
 fn a_rolled_back_only_replica_starts_no_term_when_all_nodes_restart_together() {
     run(|| cluster(1, 1), async |sim| roll_back_to_when_alone(sim, true).await);
 }
+
+/// The whole machine is restored, so nothing tells n0 that the cluster has grown until it gets the later map.
+#[test]
+fn a_lone_replica_that_has_served_from_an_old_disk_does_not_bring_its_entries_to_the_others() {
+    run(
+        || cluster(1, 1),
+        async |sim| {
+            write(sim, PLACE).await;
+            let backup = sim.world().host(N0).disk.durable.clone();
+            grow_by(sim, 2).await?;
+            write(sim, PLACE).await;
+            let before = write(sim, PLACE).await;
+            sim.sleep(SECOND).await;
+            isolate(sim, &[N0]);
+            sim.world().is_observed = false;
+            sim.world().stop(N0, Stop::PowerLost)?;
+            sim.world().host(N0).first_map = Some(sim.scenario.map.clone());
+            sim.world().host(N0).disk.watermark = None;
+            restart_with(sim, N0, backup)?;
+            for _ in 0..20 {
+                let command = Command::CreateTable("alone".into());
+                let response =
+                    sim.ask(N0, Request::Command { place: PLACE, command }, SECOND).await;
+                require!(response.is_some(), "n0 does not serve alone");
+                sim.ask(
+                    N0,
+                    Request::Command { place: PLACE, command: Command::OpenSession },
+                    SECOND,
+                )
+                .await;
+            }
+            sim.world().stop(N0, Stop::Killed)?;
+            sim.world().host(N0).first_map = Some(sim.map());
+            heal(sim);
+            sim.world().start(N0)?;
+            wait_until_recovered(sim, N0).await?;
+            sim.sleep(20 * SECOND).await;
+            let next = write(sim, PLACE).await;
+            require!(next == before + 1, "write {before} was followed by {next}");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn old_machines_that_start_again_with_empty_disks_found_no_cluster() {
+    run(
+        || cluster(3, 2),
+        async |sim| {
+            grow_by(sim, 3).await?;
+            for node in [N0, N1, N2] {
+                edit(sim, Edit::DrainNode(node)).await?;
+            }
+            wait_until_arranged(sim).await?;
+            isolate(sim, &[N0, N1, N2]);
+            for node in [N0, N1, N2] {
+                sim.world().host(node).first_map = Some(sim.scenario.map.clone());
+                restart_with(sim, node, Stored::default())?;
+            }
+            let request = Request::Command { place: PLACE, command: Command::OpenSession };
+            let response = sim.ask(N0, request, 10 * SECOND).await;
+            require!(response.is_none(), "they have answered with {response:?}");
+            require!(!status(sim, N0).halted.is_empty(), "they do not say why they wait");
+            Ok(())
+        },
+    );
+}

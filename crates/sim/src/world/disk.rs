@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use waypoint_node::{BlobKey, GroupId, Room, Stored, StoredGroup, Write, WriteNumber};
+use waypoint_node::{BlobKey, GroupId, Room, Stored, StoredGroup, Watermark, Write, WriteNumber};
 use waypoint_place::PlaceId;
 
 use super::log::Log;
@@ -14,6 +14,10 @@ use crate::random::Random;
 #[derive(Default)]
 pub struct Disk {
     pub durable: Stored,
+    /// This is kept elsewhere, so it survives whatever happens to `durable`.
+    pub watermark: Option<Watermark>,
+    /// The watermark of what the running node has synced.
+    pub(super) next_watermark: Watermark,
     /// An extra delay for each sync.
     pub slowness: Duration,
     /// Whether the disk has lost synced data, and its node has not yet reported that it has
@@ -64,7 +68,12 @@ impl Disk {
 
     pub(super) fn finish_sync(&mut self, covered: WriteNumber, log: &mut Log) -> Checked {
         self.is_syncing = false;
-        self.keep(self.unsynced.partition_point(|(number, _)| *number <= covered), log)
+        let batches = self.unsynced.partition_point(|(number, _)| *number <= covered);
+        let writes = self.unsynced.range(..batches).flat_map(|(_, writes)| writes);
+        if writes.fold(false, |has_changed, write| self.next_watermark.note(write) | has_changed) {
+            self.watermark = Some(self.next_watermark.clone());
+        }
+        self.keep(batches, log)
     }
 
     /// Drops the unsynced batches, except that some of the oldest may have reached the disk anyway.

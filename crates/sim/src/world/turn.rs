@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use waypoint_node::{BlobKey, Encoded, Lane, NodeId, Output, Packet, Write, WriteNumber};
+use waypoint_node::{BlobKey, Encoded, Lane, NodeId, Output, Packet, Stored, Write, WriteNumber};
 
 use super::{Event, Input, Local, Stop, World};
 use crate::Detail::{Everything, Story};
@@ -45,7 +45,10 @@ impl World {
             self.plan_turn(id, rest);
             return Ok(());
         }
-        let (outputs, wait) = self.run_node(id)?;
+        let (mut outputs, wait) = self.run_node(id)?;
+        if let Some(last) = outputs.iter().position(|it| matches!(it, Output::Forked(_))) {
+            outputs.truncate(last + 1);
+        }
         let is_removed = outputs.iter().any(|output| matches!(output, Output::Removed));
         outputs.into_iter().try_for_each(|output| self.carry_out(id, output))?;
         if is_removed {
@@ -122,7 +125,13 @@ impl World {
                 self.host(node).recorded_version = map.version;
                 self.host(node).first_map = Some(map);
             }
-            Output::Forked => return Err(format!("{node} takes itself to have forked")),
+            Output::Forked(map) => {
+                require!(self.host(node).disk.is_bad, "{node} takes itself to have forked");
+                self.stop(node, Stop::Killed)?;
+                (self.host(node).first_map, self.host(node).disk.durable) =
+                    (Some(map), Stored::default());
+                self.start(node)?;
+            }
             Output::Removed => self.check_is_removed(node)?,
             Output::OutOfReach { detoured, silent } => {
                 self.log.count("node: peer reached by a detour", detoured.len() as u64);

@@ -42,6 +42,8 @@ struct Host {
     disk: Stored,
     /// The map that the node has stored, if it is not the first.
     map: Option<ClusterMap>,
+    /// What the node will find that it has lost, at its next start.
+    lost: Option<Position>,
     process: Option<Process>,
 }
 
@@ -88,9 +90,10 @@ impl Group {
         let (incarnation, seed) = (Incarnation([self.starts; 8]), [self.starts; 32]);
         let stored = self.hosts[&id].disk.groups.get(&PLACE.into()).cloned().unwrap_or_default();
         let state = Replica::stored_state(&self.map, PLACE.into(), &stored).unwrap();
+        let lost = self.host(node).lost.take();
         let view = View { incarnation, ..self.view(id) };
         self.host(node).process = Some(Process {
-            replica: Replica::open(&view, PLACE.into(), &stored, state, seed).unwrap(),
+            replica: Replica::open(&view, PLACE.into(), &stored, state, lost, seed).unwrap(),
             incarnation,
             summary: RunSummary::default(),
             inputs: Vec::new(),
@@ -130,6 +133,12 @@ impl Group {
 
     pub fn disk(&mut self, node: u32) -> &mut Stored {
         &mut self.host(node).disk
+    }
+
+    /// Stops the node and empties its disk. `lost` is what its watermark will say, if it has one.
+    pub fn empty(&mut self, node: u32, lost: Option<Position>) -> Stored {
+        (self.host(node).process, self.host(node).lost) = (None, lost);
+        take(self.disk(node))
     }
 
     pub fn stall_disk(&mut self, node: u32, is_stalled: bool) {
@@ -282,6 +291,7 @@ impl Group {
                 self.send(id, to, item);
                 self.give(to.0, Input::WantReceipt { from: id, number: 0 });
             }
+            Output::Write(write @ Write::Provenance { .. }) => self.disk(id.0).apply(write),
             Output::Write(write) | Output::WriteInBackground(write) => {
                 self.note(id, &format!("syncs {}", describe_write(&write)));
                 self.disk(id.0).apply(write);
@@ -303,9 +313,9 @@ impl Group {
 
     fn send(&mut self, from: NodeId, to: NodeId, item: Item) {
         let (text, input) = match item {
-            Item::Raft { epoch, term, message, clock, .. } => (
+            Item::Raft { epoch, term, message, clock, history, .. } => (
                 describe_message(term, &message),
-                Input::Raft { from, epoch, term, message, clock },
+                Input::Raft { from, epoch, term, message, clock, history },
             ),
             Item::Question { epoch, nonce, .. } => {
                 ("recovery question".to_owned(), Input::Question { from, epoch, nonce })
@@ -318,6 +328,9 @@ impl Group {
             }
             Item::Exclusion { epoch, message, .. } => {
                 (describe_exclusion(message), Input::Exclusion { from, epoch, message })
+            }
+            Item::OtherHistory { epoch, history, .. } => {
+                ("other history".to_owned(), Input::OtherHistory { from, epoch, history })
             }
             Item::Receipt(_) => ("receipt".to_owned(), Input::SnapshotSettled(from)),
             Item::Reply { call, .. } => {

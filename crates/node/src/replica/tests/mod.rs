@@ -5,5 +5,6 @@ mod elections;
 mod exclusion;
 mod group;
 mod membership;
+mod provenance;
 mod recovery;
 mod replication;

@@ -183,7 +183,7 @@ fn describe_place(
         place_summary.map(|it| it.oldest_doubt.map_or(Duration::ZERO, |doubt| doubt.age));
     PlaceOverview {
         name: place.listing.name.clone(),
-        health: place_health(place, leader, by_node),
+        health: place_health(map, place, leader, by_node),
         leader: leader.map(|(node, _)| map.nodes[node.0 as usize].name.clone()),
         agents: place_summary.map(|place_summary| place_summary.agents),
         capacity: place_summary.map(|place_summary| place_summary.capacity),
@@ -196,13 +196,17 @@ fn describe_place(
 }
 
 fn place_health(
+    map: &ClusterMap,
     place: &PlaceEntry,
     leader: Leader,
     by_node: &[Option<NodeMetrics>],
 ) -> PlaceHealth {
     let is_up = |node: &NodeId| health_of(*node, by_node) == NodeHealth::Up;
+    let replicas = place.replicas.iter().filter_map(|node| by_node.get(node.0 as usize)?.as_ref());
+    let mut halted = replicas.flat_map(|metrics| &metrics.halted);
     match leader {
         Some((_, led)) if led.place_summary.is_halted => PlaceHealth::Halted,
+        _ if halted.any(|id| map.places.get(id.0 as usize) == Some(place)) => PlaceHealth::Halted,
         // A leader that has lost its followers may still report that it leads.
         _ if leader.is_none() || lacks_quorum(place, by_node) => PlaceHealth::Unavailable,
         _ if place.replicas.iter().all(is_up) => PlaceHealth::Healthy,

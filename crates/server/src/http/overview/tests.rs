@@ -39,6 +39,7 @@ fn leading(places: &[u32]) -> Option<NodeMetrics> {
     };
     let (started, now, from, until, tallies) = Default::default();
     Some(NodeMetrics {
+        halted: Vec::new(),
         replicas: 2,
         recovering: 0,
         leaderless: Vec::new(),
@@ -63,7 +64,9 @@ async fn healths(
 ) -> Vec<PlaceHealth> {
     let (map, deadline) = (two_places_on_three_nodes(), Instant::now() + timeout);
     let leaders = find_leaders(&map, &by_node, deadline, |node| ready(ask(node))).await;
-    watched(&map, &leaders).map(|(place, leader)| place_health(place, leader, &by_node)).collect()
+    watched(&map, &leaders)
+        .map(|(place, leader)| place_health(&map, place, leader, &by_node))
+        .collect()
 }
 
 /// When one place's leadership transfer has finished, the other place is between two leaders.

@@ -1,0 +1,70 @@
+//! More disks are bad than the fault model allows, and the cluster says so.
+
+use std::fs;
+
+use crate::harness::{Cluster, run, text, wait_until, waypoint};
+
+fn start_with_a_row(nodes: usize) -> Cluster {
+    let cluster = Cluster::start(nodes, 1);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    let row = r#"{"place": "depot-0", "key": "bolts", "value": 40}"#;
+    cluster.run(&["table", "load", "inventory"], row).succeeds();
+    cluster
+}
+
+fn wait_until_halted(cluster: &Cluster, remedy: &str) {
+    let halt = || cluster.status()["places"][0]["halt"].as_str().map(str::to_owned);
+    wait_until("the place has halted", || halt().is_some_and(|halt| halt.contains(remedy)));
+}
+
+#[test]
+fn nodes_that_start_without_their_disks_wait_for_them() {
+    let mut cluster = start_with_a_row(3);
+    let directory = cluster.directory();
+    let rename = |from: &str, to: &str, node| {
+        fs::rename(directory.join(format!("{from}{node}")), directory.join(format!("{to}{node}")))
+    };
+    cluster.kill_nodes(0..3);
+    (0..3).for_each(|node| rename("n", "real", node).unwrap());
+    cluster.start_nodes(0..3);
+    wait_until_halted(&cluster, "declare-lost depot-0");
+    cluster.run(&["place", "accept-loss", "depot-0", "--force"], "").fails(2, "a copy left");
+    for node in 0..3 {
+        cluster.kill_nodes([node]);
+        rename("n", "empty", node).and_then(|()| rename("real", "n", node)).unwrap();
+        cluster.start_nodes([node]);
+    }
+    assert_eq!(cluster.stock("depot-0", "bolts"), 40);
+}
+
+#[test]
+fn a_place_goes_on_from_its_last_copy_only_when_the_loss_is_accepted() {
+    let mut cluster = start_with_a_row(3);
+    let directory = cluster.directory();
+    // A restart shows that n2 has caught up. It then misses a write.
+    cluster.kill_nodes([2]);
+    cluster.start_nodes([2]);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    cluster.kill_nodes([2]);
+    let row = r#"{"place": "depot-0", "key": "nuts", "value": 1}"#;
+    cluster.run(&["table", "load", "inventory"], row).succeeds();
+    cluster.kill_nodes([0, 1]);
+    ["n0", "n1"].into_iter().for_each(|node| fs::remove_dir_all(directory.join(node)).unwrap());
+    cluster.start_nodes(0..3);
+    wait_until_halted(&cluster, "accept-loss depot-0");
+    cluster.run(&["place", "accept-loss"], "").fails(1, "hops at depot-0 may be lost");
+    cluster.accept_losses_at("depot-0");
+    assert_eq!(cluster.stock("depot-0", "bolts"), 40);
+}
+
+#[test]
+fn the_only_node_does_not_start_without_its_log_until_it_is_told_to() {
+    let mut cluster = start_with_a_row(1);
+    let directory = cluster.directory();
+    cluster.kill_nodes([0]);
+    fs::remove_dir_all(directory.join("n0/log")).unwrap();
+    run(&mut waypoint(&["serve", text(&directory), "n0"]), "").fails(1, "n0.started");
+    fs::remove_file(directory.join("n0.started")).unwrap();
+    cluster.start_nodes([0]);
+    assert!(cluster.stock("depot-0", "bolts").is_null());
+}

@@ -1,0 +1,58 @@
+//! What a node does on finding that its disk has lost data. See also `watermark.rs` and `provenance.rs`.
+//!
+//! The node's map may be as old as its disk, so it may learn only later of some groups that it had
+//! replicas of. It therefore stores the watermark that showed the loss, until its map has been confirmed.
+//! By then each of its replicas has stored what it lacks.
+
+use waypoint_map::{ClusterMap, NodeId};
+use waypoint_place::PlaceId;
+
+use super::Node;
+use crate::disk::{BlobKey, GroupId, Stored, Write};
+use crate::provenance::Halt;
+use crate::watermark::Watermark;
+use crate::writer::Writer;
+
+/// Returns the watermark that shows a loss, whether it was found at this start or at an earlier one.
+pub(super) fn find(stored: &Stored, writer: &mut Writer) -> Option<Watermark> {
+    let earlier = stored.blobs.get(&BlobKey::Loss).and_then(|it| postcard::from_bytes(it).ok());
+    let Some(watermark) = stored.watermark.as_ref().filter(|it| it.is_ahead_of(stored)) else {
+        return earlier;
+    };
+    let data = postcard::to_stdvec(watermark).expect("writing to a vector cannot fail");
+    writer.write(Write::PutBlob { key: BlobKey::Loss, data: data.into() });
+    Some(watermark.clone())
+}
+
+/// Whether a newer map shows that a disk dates from before one of its groups grew from a single replica.
+///
+/// Such a replica has no peer to ask during recovery, so it serves at once from whatever its disk holds. It
+/// may thus have begun a second history, and its log must never be used again.
+pub(super) fn has_forked(
+    (stored_map, map): (&ClusterMap, &ClusterMap),
+    me: NodeId,
+    has_entries: impl Fn(GroupId) -> bool,
+) -> bool {
+    stored_map.groups().any(|place| {
+        stored_map.is_alone_in(place, me)
+            && stored_map.slot_assignment(place).founded == map.slot_assignment(place).founded
+            && map.has_needed(me, place)
+            && has_entries(place.into())
+    })
+}
+
+impl Node {
+    /// Call this once the node has opened a replica of every group that it may have lost.
+    pub(super) fn forget_loss(&mut self) {
+        if self.loss.take().is_some() {
+            // The replicas must first store what they lack.
+            self.drain_replicas();
+            self.writer.write(Write::DropBlob { key: BlobKey::Loss });
+        }
+    }
+
+    pub(super) fn halted_replicas(&self) -> impl Iterator<Item = (PlaceId, Halt)> {
+        let halt_of = |id: GroupId| Some((id.place(), self.scheduler.lock(id)?.halt()?));
+        self.scheduler.recovering().filter_map(halt_of)
+    }
+}

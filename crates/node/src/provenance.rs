@@ -1,0 +1,105 @@
+//! What a replica knows of where its data came from, and when its group must *halt* because of that.
+//!
+//! Recovery (`recovery.rs`) is right as long as one disk of a group is bad at a time. With more, it would go
+//! on from a log that lacks committed entries, or from nothing. So each answer also carries two facts:
+//!
+//! - Whether the replica is known to have **lost** entries. Its node can tell from its watermark
+//!   (`watermark.rs`), and the replica stores the fact until it has caught up. A replica with no entries has
+//!   lost some too, if any peer knows that every replica once had one.
+//! - The **history** of its log: a random id that the group's first leader chose. Terms and indexes mean
+//!   nothing across histories, so Raft would mix two of them up.
+//!
+//! A replica that finds a quorum of disks lost, or two histories, changes nothing and asks again. The halt
+//! ends when the right disks are back, or when the operator accepts the loss.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use waypoint_map::{Configuration, NodeId, Position};
+
+use crate::recovery::Answer;
+
+/// A log that was lost may have reached any position, unless a watermark says where it ended.
+pub const ANY_POSITION: Position = Position { term: u64::MAX, index: u64::MAX };
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Provenance {
+    pub history: History,
+    /// How far the log may once have reached, from when the replica was found to lack entries until it has
+    /// recovered. It is the zero position for a new replica, and once the operator has accepted the loss.
+    pub lost: Option<Position>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct History {
+    /// 0 until the replica has heard from a leader.
+    pub id: u32,
+    pub reach: Reach,
+}
+
+/// How far the first entry of a history is known to have got.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum Reach {
+    /// A later leader may still replace it, and choose another id.
+    #[default]
+    Proposed,
+    Committed,
+    HeldByAll,
+}
+
+/// Why a group cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Halt {
+    /// A quorum of its disks have lost entries, and the best copy that is left may lack some.
+    MayBeBehind,
+    /// A quorum of its disks have lost entries, and no replica has any.
+    NoCopy,
+    TwoHistories,
+}
+
+impl History {
+    pub fn conflicts_with(self, other: History) -> bool {
+        self.id != other.id && self.reach.min(other.reach) >= Reach::Committed
+    }
+
+    /// Takes in the history of the current leader. Every later leader has the first committed entry, and
+    /// took the id before it took that entry.
+    pub fn follow(&mut self, leaders: History) {
+        if self.id == leaders.id {
+            self.reach = self.reach.max(leaders.reach);
+        } else if self.reach == Reach::Proposed && leaders.id != 0 {
+            *self = leaders;
+        }
+    }
+}
+
+impl Answer {
+    /// How far the replica's log may have reached before it lost entries, given all the answers.
+    pub fn lost(&self, answers: &BTreeMap<NodeId, Answer>) -> Option<Position> {
+        let had_entries =
+            answers.values().any(|it| it.provenance.history.reach == Reach::HeldByAll);
+        self.provenance.lost.or((had_entries && self.position.index == 0).then_some(ANY_POSITION))
+    }
+}
+
+/// Examines the answers of a recovering replica's peers, together with its own.
+pub fn find_halt(
+    configuration: &Configuration,
+    removed: &BTreeSet<NodeId>,
+    answers: &BTreeMap<NodeId, Answer>,
+) -> Option<Halt> {
+    let histories = || answers.values().map(|answer| answer.provenance.history);
+    if histories().any(|one| histories().any(|other| one.conflicts_with(other))) {
+        return Some(Halt::TwoHistories);
+    }
+    // As in an election, a log that is no further than another has no committed entry that the other lacks.
+    let best = answers.values().map(|answer| answer.position).max().unwrap_or_default();
+    let is_gone = |node: NodeId| {
+        removed.contains(&node)
+            || answers.get(&node).is_some_and(|it| it.lost(answers) > Some(best))
+    };
+    let halt = if best.index == 0 { Halt::NoCopy } else { Halt::MayBeBehind };
+    configuration.has_lost_a_quorum(is_gone).then_some(halt)
+}

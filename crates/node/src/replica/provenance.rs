@@ -1,0 +1,174 @@
+//! Keeps a replica's provenance, and halts the replica if the answers to its recovery call for that. The
+//! crate's module `provenance` explains both.
+
+use waypoint_map::{NodeId, Position};
+
+use super::Replica;
+use super::interface::Output;
+use super::view::View;
+use crate::disk::{StoredGroup, Write};
+use crate::packet::{Item, RaftMessage};
+use crate::provenance::{ANY_POSITION, Halt, History, Provenance, Reach, find_halt};
+use crate::recovery::{Answer, Recovery};
+
+impl Replica {
+    /// Completes the opening of a replica. `lost` is what the node knows of entries that it has lost.
+    pub(super) fn open_provenance(
+        &mut self,
+        view: &View,
+        stored: &StoredGroup,
+        lost: Option<Position>,
+        is_first_run: bool,
+    ) {
+        let (configuration, removed) = (&self.slots.configuration, &view.topology.removed);
+        let is_blank = *stored == StoredGroup::default();
+        let lost = match configuration.newcomer() == Some(view.me) && is_blank {
+            _ if is_first_run => None,
+            true if configuration.lacks_a_removed_disk(view.me, removed) => Some(ANY_POSITION),
+            true => lost.filter(|it| *it != ANY_POSITION).or(Some(Position::default())),
+            false => lost,
+        };
+        let mut provenance = stored.provenance;
+        // A loss that the operator has accepted stays accepted.
+        if provenance.lost != Some(Position::default()) {
+            provenance.lost = provenance.lost.max(lost);
+        }
+        // A lone replica cannot ask whether its disk is old. If it is, the group has gone on elsewhere.
+        if configuration.members().eq([view.me]) && provenance.history.id != 0 {
+            provenance.history.id = self.new_history_id();
+        }
+        self.outputs.provenance = stored.provenance;
+        self.set_provenance(provenance);
+        if !is_first_run {
+            self.begin_recovery(view);
+        }
+    }
+
+    /// Begins recovery, or begins it again.
+    pub(super) fn begin_recovery(&mut self, view: &View) {
+        self.recovery = Recovery::new(self.slots.recovery_peers.iter().copied());
+        (self.ask_at, self.halt) = (view.now, None);
+        if self.recovery.is_done() {
+            self.examine_answers(view);
+        }
+    }
+
+    pub(super) fn own_answer(&self, view: &View) -> Answer {
+        // A learner cannot lead, so a peer might never be able to catch up with it.
+        let (mut position, mut provenance) = (self.raft.last_position(), self.outputs.provenance);
+        if self.slots.configuration.learner() == Some(view.me) {
+            (position, provenance.lost) = (Position::default(), Some(Position::default()));
+        }
+        Answer { term: self.raft.term(), position, provenance }
+    }
+
+    /// Call this whenever recovery has all its answers. Returns whether it may go on. If not, it asks again.
+    pub(super) fn examine_answers(&mut self, view: &View) -> bool {
+        let own = self.own_answer(view);
+        // Recovery does not ask a peer that is excluded, but that peer's history still counts.
+        let others = self.other_histories.iter().filter(|(node, _)| view.is_alive(**node));
+        let others = others.map(|(node, &history)| {
+            let provenance = Provenance { history, lost: Some(Position::default()) };
+            (*node, Answer { provenance, ..Answer::default() })
+        });
+        let answers = others.chain(self.recovery.answers()).chain([(view.me, own)]).collect();
+        if own.provenance.lost.is_none() {
+            self.set_provenance(Provenance { lost: own.lost(&answers), ..own.provenance });
+        }
+        self.halt = find_halt(&self.slots.configuration, &view.topology.removed, &answers);
+        let Some(halt) = self.halt else { return true };
+        let peers = &self.slots.recovery_peers;
+        // A lone replica waits for an answer from itself, which never comes.
+        self.recovery =
+            Recovery::new(peers.iter().copied().chain(peers.is_empty().then_some(view.me)));
+        let (group, epoch, history) =
+            (self.outputs.group, self.outputs.epoch, own.provenance.history);
+        for peer in peers.iter().filter(|_| halt == Halt::TwoHistories) {
+            self.outputs.push(Output::Send(*peer, Item::OtherHistory { group, epoch, history }));
+        }
+        false
+    }
+
+    /// Either history may be the false one, so this replica stops serving too.
+    pub(super) fn handle_other_history(&mut self, view: &View, from: NodeId, history: History) {
+        if self.slots.recovery_peers.contains(&from)
+            && history.conflicts_with(self.outputs.provenance.history)
+        {
+            self.other_histories.insert(from, history);
+            if self.recovery.may_acknowledge() {
+                self.raft.step_down();
+                self.begin_recovery(view);
+            }
+        }
+    }
+
+    /// The operator's word that the group may go on without what this replica has lost.
+    pub(super) fn accept_loss(&mut self, view: &View) {
+        if self.halt.is_some() && self.outputs.provenance.lost.is_some() {
+            let lost = Some(Position::default());
+            self.set_provenance(Provenance { lost, ..self.outputs.provenance });
+            self.begin_recovery(view);
+        }
+    }
+
+    /// Takes in the history that came with a message, and returns whether Raft may see the message.
+    pub(super) fn hear_history(
+        &mut self,
+        term: u64,
+        message: &RaftMessage,
+        theirs: History,
+    ) -> bool {
+        use RaftMessage::{Append, Heartbeat, Snapshot};
+        let mut provenance = self.outputs.provenance;
+        if term >= self.raft.term()
+            && matches!(message, Append { .. } | Heartbeat { .. } | Snapshot(_))
+        {
+            provenance.history.follow(theirs);
+            self.set_provenance(provenance);
+            return provenance.history.id == theirs.id;
+        }
+        !provenance.history.conflicts_with(theirs)
+    }
+
+    /// A group's first leader names the history before it sends or stores its first entry.
+    pub(super) fn name_history(&mut self) {
+        if self.raft.is_leader() && self.outputs.provenance.history.id == 0 {
+            let history = History { id: self.new_history_id(), reach: Reach::Proposed };
+            self.set_provenance(Provenance { history, ..self.outputs.provenance });
+        }
+    }
+
+    /// Call this once Raft's writes have been handed over, because a loss must not be forgotten before the
+    /// entries that make it good are stored.
+    pub(super) fn advance_provenance(&mut self) {
+        let Provenance { mut history, lost } = self.outputs.provenance;
+        if history.id != 0 && self.raft.commit() > 0 {
+            let reach =
+                if self.raft.held_by_all() > 0 { Reach::HeldByAll } else { Reach::Committed };
+            history.reach = history.reach.max(reach);
+        }
+        self.set_provenance(Provenance {
+            history,
+            lost: lost.filter(|_| !self.recovery.is_done()),
+        });
+    }
+
+    fn new_history_id(&mut self) -> u32 {
+        u32::from_le_bytes(self.random.bytes()).max(1)
+    }
+
+    fn set_provenance(&mut self, provenance: Provenance) {
+        if std::mem::replace(&mut self.outputs.provenance, provenance) != provenance {
+            let group = self.outputs.group;
+            self.outputs.push(Output::Write(Write::Provenance { group, provenance }));
+        }
+    }
+
+    pub fn halt(&self) -> Option<Halt> {
+        self.halt.filter(|_| !self.recovery.is_done())
+    }
+
+    pub fn has_entries(&self) -> bool {
+        self.raft.last_index() > 0
+    }
+}

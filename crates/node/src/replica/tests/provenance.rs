@@ -1,0 +1,86 @@
+use waypoint_map::Position;
+
+use super::group::{Group, PLACE};
+use crate::provenance::{ANY_POSITION, Halt};
+use crate::replica::Input;
+
+/// Every replica holds the entries up to 1.2.
+fn group_with_a_write() -> Group {
+    let mut group = Group::led_by_first();
+    group.write(0);
+    group.run_for(2000);
+    group
+}
+
+fn restart(group: &mut Group, nodes: &[u32]) {
+    nodes.iter().for_each(|node| group.start(*node));
+    group.run_for(3000);
+}
+
+fn halts(group: &mut Group) -> [Option<Halt>; 3] {
+    [0, 1, 2].map(|node| group.update(node, |replica, _| replica.halt()))
+}
+
+fn applied(group: &mut Group) -> [u64; 3] {
+    [0, 1, 2].map(|node| group.update(node, |replica, _| replica.applied().0))
+}
+
+#[test]
+fn two_empty_disks_halt_the_group_until_the_loss_is_accepted_even_without_watermarks() {
+    for lost in [Some(ANY_POSITION), None] {
+        let mut group = group_with_a_write();
+        [0, 1].into_iter().for_each(|node| _ = group.empty(node, lost));
+        for _ in 0..2 {
+            restart(&mut group, &[0, 1, 2]);
+            assert_eq!(halts(&mut group), [Some(Halt::MayBeBehind); 3]);
+        }
+        group.give(0, Input::AcceptLoss);
+        group.run_for(3000);
+        assert_eq!((halts(&mut group), applied(&mut group)), ([None; 3], [3; 3]));
+    }
+}
+
+#[test]
+fn two_empty_disks_are_refilled_if_a_watermark_shows_that_the_third_has_everything() {
+    for (index, halt) in [(2, None), (3, Some(Halt::MayBeBehind))] {
+        let mut group = group_with_a_write();
+        [0, 1]
+            .into_iter()
+            .for_each(|node| _ = group.empty(node, Some(Position { term: 1, index })));
+        restart(&mut group, &[0, 1, 2]);
+        assert_eq!(halts(&mut group), [halt; 3]);
+    }
+}
+
+#[test]
+fn three_empty_disks_found_no_group_and_it_goes_on_when_the_real_disks_are_back() {
+    let mut group = group_with_a_write();
+    let disks = [0, 1, 2].map(|node| group.empty(node, Some(ANY_POSITION)));
+    restart(&mut group, &[0, 1, 2]);
+    assert_eq!(halts(&mut group), [Some(Halt::NoCopy); 3]);
+    for (node, disk) in (0..).zip(disks) {
+        *group.disk(node) = disk;
+        restart(&mut group, &[node]);
+    }
+    assert_eq!(halts(&mut group), [None; 3]);
+    assert!(group.disk(0).groups[&PLACE.into()].last_position().index > 2);
+}
+
+#[test]
+fn a_second_history_stops_serving_when_it_meets_the_first_and_does_not_overwrite_it() {
+    let mut group = group_with_a_write();
+    let [real, ..] = [0, 1, 2].map(|node| group.empty(node, None));
+    restart(&mut group, &[0, 1, 2]);
+    for _ in 0..3 {
+        (0..3).for_each(|node| group.write(node));
+        group.run_for(1000);
+    }
+    // The others have time to exclude it.
+    group.kill(0);
+    group.run_for(5000);
+    *group.disk(0) = real.clone();
+    restart(&mut group, &[0]);
+    assert_eq!(halts(&mut group), [Some(Halt::TwoHistories); 3]);
+    let id = PLACE.into();
+    assert_eq!(group.disk(0).groups[&id].last_position(), real.groups[&id].last_position());
+}

@@ -1,0 +1,93 @@
+//! A node's *watermark*: a note of how far each of its logs has reached, which its host keeps apart from
+//! its data.
+//!
+//! A disk with nothing on it looks the same whether the cluster is new or the data is gone. The watermark
+//! tells the two apart: it exists from the node's first sync onwards. It also exposes most old or shortened
+//! logs. Nothing depends on it while one disk of a group is bad at a time, so it may be missing or behind.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use waypoint_map::{ClusterMap, Position};
+
+use crate::disk::{BlobKey, GroupId, Stored, StoredGroup, Write};
+use crate::provenance::ANY_POSITION;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watermark {
+    logs: BTreeMap<GroupId, Mark>,
+    /// Whether the node has acknowledged nothing since. Otherwise its logs may have gone further.
+    pub is_exact: bool,
+    /// Whether the cluster has ever had another node.
+    pub has_peers: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Mark {
+    position: Position,
+    /// The replica has yet to recover what it lost, so its log has once been longer.
+    is_refilling: bool,
+}
+
+impl Watermark {
+    /// The exact watermark of a disk, to replace the one that it was found with.
+    pub fn of(stored: &Stored) -> Watermark {
+        let mark = |group: &StoredGroup| Mark {
+            position: group.last_position(),
+            is_refilling: group.provenance.lost.is_some(),
+        };
+        let had_peers = stored.watermark.as_ref().is_some_and(|it| it.has_peers);
+        Watermark {
+            logs: stored.groups.iter().map(|(id, group)| (*id, mark(group))).collect(),
+            is_exact: true,
+            has_peers: had_peers || stored.blobs.get(&BlobKey::Map).is_some_and(|it| has_peers(it)),
+        }
+    }
+
+    /// Notes a write that has been synced, and returns whether that has changed anything.
+    pub fn note(&mut self, write: &Write) -> bool {
+        match *write {
+            Write::Entries { group, ref entries } if let Some(last) = entries.last() => {
+                self.mark(group).position = Position { term: last.term, index: last.index };
+            }
+            Write::Checkpoint { group, index, term, discards_log: true, .. } => {
+                self.mark(group).position = Position { term, index };
+            }
+            Write::Provenance { group, provenance } => {
+                self.mark(group).is_refilling = provenance.lost.is_some();
+            }
+            Write::DropGroup { group } => _ = self.logs.remove(&group),
+            Write::PutBlob { key: BlobKey::Map, ref data } if !self.has_peers => {
+                self.has_peers = has_peers(data);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn mark(&mut self, group: GroupId) -> &mut Mark {
+        self.logs.entry(group).or_default()
+    }
+
+    /// Whether the disk lacks something that it had when this watermark was made.
+    pub fn is_ahead_of(&self, stored: &Stored) -> bool {
+        let reaches =
+            |id| stored.groups.get(id).map(StoredGroup::last_position).unwrap_or_default();
+        (stored.groups.is_empty() && stored.blobs.is_empty())
+            || self.logs.iter().any(|(id, mark)| reaches(id) < mark.position)
+    }
+
+    /// How far a log may have reached, if it may have lost entries. The disk must be one that this watermark
+    /// is ahead of.
+    pub(crate) fn lost_by(&self, id: GroupId, stored: &StoredGroup) -> Option<Position> {
+        match self.logs.get(&id).filter(|mark| self.is_exact && !mark.is_refilling) {
+            Some(mark) => (stored.last_position() < mark.position).then_some(mark.position),
+            None if *stored == StoredGroup::default() => Some(ANY_POSITION),
+            None => (stored.last_position() < self.logs.get(&id)?.position).then_some(ANY_POSITION),
+        }
+    }
+}
+
+fn has_peers(map: &[u8]) -> bool {
+    ClusterMap::decode(map).is_some_and(|map| map.nodes.len() > 1)
+}

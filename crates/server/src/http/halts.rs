@@ -1,0 +1,76 @@
+//! Groups that have halted because more than one of their disks is bad, and the operator's way on.
+
+use std::collections::BTreeMap;
+
+use waypoint_api::AtRisk;
+use waypoint_node::{ClusterMap, Halt, METADATA_GROUP, Request, Status};
+use waypoint_place::PlaceId;
+
+use super::body::{Payload, json};
+use super::gateway::Call;
+use super::guard::Answered;
+use super::members::name_groups;
+use super::status::views;
+
+/// Let halted places, or the map, go on from the best copy that is left.
+///
+/// The answer lists all that have halted and could go on. Repeat the request until it lists none that the
+/// body names. An empty body changes nothing.
+#[utoipa::path(post, path = "/v1/halts/accept", operation_id = "accept_loss",
+    tag = "members", request_body = AtRisk, responses((status = OK, body = AtRisk)))]
+pub async fn accept_loss(call: Call, mut body: Payload) -> Answered {
+    let lose = if body.bytes.is_empty() { AtRisk::default() } else { body.parse().await? };
+    let map = call.gateway.node.map();
+    let views = views(&call.gateway, &map).await;
+    accept(&call, &map, &views, &lose).await;
+    let halts = halts(&views).into_iter().filter(|(place, halt)| can_go_on(&map, *place, *halt));
+    Ok(json(&name_groups(&map, halts.map(|(place, _)| place))))
+}
+
+/// Tells the halted replicas of the named groups to go on.
+pub async fn accept(call: &Call, map: &ClusterMap, views: &[Option<Status>], lose: &AtRisk) {
+    for Status { node, incarnation, halted, .. } in views.iter().flatten() {
+        for &(place, halt) in halted {
+            if can_go_on(map, place, halt) && lose.covers(&name_groups(map, [place])) {
+                let request = Request::AcceptLoss { node: *node, incarnation: *incarnation, place };
+                call.gateway.node.request(request).await;
+            }
+        }
+    }
+}
+
+/// Every node has a copy of the map, so the metadata group can start again from nothing. A place cannot,
+/// because other places remember its hops. A node with an old map may report a group that is gone.
+fn can_go_on(map: &ClusterMap, place: PlaceId, halt: Halt) -> bool {
+    let has_copy = halt == Halt::MayBeBehind || (halt == Halt::NoCopy && place == METADATA_GROUP);
+    has_copy && !map.replicas(place).is_empty()
+}
+
+/// The groups that any of these nodes has found halted. A node with an old map may be wrong, and is left out.
+pub fn halts(views: &[Option<Status>]) -> BTreeMap<PlaceId, Halt> {
+    let newest = views.iter().flatten().map(|view| view.map_version).max();
+    let current = views.iter().flatten().filter(|view| Some(view.map_version) == newest);
+    current.flat_map(|view| view.halted.iter().copied()).collect()
+}
+
+/// Says why the group has halted, and what to do.
+pub fn explain(map: &ClusterMap, place: PlaceId, halt: Halt) -> String {
+    let name = map.places.get(place.0 as usize).map_or("--map", |it| &it.listing.name);
+    let accept = format!("run `waypoint place accept-loss {name}`");
+    match halt {
+        Halt::MayBeBehind => format!(
+            "most of its disks have lost data, and the copy that is left may lack the last writes. \
+             Start their nodes on the right disks, or {accept}"
+        ),
+        Halt::NoCopy if place == METADATA_GROUP => format!(
+            "none of its disks has its data any more. Start their nodes on the right disks, or {accept}"
+        ),
+        Halt::NoCopy => format!(
+            "none of its disks has its data any more. Start their nodes on the right disks, or run \
+             `waypoint place declare-lost {name}`"
+        ),
+        Halt::TwoHistories => "its replicas have different histories, because some once started \
+             without their data. Start those nodes on the right disks, or move their data aside"
+            .to_owned(),
+    }
+}
