@@ -127,6 +127,8 @@ def test_a_load_keeps_the_later_row_and_stops_at_a_bad_one(cluster):
 def test_an_owner_has_only_its_own(cluster, tmp_path, monkeypatch):
     token = command(cluster, "token", "create", "ann", "--tables", "inventory")
     shutil.copy(cluster.directory / "cluster.json", tmp_path)
+    (tmp_path / "credentials").mkdir()
+    shutil.copy(cluster.directory / "credentials/ca.pem", tmp_path / "credentials")
     with pytest.raises(api.NoCluster, match="WAYPOINT_TOKEN"):
         Client(tmp_path)
     monkeypatch.setenv("WAYPOINT_TOKEN", token)
@@ -161,7 +163,6 @@ class ClusterWithTls(Cluster):
 
 def test_tls_trusts_only_the_clusters_own_authority(cluster, tmp_path):
     with ClusterWithTls(places=2) as secure:
-        assert all(node.uses_tls for node in secure.client._nodes.map_cache.nodes)
         large = "x" * (5 << 20)
         assert secure.run(ECHO, large) == [large]
         secure.nodes[1].freeze()
@@ -230,3 +231,59 @@ def test_results_give_up_on_a_launcher_that_has_died(cluster, tmp_path):
         next(outcomes)
     cluster.client.launch(ECHO, "b", [])
     assert [outcome.id for outcome in cluster.client.results("b")] == ["only"]
+
+
+def test_a_program_means_the_same_as_under_the_command(cluster, tmp_path, monkeypatch):
+    files = {
+        "job/rules/rates.py": b"RATE = 7",
+        "job/plug.py": b"NAME = 'plug'",
+        "job/pack/__init__.py": b"",
+        "job/pack/data/table.bin": b"\xff\x00",
+        "venv/lib/python3.11/site-packages/installed/__init__.py": b"from .inner import VALUE",
+        "venv/lib/python3.11/site-packages/installed/inner.py": b"VALUE = 3",
+        "job/main.py": b"""
+import importlib, pkgutil, pack
+try:
+    from rules.rates import RATE
+    from installed import VALUE
+except ImportError:
+    RATE = VALUE = None
+NAME = importlib.import_module("plug").NAME
+DATA = list(pkgutil.get_data("pack", "data/table.bin"))
+def main():
+    return [RATE, VALUE, NAME, DATA]
+""",
+    }
+    for name, contents in files.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_bytes(contents)
+    monkeypatch.setenv("VIRTUAL_ENV", str(tmp_path / "venv"))
+    assert cluster.run(tmp_path / "job/main.py") == [7, 3, "plug", [255, 0]]
+
+
+def test_the_deepest_row_can_be_read_and_loaded_again(cluster):
+    source = """
+from waypoint import rebind
+def main():
+    value = {'a"]': 1.0}
+    for _ in range(997):
+        value = [value]
+    rebind("inventory").put("deep", value)
+    try:
+        rebind("inventory").put("deeper", [value])
+    except ValueError:
+        return value
+"""
+    result = cluster.run(Program.from_source(source))
+    assert cluster.client.load("manifests", cluster.client.dump("inventory")) == 1
+    [row] = cluster.client.dump("manifests")
+    for value in (result, row.value):
+        for _ in range(997):
+            [value] = value
+        assert value == {'a"]': 1.0}
+
+
+def test_a_request_that_is_too_large_is_refused(cluster):
+    puts = [Operation.put(key, "x" * 25_000_000) for key in "ab"]
+    with pytest.raises(api.TooLarge):
+        Client(cluster.directory, timeout=30).table("depot-0", "inventory").transact(*puts)

@@ -6,44 +6,52 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use super::problem::{Code, Problem};
 
-/// Well within what an agent's `json` can read, so a value can still be put inside others.
-const NESTING_MAX: usize = 200;
+/// The most that an agent may store in a row. It can read 1,000 levels, and a scan adds two.
+const NESTING_MAX: usize = 998;
+/// `serde_json` marks raw JSON by this name, and refuses to read an object whose first key it is.
+const RESERVED_KEY: &str = "$serde_json::private::RawValue";
 /// Python's limit on converting text to an integer.
 const INTEGER_DIGITS_MAX: usize = 4300;
 
 /// Any JSON value, which passes exactly.
-#[derive(Clone, Serialize, ToSchema)]
-#[serde(transparent)]
+#[derive(Clone, ToSchema)]
 #[schema(value_type = Value)]
-pub struct Json(Box<RawValue>);
+pub struct Json(Box<str>);
 
 impl Json {
     pub fn parse(text: &str) -> Result<Json, Problem> {
-        serde_json::from_str(text).map_err(invalid)
+        from_slice(text.as_bytes()).map_err(invalid)
     }
 
     pub fn of(value: &impl Serialize) -> Result<Json, Problem> {
-        Json::checked(serde_json::value::to_raw_value(value).map_err(invalid)?).map_err(invalid)
+        Json::parse(&serde_json::to_string(value).map_err(invalid)?)
     }
 
     /// For what comes out of a cluster. Only its grammar is checked, since agents may nest deeper
     /// than outsiders.
     pub fn from_cluster(text: String) -> Result<Json, Problem> {
-        RawValue::from_string(text).map(Json).map_err(invalid)
+        from_slice::<IgnoredAny>(text.as_bytes()).map_err(invalid)?;
+        Ok(Json(text.into()))
+    }
+
+    pub(super) fn check_nesting(&self, nesting_max: usize) -> Result<(), Problem> {
+        check_and_compact(self.text(), nesting_max).map(drop).map_err(invalid)
     }
 
     pub fn text(&self) -> &str {
-        self.0.get()
+        &self.0
     }
 
     pub fn into_text(self) -> String {
-        Box::<str>::from(self.0).into()
+        self.0.into()
     }
 
     pub fn is_null(&self) -> bool {
@@ -54,27 +62,59 @@ impl Json {
         serde_json::from_str(self.text())
     }
 
-    /// For JSON that a node has already checked.
-    pub fn unchecked(raw: Box<RawValue>) -> Json {
-        Json(raw)
+    /// The `[key, value]` pairs of a scan.
+    pub fn pairs(&self) -> Result<Vec<(String, Json)>, serde_json::Error> {
+        let pairs: Vec<(String, Box<RawValue>)> = from_slice(self.0.as_bytes())?;
+        Ok(pairs.into_iter().map(|(key, raw)| (key, Json::undisguised(raw))).collect())
     }
 
     /// For an optional field of a response, in which `null` is a value like any other.
     pub(super) fn present<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Json>, D::Error> {
-        Box::<RawValue>::deserialize(from).map(|raw| Some(Json(raw)))
+        Box::<RawValue>::deserialize(from).map(|raw| Some(Json::undisguised(raw)))
     }
 
-    fn checked(raw: Box<RawValue>) -> Result<Json, String> {
-        match check_and_compact(raw.get())? {
-            Some(compact) => RawValue::from_string(compact).map(Json).map_err(|e| e.to_string()),
-            None => Ok(Json(raw)),
+    fn undisguised(raw: Box<RawValue>) -> Json {
+        let renamed = rename_reserved_keys(raw.get().as_bytes(), |extra| extra.saturating_sub(1));
+        Json(renamed.map_or_else(|| raw.into(), |text| String::from_utf8_lossy(&text).into()))
+    }
+}
+
+/// Reads any of the API's types. A key that `serde_json` would refuse is disguised by one more
+/// underscore, which [`Json`] takes off again.
+pub fn from_slice<T: DeserializeOwned>(text: &[u8]) -> Result<T, serde_json::Error> {
+    serde_json::from_slice(rename_reserved_keys(text, |extra| extra + 1).as_deref().unwrap_or(text))
+}
+
+/// Changes the number of underscores that follow the reserved name in each key, if there is such a key.
+fn rename_reserved_keys(text: &[u8], change: fn(usize) -> usize) -> Option<Vec<u8>> {
+    let (mut renamed, mut copied) = (Vec::new(), 0);
+    for start in memchr::memmem::find_iter(text, RESERVED_KEY) {
+        let end = start + RESERVED_KEY.len();
+        let extra = text[end..].iter().take_while(|byte| **byte == b'_').count();
+        let after_quote = text[end + extra..].strip_prefix(b"\"");
+        if after_quote.is_some_and(|rest| rest.trim_ascii_start().starts_with(b":")) {
+            renamed.extend_from_slice(&text[copied..end]);
+            renamed.resize(renamed.len() + change(extra), b'_');
+            copied = end + extra;
         }
+    }
+    (copied > 0).then(|| [&renamed, &text[copied..]].concat())
+}
+
+impl Serialize for Json {
+    /// This is how a `RawValue` has itself written verbatim.
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let mut raw = to.serialize_struct(RESERVED_KEY, 1)?;
+        raw.serialize_field(RESERVED_KEY, self.text())?;
+        raw.end()
     }
 }
 
 impl<'de> Deserialize<'de> for Json {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Json, D::Error> {
-        Json::checked(Box::<RawValue>::deserialize(from)?).map_err(de::Error::custom)
+        let json = Json::undisguised(Box::<RawValue>::deserialize(from)?);
+        let compact = check_and_compact(json.text(), NESTING_MAX).map_err(de::Error::custom)?;
+        Ok(compact.map_or(json, |text| Json(text.into())))
     }
 }
 
@@ -101,7 +141,7 @@ fn invalid(reason: impl ToString) -> Problem {
 }
 
 /// Takes grammatical JSON. Returns it without its whitespace, or `None` if it has none.
-fn check_and_compact(text: &str) -> Result<Option<String>, String> {
+fn check_and_compact(text: &str, nesting_max: usize) -> Result<Option<String>, String> {
     let mut compact = String::new();
     let (mut at, mut copied, mut depth) = (0, 0, 0);
     while let Some(byte) = text.as_bytes().get(at) {
@@ -109,8 +149,8 @@ fn check_and_compact(text: &str) -> Result<Option<String>, String> {
         match byte {
             b'"' => length = string_length(&text[at..])?,
             b'-' | b'0'..=b'9' => length = number_length(&text[at..])?,
-            b'[' | b'{' if depth == NESTING_MAX => {
-                return Err(format!("a value is nested more than {NESTING_MAX} deep"));
+            b'[' | b'{' if depth == nesting_max => {
+                return Err(format!("a value is nested more than {nesting_max} deep"));
             }
             b'[' | b'{' => depth += 1,
             b']' | b'}' => depth -= 1,
@@ -171,6 +211,16 @@ mod tests {
             "s": "a b\\\" \ud83d\ude00 é \\ud800"} "#;
         let compact = r#"{"z":1.0,"a":[1,123456789012345678901234567890,-0.0,1E3,true],"s":"a b\\\" \ud83d\ude00 é \\ud800"}"#;
         assert_eq!(Json::parse(text).unwrap().text(), compact);
+    }
+
+    #[test]
+    fn a_key_that_serde_reserves_passes_in_both_directions() {
+        let text = r#"[{"$serde_json::private::RawValue":"$serde_json::private::RawValue","$serde_json::private::RawValue_":1}]"#;
+        let row = format!(r#"{{"place": "p", "key": "k", "value": {text}}}"#);
+        let loaded = crate::Row::parse(row.as_bytes()).unwrap().value;
+        for json in [Json::from_cluster(text.into()).unwrap(), Json::parse(text).unwrap(), loaded] {
+            assert_eq!(serde_json::to_string(&json).unwrap(), text);
+        }
     }
 
     #[test]

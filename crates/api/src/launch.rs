@@ -22,6 +22,31 @@ pub struct SourceFiles {
     pub main: String,
     /// The source of that file, and of those that it imports, by name.
     pub files: BTreeMap<String, String>,
+    /// What else is in the program's directory.
+    #[serde(default)]
+    pub beside: SourceDirectory,
+    /// The directories in which imports are looked for after the program's own.
+    #[serde(default)]
+    pub import_paths: Vec<SourceDirectory>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, default)]
+pub struct SourceDirectory {
+    /// The contents of files in Base64, by path.
+    pub contents: BTreeMap<String, String>,
+    /// The paths that exist, but whose contents are not sent. A directory's path ends with a slash.
+    pub unsent: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum Compiled {
+    Uploaded(Uploaded),
+    Incomplete {
+        /// The unsent paths that the build needs: a list for `beside`, and one for each import path.
+        wanted: Vec<Vec<String>>,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -80,6 +105,9 @@ pub struct Verdict {
     pub held_up_by: Option<String>,
 }
 
+/// Well within what an agent's `json` can read, so arguments can still be put inside other values.
+const ARGUMENTS_NESTING_MAX: usize = 200;
+
 impl Launch {
     pub fn parse(line: &[u8]) -> Result<Launch, Problem> {
         let launch: Launch = parse_object(line)?;
@@ -92,6 +120,7 @@ impl Launch {
         if !self.args.text().starts_with('[') {
             return Err(Problem::new(Code::Invalid, "`args` must be an array"));
         }
+        self.args.check_nesting(ARGUMENTS_NESTING_MAX)?;
         check_size("`args`", self.args.text().len())
     }
 }

@@ -24,8 +24,10 @@ pub use inspect::{
     Agent, BatchProgress, Batches, FailedChild, FailedLaunch, Failures, Inspection, LaunchStatus,
     SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
 };
-pub use json::Json;
-pub use launch::{Launch, Launches, Limits, SourceFiles, Upload, Uploaded, Verdict};
+pub use json::{Json, from_slice};
+pub use launch::{
+    Compiled, Launch, Launches, Limits, SourceDirectory, SourceFiles, Upload, Uploaded, Verdict,
+};
 pub use lease::{LEASE_TIME, Lease, LeaseState, LeaseStore, LeaseWatch, Leases};
 pub use lost::{Loss, Losses};
 pub use members::{AtRisk, NewPlace, Removal, Remove};
@@ -93,7 +95,7 @@ pub fn parse_object<T: serde::de::DeserializeOwned>(text: &[u8]) -> Result<T, Pr
     if !text.trim_ascii_start().starts_with(b"{") {
         return Err(Problem::new(Code::Invalid, "expected a JSON object"));
     }
-    serde_json::from_slice(text).map_err(|error| {
+    from_slice(text).map_err(|error| {
         // Input is usually one line of many, and the caller knows which.
         Problem::new(Code::Invalid, error.to_string().replace(" at line 1 column ", " at column "))
     })

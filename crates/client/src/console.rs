@@ -3,7 +3,8 @@
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::IgnoredAny;
-use waypoint_map::NodeId;
+use waypoint_config::is_loopback;
+use waypoint_map::{NodeEntry, NodeId};
 
 use crate::{Client, Result};
 
@@ -25,10 +26,10 @@ impl Client {
         while let Some(answer) = answers.try_next().await? {
             if let Some(node) = answer {
                 let token = utf8_percent_encode(self.token.expose(), ESCAPED);
-                return Ok(Some(format!(
-                    "{}/console/#token={token}",
-                    map_cache.origins[node.0 as usize]
-                )));
+                let NodeEntry { host, http_address, .. } = &map_cache.map.nodes[node.0 as usize];
+                // A browser does not trust the cluster's authority unless it is told to.
+                let scheme = if is_loopback(host) { "http" } else { "https" };
+                return Ok(Some(format!("{scheme}://{http_address}/console/#token={token}")));
             }
         }
         Ok(None)

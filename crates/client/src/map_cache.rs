@@ -13,7 +13,6 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hyper::Method;
 use tokio::time::{sleep, timeout};
-use waypoint_config::is_loopback;
 use waypoint_map::{ClusterMap, NodeEntry};
 use waypoint_place::{Directory, PlaceId};
 
@@ -43,8 +42,8 @@ impl MapCache {
 }
 
 fn origin(node: &NodeEntry) -> Result<String> {
-    let scheme = if is_loopback(&node.host) { "http" } else { "https" };
-    let origin = format!("{scheme}://{}", node.http_address);
+    // Even on loopback, any user may listen on the port of a node that is down.
+    let origin = format!("https://{}", node.http_address);
     match origin.parse::<hyper::Uri>() {
         Ok(_) => Ok(origin),
         Err(_) => Err(Error::Directory(format!("{} cannot be at {origin}", node.name))),

@@ -4,28 +4,35 @@
 //! while a request waits, the client *probes* the node with a health request on another connection,
 //! and abandons the request early only if the probe fails. The client then avoids the node until a
 //! later probe succeeds, so that a frozen node does not cost every request a timeout.
+//!
+//! All requests may share one slow link. So each is allowed time for all the bytes that are in flight,
+//! and whenever that proves too little, every allowance doubles.
 
 use std::collections::HashMap;
 use std::error::Error as StdError;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::stream::{self, StreamExt};
 use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
-use hyper::{HeaderMap, Method};
+use hyper::{HeaderMap, Method, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::{self, Client as Http};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::{Mutex, RwLock};
+use rustls::pki_types::{InvalidDnsNameError, ServerName};
 use tokio::time::{Instant, sleep, timeout};
-use waypoint_config::{Cluster, Token};
+use waypoint_config::{Cluster, Token, is_loopback};
 use waypoint_map::{ClusterMap, Membership, NodeId, PROTOCOL_VERSION};
 
 use crate::api::{
-    CLUSTER_HEADER, Code, MAP_HEADER, PROTOCOL_HEADER, Problem, Refusal, TIMEOUT_HEADER,
+    BODY_BYTES_MAX, CLUSTER_HEADER, Code, MAP_HEADER, PROTOCOL_HEADER, Problem, Refusal,
+    TIMEOUT_HEADER,
 };
 use crate::error::Result;
 use crate::map_cache::MapCache;
@@ -43,6 +50,11 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const GRACE: Duration = Duration::from_secs(5);
 /// The slowest that a body is expected to travel.
 const BYTES_PER_SECOND_MIN: f64 = 256_000.0;
+/// Requests with this many bytes in flight may delay probes, and each other.
+const CROWDED_BYTES: usize = 256 << 10;
+const DOUBLINGS_MAX: u32 = 8;
+const PROBE_DOUBLINGS_MAX: u32 = 3;
+const PROBES_MAX: usize = 128;
 
 pub struct Nodes {
     map_cache: RwLock<Arc<MapCache>>,
@@ -53,6 +65,21 @@ pub struct Nodes {
     cluster: String,
     authorization: String,
     health: Mutex<HashMap<NodeId, Health>>,
+    /// Whether any node has shown that it belongs to this cluster.
+    is_found: AtomicBool,
+    /// The size of the bodies of all requests that wait for an answer.
+    bytes_in_flight: AtomicUsize,
+    /// How often the time that requests are allowed has been doubled.
+    doublings: AtomicU32,
+}
+
+/// Counts a body as in flight until it is dropped.
+struct InFlight<'a>(&'a AtomicUsize, usize);
+
+impl Drop for InFlight<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -73,6 +100,9 @@ impl Nodes {
             cluster: cluster.id().to_string(),
             authorization: format!("Bearer {}", token.expose()),
             health: Mutex::default(),
+            is_found: AtomicBool::new(false),
+            bytes_in_flight: AtomicUsize::new(0),
+            doublings: AtomicU32::new(0),
             map_cache: RwLock::new(Arc::new(MapCache::new(cluster.map().clone())?)),
             catching_up: Default::default(),
         })
@@ -152,16 +182,25 @@ impl Nodes {
         if let Some(problem) = self.with_health(node, |health| health.refusal.take()) {
             return Err(RetryReason::Refused(problem));
         }
-        let travel = Duration::from_secs_f64(request.body.len() as f64 / BYTES_PER_SECOND_MIN);
-        // A request may need two commands, one after the other.
-        let longest = 2 * place_timeout + travel + GRACE;
-        tokio::select! {
-            biased;
-            response = self.exchange(node, request, place_timeout) => response,
-            _ = timeout(longest, self.until_a_probe_fails(node)) => {
-                Err(RetryReason::Silent("it does not answer".to_owned()))
-            }
+        let bytes = request.body.len();
+        // A node would close the connection, and its refusal might never be read.
+        if bytes > BODY_BYTES_MAX {
+            let message = format!("a request may have {BODY_BYTES_MAX} bytes at most, not {bytes}");
+            return Err(RetryReason::Refused(Problem::new(Code::TooLarge, message)));
         }
+        self.bytes_in_flight.fetch_add(bytes, Relaxed);
+        let (_counted, started) = (InFlight(&self.bytes_in_flight, bytes), Instant::now());
+        let response = tokio::select! {
+            biased;
+            response = self.exchange(node, request, place_timeout) => response?,
+            () = self.until_hopeless(node, place_timeout) => {
+                return Err(RetryReason::Silent("it does not answer".to_owned()));
+            }
+        };
+        if bytes >= CROWDED_BYTES && started.elapsed() < PROBE_INTERVAL {
+            self.doublings.store(0, Relaxed);
+        }
+        Ok(response)
     }
 
     /// Like `send`, but with no probes and no overall timeout.
@@ -171,7 +210,41 @@ impl Nodes {
         request: &Request,
         place_timeout: Duration,
     ) -> std::result::Result<Response, RetryReason> {
+        match self.exchange_with_anyone(node, request, place_timeout).await {
+            // A stranger may have taken the address of a node that is down.
+            Err(RetryReason::Refused(problem))
+                if problem.code == Code::WrongCluster && self.find_own_node().await =>
+            {
+                Err(RetryReason::Silent(problem.message))
+            }
+            answer => answer,
+        }
+    }
+
+    /// Returns whether any node of this cluster answers, or has done so before.
+    async fn find_own_node(&self) -> bool {
+        let request = Request::new(Method::GET, &["health"]);
+        let probe =
+            |node| timeout(PROBE_TIMEOUT, self.exchange_with_anyone(node, &request, PROBE_TIMEOUT));
+        let mut probes = stream::iter(self.shuffled()).map(probe).buffer_unordered(PROBES_MAX);
+        while !self.is_found.load(Relaxed) {
+            if probes.next().await.is_none() {
+                return false;
+            }
+        }
+        true
+    }
+
+    async fn exchange_with_anyone(
+        &self,
+        node: NodeId,
+        request: &Request,
+        place_timeout: Duration,
+    ) -> std::result::Result<Response, RetryReason> {
         let response = self.transmit(node, request, place_timeout).await?;
+        if response.status().as_u16() != Code::WrongCluster.http_status() {
+            self.is_found.store(true, Relaxed);
+        }
         self.catch_up(node, response.headers()).await;
         let status = response.status();
         let response = Response::new(response.into_body());
@@ -210,11 +283,22 @@ impl Nodes {
         Ok(response)
     }
 
-    async fn until_a_probe_fails(self: &Arc<Self>, node: NodeId) {
+    /// Returns once a probe has failed, or the answer is long overdue.
+    async fn until_hopeless(self: &Arc<Self>, node: NodeId, place_timeout: Duration) {
         let failed_before = self.with_health(node, |health| health.failed_probes);
+        let (started, doublings) = (Instant::now(), self.doublings.load(Relaxed));
+        let mut bytes = 0;
         loop {
+            bytes = self.bytes_in_flight.load(Relaxed).max(bytes);
             sleep(PROBE_INTERVAL).await;
-            if self.with_health(node, |health| health.failed_probes) > failed_before {
+            let travel = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+            // A request may need two commands, one after the other.
+            let longest = 2 * place_timeout + (travel + GRACE) * (1 << doublings);
+            let is_overdue = started.elapsed() >= longest;
+            if is_overdue || self.with_health(node, |health| health.failed_probes) > failed_before {
+                if is_overdue || bytes >= CROWDED_BYTES {
+                    self.doublings.fetch_max(DOUBLINGS_MAX.min(doublings + 1), Relaxed);
+                }
                 return;
             }
             self.probe_if_due(node);
@@ -233,7 +317,10 @@ impl Nodes {
 
     async fn probe(self: Arc<Self>, node: NodeId) {
         let request = Request::new(Method::GET, &["health"]);
-        let answer = timeout(PROBE_TIMEOUT, self.exchange(node, &request, PROBE_TIMEOUT)).await;
+        let is_crowded = self.bytes_in_flight.load(Relaxed) >= CROWDED_BYTES;
+        let doublings = if is_crowded { self.doublings.load(Relaxed) } else { 0 };
+        let longest = PROBE_TIMEOUT * (1 << doublings.min(PROBE_DOUBLINGS_MAX));
+        let answer = timeout(longest, self.exchange(node, &request, PROBE_TIMEOUT)).await;
         let has_failed = matches!(answer, Err(_) | Ok(Err(RetryReason::Silent(_))));
         self.with_health(node, |health| {
             (health.is_being_probed, health.is_suspect) = (false, has_failed);
@@ -255,12 +342,21 @@ fn connection_pool(tls: rustls::ClientConfig) -> Http<HttpsConnector<HttpConnect
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-    let connector = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
+    let connector = HttpsConnectorBuilder::new()
+        .with_tls_config(tls)
+        .https_only()
+        .with_server_name_resolver(server_name);
     Http::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_TIMEOUT)
         .pool_max_idle_per_host(IDLE_CONNECTIONS_MAX)
         .build(connector.enable_http1().wrap_connector(tcp))
+}
+
+/// Every node's certificate names `localhost`, which stands for all the loopback addresses.
+fn server_name(uri: &Uri) -> std::result::Result<ServerName<'static>, InvalidDnsNameError> {
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    ServerName::try_from(if is_loopback(host) { "localhost" } else { host }.to_owned())
 }
 
 /// A node with an incompatible binary is cut off from its peers, but still answers clients, and would

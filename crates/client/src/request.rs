@@ -118,5 +118,5 @@ impl RetryReason {
 }
 
 fn decode<T: DeserializeOwned>(text: &[u8]) -> Result<T, RetryReason> {
-    serde_json::from_slice(text).map_err(RetryReason::nonsense)
+    crate::api::from_slice(text).map_err(RetryReason::nonsense)
 }

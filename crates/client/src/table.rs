@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream, FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use hyper::Method;
-use serde_json::value::RawValue;
 use tokio::time::Instant;
 use waypoint_place::PlaceId;
 
@@ -158,9 +157,8 @@ impl Client {
     async fn scan(self, place: String, table: String) -> Result<Scanned> {
         let everything = Operation::Scan { prefix: String::new(), after: None, limit: None };
         let pairs = self.perform(&place, &table, everything).await?.ok_or_else(no_answer)?;
-        let pairs: Vec<(String, Box<RawValue>)> = pairs.decode().map_err(|_| no_answer())?;
-        let row =
-            move |(key, raw)| Ok(Row { place: place.clone(), key, value: Json::unchecked(raw) });
+        let pairs = pairs.pairs().map_err(|_| no_answer())?;
+        let row = move |(key, value)| Ok(Row { place: place.clone(), key, value });
         Ok(Box::new(pairs.into_iter().map(row)))
     }
 

@@ -30,4 +30,4 @@ mod unit;
 pub use build::{BuildError, Built, build, build_library_only, compile};
 pub use check::check;
 pub use diagnostic::{Diagnostic, Diagnostics, Kind};
-pub use sources::Sources;
+pub use sources::{SentDirectory, Sources};

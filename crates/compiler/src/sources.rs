@@ -1,9 +1,10 @@
 //! Where a program's files come from. Only their paths within a directory and their contents reach the
 //! compiler, never the directory, so the same source gives the same hash wherever it lies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use crate::BuildError;
 
@@ -21,7 +22,61 @@ pub struct Sources {
 #[derive(Clone, Debug)]
 enum Root {
     Directory(PathBuf),
-    Memory(BTreeMap<String, String>),
+    Memory(SentDirectory),
+}
+
+/// What a client has sent of one of its directories.
+#[derive(Clone, Debug, Default)]
+pub struct SentDirectory {
+    files: BTreeMap<String, Vec<u8>>,
+    /// The paths that exist, but whose contents were not sent. A directory's path ends with a slash.
+    unsent: BTreeSet<String>,
+    /// Those that a build has looked into. Copies share it.
+    wanted: Arc<Mutex<BTreeSet<String>>>,
+}
+
+impl SentDirectory {
+    pub fn new(files: BTreeMap<String, Vec<u8>>, unsent: BTreeSet<String>) -> SentDirectory {
+        SentDirectory { files, unsent, wanted: Arc::default() }
+    }
+
+    /// The unsent paths that a build has needed. If there are any, its result means nothing.
+    pub fn wanted(&self) -> Vec<String> {
+        self.wanted.lock().unwrap_or_else(PoisonError::into_inner).iter().cloned().collect()
+    }
+
+    /// Notes the path if it was not sent, and returns whether that is so.
+    fn want(&self, path: &str) -> bool {
+        let is_unsent = self.unsent.contains(path);
+        if is_unsent {
+            self.wanted.lock().unwrap_or_else(PoisonError::into_inner).insert(path.to_owned());
+        }
+        is_unsent
+    }
+
+    fn want_parents(&self, path: &str) {
+        path.match_indices('/').for_each(|(at, _)| _ = self.want(&path[..=at]));
+    }
+
+    fn is_file(&self, path: &str) -> bool {
+        self.want_parents(path);
+        self.files.contains_key(path) || self.unsent.contains(path)
+    }
+
+    /// `prefix` is empty, or ends with a slash.
+    fn list(&self, prefix: &str) -> Vec<String> {
+        self.want_parents(prefix);
+        let paths = self.files.keys().chain(&self.unsent);
+        let names = paths.filter_map(|path| path.strip_prefix(prefix)?.split('/').next());
+        names.filter(|name| !name.is_empty()).map(str::to_owned).collect()
+    }
+
+    fn contents(&self, path: &str, limit: usize) -> Option<&[u8]> {
+        match self.files.get(path) {
+            Some(bytes) => Some(&bytes[..bytes.len().min(limit)]),
+            None => (limit == 0 || self.want(path)).then_some(&[]),
+        }
+    }
 }
 
 /// A file or directory: which root it is in, and its path from there.
@@ -65,7 +120,14 @@ impl Sources {
 
     /// Sources by path, such as `audit.py` or `rules/rates.py`, of which `main` is one.
     pub fn in_memory(main: &str, files: impl IntoIterator<Item = (String, String)>) -> Sources {
-        Sources { main: main.to_owned(), roots: vec![Root::Memory(files.into_iter().collect())] }
+        let files = files.into_iter().map(|(path, text)| (path, text.into_bytes())).collect();
+        Sources::sent(main, SentDirectory::new(files, BTreeSet::new()), &[])
+    }
+
+    /// The program's own directory, and those in which imports are looked for after it.
+    pub fn sent(main: &str, own: SentDirectory, import_paths: &[SentDirectory]) -> Sources {
+        let directories = std::iter::once(own).chain(import_paths.iter().cloned());
+        Sources { main: main.to_owned(), roots: directories.map(Root::Memory).collect() }
     }
 
     /// A program of one file.
@@ -153,7 +215,7 @@ impl Sources {
     pub(crate) fn is_file(&self, at: &Location) -> bool {
         match &self.roots[at.root] {
             Root::Directory(root) => root.join(&at.path).is_file(),
-            Root::Memory(files) => files.contains_key(&at.path),
+            Root::Memory(sent) => sent.is_file(&at.path),
         }
     }
 
@@ -164,11 +226,7 @@ impl Sources {
                 let entries = root.join(&directory.path).read_dir().into_iter().flatten().flatten();
                 entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
             }
-            Root::Memory(files) => {
-                let prefix = directory.join("").path;
-                let inside = files.keys().filter_map(|path| path.strip_prefix(&prefix));
-                inside.filter_map(|path| path.split('/').next()).map(str::to_owned).collect()
-            }
+            Root::Memory(sent) => sent.list(&directory.join("").path),
         };
         names.sort();
         names.dedup();
@@ -190,8 +248,9 @@ impl Sources {
         let read = match &self.roots[file.root] {
             Root::Directory(root) => std::fs::File::open(root.join(&file.path))
                 .and_then(|file| file.take(limit as u64).read_to_end(&mut bytes)),
-            Root::Memory(files) => (files.get(&file.path).ok_or(io::ErrorKind::NotFound.into()))
-                .and_then(|text| text.as_bytes().take(limit as u64).read_to_end(&mut bytes)),
+            Root::Memory(sent) => (sent.contents(&file.path, limit))
+                .ok_or(io::ErrorKind::NotFound.into())
+                .and_then(|mut contents| contents.read_to_end(&mut bytes)),
         };
         read.map(|_| bytes).map_err(|error| self.unreadable(file, error))
     }

@@ -43,5 +43,5 @@ pub use http::openapi_document;
 pub use log::LogError;
 pub use logging::{LogFormat, Logging, start_logging};
 pub use memory_limit::agent_bytes_max;
-pub use process::raise_open_file_limit;
+pub use process::{keep_files_private, raise_open_file_limit};
 pub use serve::{compatibility, serve};

@@ -31,6 +31,11 @@ pub fn raise_open_file_limit() {
     }
 }
 
+/// Keeps other users from the files and directories that this process creates from now on.
+pub fn keep_files_private() {
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+}
+
 /// Starts a thread without which the node cannot work. If the thread panics, the process aborts. A
 /// partly working node would still look alive to its peers, whereas they fail over from a dead one
 /// at once.

@@ -28,17 +28,13 @@ def checksum(description: dict[str, Any]) -> int:
 class Node:
     name: str
     address: str
-    uses_tls: bool
 
 
 class MapCache:
     """One version of the cluster map. An old one costs only detours: any node reaches any place."""
 
     def __init__(self, map: dict[str, Any]) -> None:
-        nodes = [
-            Node(each["name"], each["http_address"], not _is_loopback(each["host"]))
-            for each in map["nodes"]
-        ]
+        nodes = [Node(each["name"], each["http_address"]) for each in map["nodes"]]
         memberships = (each["membership"] for each in map["nodes"])
         listings = [each["listing"] for each in map["places"]]
         self.version: int = map["version"]
@@ -110,7 +106,7 @@ class Directory:
             ) from None
 
 
-def _is_loopback(host: str) -> bool:
+def is_loopback(host: str) -> bool:
     try:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:

@@ -18,7 +18,7 @@ from .errors import Invalid, Problem, Silent, is_transient, parse_problem
 from .nodes import Nodes, Request
 from .program import Upload
 from .route import Abandoned, Route, check_place
-from .values import batch_path, check_name, dump, encode
+from .values import ARGUMENTS_DEPTH_MAX, batch_path, check_name, dump, encode
 
 # Of launches that have been read and not acknowledged.
 WINDOW_MAX = 65_536
@@ -123,7 +123,7 @@ class Launcher:
             if not isinstance(args, tuple | list):
                 raise Invalid(f"`args` must be a list, not {type(args).__name__}")
             check_name("a launch's id", id)
-            fields = dump(id), dump(check_place(self._nodes, place)), encode(args)
+            fields = dump(id), dump(check_place(self._nodes, place)), encode(args, ARGUMENTS_DEPTH_MAX)
         except Problem as problem:
             raise type(problem)(f"launch {number}: {problem.message}", problem.remedy) from None
         return _Pending(id, b'{"id":%s,"place":%s,"args":%s}' % fields)
@@ -213,7 +213,7 @@ class Launcher:
     def _exchange(self, route: Route, share: dict[int, _Pending]) -> Problem:
         """Takes those that are acknowledged out of `share`, and returns why any others are not."""
         node = route.pick()
-        program = dump(self._upload.name_at(node, route))
+        program = dump(self._upload.name_at(node))
         launches = b",".join(pending.text for pending in share.values())
         body = b'{"program":%s,"limits":%s,"launches":[%s]}' % (program, self._limits, launches)
         request = Request("POST", self._path, body)

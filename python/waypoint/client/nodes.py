@@ -3,21 +3,26 @@
 A slow answer says nothing, since the node may be waiting for a place. So a request that is kept
 waiting has the node probed on another connection, and is given up only if the probe fails. The node
 is then avoided until a later probe succeeds, or every request would time out at a frozen one.
+
+All requests may share one slow link. So each is allowed time for all the bytes that are in flight,
+and whenever that proves too little, every allowance doubles.
 """
 
-import json
 import threading
 import time
 import weakref
 from collections import deque
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from http import HTTPStatus
 from typing import Any
 
 from .directory import MapCache, Directory, Node
-from .errors import Problem, Silent, is_transient, parse_problem
+from .errors import Problem, Silent, TooLarge, WrongCluster, is_transient, parse_problem
 from .forks import keep_from_children
+from .values import BODY_BYTES_MAX, parse
 from .wire import Connection, Watch
 
 PROBE_INTERVAL_SECONDS = 0.5
@@ -30,6 +35,13 @@ GRACE_SECONDS = 5.0
 IDLE_SECONDS_MAX = 10.0
 IDLE_CONNECTIONS_MAX = 64
 LARGE_BODY_BYTES = 16 << 10
+# The slowest that a body is expected to travel.
+BYTES_PER_SECOND_MIN = 256_000
+# Requests with this many bytes in flight may delay probes, and each other.
+CROWDED_BYTES = 256 << 10
+DOUBLINGS_MAX = 8
+PROBE_DOUBLINGS_MAX = 3
+PROBES_MAX = 64
 
 
 @dataclass(frozen=True)
@@ -61,7 +73,7 @@ class Response:
 
     def _decode(self, text: bytes) -> Any:
         try:
-            return json.loads(text)
+            return parse(text)
         except ValueError:
             raise Silent(f"what answers at {self._node.address} is not a node") from None
 
@@ -113,12 +125,17 @@ class Nodes:
         self._pool = _Pool()
         self._suspects: set[Node] = set()
         self._probed_at: dict[Node, float] = {}
+        # Whether any node has shown that it belongs to this cluster.
+        self._is_found = False
+        # How often the time that requests are allowed has been doubled.
+        self._doublings = 0
         self.start_afresh()
         keep_from_children(self)
         weakref.finalize(self, self._pool.clear)
 
     def start_afresh(self) -> None:
         self._probing: set[Node] = set()
+        self._bytes_in_flight = 0
         self._lock = threading.Lock()
         self._catching_up = threading.Lock()
 
@@ -140,26 +157,40 @@ class Nodes:
     @contextmanager
     def send(self, node: Node, request: Request, timeout: float) -> Iterator[Response]:
         """`timeout` is how many seconds the node may wait for a place."""
-        started = time.monotonic()
+        size, started, doublings = len(request.body), time.monotonic(), self._doublings
+        # A node would close the connection, and its refusal might never be read.
+        if size > BODY_BYTES_MAX:
+            message = f"a request may have {BODY_BYTES_MAX} bytes at most, not {size}"
+            raise TooLarge(message, "send less at a time")
+        most_in_flight = 0
 
         def watch(seconds: float) -> None:
-            has_failed = node in self._suspects and self._probed_at.get(node, 0) > started
+            nonlocal most_in_flight
+            most_in_flight = max(most_in_flight, self._bytes_in_flight)
+            travel = most_in_flight / BYTES_PER_SECOND_MIN
             # A request may need two commands, one after the other.
-            if has_failed or seconds > 2 * timeout + GRACE_SECONDS:
+            is_overdue = seconds > 2 * timeout + (travel + GRACE_SECONDS) * (1 << doublings)
+            if is_overdue or (node in self._suspects and self._probed_at.get(node, 0) > started):
+                if is_overdue or most_in_flight >= CROWDED_BYTES:
+                    self._doublings = max(self._doublings, min(doublings + 1, DOUBLINGS_MAX))
                 raise Silent(f"{node.name} does not answer")
             self._probe_if_due(node)
 
+        with self._lock:
+            self._bytes_in_flight += size
         try:
             with self._exchange(node, request, timeout, watch) as response:
+                if size >= CROWDED_BYTES and time.monotonic() - started < PROBE_INTERVAL_SECONDS:
+                    self._doublings = 0
                 yield response
         except Silent:
             self._suspects.add(node)
-            if (
-                len(request.body) > LARGE_BODY_BYTES
-                and time.monotonic() - started < PROBE_TIMEOUT_SECONDS
-            ):
+            if size > LARGE_BODY_BYTES and time.monotonic() - started < PROBE_TIMEOUT_SECONDS:
                 self._raise_if_refused(node)
             raise
+        finally:
+            with self._lock:
+                self._bytes_in_flight -= size
 
     def ask(self, node: Node, path: str, seconds: float) -> Any:
         """Asks one node, once, and waits this long for it."""
@@ -175,12 +206,44 @@ class Nodes:
     def _exchange(
         self, node: Node, request: Request, timeout: float, watch: Watch
     ) -> Iterator[Response]:
+        try:
+            with self._exchange_with_anyone(node, request, timeout, watch) as response:
+                yield response
+        except WrongCluster as problem:
+            # A stranger may have taken the address of a node that is down.
+            if self._find_own_node():
+                raise Silent(problem.message) from None
+            raise
+
+    def _find_own_node(self) -> bool:
+        """Says whether any node of this cluster answers, or has done so before."""
+
+        def probe(node: Node) -> None:
+            request, seconds = Request("GET", "/v1/health"), PROBE_TIMEOUT_SECONDS
+            watch = _silence_limit(node, seconds)
+            if not self._is_found:
+                with suppress(Problem), self._exchange_with_anyone(node, request, seconds, watch):
+                    pass
+
+        if not self._is_found:
+            with ThreadPoolExecutor(PROBES_MAX) as threads:
+                list(threads.map(probe, self.map_cache.nodes))
+        return self._is_found
+
+    @contextmanager
+    def _exchange_with_anyone(
+        self, node: Node, request: Request, timeout: float, watch: Watch
+    ) -> Iterator[Response]:
         headers = {"Waypoint-Cluster": self._directory.id, "Waypoint-Timeout": f"{timeout:.3f}"}
-        connection = self._pool.take(node) or Connection(self._directory, node)
+        connection = self._pool.take(node) or Connection(
+            self._directory, node, self._probe_timeout()
+        )
         try:
             connection.watch(watch)
             head = connection.request(request.method, request.path, request.body, headers)
             connection.watch(_silence_limit(node, SILENCE_SECONDS_MAX))
+            if head.status != HTTPStatus.MISDIRECTED_REQUEST:
+                self._is_found = True
             self._suspects.discard(node)
             self._catch_up(node, head.getheader("Waypoint-Map", ""))
             response = Response(node, connection)
@@ -207,6 +270,10 @@ class Nodes:
             if not is_transient(problem):
                 raise problem from None
 
+    def _probe_timeout(self) -> float:
+        doublings = self._doublings if self._bytes_in_flight >= CROWDED_BYTES else 0
+        return PROBE_TIMEOUT_SECONDS * (1 << min(doublings, PROBE_DOUBLINGS_MAX))
+
     def _probe_if_due(self, node: Node) -> None:
         with self._lock:
             since = time.monotonic() - self._probed_at.get(node, float("-inf"))
@@ -217,7 +284,7 @@ class Nodes:
 
     def _probe(self, node: Node) -> None:
         with suppress(Problem):
-            self.ask(node, "/v1/health", PROBE_TIMEOUT_SECONDS)
+            self.ask(node, "/v1/health", self._probe_timeout())
         with self._lock:
             self._probed_at[node] = time.monotonic()
             self._probing.remove(node)

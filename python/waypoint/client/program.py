@@ -1,9 +1,13 @@
 """A program's files, and which nodes have been given them.
 
-The client has no compiler, so it sends source. A node keeps an upload only for a while, and may
+The client has no compiler, so it sends source. It guesses which files the program imports, and names
+the others. If the node's build needs one of those, the node asks for it.
+
+A node keeps an upload only for a while, and may
 lose it in a restart, so it is sent again whenever a node says `unknown_program`.
 """
 
+import base64
 import io
 import os
 import threading
@@ -13,20 +17,88 @@ from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 from types import ModuleType
+from typing import Any
 
 from .directory import Node
-from .errors import Invalid
+from .errors import Invalid, Silent
 from .nodes import Nodes, Request
 from .route import Route
 from .values import dump
 
 
+# A node may take this long to run a program's top level.
+BUILD_TIMEOUT_SECONDS = 30.0
+# A node refuses a larger file in any case.
+FILE_BYTES_MAX = 24 << 20
+
+
+class _Directory:
+    """A directory in which imports are looked for. It is read only as far as nodes ask for it."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path.absolute()
+        self._contents: dict[str, str] = {}
+        # The path of a directory ends with a slash.
+        self._unsent: set[str] = set()
+        self._lock = threading.Lock()
+        self._list("")
+
+    def describe(self) -> dict[str, object]:
+        with self._lock:
+            return {"contents": dict(self._contents), "unsent": sorted(self._unsent)}
+
+    def fetch(self, wanted: list[str]) -> None:
+        with self._lock:
+            # Only paths that were offered are read, whatever the node asks for.
+            for path in self._unsent.intersection(wanted):
+                if path.endswith("/"):
+                    self._list(path)
+                else:
+                    self._contents[path] = self._encode(path)
+                self._unsent.remove(path)
+
+    def _encode(self, path: str) -> str:
+        try:
+            with open(self._path / path, "rb") as file:
+                return base64.b64encode(file.read(FILE_BYTES_MAX)).decode()
+        except OSError as error:
+            raise Invalid(f"cannot read {self._path / path}: {error.strerror}") from None
+
+    def _list(self, prefix: str) -> None:
+        names: list[str] = []
+        with suppress(OSError):
+            names = os.listdir(self._path / prefix)
+        # A name that is not UTF-8 has surrogates, which are not printable.
+        for path in (prefix + name for name in names if name.isprintable()):
+            if os.path.isdir(self._path / path):
+                self._unsent.add(f"{path}/")
+            elif os.path.isfile(self._path / path):
+                self._unsent.add(path)
+
+
+def _installed() -> list[Path]:
+    """The active virtual environment's `site-packages`, and what its `.pth` files add."""
+    environment = os.environ.get("VIRTUAL_ENV")
+    directories: list[Path] = []
+    for packages in sorted(Path(environment).glob("lib/*/site-packages")) if environment else []:
+        directories.append(packages)
+        for file in sorted(packages.glob("*.pth")):
+            with suppress(OSError, ValueError):
+                directories += [packages / line for line in file.read_text().splitlines() if line]
+    return list(filter(os.path.isdir, directories))
+
+
 class Program:
-    """The source of a program, by file name. Later changes to the files do not affect it."""
+    """The source of a program, by file name. Later changes to those files do not affect it.
+
+    A file that only the build finds, such as a package's data, is read at the first launch.
+    """
 
     def __init__(self, main: str, files: Mapping[str, str]) -> None:
         self.main = main
         self.files = dict(files)
+        self._beside: _Directory | None = None
+        self._import_paths = [_Directory(path) for path in _installed()]
 
     @classmethod
     def from_source(cls, source: str, name: str = "agent.py") -> "Program":
@@ -46,8 +118,24 @@ class Program:
                 for name in filter(str.isidentifier, _imports(files[relative])):
                     wanted.extend(filter(Path.is_file, [main.with_name(f"{name}.py")]))
                     if (main.with_name(name) / "__init__.py").is_file():
-                        wanted.extend(main.with_name(name).rglob("*.py"))
-        return cls(main.name, files)
+                        wanted.extend(filter(Path.is_file, main.with_name(name).rglob("*.py")))
+        program = cls(main.name, files)
+        program._beside = _Directory(main.parent)
+        return program
+
+    def _request(self) -> Request:
+        fields = {
+            "main": self.main,
+            "files": self.files,
+            "beside": self._beside.describe() if self._beside else {},
+            "import_paths": [directory.describe() for directory in self._import_paths],
+        }
+        return Request("POST", "/v1/sources", dump(fields))
+
+    def _fetch(self, wanted: list[list[str]]) -> None:
+        for directory, paths in zip([self._beside, *self._import_paths], wanted):
+            if directory is not None:
+                directory.fetch(paths)
 
 
 ProgramLike = Program | str | os.PathLike[str] | ModuleType
@@ -105,30 +193,43 @@ class Upload:
     """A program that a node has accepted. Threads may share it."""
 
     def __init__(self, nodes: Nodes, program: Program) -> None:
-        body = dump({"main": program.main, "files": program.files})
-        self._request = Request("POST", "/v1/sources", body)
-        node, uploaded = Route(nodes).call_somewhere(self._request)
+        self._program = program
+        self._route = Route(
+            nodes, first_timeout=BUILD_TIMEOUT_SECONDS, timeout_max=BUILD_TIMEOUT_SECONDS
+        )
+        while True:
+            node, uploaded = self._route.call_somewhere(program._request())
+            if "wanted" not in uploaded:
+                break
+            program._fetch(uploaded["wanted"])
         if not uploaded["has_main"]:
             raise Invalid(f"{program.main} has no `main` for an agent to start in", "define one")
         # By node, since two releases may build the same source differently.
         self._names: dict[Node, str] = {node: uploaded["program"]}
         self._turns: dict[Node, threading.Lock] = {}
 
-    def name_at(self, node: Node, route: Route) -> str:
+    def name_at(self, node: Node) -> str:
         """Uploads it, unless the node has it. Threads that come meanwhile share the upload."""
         turn = self._turns.setdefault(node, threading.Lock())
-        # Not for long, or each thread in the queue would time out in turn at a frozen node.
-        has_turn = turn.acquire(timeout=1)
+        while not turn.acquire(timeout=1):
+            # Otherwise each thread in the queue would time out in turn at a frozen node.
+            if not self._route.nodes.seems_alive(node):
+                raise Silent(f"{node.name} did not take the program")
         try:
-            name = self._names.get(node)
-            if name is None:
-                timeout = route.timeout(self._request)
-                with route.nodes.send(node, self._request, timeout) as response:
-                    name = self._names[node] = str(response.whole()["program"])
+            while (name := self._names.get(node)) is None:
+                uploaded = self._send(node)
+                if "wanted" in uploaded:
+                    self._program._fetch(uploaded["wanted"])
+                else:
+                    self._names[node] = str(uploaded["program"])
             return name
         finally:
-            if has_turn:
-                turn.release()
+            turn.release()
+
+    def _send(self, node: Node) -> Any:
+        request = self._program._request()
+        with self._route.nodes.send(node, request, self._route.timeout(request)) as response:
+            return response.whole()
 
     def note_unknown_at(self, node: Node) -> None:
         self._names.pop(node, None)

@@ -7,32 +7,90 @@ the items before it stand. Values pass exactly: key order, big integers, and `1`
 import json
 import re
 from itertools import accumulate
+from typing import Any
 from urllib.parse import quote
 
 from .errors import Invalid, TooLarge
 
 NAME_BYTES_MAX = 256
 VALUE_BYTES_MAX = 33 << 20
-DEPTH_MAX = 200
+BODY_BYTES_MAX = 40 << 20
+ARGUMENTS_DEPTH_MAX = 200
+ROW_DEPTH_MAX = 998
 
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
 _STRING_OR_BRACKET = re.compile(rb'"[^"\\]*(?:\\.[^"\\]*)*"|([][{}])')
 
+_TOKEN = re.compile(rb'"[^"\\]*(?:\\.[^"\\]*)*"|[][{}]|[^][{}",:\s]+')
+
 
 def dump(value: object) -> bytes:
     try:
-        return _ENCODER.encode(value).encode()
+        try:
+            return _ENCODER.encode(value).encode()
+        except RecursionError:
+            return _dump_deep(value).encode()
     except (TypeError, ValueError, RecursionError) as error:
         raise Invalid(f"a value cannot be JSON ({error})", "correct it") from None
 
 
-def encode(value: object) -> bytes:
+def parse(text: bytes) -> Any:
+    """Like `json.loads`, but the depth of the caller's stack does not limit that of the value."""
+    try:
+        return json.loads(text)
+    except RecursionError:
+        return _parse_deep(text)
+
+
+def _parse_deep(text: bytes) -> Any:
+    # The items of each container that is open. Those of a dict are its keys and values in turn.
+    stack: list[list[Any]] = [[]]
+    for token in _TOKEN.findall(text):
+        if token in (b"[", b"{"):
+            stack.append([])
+        elif token in (b"]", b"}"):
+            items = stack.pop()
+            stack[-1].append(items if token == b"]" else dict(zip(items[::2], items[1::2])))
+        else:
+            stack[-1].append(json.loads(token))
+    [[value]] = stack
+    return value
+
+
+def _dump_deep(value: object) -> str:
+    parts: list[str] = []
+    # Last first: some text, and then perhaps a value with its depth.
+    waiting: list[tuple[str, tuple[object, int] | None]] = [("", (value, 0))]
+    while waiting:
+        text, then = waiting.pop()
+        parts.append(text)
+        if then is None:
+            continue
+        item, depth = then
+        if isinstance(item, dict):
+            keys = [_ENCODER.encode({key: 0})[1:-2] for key in item]
+            brackets, entries = "{}", list(zip(keys, item.values()))
+        elif isinstance(item, list | tuple):
+            brackets, entries = "[]", [("", each) for each in item]
+        else:
+            parts.append(_ENCODER.encode(item))
+            continue
+        if depth == ROW_DEPTH_MAX:
+            raise ValueError(f"it is nested over {ROW_DEPTH_MAX} deep")
+        parts.append(brackets[0])
+        waiting.append((brackets[1], None))
+        for at, (key, each) in reversed(list(enumerate(entries))):
+            waiting.append((f",{key}" if at else key, (each, depth + 1)))
+    return "".join(parts)
+
+
+def encode(value: object, depth_max: int = ROW_DEPTH_MAX) -> bytes:
     """A row's value, or a launch's arguments."""
     text = dump(value)
     if len(text) > VALUE_BYTES_MAX:
         raise TooLarge(f"a value may have {VALUE_BYTES_MAX} bytes at most, not {len(text)}")
-    if text.count(b"[") + text.count(b"{") > DEPTH_MAX and _depth(text) > DEPTH_MAX:
-        raise Invalid(f"a value may be nested {DEPTH_MAX} deep at most")
+    if text.count(b"[") + text.count(b"{") > depth_max and _depth(text) > depth_max:
+        raise Invalid(f"a value may be nested {depth_max} deep at most")
     return text
 
 

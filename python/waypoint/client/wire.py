@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
-from .directory import Directory, Node
+from .directory import Directory, Node, is_loopback
 from .errors import Silent, WrongCluster
 
 TICK_SECONDS = 0.25
@@ -66,14 +66,16 @@ class _Reader(io.RawIOBase):
 
 
 class Connection:
-    def __init__(self, directory: Directory, node: Node) -> None:
+    def __init__(self, directory: Directory, node: Node, timeout: float) -> None:
+        """`timeout` is for the handshake."""
         self._http = http.client.HTTPConnection(node.address, timeout=CONNECT_TIMEOUT_SECONDS)
-        tls = directory.tls if node.uses_tls else None
+        # Even on loopback, any user may listen on the port of a node that is down. Every node's
+        # certificate names `localhost`, which stands for all the loopback addresses.
+        tls, name = directory.tls, "localhost" if is_loopback(self._http.host) else self._http.host
         with _as_silence(node):
             self._http.connect()
-            plain = self._http.sock
-            if tls:
-                plain = tls.wrap_socket(plain, server_hostname=self._http.host)
+            self._http.sock.settimeout(timeout)
+            plain = tls.wrap_socket(self._http.sock, server_hostname=name)
         self._node = node
         self._authorization = {"Authorization": f"Bearer {directory.token}"}
         self._socket = self._http.sock = _WatchedSocket(plain)

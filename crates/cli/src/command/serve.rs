@@ -43,6 +43,7 @@ impl Serve {
             Format::Text => LogFormat::Text,
             Format::Json => LogFormat::Json,
         };
+        waypoint_server::keep_files_private();
         let _logging = waypoint_server::start_logging(format, self.log_level);
         match waypoint_server::serve(&self.directory, &self.node, &data, crate::RELEASE) {
             // Whatever collects the log expects JSON on every line, and most of all on the last.

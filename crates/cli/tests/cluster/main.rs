@@ -32,6 +32,7 @@ mod retire;
 mod scripts;
 mod stale_maps;
 mod storm;
+mod strangers;
 mod tables;
 mod tokens;
 mod upgrade;

@@ -244,7 +244,9 @@ fn table(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         (Some("get"), &[key]) => TableOperation::Get { key: machine.string(key)? },
         (Some("delete"), &[key]) => TableOperation::Delete { key: machine.string(key)? },
         (Some("put"), &[key, value]) => {
-            TableOperation::Put { key: machine.string(key)?, value: json::encode(machine, value)? }
+            let (key, value) = (machine.string(key)?, json::encode(machine, value)?);
+            check_row(&key, &value)?;
+            TableOperation::Put { key, value }
         }
         (Some("add"), &[key, amount]) => TableOperation::Add {
             key: machine.string(key)?,
@@ -258,6 +260,33 @@ fn table(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         true => Request::Table { name, operation },
         false => Request::RemoteTable { place: machine.string(place)?, name, operation },
     })
+}
+
+/// Refuses a row that could not be scanned, or dumped and loaded again.
+fn check_row(key: &str, json: &str) -> Result<()> {
+    const BYTES_MAX: usize = 33 << 20;
+    /// JSON may be nested 1,000 deep, and a scan adds two levels.
+    const NESTING_MAX: usize = 998;
+    // A byte of the key can take six when it is escaped.
+    if 6 * key.len() + json.len() > BYTES_MAX {
+        return Err(value_error("a row may have 33 MiB at most: split it into several"));
+    }
+    let (mut depth, mut is_in_string, mut bytes) = (0, false, json.bytes());
+    while json.len() > 2 * NESTING_MAX
+        && let Some(byte) = bytes.next()
+    {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_in_string = !is_in_string,
+            b'[' | b'{' if !is_in_string && depth == NESTING_MAX => {
+                return Err(value_error(format!("a row may be nested {NESTING_MAX} deep at most")));
+            }
+            b'[' | b'{' if !is_in_string => depth += 1,
+            b']' | b'}' if !is_in_string => depth -= 1,
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 fn scan(

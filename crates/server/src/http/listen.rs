@@ -1,4 +1,4 @@
-//! Accepts clients' connections: plain on loopback, and over TLS everywhere else.
+//! Accepts clients' connections: over TLS, and on loopback also plain.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +27,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection that sends no request for this long is closed. TCP keepalive starts after the same
 /// time.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The first byte that a client of TLS sends.
+const TLS_HANDSHAKE: u8 = 22;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// The API, with its port open.
@@ -34,13 +36,19 @@ pub struct Api {
     listener: TcpListener,
     cluster: ClusterId,
     token: Token,
-    tls: Option<TlsAcceptor>,
+    tls: Tls,
+}
+
+#[derive(Clone)]
+struct Tls {
+    acceptor: TlsAcceptor,
+    is_required: bool,
 }
 
 impl Api {
     pub fn bind(cluster: &Cluster, me: NodeId) -> Result<Api, ServeError> {
-        let tls = cluster.http_uses_tls(me).then(|| cluster.http_server_tls(me)).transpose()?;
-        let tls = tls.map(|config| TlsAcceptor::from(Arc::new(config)));
+        let acceptor = TlsAcceptor::from(Arc::new(cluster.http_server_tls(me)?));
+        let tls = Tls { acceptor, is_required: cluster.http_uses_tls(me) };
         let address = cluster.http_listen_address(me)?;
         let listener =
             listen(address).map_err(|source| ServeError::HttpPort { address, source })?;
@@ -70,12 +78,16 @@ impl Api {
     }
 }
 
-async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, router: Router) {
+async fn greet(socket: TcpStream, tls: Tls, router: Router) {
     // These fail only for a connection that has already gone.
     let _ = socket.set_nodelay(true);
     let _ = SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_TIMEOUT));
-    let Some(tls) = tls else { return converse(socket, router).await };
-    match timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
+    let mut first = [0];
+    let Ok(Ok(_)) = timeout(IDLE_TIMEOUT, socket.peek(&mut first)).await else { return };
+    if !tls.is_required && first != [TLS_HANDSHAKE] {
+        return converse(socket, router).await;
+    }
+    match timeout(HANDSHAKE_TIMEOUT, tls.acceptor.accept(socket)).await {
         Ok(Ok(stream)) => converse(stream, router).await,
         Ok(Err(error)) => tracing::debug!("a client's handshake failed: {error}"),
         Err(_) => tracing::debug!("a client's handshake timed out"),

@@ -1,12 +1,15 @@
 //! Uploads a program to this node, compiled or as source. Other nodes fetch it when they need it.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 
 use axum::body::Bytes;
 use axum::extract::Path;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use waypoint_api::{Code, Problem, SourceFiles, Upload, Uploaded, check_name};
-use waypoint_compiler::Sources;
+use waypoint_api::{
+    Code, Compiled, Problem, SourceDirectory, SourceFiles, Upload, Uploaded, check_name,
+};
+use waypoint_compiler::{SentDirectory, Sources};
 use waypoint_machine::{Budget, Manifest, Module, Program, ProgramHash};
 use waypoint_node::{Request, Response};
 use waypoint_place::unmetered_time;
@@ -50,31 +53,54 @@ pub async fn upload(call: Call, mut payload: Payload) -> Answered {
     responses((status = OK, body = Uploaded)))]
 pub async fn compile(call: Call, Path(file): Path<String>, payload: Payload) -> Answered {
     check_name("a file's name", &file)?;
-    build(&call, payload.bytes.len(), move || {
+    let modules = build(&call, payload.bytes.len(), move || {
         let source = str::from_utf8(&payload.bytes).map_err(invalid)?;
         Ok(Sources::single(&file, source))
-    })
-    .await
+    });
+    store(&call, modules.await?).await
 }
 
 /// Compile a program of several files, and run their top levels.
 ///
 /// The node keeps it for a minute after its last use.
 #[utoipa::path(post, path = "/v1/sources", operation_id = "compile_sources",
-    tag = "programs", request_body = SourceFiles, responses((status = OK, body = Uploaded)))]
+    tag = "programs", request_body = SourceFiles, responses((status = OK, body = Compiled)))]
 pub async fn compile_files(call: Call, mut payload: Payload) -> Answered {
     let size = payload.bytes.len();
-    let SourceFiles { main, files } = payload.parse().await?;
+    let SourceFiles { main, files, beside, import_paths } = payload.parse().await?;
     check_count("files", files.len())?;
     files.keys().chain([&main]).try_for_each(|file| check_name("a file's name", file))?;
-    build(&call, size, move || Ok(Sources::in_memory(&main, files))).await
+    check_count("import paths", import_paths.len())?;
+    let receiving = in_proportion(size, move || {
+        let others = import_paths.into_iter().map(|other| receive(BTreeMap::new(), other));
+        std::iter::once(receive(files, beside)).chain(others).collect()
+    });
+    let directories: Vec<SentDirectory> = receiving.await?;
+    let sources = Sources::sent(&main, directories[0].clone(), &directories[1..]);
+    let modules = build(&call, size, move || Ok(sources)).await;
+    let wanted: Vec<Vec<String>> = directories.iter().map(SentDirectory::wanted).collect();
+    if wanted.iter().any(|paths| !paths.is_empty()) {
+        return Ok(json(&Compiled::Incomplete { wanted }));
+    }
+    store(&call, modules?).await
+}
+
+fn receive(
+    texts: BTreeMap<String, String>,
+    SourceDirectory { contents, unsent }: SourceDirectory,
+) -> Result<SentDirectory, Problem> {
+    let texts = texts.into_iter().map(|(path, text)| Ok((path, text.into_bytes())));
+    let decode =
+        |(path, text)| Ok((path, BASE64_STANDARD.decode::<String>(text).map_err(invalid)?));
+    let files = contents.into_iter().map(decode).chain(texts).collect::<Result<_, Problem>>()?;
+    Ok(SentDirectory::new(files, unsent.into_iter().collect()))
 }
 
 async fn build(
     call: &Call,
     size_bytes: usize,
     sources: impl FnOnce() -> Result<Sources, Problem> + Send + 'static,
-) -> Answered {
+) -> Result<Vec<Module>, Problem> {
     let turn = call.gateway.compiler.clone().acquire_owned().await;
     let caller = call.caller.clone();
     let built = on_a_thread(move || {
@@ -84,7 +110,7 @@ async fn build(
         try_in_isolation(&caller, size_bytes, || build().map(|it| Program::link(&it.modules)))?;
         build().map_err(invalid)
     });
-    store(call, built.await?.modules).await
+    Ok(built.await?.modules)
 }
 
 /// Tries the work in a child process, and refuses the program if it hangs or crashes there.

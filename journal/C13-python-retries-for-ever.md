@@ -1,0 +1,13 @@
+# C13. The Python client retried for ever on a slow top level, and on a body that was too large.
+
+**How it showed.** Both calls went on blaming the nodes of a healthy cluster.
+
+**Cause.** An upload was abandoned after 9 s, however often that had happened. A node closes the connection on a body over 40 MiB, so the client never
+read the refusal.
+
+**Fix.** An upload is given a minute, and every timeout at a node that answers its probes doubles the time that is allowed. Both clients check a
+body's size before they send it.
+
+**Test.** `test_a_request_that_is_too_large_is_refused` in `python/tests/test_client.py`, and the case `clients:python-slow-top-level`.
+
+**Cost.** An upload whose connection dies silently is repeated after a minute, and not after 9 s.
