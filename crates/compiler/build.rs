@@ -1,32 +1,24 @@
-//! Bundles the source of CPython's pure-Python modules, from the `rustpython-pylib` crate, into the compiler.
+//! Bundles the source of CPython's pure-Python modules, from `standard/cpython.tar.gz`, into the compiler.
 //!
 //! It writes one file of all the sources, and a sorted index. `standard/README.md` describes the patches.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::fs;
-use std::path::Path;
+use std::{fs, io};
+
+use flate2::read::GzDecoder;
+use tar::Archive;
 
 const PATCHES: &str = "standard/patches";
-/// The earlier release lacks these, or has them as they were in Python 3.10.
-const FROM_LATER_RELEASE: [&str; 3] = ["statistics", "urllib.parse", "zoneinfo"];
+const ARCHIVE: &str = "standard/cpython.tar.gz";
 const HOST_MODULES: &str = include_str!("standard/host.txt");
-const NAMES: &str = include_str!("standard/names.txt");
 
 /// By module: whether it is a package, and its source.
 type Modules = BTreeMap<String, (bool, String)>;
 
 fn main() {
     println!("cargo::rerun-if-changed=standard");
-    let mut modules = Modules::new();
-    gather(Path::new(rustpython_pylib::LIB_PATH), "", &mut modules);
-    let mut later = Modules::new();
-    gather(Path::new(rustpython_pylib_later::LIB_PATH), "", &mut later);
-    modules.extend(
-        later
-            .into_iter()
-            .filter(|(name, _)| FROM_LATER_RELEASE.iter().any(|it| name.starts_with(it))),
-    );
+    let mut modules = unpack().expect("the archive can be read");
     for entry in fs::read_dir(PATCHES).expect("there are patches") {
         let path = entry.expect("a patch can be listed").path();
         let name = path.file_stem().and_then(|stem| stem.to_str()).expect("a patch has a name");
@@ -36,9 +28,6 @@ fn main() {
     let (mut sources, mut index) = (String::new(), String::from("&[\n"));
     for (name, (is_package, source)) in modules {
         let is_within = |package: &str| format!("{name}.").starts_with(&format!("{package}."));
-        if !NAMES.split_whitespace().chain(["_pydatetime", "_pycodecs"]).any(is_within) {
-            continue;
-        }
         let start = sources.len();
         let needs_host = HOST_MODULES.split_whitespace().any(is_within);
         sources += if needs_host { "" } else { &source };
@@ -50,21 +39,17 @@ fn main() {
     fs::write(format!("{out}/index.rs"), index + "]").expect("the index can be written");
 }
 
-fn gather(directory: &Path, package: &str, modules: &mut Modules) {
-    for entry in fs::read_dir(directory).expect("the library can be listed") {
-        let path = entry.expect("the library can be listed").path();
-        let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-        let name = if package.is_empty() { stem.to_string() } else { format!("{package}.{stem}") };
-        if path.is_dir() {
-            gather(&path, &name, modules);
-        } else if path.extension().is_some_and(|it| it == "py") && stem != "__main__" {
-            let source = String::from_utf8_lossy(&fs::read(&path).expect("a module can be read"))
-                .replace("\r\n", "\n");
-            let is_package = stem == "__init__";
-            modules
-                .insert(if is_package { package.to_owned() } else { name }, (is_package, source));
-        }
+fn unpack() -> io::Result<Modules> {
+    let mut modules = Modules::new();
+    for file in Archive::new(GzDecoder::new(fs::File::open(ARCHIVE)?)).entries()? {
+        let file = file?;
+        let path = file.path()?.to_string_lossy().replace('/', ".");
+        let Some(name) = path.strip_suffix(".py") else { continue };
+        let package = name.strip_suffix(".__init__");
+        let module = (package.is_some(), io::read_to_string(file)?);
+        modules.insert(package.unwrap_or(name).to_owned(), module);
     }
+    Ok(modules)
 }
 
 fn patch(name: &str, source: &mut String, patch: &str) {
@@ -91,4 +76,16 @@ fn patch(name: &str, source: &mut String, patch: &str) {
         let end = rest + 1 + last.len() + end.unwrap_or_else(|| panic!("`{name}` lacks:\n{last}"));
         source.replace_range(start..end, &new);
     }
+    let hidden = patch.lines().filter_map(|line| line.strip_prefix('~'));
+    hide(source, &hidden.flat_map(str::split_whitespace).collect::<Vec<_>>());
+}
+
+/// Adds two underscores to each of these names, so that a subclass's own attributes do not meet them.
+fn hide(source: &mut String, names: &[&str]) {
+    let ends_word = |it: char| !it.is_alphanumeric() && it != '_';
+    let rename = |piece: &str| match piece.trim_end_matches(ends_word) {
+        word if names.contains(&word) => format!("{word}__{}", &piece[word.len()..]),
+        _ => piece.to_owned(),
+    };
+    *source = source.split_inclusive(ends_word).map(rename).collect();
 }

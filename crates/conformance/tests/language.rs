@@ -54,9 +54,16 @@ fn oracle_trials() -> Vec<Trial> {
         let name = format!("oracle::random_programs::seed_{seed}");
         trials.push(Trial::test(name, move || compare_random_programs(seed, count)));
     }
-    for (name, script) in
-        [("order_of_sets", "set_order.py"), ("decimals", "decimals.py"), ("objects", "objects.py")]
-    {
+    trials.push(Trial::test("oracle::the_standard_library_is_cpythons", || {
+        python("../../crates/compiler/standard/bundle.py", &["--check".to_owned()])
+    }));
+    let scripts = [
+        ("order_of_sets", "set_order.py"),
+        ("decimals", "decimals.py"),
+        ("objects", "objects.py"),
+        ("dates", "dates.py"),
+    ];
+    for (name, script) in scripts {
         trials.push(Trial::test(format!("oracle::{name}"), move || {
             (first_seed..first_seed + count).try_for_each(|seed| compare_printed(script, seed))
         }));

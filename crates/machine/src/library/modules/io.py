@@ -18,96 +18,110 @@ def _size(size):
 
 class StringIO(TextIOBase):
     __module__ = "_io"
-    line_buffering = closed = False
+    __slots__ = ("_text__", "_position__", "_newline__", "_seen__", "_is_closed__")
+    line_buffering = False
+    closed = property(lambda self: self._is_closed__)
+
+    def __new__(cls, /, *args, **keywords):
+        self = object.__new__(cls)
+        self._text__, self._position__, self._newline__, self._seen__, self._is_closed__ = "", 0, "\n", 0, False
+        return self
 
     def __init__(self, initial_value="", newline="\n"):
         if not isinstance(newline, str | None) or not isinstance(initial_value, str | None):
             raise TypeError("initial_value and newline must be str or None")
         if newline not in (None, "", "\n", "\r", "\r\n"):
             raise ValueError(f"illegal newline value: {newline!r}")
-        self._text, self._position, self._newline, self._seen, self.closed = "", 0, newline, 0, False
+        self._text__, self._position__, self._newline__, self._seen__, self._is_closed__ = "", 0, newline, 0, False
         StringIO.write(self, initial_value or "")
-        self._position = 0
+        self._position__ = 0
 
-    def _open_text(self):
-        if self.closed:
+    def __getstate__(self):
+        return self._open_text__(), self._newline__, self._position__, self.__dict__.copy() or None
+
+    def __setstate__(self, state):
+        self._text__, self._newline__, self._position__ = state[:3]
+        self.__dict__.update(state[3] or {})
+
+    def _open_text__(self):
+        if self._is_closed__:
             raise ValueError("I/O operation on closed file")
-        return self._text
+        return self._text__
 
     def close(self):
-        self._text, self.closed = "", True
+        self._text__, self._is_closed__ = "", True
 
     def flush(self):
         pass
 
     def readable(self):
-        return self._open_text() is not None
+        return self._open_text__() is not None
 
     writable = seekable = readable
 
     def getvalue(self):
-        return self._open_text()
+        return self._open_text__()
 
     @property
     def newlines(self):
-        seen = tuple([each for bit, each in enumerate(("\r", "\n", "\r\n")) if self._seen >> bit & 1])
+        seen = tuple([each for bit, each in enumerate(("\r", "\n", "\r\n")) if self._seen__ >> bit & 1])
         return seen if len(seen) > 1 else seen[0] if seen else None
 
     def write(self, text, /):
         if not isinstance(text, str):
             raise TypeError(f"string argument expected, got {type(text).__name__!r}")
-        old, length, start, text = self._open_text(), len(text), self._position, _plain(text)
-        if not self._newline:
+        old, length, start, text = self._open_text__(), len(text), self._position__, _plain(text)
+        if not self._newline__:
             pairs = text.count("\r\n")
-            self._seen |= (text.count("\r") > pairs) | (text.count("\n") > pairs) << 1 | (pairs > 0) << 2
-            if self._newline is None:
+            self._seen__ |= (text.count("\r") > pairs) | (text.count("\n") > pairs) << 1 | (pairs > 0) << 2
+            if self._newline__ is None:
                 text = text.replace("\r\n", "\n").replace("\r", "\n")
-        elif self._newline != "\n":
-            text = text.replace("\n", self._newline)
-        self._position += len(text)
+        elif self._newline__ != "\n":
+            text = text.replace("\n", self._newline__)
+        self._position__ += len(text)
         if start == len(old):
-            self._text = old + text
+            self._text__ = old + text
         elif text:
-            self._text = old[:start].ljust(start, "\0") + text + old[self._position:]
+            self._text__ = old[:start].ljust(start, "\0") + text + old[self._position__:]
         return length
 
     def read(self, size=-1, /):
-        size, start = _size(size), self._position
-        text = self._open_text()[start:None if size < 0 else start + size]
-        self._position += len(text)
+        size, start = _size(size), self._position__
+        text = self._open_text__()[start:None if size < 0 else start + size]
+        self._position__ += len(text)
         return text
 
     def readline(self, size=-1, /):
-        text, start, newline = self._open_text(), self._position, self._newline or "\n"
+        text, start, newline = self._open_text__(), self._position__, self._newline__ or "\n"
         end = text.find(newline, start)
         end = len(text) if end < 0 else end + len(newline)
-        if self._newline == "" and (early := text.find("\r", start, end)) >= 0:
+        if self._newline__ == "" and (early := text.find("\r", start, end)) >= 0:
             end = early + 1 + text.startswith("\n", early + 1)
         if size != -1 and _size(size) >= 0:
             end = min(end, start + _size(size))
-        self._position = max(start, end)
+        self._position__ = max(start, end)
         return text[start:end]
 
     def tell(self):
-        self._open_text()
-        return self._position
+        self._open_text__()
+        return self._position__
 
     def seek(self, position, whence=0, /):
-        position, length = range(position).stop, len(self._open_text())
+        position, length = range(position).stop, len(self._open_text__())
         if whence not in (0, 1, 2):
             raise ValueError(f"Invalid whence ({whence}, should be 0, 1 or 2)")
         if position < 0 and not whence:
             raise ValueError(f"Negative seek position {position}")
         if position and whence:
             raise OSError("Can't do nonzero cur-relative seeks")
-        self._position = (position, self._position, length)[whence]
-        return self._position
+        self._position__ = (position, self._position__, length)[whence]
+        return self._position__
 
     def truncate(self, size=None, /):
-        size = self._position if size is None else range(size).stop
+        size = self._position__ if size is None else range(size).stop
         if size < 0:
             raise ValueError(f"Negative size value {size}")
-        self._text = self._open_text()[:size]
+        self._text__ = self._open_text__()[:size]
         return size
 
 

@@ -7,27 +7,32 @@ _randbytes = _native("waypoint.randbytes")
 
 class Random:
     # The 624 words and the position in them.
-    _state = None
+    __slots__ = ("_state__",)
+
+    def __new__(cls, /, *args, **keywords):
+        self = object.__new__(cls)
+        object.__setattr__(self, "_state__", None)
+        return self
 
     def __init__(self, seed=None, /):
         Random.seed(self, seed)
 
     def seed(self, seed=None, /):
         if seed is None:
-            self._state = None
+            self._state__ = None
             return
         number = int.__abs__(seed) if isinstance(seed, int) else hash(seed) % 2**64
-        self._state = _seeded(number.to_bytes((number.bit_length() + 31) // 32 * 4 or 4, "little"))
+        self._state__ = _seeded(number.to_bytes((number.bit_length() + 31) // 32 * 4 or 4, "little"))
 
     def random(self):
-        bits = int.from_bytes(_randbytes(8) if self._state is None else _draw(self._state, 2), "little")
+        bits = int.from_bytes(_randbytes(8) if self._state__ is None else _draw(self._state__, 2), "little")
         return ((bits & 0xFFFFFFE0) << 21 | bits >> 38) / 9007199254740992
 
     def getrandbits(self, count, /):
         if (count := range(count).stop) < 0:
             raise ValueError("number of bits must be non-negative")
         words = (count + 31) // 32
-        bits = int.from_bytes(_randbytes(4 * words) if self._state is None else _draw(self._state, words), "little")
+        bits = int.from_bytes(_randbytes(4 * words) if self._state__ is None else _draw(self._state__, words), "little")
         if words < 2:
             return bits >> (32 - count)
         # The last word gives its high bits.
@@ -35,13 +40,13 @@ class Random:
         return bits & (1 << whole) - 1 | bits >> (whole + 32 * words - count) << whole
 
     def getstate(self):
-        if self._state is None:
+        if self._state__ is None:
             Random.seed(self, int.from_bytes(_randbytes(32)))
-        return tuple([int.from_bytes(self._state[at:at + 4], "little") for at in range(0, 2500, 4)])
+        return tuple([int.from_bytes(self._state__[at:at + 4], "little") for at in range(0, 2500, 4)])
 
     def setstate(self, state, /):
         if not isinstance(state, tuple):
             raise TypeError("state vector must be a tuple")
         if len(state) != 625 or not 0 <= range(state[-1]).stop <= 624:
             raise ValueError("state vector is the wrong size" if len(state) != 625 else "invalid state")
-        self._state = bytearray(b"".join([int.to_bytes(word, 8, "little")[:4] for word in state]))
+        self._state__ = bytearray(b"".join([int.to_bytes(word, 8, "little")[:4] for word in state]))

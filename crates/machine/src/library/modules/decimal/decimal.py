@@ -1,6 +1,6 @@
 """Makes CPython's `_pydecimal` fast, and makes it behave as the C module does that CPython really uses.
 
-The end of `_pydecimal` calls these two functions with its classes. The natives are in mod.rs.
+The end of `_pydecimal` calls three of these functions with its classes. The natives are in mod.rs.
 """
 
 import _contextvars
@@ -83,7 +83,7 @@ def _comparison(if_equal, if_greater, if_less):
 
 
 def accelerate(Decimal, Context, Inexact, Rounded, context_variable):
-    Decimal._shared = Context._shared = (Decimal, Inexact, Rounded, _contextvars._current, context_variable)
+    Decimal._shared__ = Context._shared__ = (Decimal, Inexact, Rounded, _contextvars._current, context_variable)
     operators = {"add": _add, "sub": _subtract, "mul": _multiply, "truediv": _divide, "floordiv": _divide_int, "mod": _remainder}
     for name, native in operators.items():
         _replaces(Decimal, f"__{name}__")(_forward(native))
@@ -91,6 +91,7 @@ def accelerate(Decimal, Context, Inexact, Rounded, context_variable):
     _replaces(Decimal, "__pos__")(_unary(_plus))
     _replaces(Decimal, "__neg__")(_unary(_minus))
     _replaces(Decimal, "__eq__")(_comparison(True, False, False))
+    _replaces(Decimal, "__ne__")(_comparison(False, True, True))
     _replaces(Decimal, "__lt__")(_comparison(False, False, True))
     _replaces(Decimal, "__le__")(_comparison(True, False, True))
     _replaces(Decimal, "__gt__")(_comparison(False, True, False))
@@ -107,7 +108,7 @@ def accelerate(Decimal, Context, Inexact, Rounded, context_variable):
     @_replaces(Decimal)
     def __abs__(general):
         def method(self, round=True, context=None):
-            result = (_minus if self._sign else _plus)(self, 0, context) if round else None
+            result = (_minus if self._sign__ else _plus)(self, 0, context) if round else None
             return general(self, round, context) if result is None else result
 
         return method
@@ -149,6 +150,30 @@ def accelerate(Decimal, Context, Inexact, Rounded, context_variable):
             return general(self) if result is None else result
 
         return method
+
+
+def ignore_subclasses(Decimal, plain):
+    """The C module works on a number's value, whatever methods its class has overridden. So each method gets a plain copy."""
+
+    def on_plain_value(general):
+        def method(self, /, *args, **keywords):
+            return general(self if type(self) is Decimal else plain(self), *args, **keywords)
+
+        return method
+
+    # These call no other method, or give the number itself.
+    exempt = "__bool__ __hash__ __reduce__ __copy__ __deepcopy__ conjugate canonical".split()
+    for name, member in _class_table(Decimal).items():
+        if type(member) is type(on_plain_value) and name not in exempt and (name[0] != "_" or name[1] == "_"):
+            _replaces(Decimal, name)(on_plain_value)
+
+    @_replaces(Decimal)
+    def __hash__(general):
+        return lambda self: general(self if Decimal.is_qnan(self) else plain(self))
+
+    Decimal.__ne__ = lambda self, other, context=None: equal if (equal := Decimal.__eq__(self, other)) is NotImplemented else not equal
+    Decimal.__reduce__ = lambda self: (type(self), (Decimal.__str__(self),))
+    Decimal.__copy__ = Decimal.__deepcopy__ = lambda self, memo=None: self
 
 
 def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, getcontext):
@@ -241,12 +266,22 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
     @_replaces(Decimal)
     def __new__(general):
         def method(cls, value, context):
-            if context is not None and not isinstance(context, Context):
+            if not isinstance(context := getcontext() if context is None else context, Context):
                 raise TypeError("optional argument must be a context")
             self = general(cls, value, context)
-            if self._is_special or -2 * _EXPONENT_MAX < self._exp <= _EXPONENT_MAX + 1 - len(self._int):
+            if self._is_special__ or -2 * _EXPONENT_MAX < self._exp__ <= _EXPONENT_MAX + 1 - len(self._int__):
                 return self
-            return (context or getcontext())._raise_error(InvalidOperation)
+            return context._raise_error(InvalidOperation)
+
+        return method
+
+    @_replaces(Decimal)
+    def __format__(general):
+        def method(self, spec):
+            try:
+                return general(self, spec)
+            except ValueError:
+                raise ValueError("invalid format string") from None
 
         return method
 

@@ -41,9 +41,13 @@ pub const NATIVES: &[Native] = &[
 
 /// `Decimal` and `Context` both have this attribute. It is a tuple of `Decimal`, `Inexact` and `Rounded`, then
 /// the list in which `_contextvars` keeps its current context, and the variable for the decimal context.
-const SHARED: Value = Value::name("_shared");
-const FIELDS: [Value; 4] =
-    [Value::name("_sign"), Value::name("_int"), Value::name("_exp"), Value::name("_is_special")];
+const SHARED: Value = Value::name("_shared__");
+const FIELDS: [Value; 4] = [
+    Value::name("_sign__"),
+    Value::name("_int__"),
+    Value::name("_exp__"),
+    Value::name("_is_special__"),
+];
 /// Sums of a few exponents or precisions below this cannot overflow.
 const MAGNITUDE_MAX: i64 = 1 << 60;
 /// Only so many of the first attributes are searched.
@@ -152,10 +156,9 @@ fn rounding(name: &Value) -> Option<Rounding> {
 }
 
 impl Context {
-    /// What `getcontext` would give, if that exists already. It is found through any `Decimal`.
+    /// What `getcontext` would give, if that exists already.
     #[inline]
-    fn current(heap: &Heap, number: Value) -> Option<Value> {
-        let ([], shared) = attributes(heap, number, [])?;
+    fn current(heap: &Heap, shared: Value) -> Option<Value> {
         let &[.., current, variable] = heap.items(shared).ok()? else { return None };
         let Object::Instance(variables) = heap.peek(*heap.items(current).ok()?.first()?)? else {
             return None;
@@ -168,7 +171,8 @@ impl Context {
     /// `None` stands for the current context.
     #[inline]
     fn read(heap: &Heap, context: Value, operands: &[Value]) -> Option<Context> {
-        let current = || operands.iter().find_map(|operand| Context::current(heap, *operand));
+        let current =
+            || operands.iter().find_map(|it| Context::current(heap, attributes(heap, *it, [])?.1));
         let context = if context.is_none() { current()? } else { context };
         use Value as V;
         let names = const {
@@ -366,7 +370,9 @@ pub fn new_decimal(heap: &mut Heap, class: Value, arguments: &[Value]) -> Result
 /// An instance of the class, from a small integer, a finite `Decimal`, or a short string of ASCII digits with no exponent.
 fn parse(heap: &mut Heap, class: Value, value: Value) -> Result<Value> {
     heap.charge(2 * SMALL_FUEL)?;
-    let is_decimal = heap.class(class)?.is_some() && heap.inherited(class, SHARED)?.is_some();
+    // Making the first `Decimal` also makes the current context, which is left to the general method.
+    let shared = heap.class(class)?.and(heap.inherited(class, SHARED)?);
+    let is_decimal = shared.is_some_and(|shared| Context::current(heap, shared).is_some());
     let from_text = || {
         let text =
             heap.str(&value).ok().filter(|text| text.len() <= u128::MAX.ilog10() as usize)?;
@@ -428,8 +434,13 @@ fn format(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         let spec = Spec::parse(text)
             .ok()
             .filter(|it| matches!(it.kind, Some('f' | 'F')) && it.grouping != Some('_'))?;
-        let is_plain =
-            !spec.alternate && !spec.no_negative_zero && !spec.zero_pad && spec.fill_char() != '0';
+        // The C module refuses a `0` before the width if there is an alignment too.
+        let has_zero = text
+            .split('.')
+            .next()?
+            .split(|it: char| !it.is_ascii_digit())
+            .any(|it| it.starts_with('0'));
+        let is_plain = !spec.alternate && !spec.no_negative_zero && !has_zero;
         let number = read::<u128>(heap, value).filter(|_| is_plain)?;
         let places = spec.precision.unwrap_or(number.exponent.min(0).unsigned_abs() as usize);
         let exponent = -i64::try_from(places).ok().filter(|places| *places <= DIGITS_MAX as i64)?;

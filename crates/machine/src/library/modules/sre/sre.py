@@ -2,7 +2,7 @@
 
 __name__ = "re"
 
-MAGIC = 20221023
+MAGIC = 20220615
 CODESIZE = 4
 MAXREPEAT = 2**32 - 1
 MAXGROUPS = 2**30 - 1
@@ -41,11 +41,6 @@ def compile(pattern, flags, code, groups, groupindex, indexgroup):
     # A scanner's pattern is None, and serves both kinds of text.
     self._kind = str if isinstance(pattern, str) else pattern if pattern is None else bytes
     return self
-
-
-def template(pattern, parts):
-    """Literal text alternates with the numbers of groups."""
-    return tuple(parts)
 
 
 def _text(pattern, string):
@@ -99,7 +94,16 @@ def _group_texts(text, marks, default):
 
 
 def _parse_template(pattern, template):
-    return _modules["re"]._compile_template(pattern, _plain(template) if isinstance(template, str) else bytes(template))
+    """Pieces of text, with the number of a group between each two."""
+    template = _plain(template) if isinstance(template, str) else bytes(template)
+    groups, literals = _modules["re"]._compile_repl(template, pattern)
+    parts, groups = [template[:0]], dict(groups)
+    for at, literal in enumerate(literals):
+        if literal is None:
+            parts += groups[at], template[:0]
+        else:
+            parts[-1] = literal
+    return parts
 
 
 def _expand(parts, text, marks):
