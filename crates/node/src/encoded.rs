@@ -114,6 +114,7 @@ mod tests {
         let (removed, timestamps, routed) = Default::default();
         Packet {
             envelope: None,
+            wall_clock: None,
             map_version: 1,
             directory_version: 0,
             removed,

@@ -105,6 +105,13 @@ impl Job {
     }
 }
 
+impl JobDone {
+    /// How many rows the node will have to write at once, if this is a step.
+    pub fn rows_written(&self) -> usize {
+        if let Done::Stepped(_, stepped) = &self.0 { stepped.rows_written() } else { 0 }
+    }
+}
+
 impl fmt::Debug for Job {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.0 {

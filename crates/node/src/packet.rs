@@ -46,6 +46,9 @@ pub struct Packet {
     pub(crate) directory_version: u64,
     /// Nodes that have been removed, though that map does not say so yet.
     pub(crate) removed: Vec<NodeId>,
+    /// The sender's time of day, for `place/src/leader/clock.rs`. Only a packet with an envelope and
+    /// items has it, so that one ping is the same as the next.
+    pub(crate) wall_clock: Option<Timestamp>,
     /// Present only with routed items.
     pub(crate) timestamps: Option<Timestamps>,
     pub(crate) items: Vec<Item>,

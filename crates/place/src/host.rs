@@ -21,6 +21,8 @@ use crate::message::Message;
 pub struct Context<'a> {
     pub now: Moment,
     pub wall_clock: Timestamp,
+    /// The earliest and the latest time of day at the other nodes that this one has heard from.
+    pub wall_clocks_heard: Option<[Timestamp; 2]>,
     pub directory: &'a Arc<Directory>,
     pub map_freshness: MapFreshness,
     /// Must contain every program that the place's state refers to, and the programs of every message

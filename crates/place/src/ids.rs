@@ -53,6 +53,13 @@ impl LaunchKey {
         owner_of(&self.batch)
     }
 
+    /// Whose share of the node the launch uses: its owner's, or for the operator its batch's. An owner
+    /// can make any number of batches, and must gain nothing by that.
+    pub fn tenant(&self) -> &str {
+        let owner = self.batch.split_once('/').filter(|_| self.batch.starts_with('@'));
+        owner.map_or(&self.batch, |(owner, _)| &self.batch[..=owner.len()])
+    }
+
     pub fn registrar(&self, registrars: u32) -> PlaceId {
         let mut hasher = blake3::Hasher::new();
         hasher.update(self.batch.as_bytes()).update(&[0xff]).update(self.id.as_bytes());

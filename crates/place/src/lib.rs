@@ -23,6 +23,7 @@ mod command;
 mod delta;
 mod directory;
 mod encoding;
+mod footprint;
 mod hints;
 mod home;
 mod host;

@@ -66,6 +66,13 @@ pub struct RemoteScan {
     pub operation: TableOperation,
 }
 
+impl Stepped {
+    pub fn rows_written(&self) -> usize {
+        let Done::Agent(stepped) = &self.done else { return 0 };
+        stepped.result.as_ref().map_or(0, |(effects, _)| effects.writes.len())
+    }
+}
+
 impl Step {
     /// The arguments for [`Backstop::watch`](crate::Backstop::watch), if the work runs or decodes an
     /// owner's code.

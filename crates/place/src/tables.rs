@@ -26,6 +26,9 @@ pub struct Tables {
     /// it.
     #[serde(skip)]
     version: u64,
+    /// The version at each table's last change.
+    #[serde(skip)]
+    changed_at: OrdMap<Name, u64>,
 }
 
 impl PartialEq for Tables {
@@ -44,8 +47,9 @@ pub struct Write {
 
 impl Tables {
     pub fn create(&mut self, name: Name) {
-        self.tables.entry(name).or_default();
+        self.tables.entry(name.clone()).or_default();
         self.version += 1;
+        self.changed_at.insert(name, self.version);
     }
 
     pub fn exists(&self, name: &str) -> bool {
@@ -54,6 +58,10 @@ impl Tables {
 
     pub fn version(&self) -> u64 {
         self.version
+    }
+
+    pub fn has_changed_since(&self, table: &str, version: u64) -> bool {
+        self.changed_at.get(table).is_some_and(|changed_at| *changed_at > version)
     }
 
     pub fn rows(&self) -> u64 {
@@ -92,6 +100,7 @@ impl Tables {
         let Some(rows) = self.tables.get_mut(&table) else { return };
         rows.set(key, value);
         self.version += 1;
+        self.changed_at.insert(table, self.version);
     }
 }
 

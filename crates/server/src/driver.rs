@@ -22,6 +22,7 @@ use crate::backstop::Supervisor;
 use crate::clock::Clock;
 use crate::data_directory;
 use crate::inbox::{Inbox, Input};
+use crate::keepalive::{self, Keepalive};
 use crate::log::LogWriter;
 use crate::logging::{self, EventLog};
 use crate::pace::Pace;
@@ -34,6 +35,8 @@ const INPUTS_PER_ADVANCE_MAX: usize = 1024;
 
 /// Long steps run at a lower priority than checkpoints and the threads that keep the node alive.
 const STEP_NICENESS: i32 = 5;
+/// For the owners that have no long step running, while other owners' steps occupy every core.
+const SPARE_STEP_THREADS: usize = 2;
 const CHECKPOINT_NICENESS: i32 = 1;
 const CHECKPOINT_THREADS_MAX: usize = 2;
 
@@ -60,7 +63,12 @@ impl Workers {
         Workers {
             supervisor,
             replicas: Pool::new("replicas", replica_threads, 0),
-            steps: Pool::new("step", step_threads_max, STEP_NICENESS),
+            steps: Pool::with_spare_threads(
+                "step",
+                step_threads_max,
+                SPARE_STEP_THREADS,
+                STEP_NICENESS,
+            ),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
             checkpoints: Pool::new("checkpoint", checkpoint_threads_max, CHECKPOINT_NICENESS),
         }
@@ -80,7 +88,8 @@ impl Workers {
             return self.isolated_steps.run(run);
         }
         let pool = if job.is_step() { &self.steps } else { &self.checkpoints };
-        pool.run(move || inbox.push(Input::JobDone(supervisor.run_watched(job))));
+        let tenant = job.owners_work().map_or("", |(launch, _)| launch.tenant()).to_owned();
+        pool.run_for(tenant, move || inbox.push(Input::JobDone(supervisor.run_watched(job))));
     }
 }
 
@@ -94,6 +103,7 @@ pub struct Driver {
     pub transport: Arc<Transport>,
     pub workers: Workers,
     pub pace: Pace,
+    pub keepalive: Keepalive<waypoint_node::Packet>,
     pub event_log: EventLog,
     pub maps: watch::Sender<Arc<ClusterMap>>,
     pub is_map_confirmed: watch::Sender<bool>,
@@ -156,11 +166,13 @@ impl Driver {
             let deadlines =
                 self.node.next_deadline().into_iter().chain(self.event_log.next_deadline());
             let deadline = deadlines.min().and_then(|moment| self.clock.instant(moment));
+            self.keepalive.end_round();
             std::thread::sleep(self.pace.pause(Instant::now(), deadline));
             self.inbox.take(&mut batch, INPUTS_PER_ADVANCE_MAX, deadline);
             if batch.iter().any(|input| matches!(input, Input::Stop)) {
                 return self.finish();
             }
+            self.keepalive.begin_round(|| self.node.pings());
             self.pace.begin_round(Instant::now(), self.node.commit_time());
             let now = self.clock.now();
             let mut moment = began.moment;
@@ -195,7 +207,12 @@ impl Driver {
             Input::Transport(Event::Unreachable(peer)) => self.node.handle_unreachable(now, peer),
             Input::Synced(number) => self.node.handle_synced(now, number),
             Input::BatchDone(batch) => self.node.handle_batch_done(now, batch),
-            Input::JobDone(done) => self.node.handle_job_done(now, done),
+            Input::JobDone(done) => {
+                if done.rows_written() >= keepalive::ROWS_MIN {
+                    self.keepalive.expect_large_record(self.node.pings());
+                }
+                self.node.handle_job_done(now, done);
+            }
             Input::Request { id, request, responder } => {
                 self.responders.insert(id, responder);
                 self.node.handle_request(now, id, request);
@@ -213,6 +230,9 @@ impl Driver {
     }
 
     fn handle_packet(&mut self, now: Now, from: NodeId, packet: Encoded) {
+        if packet.bodies.iter().any(|body| body.len() >= keepalive::PACKET_BYTES_MIN) {
+            self.keepalive.expect_large_record(self.node.pings());
+        }
         match packet.decode() {
             Ok(packet) => {
                 self.pace.count(from, packet.item_count());

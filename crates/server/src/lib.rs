@@ -25,6 +25,7 @@ mod error;
 mod handle;
 mod http;
 mod inbox;
+mod keepalive;
 mod log;
 mod logging;
 mod memory_limit;

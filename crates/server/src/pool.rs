@@ -1,14 +1,17 @@
 //! A small thread pool for work that would take too long on the node's own thread.
 //!
 //! A thread starts only when there is a task that no idle thread can take, and ends after it has
-//! been idle for a while. So hundreds of quiet nodes on one host have no pool threads at all. Tasks
-//! start in the order of their arrival. The queue has no bound, because the node limits its
-//! outstanding jobs.
+//! been idle for a while. So hundreds of quiet nodes on one host have no pool threads at all. The
+//! queue has no bound, because the node limits its outstanding jobs.
+//!
+//! Each task belongs to a *tenant*. The next to start is the oldest of those whose tenants have the
+//! fewest running. A pool may have a few spare threads for tenants that have none running, so that
+//! one tenant's long tasks do not make the others wait.
 //!
 //! The thread that became idle last is woken first. Its core's caches are the most likely to be still
 //! warm, and the threads that are not needed can end.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,13 +31,16 @@ pub struct Pool {
 struct Shared {
     name: &'static str,
     max_threads: usize,
+    spare_threads: usize,
     niceness: i32,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    tasks: VecDeque<Task>,
+    tasks: VecDeque<(String, Task)>,
+    /// How many tasks each tenant has running, if any.
+    running: BTreeMap<String, usize>,
     threads: usize,
     /// How to wake each idle thread, in the order in which they became idle.
     idle: Vec<Arc<Condvar>>,
@@ -42,19 +48,35 @@ struct State {
 
 impl Pool {
     pub fn new(name: &'static str, max_threads: usize, niceness: i32) -> Pool {
-        let shared = Shared { name, max_threads, niceness, state: Mutex::default() };
+        Pool::with_spare_threads(name, max_threads, 0, niceness)
+    }
+
+    pub fn with_spare_threads(
+        name: &'static str,
+        max_threads: usize,
+        spare_threads: usize,
+        niceness: i32,
+    ) -> Pool {
+        let shared = Shared { name, max_threads, spare_threads, niceness, state: Mutex::default() };
         Pool { shared: Arc::new(shared) }
     }
 
     pub fn run(&self, task: impl FnOnce() + Send + 'static) {
+        self.run_for(String::new(), task);
+    }
+
+    pub fn run_for(&self, tenant: String, task: impl FnOnce() + Send + 'static) {
         let mut state = self.shared.state.lock();
-        state.tasks.push_back(Box::new(task));
+        state.tasks.push_back((tenant, Box::new(task)));
+        if self.shared.next_to_start(&state).is_none() {
+            return;
+        }
         if let Some(idle) = state.idle.pop() {
             drop(state);
             idle.notify_one();
             return;
         }
-        if state.threads == self.shared.max_threads {
+        if state.threads == self.shared.max_threads + self.shared.spare_threads {
             return;
         }
 
@@ -74,23 +96,42 @@ impl Shared {
     fn work(&self) {
         process::lower_thread_priority(self.niceness);
         let woken = Arc::new(Condvar::new());
-        while let Some(task) = self.next_task(&woken) {
+        let mut finished = None;
+        while let Some((tenant, task)) = self.next_task(&woken, finished) {
             task();
+            finished = Some(tenant);
         }
     }
 
-    fn next_task(&self, woken: &Arc<Condvar>) -> Option<Task> {
+    /// The position of the task that may start now, if there is one.
+    fn next_to_start(&self, state: &State) -> Option<usize> {
+        let counts = state.tasks.iter().map(|(tenant, _)| state.running.get(tenant));
+        let (position, count) = counts.enumerate().min_by_key(|(_, count)| *count)?;
+        let has_room = state.running.values().sum::<usize>() < self.max_threads;
+        (has_room || count.is_none()).then_some(position)
+    }
+
+    fn next_task(&self, woken: &Arc<Condvar>, finished: Option<String>) -> Option<(String, Task)> {
         let mut state = self.state.lock();
-        while state.tasks.is_empty() {
-            state.idle.push(Arc::clone(woken));
-            let has_timed_out = woken.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
-            state.idle.retain(|idle| !Arc::ptr_eq(idle, woken));
-            if has_timed_out && state.tasks.is_empty() {
+        if let Some(tenant) = finished {
+            state.running.entry(tenant).and_modify(|count| *count -= 1);
+            state.running.retain(|_, count| *count > 0);
+        }
+        let mut has_timed_out = false;
+        loop {
+            if let Some(position) = self.next_to_start(&state) {
+                let (tenant, task) = state.tasks.remove(position)?;
+                *state.running.entry(tenant.clone()).or_default() += 1;
+                return Some((tenant, task));
+            }
+            if has_timed_out {
                 state.threads -= 1;
                 return None;
             }
+            state.idle.push(Arc::clone(woken));
+            has_timed_out = woken.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
+            state.idle.retain(|idle| !Arc::ptr_eq(idle, woken));
         }
-        state.tasks.pop_front()
     }
 }
 
@@ -99,6 +140,20 @@ mod tests {
     use std::sync::{Barrier, mpsc};
 
     use super::*;
+
+    #[test]
+    fn a_tenant_whose_tasks_fill_the_pool_does_not_hold_up_another() {
+        let pool = Pool::with_spare_threads("test", 2, 1, 0);
+        let gate = Arc::new(Mutex::new(()));
+        let _closed = gate.lock();
+        for _ in 0..10 {
+            let gate = Arc::clone(&gate);
+            pool.run_for("greedy".to_owned(), move || drop(gate.lock()));
+        }
+        let (done, finished) = mpsc::channel();
+        pool.run_for("modest".to_owned(), move || done.send(()).unwrap());
+        finished.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
 
     #[test]
     fn threads_start_as_they_are_needed_and_no_further() {

@@ -21,6 +21,7 @@ use crate::error::ServeError;
 use crate::handle::{NodeHandle, Parts};
 use crate::http::Api;
 use crate::inbox::{Inbox, Input};
+use crate::keepalive::Keepalive;
 use crate::log::LogWriter;
 use crate::logging::EventLog;
 use crate::pace::Pace;
@@ -148,7 +149,12 @@ fn assemble(
     });
     let steps_max = STEP_THREADS_MAX
         .min(crate::memory_limit::steps_max(settings.memory_bytes.unwrap_or(u64::MAX)));
+    let pinger = Arc::clone(&transport);
+    let ping = move |to, packet| {
+        pinger.send(to, waypoint_node::Lane::Control, waypoint_node::Encoded::of(packet))
+    };
     let driver = Driver {
+        keepalive: Keepalive::new(settings.ping_interval, ping),
         removed: Arc::default(),
         maps,
         is_map_confirmed: confirmation,

@@ -127,3 +127,21 @@ fn the_time_for_which_every_node_was_down_counts_and_a_later_jump_does_not() {
         Ok(())
     });
 }
+
+#[test]
+fn no_wait_ends_early_if_every_node_restarts_and_one_clock_is_wrong_before_or_after() {
+    for (before_us, after_us) in [(0, THREE_DAYS_US), (-THREE_DAYS_US, THREE_DAYS_US)] {
+        for node in NODES {
+            require_waits_to_keep_their_length(async |sim| {
+                jump(sim, &[node], before_us);
+                sim.sleep(PHASE).await;
+                NODES.iter().try_for_each(|node| sim.world().stop(*node, Stop::Killed))?;
+                jump(sim, &[node], after_us);
+                NODES.iter().try_for_each(|node| sim.world().start(*node))?;
+                sim.sleep(PHASE).await;
+                jump(sim, &[node], -before_us - after_us);
+                Ok(())
+            });
+        }
+    }
+}

@@ -14,6 +14,7 @@ mod request;
 mod saved;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 
@@ -86,6 +87,11 @@ impl Machine {
     /// Gives the machine the fuel for a new step.
     pub fn refuel(&mut self, fuel: u64) {
         self.heap.fuel = Fuel::new(fuel);
+    }
+
+    /// Makes the machine run out of fuel soon after this flag is set. Call it after [`Machine::refuel`].
+    pub fn stop_when(&mut self, flag: Arc<AtomicBool>) {
+        self.heap.fuel.stop = Some(flag);
     }
 
     /// Pays for work that the host does for the machine. If there is too little, none is left.

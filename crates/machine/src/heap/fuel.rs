@@ -5,7 +5,8 @@
 //! tells a long computation from one that has stopped paying. Slices change nothing that a program sees.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// A few milliseconds of work.
 const SLICE: u64 = 1 << 19;
@@ -32,11 +33,14 @@ pub struct Fuel {
     pub slice: Cell<u64>,
     /// What is left besides that.
     pub rest: Cell<u64>,
+    /// Once the host sets this, from any thread, the fuel ends with the current slice.
+    pub stop: Option<Arc<AtomicBool>>,
 }
 
 impl Fuel {
     pub fn new(fuel: u64) -> Fuel {
-        Fuel { slice: Cell::new(fuel.min(SLICE)), rest: Cell::new(fuel.saturating_sub(SLICE)) }
+        let (slice, rest) = (Cell::new(fuel.min(SLICE)), Cell::new(fuel.saturating_sub(SLICE)));
+        Fuel { slice, rest, stop: None }
     }
 
     pub fn left(&self) -> u64 {
@@ -66,6 +70,7 @@ impl Fuel {
     #[cold]
     fn spend_and_begin_slice(&self, fuel: u64) -> bool {
         let (left, rest) = (self.left().checked_sub(fuel), self.rest.get());
+        let left = left.filter(|_| !self.stop.as_ref().is_some_and(|stop| stop.load(Relaxed)));
         self.swap(&Fuel::new(left.unwrap_or(0)));
         if left.is_some() {
             count_as_spent(rest - self.rest.get());

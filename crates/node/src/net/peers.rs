@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waypoint_map::{ClusterMap, NodeId};
-use waypoint_place::{Moment, Timestamp};
+use waypoint_place::{Moment, SteadyClock, Timestamp};
 
 use super::outbox::{Contents, Outbox};
 use super::overlay::Overlay;
@@ -81,6 +81,8 @@ struct Neighbour {
     is_stopping: bool,
     load_report: LoadReport,
     window: Window,
+    /// Its time of day in the last packet that had it, and when that packet came.
+    wall_clock: Option<(Timestamp, Moment)>,
 }
 
 /// What an envelope revealed about its sender.
@@ -284,6 +286,21 @@ impl Peers {
         News { has_restarted, has_revived, is_for_me }
     }
 
+    pub fn handle_wall_clock(&mut self, now: Moment, from: NodeId, wall_clock: Timestamp) {
+        if let Some(neighbour) = self.neighbours.get_mut(from) {
+            neighbour.wall_clock = Some((wall_clock, now));
+        }
+    }
+
+    /// The earliest and the latest time of day that the neighbours' clocks should be showing.
+    pub fn wall_clocks(&self, now: Moment) -> Option<[Timestamp; 2]> {
+        let heard = || {
+            let readings = self.neighbours().filter_map(|id| self.neighbours.get(id)?.wall_clock);
+            readings.map(|(reading, read_at)| SteadyClock { reading, read_at }.at(now))
+        };
+        Some([heard().min()?, heard().max()?])
+    }
+
     /// Notes an item that came in the sender's own packet, without a path.
     pub fn hear_directly(&mut self, now: Moment, from: NodeId, item: &Item) {
         self.overlay.hear_directly(now, from, item);
@@ -417,7 +434,8 @@ impl Peers {
     }
 
     /// Turns everything that may be sent now into packets, and returns how many packets there are.
-    pub fn flush(&mut self, now: Moment, outputs: &mut VecDeque<Output>) -> u64 {
+    pub fn flush(&mut self, clocks: Now, outputs: &mut VecDeque<Output>) -> u64 {
+        let now = clocks.moment;
         self.overlay.route(now, &mut self.outbox);
         let is_alive =
             |id: &NodeId| self.neighbours.get(*id).is_some_and(|it| it.confirmed_at.is_some());
@@ -435,7 +453,7 @@ impl Peers {
             }
             for lane in Lane::ALL {
                 for contents in packets.take(lane) {
-                    let packet = self.seal(now, to, lane, contents);
+                    let packet = self.seal(clocks, to, lane, contents);
                     outputs.push_back(Output::Send { to, lane, packet });
                 }
             }
@@ -454,34 +472,50 @@ impl Peers {
         })
     }
 
-    fn seal(&mut self, now: Moment, to: NodeId, lane: Lane, contents: Contents) -> Packet {
-        let envelope = self.neighbours.get_mut(to).map(|neighbour| {
-            if lane == Lane::Control {
-                neighbour.control_sent_at = now;
-            }
-            Envelope {
-                sender: self.incarnation,
-                receiver: neighbour.incarnation,
-                is_hearing: neighbour.heard_at.is_some(),
-                is_short_of_disk: self.room != Room::Plenty,
-                account: self.account,
-                is_disk_hung: self.is_disk_hung,
-                is_stopping: self.is_stopping,
-                slowdown: self.slowdown,
-                load_report: self.load_report,
-                appends_sent: if lane == Lane::Normal { neighbour.window.sent } else { 0 },
-                appends_seen: neighbour.window.seen,
-            }
-        });
+    fn seal(&mut self, now: Now, to: NodeId, lane: Lane, contents: Contents) -> Packet {
+        if let Some(neighbour) = self.neighbours.get_mut(to).filter(|_| lane == Lane::Control) {
+            neighbour.control_sent_at = now.moment;
+        }
         let is_timed = lane == Lane::Normal && !contents.routed.is_empty();
+        let empty = self.empty_packet(to, lane);
+        let has_clock = empty.envelope.is_some() && !contents.items.is_empty();
+        Packet {
+            wall_clock: has_clock.then_some(now.wall_clock),
+            timestamps: is_timed.then(|| self.overlay.relays.timestamps_for(now.moment, to)),
+            items: contents.items,
+            routed: contents.routed,
+            ..empty
+        }
+    }
+
+    pub fn pings(&self) -> Vec<(NodeId, Packet)> {
+        let neighbours = self.neighbours().filter(|_| self.room != Room::Full);
+        neighbours.map(|to| (to, self.empty_packet(to, Lane::Control))).collect()
+    }
+
+    fn empty_packet(&self, to: NodeId, lane: Lane) -> Packet {
+        let envelope = self.neighbours.get(to).map(|neighbour| Envelope {
+            sender: self.incarnation,
+            receiver: neighbour.incarnation,
+            is_hearing: neighbour.heard_at.is_some(),
+            is_short_of_disk: self.room != Room::Plenty,
+            account: self.account,
+            is_disk_hung: self.is_disk_hung,
+            is_stopping: self.is_stopping,
+            slowdown: self.slowdown,
+            load_report: self.load_report,
+            appends_sent: if lane == Lane::Normal { neighbour.window.sent } else { 0 },
+            appends_seen: neighbour.window.seen,
+        });
         Packet {
             envelope,
             map_version: self.map_version,
             directory_version: self.directory_version,
             removed: self.removed.clone(),
-            timestamps: is_timed.then(|| self.overlay.relays.timestamps_for(now, to)),
-            items: contents.items,
-            routed: contents.routed,
+            wall_clock: None,
+            timestamps: None,
+            items: Vec::new(),
+            routed: Vec::new(),
         }
     }
 }

@@ -43,7 +43,7 @@ impl Node {
             let (number, writes) = self.writer.issue();
             self.outputs.push(Output::Store { number, writes });
         }
-        self.counters.packets_sent += self.peers.flush(now, &mut self.outputs.for_host);
+        self.counters.packets_sent += self.peers.flush(self.now, &mut self.outputs.for_host);
     }
 
     /// When the host must call `advance` if no input arrives first. The time may be in the past.

@@ -222,6 +222,11 @@ impl Node {
         &self.topology.map
     }
 
+    /// A ping for each neighbour, which the host may send while the node is too busy to do so.
+    pub fn pings(&self) -> Vec<(NodeId, crate::Packet)> {
+        self.peers.pings()
+    }
+
     /// How long the records of the places that it leads have lately taken to commit.
     pub fn commit_time(&self) -> Duration {
         self.health.assessment().commit_time

@@ -36,6 +36,9 @@ impl Node {
         let news = packet.envelope.map_or_else(News::default, |envelope| {
             self.peers.handle_envelope(now.moment, from, envelope)
         });
+        if let Some(wall_clock) = packet.wall_clock {
+            self.peers.handle_wall_clock(now.moment, from, wall_clock);
+        }
         if news.has_restarted {
             self.writer.purge_raft_messages(from);
             self.code.purge_parked_raft_messages(from);

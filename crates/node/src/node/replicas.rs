@@ -24,6 +24,7 @@ impl Node {
             incarnation: self.peers.incarnation(),
             now: self.now.moment,
             wall_clock: self.now.wall_clock,
+            wall_clocks_heard: self.peers.wall_clocks(self.now.moment),
             settings: Arc::clone(&self.settings),
             slowdown: self.peers.slowdown(),
             topology: Arc::clone(&self.topology),

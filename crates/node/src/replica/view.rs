@@ -24,6 +24,7 @@ pub struct View {
     pub incarnation: Incarnation,
     pub now: Moment,
     pub wall_clock: Timestamp,
+    pub wall_clocks_heard: Option<[Timestamp; 2]>,
     pub settings: Arc<Settings>,
     /// The factor by which the timeouts in `settings` have been stretched. See `health/cpu.rs`.
     pub slowdown: u8,
@@ -103,6 +104,7 @@ impl View {
         Context {
             now: self.now,
             wall_clock: self.wall_clock,
+            wall_clocks_heard: self.wall_clocks_heard,
             directory: &self.topology.directory,
             map_freshness: self.map_freshness,
             programs: &self.programs,

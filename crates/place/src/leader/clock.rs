@@ -9,7 +9,10 @@
 //! where the old one was, however long the place has been idle and whatever its wall clock says.
 //!
 //! If all the replicas have restarted, none of them knows the reading. The time of day is then the only
-//! evidence of how long they were down, so the state records the offset between the two clocks.
+//! evidence of how long they were down, so the state records the offset between the two clocks. Any host's
+//! time of day may be wrong, before the restart or after it. So the offset is taken from the latest clock
+//! that the leader has heard of, and the time after a restart from the earliest. As long as one of those
+//! clocks is right each time, a wait may end late, but never early.
 
 use std::time::Duration;
 
@@ -39,20 +42,29 @@ impl SteadyClock {
 pub struct Clock {
     steady: SteadyClock,
     wall: Timestamp,
+    latest_wall: Timestamp,
     /// The steady clock was estimated from the time of day, and the followers have yet to hear of it.
     is_unannounced: bool,
 }
 
+/// The earliest and the latest time of day, at this host and at those that it has heard from.
+fn wall_clocks(Context { wall_clock, wall_clocks_heard, .. }: Context<'_>) -> [Timestamp; 2] {
+    let [earliest, latest] = wall_clocks_heard.unwrap_or([wall_clock; 2]);
+    [earliest.min(wall_clock), latest.max(wall_clock)]
+}
+
 impl Clock {
     pub fn new(committed: &State, heard: Option<SteadyClock>, context: Context<'_>) -> Clock {
+        let [earliest_wall, latest_wall] = wall_clocks(context);
         let by_wall = || {
             let offset = committed.wall_offset_micros.saturating_neg();
-            Timestamp(context.wall_clock.0.saturating_add_signed(offset))
+            Timestamp(earliest_wall.0.saturating_add_signed(offset))
         };
         let reading = heard.map_or_else(by_wall, |heard| heard.at(context.now));
         Clock {
             steady: SteadyClock { reading: reading.max(committed.clock), read_at: context.now },
             wall: context.wall_clock,
+            latest_wall,
             is_unannounced: heard.is_none() && committed.next_alarm().is_some(),
         }
     }
@@ -73,11 +85,12 @@ impl Clock {
     pub fn observe(&mut self, context: Context<'_>) {
         self.steady = SteadyClock { reading: self.steady.at(context.now), read_at: context.now };
         self.wall = context.wall_clock;
+        [_, self.latest_wall] = wall_clocks(context);
     }
 
     /// The change to record, if the two clocks are no longer as far apart as the state says.
     pub fn poll_offset(&mut self, state: &State) -> Option<Change> {
-        let micros = self.wall.0.wrapping_sub(self.now().0) as i64;
+        let micros = self.latest_wall.0.wrapping_sub(self.now().0) as i64;
         let has_changed = micros.abs_diff(state.wall_offset_micros) > UNRECORDED_OFFSET_MAX_MICROS;
         let is_unannounced = std::mem::take(&mut self.is_unannounced);
         (has_changed || is_unannounced).then_some(Change::WallOffset { micros })

@@ -13,8 +13,10 @@ mod command;
 mod confirm;
 mod data_loss;
 mod draft;
+mod fair;
 mod inspect;
 mod launch;
+mod locks;
 mod retire;
 mod room;
 mod scan;
@@ -37,6 +39,7 @@ use self::draft::{Draft, Held};
 use self::inspect::InspectQueue;
 use self::launch::WaitingClients;
 use self::room::Shortage;
+use self::locks::Locks;
 use self::schedule::Scheduler;
 use self::transmit::Transmitter;
 use crate::cancellation::Target;
@@ -70,6 +73,7 @@ pub struct Leader {
     shortage: Shortage,
     admission: Admission,
     scheduler: Scheduler,
+    locks: Locks,
     unconfirmed: Unconfirmed,
     waiting_clients: WaitingClients,
     announcer: Announcer,
@@ -118,7 +122,8 @@ impl Leader {
             put_off: PutOff::default(),
             shortage: Shortage::default(),
             admission: Admission::default(),
-            scheduler: Scheduler::new(committed, seed),
+            scheduler: Scheduler::new(committed, seed, context.now),
+            locks: Locks::default(),
             unconfirmed: Unconfirmed::default(),
             waiting_clients: WaitingClients::default(),
             announcer: Announcer::default(),
@@ -155,7 +160,7 @@ impl Leader {
     /// the node and cause each other to be refused for ever.
     pub fn agents_under_way(&self) -> usize {
         let arrivals = self.queued_offers.len() - self.queued_launches;
-        let to_run = self.scheduler.len() + arrivals;
+        let to_run = self.scheduler.len() + self.locks.len() + arrivals;
         to_run + self.draft.starting_agents() + self.transmitter.queueing_agents()
     }
 
@@ -247,6 +252,7 @@ impl Leader {
             self.scheduler.wake(id);
         }
         self.review_held_steps(context);
+        self.review_steps(context);
         for _ in 0..WORK_PER_TURN_MAX / 2 {
             let did_input = self.can_work() && self.take_input(committed, context);
             let did_step = self.can_work() && self.run_next(context);
@@ -269,20 +275,28 @@ impl Leader {
     }
 
     fn can_work(&self) -> bool {
-        self.draft.has_room() && !self.scheduler.is_exclusive()
+        self.draft.has_room()
     }
 
     fn take_input(&mut self, committed: &State, context: Context<'_>) -> bool {
-        let Some(input) = self.inputs.pop_front() else { return false };
-        self.input_bytes -= input.size_bytes();
-        assert!(!self.inputs.is_empty() || self.input_bytes == 0, "an input has changed its size");
-        match input {
-            Input::Offer(message) => self.decide(context, message),
-            Input::Command { ticket, at, command } => {
+        let Some(input) = self.locks.pop_released_input().or_else(|| self.pop_input()) else {
+            return false;
+        };
+        match self.locks.admit(input) {
+            Some(Input::Offer(message)) => self.decide(context, message),
+            Some(Input::Command { ticket, at, command }) => {
                 self.execute_command(committed, context, ticket, at, command)
             }
+            None => {}
         }
         true
+    }
+
+    fn pop_input(&mut self) -> Option<Input> {
+        let input = self.inputs.pop_front()?;
+        self.input_bytes -= input.size_bytes();
+        assert!(!self.inputs.is_empty() || self.input_bytes == 0, "an input has changed its size");
+        Some(input)
     }
 
     /// Acts on what the speculative state has reported. None of it is seen outside the place.
@@ -350,6 +364,7 @@ impl Leader {
 
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
         let has_work = !self.inputs.is_empty()
+            || self.locks.has_work()
             || self.scheduler.can_start(self.draft.state())
             || self.has_answer_to_give();
         let alarm = self.draft.state().next_alarm().map(|due| self.clock.next_deadline(due));
@@ -365,6 +380,7 @@ impl Leader {
             self.draft.next_deadline(now),
             self.unconfirmed.next_deadline(),
             self.shortage.next_deadline(),
+            self.scheduler.next_deadline(),
             start.filter(|_| self.can_work()),
             self.announcer.next_deadline(),
             self.transmitter.next_deadline(),

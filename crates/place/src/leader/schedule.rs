@@ -3,8 +3,8 @@
 //! A step is first tried *inline*, as part of the place's turn, with a little fuel. That is enough for
 //! nearly all steps. A step that needs more is *long*: it runs again on a worker thread against a copy
 //! of the tables, while the place continues. A long step commits if its table calls would still get the
-//! same answers. Otherwise it runs once more while the place starts no other work, so that it cannot be
-//! starved by conflicts.
+//! same answers. Otherwise it runs again with a lock on what it has read (`locks.rs`), so that it cannot be
+//! starved by conflicts. Steps wait in queues that serve each tenant in turn (`fair.rs`).
 //!
 //! Steps that the host's backstop isolates get no inline attempt. They have their own queue and run one
 //! at a time, so that they do not delay other agents' long steps.
@@ -14,10 +14,15 @@
 //! resident, so the place's capacity limits how many are held.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use super::Leader;
+use super::fair::{FairQueue, Tenant};
+use super::locks::Lock;
 use crate::host::{Context, Output};
-use crate::ids::{Name, PlaceId, ResidentId};
+use crate::ids::{Moment, Name, PlaceId, ResidentId};
 use crate::letter::Letter;
 use crate::long::{Done, Step, Stepped, Work};
 use crate::post::{Address, Posts};
@@ -30,7 +35,11 @@ use crate::step::{AgentStep, AgentStepped, Effects, TableCall};
 const INLINE_FUEL: u64 = 100_000;
 /// Merely restoring and saving a larger image takes too long to do inline.
 const INLINE_BYTES_MAX: usize = 6 << 20;
+/// For each tenant. The host decides how many of them really run at once.
 const LONG_STEPS_AT_ONCE_MAX: usize = 4;
+/// A new leader that is too small for an agent waits this long for a larger one to take over again,
+/// before it fails the agent.
+const LARGER_HOST_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A home, and an owner whose letters go there.
 type Channel = (PlaceId, Name);
@@ -44,19 +53,27 @@ pub struct Scheduler {
     /// The random seeds of steps that were not recorded after their inline attempt. Such steps are
     /// rare.
     seeds: BTreeMap<ResidentId, [u8; 32]>,
-    runnable: VecDeque<ResidentId>,
+    /// The residents that have yet to be sorted into `runnable`.
+    woken: Vec<ResidentId>,
+    runnable: FairQueue,
     /// The residents whose inline attempt did not finish.
-    long: VecDeque<ResidentId>,
+    long: FairQueue,
     isolated: VecDeque<ResidentId>,
-    /// The isolated step that is running. It is not counted in `running`.
-    running_isolated: Option<ResidentId>,
-    /// The residents whose long step conflicted with another write to the tables.
-    contended: VecDeque<ResidentId>,
     /// The residents that wait for the letters towards their home to drain, by home and owner. No
     /// queue is empty.
     held: BTreeMap<Channel, VecDeque<ResidentId>>,
-    running: usize,
-    exclusive: Option<ResidentId>,
+    running: BTreeMap<ResidentId, Running>,
+    /// How many of the running steps each tenant has, or with `None`, how many are isolated.
+    running_counts: BTreeMap<Option<Tenant>, usize>,
+    /// The residents that this host is too small for, which wait until `patient_until`.
+    oversized: Vec<ResidentId>,
+    patient_until: Moment,
+}
+
+#[derive(Clone)]
+struct Running {
+    counted_for: Option<Tenant>,
+    stop: Arc<AtomicBool>,
 }
 
 /// Why a step was not recorded after its inline attempt.
@@ -67,12 +84,15 @@ enum Deferred {
     },
     /// It waits in `room.rs`.
     NoRoom,
+    /// It would write to a row that a long step has locked.
+    Locked,
+    Oversized,
     /// It waits in `confirm.rs`.
     MapUnconfirmed,
 }
 
 impl Scheduler {
-    pub fn new(committed: &State, seed: [u8; 32]) -> Scheduler {
+    pub fn new(committed: &State, seed: [u8; 32], now: Moment) -> Scheduler {
         let runnable = committed
             .residents
             .iter()
@@ -82,32 +102,32 @@ impl Scheduler {
             seed,
             steps: 0,
             seeds: BTreeMap::new(),
-            runnable: runnable.map(|(id, _)| id).collect(),
-            long: VecDeque::new(),
+            woken: runnable.map(|(id, _)| id).collect(),
+            runnable: FairQueue::default(),
+            long: FairQueue::default(),
             isolated: VecDeque::new(),
-            running_isolated: None,
-            contended: VecDeque::new(),
             held: BTreeMap::new(),
-            running: 0,
-            exclusive: None,
+            running: BTreeMap::new(),
+            running_counts: BTreeMap::new(),
+            oversized: Vec::new(),
+            patient_until: now + LARGER_HOST_PATIENCE,
         }
     }
 
     pub fn wake(&mut self, id: ResidentId) {
-        self.runnable.push_back(id);
+        self.woken.push(id);
     }
 
     pub fn len(&self) -> usize {
-        self.runnable.len() + self.long.len() + self.contended.len() + self.running
+        self.woken.len() + self.runnable.len() + self.long.len() + self.running.len()
     }
 
-    pub fn is_exclusive(&self) -> bool {
-        self.exclusive.is_some()
+    pub fn next_deadline(&self) -> Option<Moment> {
+        (!self.oversized.is_empty()).then_some(self.patient_until)
     }
 
     pub fn can_start(&self, state: &State) -> bool {
-        !self.runnable.is_empty()
-            || !self.contended.is_empty()
+        self.woken.len() + self.runnable.len() > 0
             || self.can_start_long()
             || self.can_start_isolated()
             || self.drained_home(state).is_some()
@@ -132,20 +152,12 @@ impl Scheduler {
         id
     }
 
-    fn defer(&mut self, id: ResidentId, reason: Deferred) {
-        match reason {
-            Deferred::TooLong => self.long.push_back(id),
-            Deferred::BackedUp { home } => self.hold(home, id),
-            Deferred::NoRoom | Deferred::MapUnconfirmed => {}
-        }
-    }
-
     fn can_start_long(&self) -> bool {
-        !self.long.is_empty() && self.running < LONG_STEPS_AT_ONCE_MAX
+        self.long.has_any(|tenant| has_room(&self.running_counts, tenant))
     }
 
     fn can_start_isolated(&self) -> bool {
-        !self.isolated.is_empty() && self.running_isolated.is_none()
+        !self.isolated.is_empty() && !self.running_counts.contains_key(&None)
     }
 
     /// The next long step that there is room for. One whose launch is isolated changes queues here.
@@ -153,9 +165,7 @@ impl Scheduler {
         &mut self,
         is_isolated: impl Fn(ResidentId) -> bool,
     ) -> Option<(ResidentId, bool)> {
-        while self.can_start_long()
-            && let Some(id) = self.long.pop_front()
-        {
+        while let Some(id) = self.long.pop(|tenant| has_room(&self.running_counts, tenant)) {
             if !is_isolated(id) {
                 return Some((id, false));
             }
@@ -182,6 +192,10 @@ impl Scheduler {
     }
 }
 
+fn has_room(running_counts: &BTreeMap<Option<Tenant>, usize>, tenant: Tenant) -> bool {
+    running_counts.get(&Some(tenant)).is_none_or(|count| *count < LONG_STEPS_AT_ONCE_MAX)
+}
+
 impl Leader {
     /// Runs the first step of an agent that has arrived. If the step finishes inline, only the state
     /// after it is stored. Otherwise the agent is stored as it arrived, and its step runs later.
@@ -195,13 +209,15 @@ impl Leader {
         // The only event says that the agent is runnable. Discard it, because the inline attempt has
         // been made.
         self.draft.drain_events().for_each(drop);
-        self.scheduler.defer(id, reason);
+        self.defer(id, reason);
     }
 
     /// Runs or starts one step, and returns whether there was any.
     pub(super) fn run_next(&mut self, context: Context<'_>) -> bool {
-        if let Some(id) = self.scheduler.contended.pop_front() {
-            self.scheduler.exclusive = Some(id);
+        for id in std::mem::take(&mut self.scheduler.woken) {
+            self.scheduler.runnable.push(self.tenant_of(id), id);
+        }
+        if let Some(id) = self.locks.take() {
             self.start_long(context, id, false);
         } else if let Some((id, is_isolated)) = self.scheduler.next_long(|id| {
             let resident = self.draft.state().residents.get(id);
@@ -212,17 +228,50 @@ impl Leader {
                 None => self.start_long(context, id, is_isolated),
             }
         } else if let Some(id) = self
-            .scheduler
-            .release(self.draft.state())
-            .or_else(|| self.scheduler.runnable.pop_front())
+            .locks
+            .pop_released_inline()
+            .or_else(|| self.scheduler.release(self.draft.state()))
+            .or_else(|| self.scheduler.runnable.pop(|_| true))
         {
             if let Some((reason, _)) = self.try_step(context, id, self.runnable(id)) {
-                self.scheduler.defer(id, reason);
+                self.defer(id, reason);
             }
         } else {
             return false;
         }
         true
+    }
+
+    fn defer(&mut self, id: ResidentId, reason: Deferred) {
+        match reason {
+            Deferred::TooLong => self.scheduler.long.push(self.tenant_of(id), id),
+            Deferred::Locked => self.locks.hold_back_inline(id),
+            Deferred::Oversized => self.scheduler.oversized.push(id),
+            Deferred::BackedUp { home } => self.scheduler.hold(home, id),
+            Deferred::NoRoom | Deferred::MapUnconfirmed => {}
+        }
+    }
+
+    fn tenant_of(&self, id: ResidentId) -> Tenant {
+        let resident = self.draft.state().residents.get(id);
+        Tenant::of(&resident.expect("only its own step removes a runnable machine").terms.launch)
+    }
+
+    /// Stops the long steps of cancelled agents, and ends the wait for a larger host when it is over.
+    pub(super) fn review_steps(&mut self, context: Context<'_>) {
+        let (state, scheduler) = (self.draft.state(), &mut self.scheduler);
+        for (id, running) in &scheduler.running {
+            if state.residents.get(*id).is_some_and(|it| state.cancellation_of(it).is_some()) {
+                running.stop.store(true, Relaxed);
+            }
+        }
+        if context.now >= scheduler.patient_until {
+            scheduler.woken.append(&mut scheduler.oversized);
+        }
+    }
+
+    fn waits_for_larger_host(&self, context: Context<'_>, effects: &Effects) -> bool {
+        effects.needs_larger_host && context.now < self.scheduler.patient_until
     }
 
     fn runnable(&self, id: ResidentId) -> Resident {
@@ -255,6 +304,7 @@ impl Leader {
             host_memory_bytes: context.backstop.memory_bytes_max(),
             fault: None,
             is_undecodable: false,
+            stop: None,
         }
     }
 
@@ -297,6 +347,12 @@ impl Leader {
         effects: Option<Effects>,
     ) -> Result<(), Deferred> {
         let effects = effects.ok_or(Deferred::TooLong)?;
+        if self.waits_for_larger_host(context, &effects) {
+            return Err(Deferred::Oversized);
+        }
+        if self.locks.forbid(id, &effects.writes) {
+            return Err(Deferred::Locked);
+        }
         if !effects.posts.is_empty()
             && let Some(home) = self.backed_up_home(&effects.resident)
         {
@@ -328,11 +384,10 @@ impl Leader {
     }
 
     fn start_long(&mut self, context: Context<'_>, id: ResidentId, is_isolated: bool) {
-        match is_isolated {
-            true => self.scheduler.running_isolated = Some(id),
-            false => self.scheduler.running += 1,
-        }
-        let step = self.prepare(context, id, self.runnable(id));
+        let (counted_for, stop) = ((!is_isolated).then(|| self.tenant_of(id)), Arc::default());
+        *self.scheduler.running_counts.entry(counted_for).or_default() += 1;
+        self.scheduler.running.insert(id, Running { counted_for, stop: Arc::clone(&stop) });
+        let step = AgentStep { stop: Some(stop), ..self.prepare(context, id, self.runnable(id)) };
         self.scheduler.keep_seed(id, step.seed);
         self.run_elsewhere(Work::Agent(Box::new(step)));
     }
@@ -353,23 +408,42 @@ impl Leader {
 
     fn finish_long(&mut self, context: Context<'_>, stepped: AgentStepped) {
         self.clock.observe(context);
-        if self.scheduler.running_isolated.take_if(|id| *id == stepped.id).is_none() {
-            self.scheduler.running -= 1;
+        let id = stepped.id;
+        if let Some(Running { counted_for, .. }) = self.scheduler.running.remove(&id) {
+            let counts = &mut self.scheduler.running_counts;
+            counts.entry(counted_for).and_modify(|count| *count -= 1);
+            counts.retain(|_, count| *count > 0);
         }
-        self.scheduler.exclusive.take_if(|id| *id == stepped.id);
-        let would_disturb = self.scheduler.is_exclusive() && !stepped.effects.writes.is_empty();
-        if would_disturb || !stepped.reads.still_hold(self.draft.tables()) {
-            return self.scheduler.contended.push_back(stepped.id);
+        let Some((effects, reads)) = stepped.result else {
+            self.locks.release(id);
+            return self.scheduler.wake(id);
+        };
+        let must_wait = self.locks.forbid(id, &effects.writes);
+        if must_wait || !reads.still_hold(self.draft.tables()) {
+            let lock = Lock { id, tenant: self.tenant_of(id), rows: reads.footprint() };
+            if must_wait {
+                self.locks.release(id);
+                self.locks.hold_back_long(lock);
+            } else if self.locks.widen(id, &lock.rows) {
+                self.start_long(context, id, false);
+            } else {
+                self.locks.want(lock);
+            }
+            return;
         }
-        let before = self.runnable(stepped.id);
-        if let Some(growth) = self.lack_for_step(context, stepped.id, &before, &stepped.effects) {
-            return self.shortage.hold(stepped.id, growth);
+        self.locks.release(id);
+        if self.waits_for_larger_host(context, &effects) {
+            return self.defer(id, Deferred::Oversized);
         }
-        if self.must_confirm_map(context, stepped.id, &stepped.effects) {
+        let before = self.runnable(id);
+        if let Some(growth) = self.lack_for_step(context, id, &before, &effects) {
+            return self.shortage.hold(id, growth);
+        }
+        if self.must_confirm_map(context, id, &effects) {
             return;
         }
         self.draft.counters().long_steps += 1;
-        self.record_step(stepped.id, stepped.effects);
+        self.record_step(id, effects);
     }
 
     /// Turns the effects of a finished step into changes, all in the same record.
@@ -384,6 +458,7 @@ impl Leader {
             clock,
             machine,
             map_use: _,
+            needs_larger_host: _,
         } = effects;
         let address = Address { place: self.draft.state().id, resident: id };
         self.scheduler.seeds.remove(&id);

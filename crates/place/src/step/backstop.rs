@@ -25,7 +25,9 @@ impl AgentStep {
         if backstop.is_isolated(launch) {
             return None;
         }
-        backstop.run(launch, unmetered_time(self.input_bytes()), || self.attempt(fuel))
+        let (unmetered, mut attempt) = (unmetered_time(self.input_bytes()), None);
+        backstop.watch_inline(launch, unmetered, &mut || attempt = self.attempt(fuel));
+        attempt
     }
 
     /// The CPU time that a long step may take without spending fuel.

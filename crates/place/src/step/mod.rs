@@ -10,14 +10,17 @@ mod notes;
 mod run;
 mod size;
 
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use waypoint_machine::{Answer, Program, TableOperation};
 
 use crate::backstop::Fault;
 use crate::cancellation::Cancellation;
 use crate::directory::Directory;
+use crate::footprint::Footprint;
 use crate::ids::{AgentId, PlaceId, ResidentId, Timestamp};
 use crate::letter::Letter;
 use crate::post::Post;
@@ -43,13 +46,15 @@ pub struct AgentStep {
     pub(crate) fault: Option<Fault>,
     /// Set when the host blames even the decoding of the agent's state.
     pub(crate) is_undecodable: bool,
+    /// Only for a long step. The leader sets it when the agent is cancelled, and the step gives up.
+    pub(crate) stop: Option<Arc<AtomicBool>>,
 }
 
 /// What an [`AgentStep`] did.
 pub struct AgentStepped {
     pub(crate) id: ResidentId,
-    pub(crate) effects: Effects,
-    pub(crate) reads: Reads,
+    /// `None` if it was stopped.
+    pub(crate) result: Option<(Effects, Reads)>,
 }
 
 /// What a step wants committed.
@@ -67,6 +72,8 @@ pub struct Effects {
     /// be sending posts from another place by now.
     pub stranded: Option<Letter>,
     pub map_use: MapUse,
+    /// The step fails its agent only because this host is too small for the agent's image.
+    pub needs_larger_host: bool,
     /// When the step began, by the place's steady clock.
     pub clock: Timestamp,
 }
@@ -94,9 +101,20 @@ pub struct Reads {
     version: u64,
     /// `None` if there were too many to keep.
     calls: Option<Vec<(String, TableOperation, Answer)>>,
+    /// The tables on whose contents, or absence, any of the answers depended.
+    tables: BTreeSet<String>,
 }
 
 impl Reads {
+    pub fn footprint(&self) -> Footprint {
+        let mut footprint = Footprint::default();
+        match &self.calls {
+            Some(calls) => calls.iter().for_each(|(table, call, _)| footprint.add(table, call)),
+            None => self.tables.iter().for_each(|table| footprint.add_table(table)),
+        }
+        footprint
+    }
+
     /// Whether the step would do just the same if it ran now, and so can commit as if it had.
     pub fn still_hold(&self, tables: &Tables) -> bool {
         let mut transaction = Transaction::new(tables);
@@ -105,24 +123,28 @@ impl Reads {
             let bytes_max = answer_bytes(answer);
             transaction.perform_within(name, operation, bytes_max).as_ref() == Some(answer)
         };
-        tables.version() == self.version
+        !self.tables.iter().any(|table| tables.has_changed_since(table, self.version))
             || self.calls.as_ref().is_some_and(|calls| calls.iter().all(repeats))
     }
 }
 
 /// Why a step has no effects of its own.
 enum Dropped {
-    /// The step used up the fuel of an inline attempt, but not its budget.
+    /// The step used up the fuel of an inline attempt, but not its budget. Or it was told to stop.
     Unfinished,
+    /// The agent's image is within its budget, but this host cannot restore it.
+    TooLargeForHost,
     Failed(Box<waypoint_machine::Failure>),
 }
 
 impl AgentStep {
     /// Runs the step with all the fuel of its budget.
     pub fn run(self) -> AgentStepped {
-        let (effects, reads) =
-            self.attempt(u64::MAX).expect("only an inline attempt is left unfinished");
-        AgentStepped { id: self.id, effects, reads }
+        AgentStepped { id: self.id, result: self.attempt(u64::MAX) }
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.stop.as_ref().is_some_and(|stop| stop.load(Relaxed))
     }
 
     /// Runs the step with at most this much fuel, or returns `None` if that is too little.
@@ -131,7 +153,7 @@ impl AgentStep {
             Wait::Over(Wakeup::Cancelled(cancellation)) => Some(cancellation),
             _ => self.cancellation,
         };
-        let unread = Reads { version: 0, calls: Some(Vec::new()) };
+        let unread = Reads::default();
         if self.resident.wait == Wait::Over(Wakeup::Stranded) {
             return Some((self.stranded(), unread));
         }
@@ -147,6 +169,7 @@ impl AgentStep {
         {
             Ok(done) => Some(done),
             Err(Dropped::Unfinished) => None,
+            Err(Dropped::TooLargeForHost) => Some((self.too_large_for_host(), unread)),
             // A discarded step writes nothing and counts as having failed when it began, so its reads
             // need no check.
             Err(Dropped::Failed(failure)) => Some((self.dropped(*failure), unread)),
@@ -174,6 +197,7 @@ impl AgentStep {
             table_call: None,
             stranded: None,
             map_use: MapUse::None,
+            needs_larger_host: false,
             clock: self.clock,
         }
     }

@@ -77,7 +77,11 @@ pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), 
         effects,
         transaction: Transaction::new(&step.tables),
         // Nothing comes between an inline attempt and its commit, so its reads need not be kept.
-        reads: Reads { version: step.tables.version(), calls: (!is_inline).then(Vec::new) },
+        reads: Reads {
+            version: step.tables.version(),
+            calls: (!is_inline).then(Vec::new),
+            ..Reads::default()
+        },
         read_bytes: 0,
         posted_bytes: 0,
         saved_bytes: 0,
@@ -85,6 +89,7 @@ pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), 
     };
     match run.until_wait() {
         Ok(()) => Ok((Effects { writes: run.transaction.into_writes(), ..run.effects }, run.reads)),
+        Err(_) if step.is_stopped() => Err(Dropped::Unfinished),
         Err(_) if run.machine.fuel_left() == 0 && fuel < step.resident.terms.limits.fuel => {
             Err(Dropped::Unfinished)
         }
@@ -107,6 +112,7 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
             .map_err(|error| step.unrestorable(error))?,
     };
     machine.refuel(budget.fuel);
+    step.stop.iter().for_each(|stop| machine.stop_when(stop.clone()));
     match std::mem::replace(&mut resident.wait, Wait::Over(Wakeup::Start)) {
         Wait::Over(Wakeup::Answer(answer)) => machine.resume(answer),
         Wait::Over(Wakeup::Stayed) => machine.resume(Answer::Arrived),
@@ -130,6 +136,9 @@ impl Run<'_> {
     fn until_wait(&mut self) -> Result<(), Dropped> {
         loop {
             let stop = self.machine.run();
+            if self.step.is_stopped() {
+                return Err(Dropped::Unfinished);
+            }
             self.post_output();
             let depth = self.effects.resident.boundaries.len();
             let next = match stop {
@@ -347,6 +356,9 @@ impl Run<'_> {
         let bytes = operation_bytes(&operation) + answer_bytes(&answer);
         self.charge((bytes / BYTES_PER_FUEL) as u64);
         self.read_bytes += bytes;
+        if !self.is_inline && answer != Answer::Done && !self.reads.tables.contains(&name) {
+            self.reads.tables.insert(name.clone());
+        }
         match &mut self.reads.calls {
             Some(calls) if self.read_bytes <= READS_KEPT_BYTES_MAX => {
                 calls.push((name, operation, answer.clone()))

@@ -9,9 +9,9 @@ use waypoint_machine::{
     Answer, BUDGET_EXCEEDED, Extent, Failure, ImageError, Machine, MemoryReport, RefusalReason,
 };
 
-use super::failure::dropped;
 use super::run::{Run, unusable};
-use super::{AgentStep, Dropped};
+use super::{AgentStep, Dropped, Effects};
+use crate::report::Report;
 use crate::resident::{Wait, Wakeup};
 
 /// How many values an inline measurement may visit. That takes about as long as an inline attempt.
@@ -26,17 +26,21 @@ const ASKED_AT_ONCE: &str = "its variables held under half of its budget, so the
 impl AgentStep {
     /// An image that a larger node has stored may be within its budget, and yet too large for this one.
     pub(super) fn unrestorable(&self, error: ImageError) -> Dropped {
-        let limit_bytes = self.memory_bytes();
-        if error != ImageError::OverBudget || limit_bytes == self.resident.terms.limits.memory_bytes
-        {
-            return unusable(error);
+        let is_host_small = self.memory_bytes() < self.resident.terms.limits.memory_bytes;
+        match error {
+            ImageError::OverBudget if is_host_small => Dropped::TooLargeForHost,
+            error => unusable(error),
         }
+    }
+
+    pub(super) fn too_large_for_host(&self) -> Effects {
         let message = format!(
             "the node that leads the agent's place can give one agent only {} MiB, which is less than \
              the agent holds: give every node enough memory for --max-memory",
-            limit_bytes >> 20
+            self.memory_bytes() >> 20
         );
-        dropped(BUDGET_EXCEEDED, &message)
+        let failure = Report::bare(BUDGET_EXCEEDED, &message, self.place).failure;
+        Effects { needs_larger_host: true, ..self.dropped(failure) }
     }
 }
 

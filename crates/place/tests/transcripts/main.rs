@@ -16,6 +16,7 @@ mod reports;
 mod retirement;
 mod room;
 mod scans;
+mod sharing;
 mod stale_maps;
 mod talk;
 mod world;

@@ -450,6 +450,20 @@ fn an_image_that_this_host_cannot_restore_is_kept() {
 }
 
 #[test]
+fn an_agent_that_is_too_large_for_a_new_leader_waits_for_a_larger_one() {
+    let source =
+        "def main(order):\n    cargo = [0] * 600_000\n    sleep(5)\n    return len(cargo)\n";
+    let mut world = launched(Limits::default(), source);
+    world.pass(1.0);
+    world.set_backstop(&crate::backstop::SmallHost);
+    world.fail_over(A);
+    world.pass(20.0);
+    world.set_backstop(&());
+    world.fail_over(A);
+    assert_eq!(result(&world.finish()), 600_000);
+}
+
+#[test]
 fn a_state_that_is_far_over_its_budget_is_not_written_out() {
     let source = format!(
         "

@@ -74,6 +74,7 @@ impl Surroundings {
         Context {
             now: self.now,
             wall_clock: Timestamp((self.now + self.skews[at.0 as usize]).0),
+            wall_clocks_heard: None,
             directory: self
                 .old_directory
                 .as_ref()
@@ -287,6 +288,10 @@ impl World {
     /// Runs the long steps that wait, which must all be this place's.
     pub fn unpark(&mut self, at: PlaceId) {
         self.parks_steps = false;
+        self.unpark_and_keep_parking(at);
+    }
+
+    pub fn unpark_and_keep_parking(&mut self, at: PlaceId) {
         for step in std::mem::take(&mut self.parked) {
             self.places[at.0 as usize].handle_stepped(self.around.context(at), step.run());
         }

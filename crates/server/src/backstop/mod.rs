@@ -20,6 +20,7 @@
 
 #[cfg(target_os = "linux")]
 mod isolate;
+mod slow;
 #[cfg(target_os = "linux")]
 mod watch;
 
@@ -52,6 +53,7 @@ pub struct Supervisor {
     /// Lets a step skip the lock in the usual case, in which there are no suspects.
     has_suspects: AtomicBool,
     memory_bytes_max: u64,
+    slow_launches: slow::SlowLaunches,
 }
 
 impl Supervisor {
@@ -63,6 +65,7 @@ impl Supervisor {
             suspects: Mutex::default(),
             has_suspects: AtomicBool::new(false),
             memory_bytes_max: memory_limit::agent_bytes_max(),
+            slow_launches: Default::default(),
         }));
         if let Some(suspects) = inherited {
             suspects.iter().for_each(|suspect| supervisor.suspect(suspect));
@@ -94,7 +97,7 @@ impl Supervisor {
             "a step of this launch {fault}, so this node restarts itself. It will then try such \
              steps in a separate process first, and fail only an agent that does it again there"
         );
-        self.suspect(suspect_of(launch));
+        self.suspect(launch.tenant());
         let names: Vec<String> = self.suspects.lock().iter().map(|it| it.0.clone()).collect();
         process::restart([(SUSPECTS_VARIABLE, serde_json::json!(names).to_string())])
     }
@@ -125,7 +128,7 @@ impl Supervisor {
                          a bug in Waypoint: please report it. If the owner keeps causing it, cancel \
                          the batch and revoke the owner's tokens"
                     );
-                    self.suspect(suspect_of(&launch));
+                    self.suspect(launch.tenant());
                     job.blame(fault);
                 }
                 Err(error) => {
@@ -146,6 +149,14 @@ impl Backstop for Supervisor {
         watch::watch(launch, unmetered, work);
     }
 
+    fn watch_inline(&self, launch: &LaunchKey, unmetered: Duration, work: &mut dyn FnMut()) {
+        let began = Instant::now();
+        if !self.slow_launches.has(launch, began) {
+            self.watch(launch, unmetered, work);
+            self.slow_launches.note_attempt(launch, began, Instant::now());
+        }
+    }
+
     fn is_isolated(&self, launch: &LaunchKey) -> bool {
         if !self.has_suspects.load(Relaxed) {
             return false;
@@ -153,20 +164,12 @@ impl Backstop for Supervisor {
         let (mut suspects, now) = (self.suspects.lock(), Instant::now());
         suspects.retain(|(_, until)| now < *until);
         self.has_suspects.store(!suspects.is_empty(), Relaxed);
-        suspects.iter().any(|(name, _)| name == suspect_of(launch))
+        suspects.iter().any(|(name, _)| name == launch.tenant())
     }
 
     fn memory_bytes_max(&self) -> u64 {
         self.memory_bytes_max
     }
-}
-
-/// Returns the name under which a launch is suspected: the owner's prefix of the batch's name, or
-/// the whole name for the operator's batch. An owner can make any number of batches, and must not
-/// be able to cause a restart with each one.
-fn suspect_of(launch: &LaunchKey) -> &str {
-    let batch = &*launch.batch;
-    owner_of_batch(batch).map_or(batch, |owner| &batch[..owner.len() + "@/".len()])
 }
 
 fn owner_name(launch: &LaunchKey) -> &str {

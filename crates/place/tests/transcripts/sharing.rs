@@ -1,0 +1,112 @@
+//! One owner's long or endless steps must not keep a place from the others, or from a cancel.
+
+use std::sync::Arc;
+
+use serde_json::json;
+use waypoint_machine::TableOperation;
+use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, Once, Reply, Terms};
+
+use crate::world::{A, HOME, World, failures, result, the_launch};
+
+/// Launches at `a`, in another owner's batch.
+fn launch_for_ann(world: &mut World, body: &str) {
+    let launch = world.new_launch(Limits::default(), &format!("def main():\n    {body}\n"), "[]");
+    let key = LaunchKey { batch: "@ann/batch".into(), id: body.len().to_string().into() };
+    let terms = Arc::new(Terms { launch: key, home: A, ..Terms::clone(&launch.terms) });
+    world.tell(HOME, Command::Launch(NewLaunch { terms, ..launch }));
+    world.pass(1.0);
+}
+
+fn finish_oldest_step(world: &mut World) {
+    let others = world.parked.split_off(1);
+    world.unpark_and_keep_parking(A);
+    world.parked.splice(..0, others);
+    world.pass(0.1);
+}
+
+fn add_one(world: &mut World, key: &str) -> waypoint_place::Ticket {
+    let Reply::Session(session) = world.ask(A, Command::OpenSession) else { panic!() };
+    let operations = vec![TableOperation::Add { key: key.into(), amount: "1".into() }];
+    let once = Some(Once { session, number: 1 });
+    let ticket = world.tell(A, Command::Table { name: "stock".into(), operations, once });
+    world.pass(0.1);
+    ticket
+}
+
+#[test]
+fn endless_children_do_not_hold_up_another_owners_long_step() {
+    let mut world = World::new();
+    world.parks_steps = true;
+    let source =
+        "def spin():\n    while True: pass\ndef main():\n    for _ in range(50): spawn(spin)";
+    world.launch(Limits::default(), source);
+    world.pass(1.0);
+    launch_for_ann(&mut world, "for _ in range(200_000): pass");
+    assert!(world.parked.iter().any(|step| step.owners_work().unwrap().0.batch == "@ann/batch"));
+}
+
+#[test]
+fn a_step_that_runs_again_holds_up_only_writes_to_what_it_has_read() {
+    for reading in ["stock.get('hot')", "stock.scan('ho')[0][1]"] {
+        let mut world = World::new();
+        add_one(&mut world, "hot");
+        world.parks_steps = true;
+        let source =
+            format!("def main():\n    for _ in range(200_000): pass\n    return {reading}");
+        world.launch(Limits::default(), &source);
+        world.pass(1.0);
+        add_one(&mut world, "hot");
+        finish_oldest_step(&mut world);
+
+        let [cold, hot] = ["cold", "hot"].map(|key| add_one(&mut world, key));
+        assert!(world.reply(cold).is_some() && world.reply(hot).is_none());
+        launch_for_ann(&mut world, "stock.add('cold', 1)");
+        launch_for_ann(&mut world, "stock.add('hot', 1)");
+        assert_eq!(["cold", "hot"].map(|key| world.row(A, key).unwrap()), [json!(2), json!(2)]);
+
+        finish_oldest_step(&mut world);
+        assert!(world.reply(hot).is_some());
+        assert_eq!(world.row(A, "hot"), Some(json!(4)));
+        assert_eq!(result(&world.finish()), json!(2));
+    }
+}
+
+#[test]
+fn a_step_that_reads_other_rows_each_time_still_commits() {
+    let mut world = World::new();
+    world.parks_steps = true;
+    let source = "
+def main():
+    for _ in range(200_000): pass
+    key = 0
+    while stock.get(str(key)): key += 1
+    return key
+";
+    world.launch(Limits::default(), source);
+    world.pass(1.0);
+    for key in 0..3 {
+        add_one(&mut world, &key.to_string());
+        add_one(&mut world, &(key + 1).to_string());
+        if !world.parked.is_empty() {
+            finish_oldest_step(&mut world);
+        }
+    }
+    assert!(world.parked.is_empty());
+    assert!(result(&world.finish()).is_number());
+}
+
+#[test]
+fn a_cancel_ends_a_step_that_has_fuel_for_ever() {
+    for body in ["pass", "here()"] {
+        let mut world = World::new();
+        world.parks_steps = true;
+        let source = format!("def main():\n    stock.put('key', 1)\n    while True: {body}");
+        world.launch(Limits { fuel: 1 << 62, ..Limits::default() }, &source);
+        world.pass(1.0);
+        world.ask(HOME, Command::Cancel(the_launch()));
+        world.pass(1.0);
+        world.unpark(A);
+        assert_eq!(failures(&world.finish()), ["Cancelled"]);
+        assert_eq!(world.row(A, "key"), None);
+    }
+}
