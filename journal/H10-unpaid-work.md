@@ -9,7 +9,7 @@ step. Reports were free.
 
 **Fix.** A message looks up only the objects that it holds. The offsets into a frozen text are kept with its program. The caller of
 `agent(f)` pays for the report on an inner agent.
-For what has not been found yet, a launch whose inline attempts take over 20 ms three times has its steps run as long ones for a while
+For what has not been found yet, a tenant whose inline attempts keep taking 25 ms of CPU time has its steps of that size run as long ones for a while
 (`server/src/backstop/slow.rs`), and a cancel ends a long step.
 
 **Test.** In `crates/place/tests/transcripts/`: `what_an_agent_holds_does_not_slow_its_small_messages_or_its_steps` and

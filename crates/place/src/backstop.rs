@@ -25,7 +25,7 @@ pub trait Backstop: Send + Sync {
         false
     }
 
-    /// [`Backstop::watch`] for a step's inline attempt. The host may decline it, if the launch's steps have
+    /// [`Backstop::watch`] for a step's inline attempt. The host may decline it, if similar steps have
     /// taken too long for their fuel. The step then runs on a worker thread, where it delays nobody.
     fn watch_inline(&self, launch: &LaunchKey, unmetered: Duration, work: &mut dyn FnMut()) {
         self.watch(launch, unmetered, work);

@@ -53,7 +53,7 @@ pub struct Supervisor {
     /// Lets a step skip the lock in the usual case, in which there are no suspects.
     has_suspects: AtomicBool,
     memory_bytes_max: u64,
-    slow_launches: slow::SlowLaunches,
+    slow_steps: slow::SlowSteps,
 }
 
 impl Supervisor {
@@ -65,7 +65,7 @@ impl Supervisor {
             suspects: Mutex::default(),
             has_suspects: AtomicBool::new(false),
             memory_bytes_max: memory_limit::agent_bytes_max(),
-            slow_launches: Default::default(),
+            slow_steps: Default::default(),
         }));
         if let Some(suspects) = inherited {
             suspects.iter().for_each(|suspect| supervisor.suspect(suspect));
@@ -150,11 +150,7 @@ impl Backstop for Supervisor {
     }
 
     fn watch_inline(&self, launch: &LaunchKey, unmetered: Duration, work: &mut dyn FnMut()) {
-        let began = Instant::now();
-        if !self.slow_launches.has(launch, began) {
-            self.watch(launch, unmetered, work);
-            self.slow_launches.note_attempt(launch, began, Instant::now());
-        }
+        self.slow_steps.attempt(launch.tenant(), unmetered, || self.watch(launch, unmetered, work));
     }
 
     fn is_isolated(&self, launch: &LaunchKey) -> bool {
