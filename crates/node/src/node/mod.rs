@@ -223,7 +223,7 @@ impl Node {
     }
 
     /// A ping for each neighbour, which the host may send while the node is too busy to do so.
-    pub fn pings(&self) -> Vec<(NodeId, crate::Packet)> {
+    pub fn pings(&self) -> Vec<(NodeId, crate::packet::Packet)> {
         self.peers.pings()
     }
 
