@@ -32,6 +32,8 @@ async fn a_history_under_faults_keeps_every_promise_and_a_doctored_one_does_not(
     let report = check(&history).unwrap();
     assert!(report.violations.is_empty(), "{report}\nThe history is in {}", path.display());
     doctored::each_is_caught(&history);
+    let aborted = check(&history[..history.len() / 2]).unwrap();
+    assert_eq!(aborted.violations.len(), 1, "{aborted}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -115,6 +115,13 @@ pub fn check(history: &[Entry]) -> Result<Report> {
         bail!("this is not a history: it has no beginning");
     };
     let mut report = Report::default();
+    let Some(ending) = history.iter().rev().find_map(|entry| match &entry.event {
+        Event::Ended(status) => Some(status),
+        _ => None,
+    }) else {
+        report.breach(Promise::Progress, explain_abort(history));
+        return Ok(report);
+    };
     let changes = Changes::read(history, places);
     let Evidence { launches, mut accesses, mut hops, runs } =
         gather(history, &changes, &mut report);
@@ -126,7 +133,9 @@ pub fn check(history: &[Entry]) -> Result<Report> {
     changes.check(&runs, &mut report);
     batches::check(&runs, &changes, &mut report);
     dumps::check(&runs, &changes, &mut report);
-    check_ending(history, &mut report);
+    for place in ending.places.iter().filter(|place| !is_empty(place)) {
+        report.breach(Promise::NothingLeft, format!("{place:?}"));
+    }
     Ok(report)
 }
 
@@ -213,17 +222,23 @@ impl<'a> Evidence<'a> {
     }
 }
 
-fn check_ending(history: &[Entry], report: &mut Report) {
-    let status = history.iter().rev().find_map(|entry| match &entry.event {
-        Event::Ended(status) => Some(status),
-        _ => None,
-    });
-    let Some(status) = status else {
-        return report.breach(Promise::Progress, "the run did not reach its end".to_owned());
-    };
-    for place in status.places.iter().filter(|place| !is_empty(place)) {
-        report.breach(Promise::NothingLeft, format!("{place:?}"));
+/// A run that was given up lacks its last reads, and has cut many calls short. Holding it against the
+/// other promises would bury the call that was stuck under thousands of false violations.
+fn explain_abort(history: &[Entry]) -> String {
+    let (mut story, mut open) = (vec!["the run did not reach its end".to_owned()], BTreeMap::new());
+    for Entry { at_us, event } in history {
+        match event {
+            Event::Asked { call, request } => drop(open.insert(call, (at_us, request))),
+            Event::Answered { call, .. } => drop(open.remove(call)),
+            Event::Trouble(trouble) => story.push(trouble.clone()),
+            _ => {}
+        }
     }
+    if let Some((at_us, request)) = open.values().min_by_key(|(at_us, _)| at_us) {
+        let count = open.len();
+        story.push(format!("the oldest of {count} open calls was made at {at_us}: {request:?}"));
+    }
+    story.join("; ")
 }
 
 pub(crate) fn is_empty(place: &PlaceStatus) -> bool {
