@@ -48,6 +48,7 @@ fn honest_runs() -> Runs {
     let outcomes = json!([
         {"id": "far", "result": {"variant": 1, "steps": steps}},
         {"id": "near", "error": {"type": "PlaceLost"}, "state": {"launch": "'day/near'"}},
+        {"id": "there", "error": {"type": "PlaceLost"}, "state": {"launch": "'day/there'"}},
     ]);
     let cancelled = ["owl", "late"].map(|id| json!({"id": id, "error": {"type": "Cancelled"}}));
     let witnesses = ["day/far/1", "day/near/1", "day/there/1", "night/owl/3"].map(witness);
@@ -62,9 +63,9 @@ fn honest_runs() -> Runs {
         ),
         (day(1, ["a", "b", "doomed"]), exit(0, acks.clone())),
         (json!({"lose_place": {"place": "doomed"}}), exit(0, json!([]))),
-        (json!({"results": {"batch": "day"}}), exit(1, outcomes.clone())),
+        (json!({"results": {"batch": "day"}}), exit(0, outcomes.clone())),
         (day(2, ["b", "a", "a"]), exit(0, acks)),
-        (json!({"results": {"batch": "day"}}), exit(1, outcomes)),
+        (json!({"results": {"batch": "day"}}), exit(0, outcomes)),
         (night("owl", 3), exit(0, json!([{"id": "owl"}]))),
         (json!({"forget": {"batch": "night"}}), exit(1, json!([]))),
         (json!({"cancel": {"batch": "night"}}), exit(0, json!([]))),
@@ -124,7 +125,24 @@ const FORGERIES: &[Forgery] = &[
         stdout(runs, RESULTS)[0] = json!({"id": "far", "error": {"type": "PlaceLost"}});
     }),
     ("a launch that vanishes, and results that exit 0", Promise::LossIsContained, |runs| {
-        runs[RESULTS].1["code"] = json!(0);
+        stdout(runs, RESULTS).remove(2);
+    }),
+    (
+        "a launch that vanishes with one place, and results that say so",
+        Promise::LossIsContained,
+        |runs| {
+            stdout(runs, RESULTS).remove(2);
+            runs[RESULTS].1["code"] = json!(1);
+        },
+    ),
+    ("results that exit 1 after one loss", Promise::ExitStatus, |runs| {
+        runs[RESULTS].1["code"] = json!(1);
+    }),
+    ("a launch that is refused after one loss", Promise::ExitStatus, |runs| {
+        (runs[REPEAT].1["code"], runs[REPEAT].1["stderr"]) = (json!(1), json!("a place is lost"));
+    }),
+    ("a report with no state on a launch whose home was lost", Promise::LossReports, |runs| {
+        stdout(runs, RESULTS)[2]["state"] = json!({})
     }),
     ("a launch that vanishes with no place lost", Promise::OneOutcome, |runs| {
         stdout(runs, RESULTS).clear();
@@ -173,12 +191,14 @@ fn each_forgery_breaks_the_promise_that_it_names() {
 }
 
 #[test]
-fn a_listing_may_be_incomplete_only_after_a_loss() {
-    let mut history = history(honest_runs());
+fn a_listing_may_be_incomplete_only_after_two_losses() {
+    let mut runs = honest_runs();
+    runs.push((json!({"lose_place": {"place": "extra"}}), exit(0, json!([]))));
+    let mut history = history(runs);
     let event = serde_json::from_value(json!({"listing_incomplete": "some are lost"})).unwrap();
     history.push(Entry { at_us: u64::MAX, event });
     assert!(check(&history).unwrap().violations.is_empty());
-    history.last_mut().unwrap().at_us = 0;
+    history.last_mut().unwrap().at_us = history[history.len() - 3].at_us;
     assert_eq!(check(&history).unwrap().violations[0].promise, Promise::LossIsContained);
 }
 

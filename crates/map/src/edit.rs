@@ -236,6 +236,7 @@ impl ClusterMap {
             replicas,
             region: region.map(str::to_owned),
             drops_tables: false,
+            hides_launches: false,
             added_tables: self.added_tables.len(),
         });
         Ok(())
@@ -320,6 +321,13 @@ impl ClusterMap {
         let successor = self.successor_for(place)?;
         let era = Era(self.directory().era().0.checked_add(1).ok_or(EditError::TooManyLost)?);
         let lost = self.replace(place, |_| Standing::Lost { successor, era });
+        // Every launch is known at two places, unless the other has just been lost too, or this one may
+        // have been the only open place and had no witness.
+        let is_added_later = |other: PlaceId| other > place && other.0 >= self.registrars;
+        let may_have_been_alone = self.directory().open_after(place).all(is_added_later);
+        if self.loss_recovery.is_some() || may_have_been_alone {
+            lost.iter().for_each(|it| self.places[it.0 as usize].hides_launches = true);
+        }
         let loss_recovery = self.loss_recovery.get_or_insert_default();
         loss_recovery.era = era;
         loss_recovery.lost.retain(|earlier| !lost.contains(earlier));

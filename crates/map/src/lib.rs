@@ -138,6 +138,9 @@ pub struct PlaceEntry {
     pub replicas: Vec<NodeId>,
     /// Whether it may retire with rows in its tables.
     pub drops_tables: bool,
+    /// Whether the place was lost in such a way that some launches may have left no trace.
+    #[serde(default)]
+    pub hides_launches: bool,
     /// How many of [`ClusterMap::added_tables`] it began with.
     #[serde(default)]
     pub added_tables: usize,
@@ -156,6 +159,7 @@ impl ClusterMap {
                 .get(number as usize % nodes.len().max(1))
                 .and_then(|it| it.region.clone()),
             drops_tables: false,
+            hides_launches: false,
             added_tables: 0,
         };
         let places: Vec<PlaceEntry> = (0..places).map(place).collect();
@@ -206,6 +210,12 @@ impl ClusterMap {
 
     pub fn standing(&self, place: PlaceId) -> Option<Standing> {
         self.places.get(place.0 as usize).map(|place| place.listing.standing)
+    }
+
+    /// Whether the loss recovery that is under way may fail to find some launches.
+    pub fn may_have_hidden_launches(&self) -> bool {
+        let mut lost = self.loss_recovery.iter().flat_map(|recovery| &recovery.lost);
+        lost.any(|place| self.places.get(place.0 as usize).is_some_and(|it| it.hides_launches))
     }
 
     /// The places of which a node has a replica, the metadata group among them.

@@ -102,7 +102,7 @@ impl Coordinator {
             phase,
             lost: loss_recovery.lost.iter().map(|lost| (*lost, directory.resolve(*lost))).collect(),
             registrars: map.registrars,
-            batches: if phase == Phase::Judge {
+            batches: if phase == Phase::Judge && map.may_have_hidden_launches() {
                 batches.iter().cloned().collect()
             } else {
                 Vec::new()

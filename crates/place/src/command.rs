@@ -57,6 +57,8 @@ pub enum Command {
     OpenSession,
     /// `Answers`. The operations are one atomic step. If any of them writes, `once` is required.
     Table { name: Name, operations: Vec<TableOperation>, once: Option<Once> },
+    /// `Done`. The place keeps a copy of what is said of a launch, in case the launch's home is lost.
+    Witness(KnownLaunch),
 
     // These go to the launches' registrar.
     /// `Done`, once the launch's home has committed it, or if a launch with the same key exists
@@ -288,7 +290,8 @@ pub struct LossRecoveryOrder {
     pub lost: Vec<(PlaceId, PlaceId)>,
     /// How many places are registrars.
     pub registrars: u32,
-    /// For `Judge`: the batches that any place named in its reply to `Report`.
+    /// For `Judge`: the batches that may have had launches of which no trace is left. There are none
+    /// after a single loss, and otherwise they are all that any place named in its reply to `Report`.
     pub batches: Vec<Name>,
 }
 

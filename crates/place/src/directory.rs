@@ -95,6 +95,13 @@ impl Directory {
         (0..self.listings.len() as u32).map(PlaceId).filter(|place| self.resolve(*place) == *place)
     }
 
+    /// The other open places, beginning with the next one after `place`.
+    pub fn open_after(&self, place: PlaceId) -> impl Iterator<Item = PlaceId> + '_ {
+        let ring =
+            self.places().skip(place.0 as usize + 1).chain(self.places().take(place.0 as usize));
+        ring.filter(|other| self.standing(*other) == Standing::Open)
+    }
+
     /// Every place that has ever existed. Retired and lost places are still the homes of launches.
     pub fn places(&self) -> impl ExactSizeIterator<Item = PlaceId> + use<> {
         (0..self.listings.len() as u32).map(PlaceId)

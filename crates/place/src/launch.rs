@@ -52,34 +52,54 @@ impl NewLaunch {
     pub fn size_bytes(&self) -> usize {
         size_of::<Terms>() + self.arguments.len()
     }
+
+    pub(crate) fn known(&self) -> KnownLaunch {
+        let known = KnownLaunch::new(self.terms.launch.clone(), self.terms.home);
+        KnownLaunch { arguments: self.arguments.clone(), ..known }
+    }
 }
 
-/// What one place can tell another of a launch whose record or claim was lost.
+/// What one place can tell another of a launch, in case its record or its claim is lost.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KnownLaunch {
     pub key: LaunchKey,
     pub home: PlaceId,
-    /// As much of the arguments as a report shows, or nothing if the place does not have them.
-    pub(crate) arguments: Bytes,
+    /// Empty if the place does not have them.
+    pub arguments: Bytes,
+    /// Whether its owner has cancelled it.
+    pub is_cancelled: bool,
 }
 
 impl KnownLaunch {
-    /// The most that one letter or command carries, which comes to 1.5 MiB at most.
-    pub const PER_MESSAGE_MAX: usize = 1024;
+    /// One letter or command carries about this much, and at least one launch.
+    const PART_BYTES_MAX: usize = 1 << 20;
 
-    pub(crate) fn new(key: LaunchKey, home: PlaceId, arguments: &[u8]) -> KnownLaunch {
-        KnownLaunch { key, home, arguments: shown_part(arguments) }
+    /// A launch of which nothing is known but its name and its home.
+    pub fn new(key: LaunchKey, home: PlaceId) -> KnownLaunch {
+        KnownLaunch { key, home, arguments: Bytes::new(), is_cancelled: false }
     }
 
     pub(crate) fn size_bytes(all: &[KnownLaunch]) -> usize {
         let contents = |it: &KnownLaunch| it.key.batch.len() + it.key.id.len() + it.arguments.len();
         size_of_val(all) + all.iter().map(contents).sum::<usize>()
     }
-}
 
-/// One more byte than is shown, so that the report can say that there were more.
-pub fn shown_part(arguments: &[u8]) -> Bytes {
-    Bytes::copy_from_slice(&arguments[..arguments.len().min(ARGUMENTS_SHOWN_BYTES_MAX + 1)])
+    /// Divides launches among letters or commands.
+    pub fn in_parts(all: impl Iterator<Item = KnownLaunch>) -> Vec<Vec<KnownLaunch>> {
+        let (mut parts, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+        for launch in all {
+            let size = KnownLaunch::size_bytes(std::slice::from_ref(&launch));
+            bytes += size;
+            match parts.last_mut().filter(|_| bytes <= KnownLaunch::PART_BYTES_MAX) {
+                Some(part) => part.push(launch),
+                None => {
+                    parts.push(vec![launch]);
+                    bytes = size;
+                }
+            }
+        }
+        parts
+    }
 }
 
 /// A launch on its way from its registrar to its home.

@@ -39,6 +39,8 @@ pub enum Letter {
     Claims(Vec<KnownLaunch>),
     /// To the stand-in of a lost home: launches that started there.
     LostRecords(Vec<KnownLaunch>),
+    /// To a witness: launches that no place but the sender knows of.
+    Copies(Vec<KnownLaunch>),
     /// To a stand-in that was added after the cluster began. The stand-in may not know these names yet,
     /// if `place add` was interrupted.
     ClosedBatches(ClosedBatches),
@@ -88,7 +90,7 @@ impl Letter {
         let states = failed.chain(stranded).filter_map(|report| report.failure.saved.as_ref());
         let of_handover_state =
             handover_state.into_iter().flat_map(|handover_state| handover_state.programs());
-        of_handover_state.chain(states.map(|saved| saved.program))
+        of_handover_state.chain(states.filter_map(|saved| saved.needed_program()))
     }
 
     /// The owner whose agent it is from or for. The places' own letters count as the operator's.
@@ -109,7 +111,7 @@ impl Letter {
             Letter::TableCall { operation, .. } => crate::tables::operation_bytes(operation),
             Letter::HandoverState(handover_state) => handover_state.size_bytes(),
             Letter::Stranded { report, .. } => report.size_bytes() + report.saved_bytes(),
-            Letter::Claims(launches) | Letter::LostRecords(launches) => {
+            Letter::Claims(launches) | Letter::LostRecords(launches) | Letter::Copies(launches) => {
                 KnownLaunch::size_bytes(launches)
             }
             Letter::Cancellations { cancellations, .. } => {

@@ -81,6 +81,8 @@ pub enum Change {
         registrar: PlaceId,
         launch: NewLaunch,
     },
+    /// Chooses the place that keeps copies of claims from now on, and sends it those that are owed.
+    ChooseWitness(Option<PlaceId>),
     Salvage {
         registrar: PlaceId,
         launches: Vec<KnownLaunch>,

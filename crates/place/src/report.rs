@@ -67,22 +67,21 @@ impl Report {
         !self.failure.is_exception && self.failure.kind == Cancellation::PlaceLost.describe().0
     }
 
-    /// Shows the launch's arguments as the agent's state, for when nothing newer is known. The full
-    /// arguments are saved only if the program is known.
-    pub(crate) fn with_arguments(mut self, program: Option<ProgramHash>, json: &Bytes) -> Report {
-        self.failure.frames = vec![FrameReport::of_arguments(start_of(json))];
-        let saved =
-            |program| SavedState { program, encoding: Encoding::Arguments, bytes: json.clone() };
-        self.failure.saved = program.map(saved).map(Box::new);
-        self
+    /// Shows the launch's arguments as the agent's state, for when nothing newer is known.
+    pub(crate) fn with_arguments(self, json: &Bytes) -> Report {
+        self.with_json(Encoding::Arguments, json.clone())
     }
 
-    /// Shows what `main` returned as its state, in the same way.
-    pub(crate) fn with_result(mut self, program: Option<ProgramHash>, json: String) -> Report {
-        self.failure.frames = vec![FrameReport::of_result(start_of(json.as_bytes()))];
-        let saved =
-            |program| SavedState { program, encoding: Encoding::Result, bytes: json.into() };
-        self.failure.saved = program.map(saved).map(Box::new);
+    /// Shows what `main` returned as its state.
+    pub(crate) fn with_result(self, json: String) -> Report {
+        self.with_json(Encoding::Result, json.into())
+    }
+
+    fn with_json(mut self, encoding: Encoding, json: Bytes) -> Report {
+        let (program, bytes) = (ProgramHash::default(), start_of(&json).into());
+        let short = SavedState { program, encoding, bytes };
+        self.failure.frames = vec![short.text_frame()];
+        self.failure.saved = Some(Box::new(SavedState { bytes: json, ..short }));
         self
     }
 

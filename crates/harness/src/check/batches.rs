@@ -105,9 +105,10 @@ impl<'a> Batch<'a> {
             launch.may_be_cancelled |= self.is_cancelled;
             launch.attempts.push(Attempt { span: run.span, trip, is_acknowledged, is_closed });
         }
-        // After a loss, the cluster may be unable to tell whether an id has been used.
+        // After two losses, the cluster may be unable to tell whether an id has been used.
         let by_us = run.span.to_us;
-        let is_refused_for_loss = changes.has_any_loss(by_us) && run.exit.stderr.contains("lost");
+        let is_refused_for_loss =
+            changes.may_hide_launches(by_us) && run.exit.stderr.contains("lost");
         is_closed
             || is_refused_for_loss
             || trips.iter().any(|trip| changes.may_be_gone(&trip.start, by_us))
@@ -122,7 +123,8 @@ impl<'a> Batch<'a> {
             let outcomes = run.exit.stdout.iter().filter(|line| id_of(line) == *id).collect();
             launch.readings.push((*run, outcomes));
         }
-        changes.has_any_loss(run.span.to_us) || !self.launches.values().any(Launch::is_acknowledged)
+        changes.may_hide_launches(run.span.to_us)
+            || !self.launches.values().any(Launch::is_acknowledged)
     }
 
     fn add_cancel(

@@ -45,6 +45,11 @@ impl<'a> Changes<'a> {
         self.lost_us.values().any(|at_us| *at_us < by_us)
     }
 
+    /// Every launch is known at two places, so it takes two losses to hide one.
+    pub fn may_hide_launches(&self, by_us: u64) -> bool {
+        self.lost_us.values().filter(|at_us| **at_us < by_us).count() > 1
+    }
+
     pub fn may_be_lost(&self, place: &str, by_us: u64) -> bool {
         self.lost_us.get(place).is_some_and(|at_us| *at_us < by_us)
     }

@@ -159,8 +159,11 @@ fn gather<'a>(history: &'a [Entry], changes: &Changes, report: &mut Report) -> E
             Event::Listed { listing, outcome } => {
                 evidence.launch(&outcome.id).listed.push((*listing, outcome));
             }
-            Event::ListingIncomplete(said) if !changes.has_any_loss(*at_us) => {
-                report.breach(Promise::LossIsContained, format!("no place was lost, yet {said}"));
+            Event::ListingIncomplete(said) if !changes.may_hide_launches(*at_us) => {
+                report.breach(
+                    Promise::LossIsContained,
+                    format!("fewer than two places were lost, yet {said}"),
+                );
             }
             Event::Skipped(why) => report.skipped.push(why.clone()),
             Event::Destroyed(_) => report.count("nodes_destroyed", 1),
@@ -191,7 +194,7 @@ impl<'a> Evidence<'a> {
             (Request::Launch(plan), Reply::Done) => {
                 self.launch(&plan.id).attempts.push(Attempt { span, plan, is_acknowledged: true });
             }
-            (Request::Launch(plan), Reply::Lost(_)) if changes.has_any_loss(span.to_us) => {
+            (Request::Launch(plan), Reply::Lost(_)) if changes.may_hide_launches(span.to_us) => {
                 report.count("launches_refused_after_a_loss", 1);
                 self.launch(&plan.id).attempts.push(Attempt { span, plan, is_acknowledged: false });
             }

@@ -77,9 +77,9 @@ impl Launch<'_> {
         self.first_ack_us() < u64::MAX
     }
 
-    /// It has been acknowledged, and it started at a place that survives.
+    /// It has been acknowledged, and no loss can have hidden it.
     pub fn must_be_on_record(&self, changes: &Changes, by_us: u64) -> bool {
-        self.first_ack_us() < by_us && !self.may_have_lost_record(changes, by_us)
+        self.first_ack_us() < by_us && !self.may_be_hidden(changes, by_us)
     }
 
     pub fn must_be_running(&self, changes: &Changes, by_us: u64) -> bool {
@@ -108,12 +108,16 @@ impl Launch<'_> {
         self.rivals(by_us).any(|it| changes.may_have_lost_records(&it.trip.start, by_us))
     }
 
+    fn may_be_hidden(&self, changes: &Changes, by_us: u64) -> bool {
+        changes.may_hide_launches(by_us) && self.may_have_lost_record(changes, by_us)
+    }
+
     /// The attempts that may have made the agent. If the first was lost without trace before it ran,
     /// a later one may take its place. The witnesses show whether that made a second agent.
     fn candidates(&self, changes: &Changes, by_us: u64) -> Vec<&Attempt<'_>> {
         let may_be_first = |attempt: &&Attempt| {
             let from_us = attempt.span.from_us;
-            from_us < self.first_ack_us() || self.may_have_lost_record(changes, attempt.span.to_us)
+            from_us < self.first_ack_us() || self.may_be_hidden(changes, attempt.span.to_us)
         };
         self.attempts.iter().filter(|it| it.span.from_us < by_us).filter(may_be_first).collect()
     }
@@ -144,7 +148,7 @@ impl Launch<'_> {
         })
     }
 
-    /// A launch that started at a lost place may be missing, but then `results` must not exit 0.
+    /// A launch that started at one of two lost places may be missing, but then `results` must not exit 0.
     fn check_absence(&self, run: &Run, is_safe: bool, changes: &Changes) -> Finding {
         let is_due = self.first_ack_us() < run.span.from_us && (is_safe || run.has_succeeded());
         let promise = match changes.has_any_loss(run.span.to_us) {
@@ -219,7 +223,7 @@ impl Launch<'_> {
                 // The launch's name is the first argument of `main`.
                 let has_state = outcome["state"].to_string().contains(name);
                 require(
-                    has_state || self.may_have_lost_record(changes, by_us),
+                    has_state || self.may_be_hidden(changes, by_us),
                     Promise::LossReports,
                     || format!("its report has the state {}", outcome["state"]),
                 )

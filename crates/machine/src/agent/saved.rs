@@ -83,6 +83,20 @@ impl FrameReport {
 }
 
 impl SavedState {
+    /// The program without which the state cannot be shown. A state that is only text needs none.
+    pub fn needed_program(&self) -> Option<ProgramHash> {
+        (!matches!(self.encoding, Encoding::Arguments | Encoding::Result)).then_some(self.program)
+    }
+
+    /// The one frame of a state that needs no program.
+    pub fn text_frame(&self) -> FrameReport {
+        let json = String::from_utf8_lossy(&self.bytes).into_owned();
+        match self.encoding {
+            Encoding::Result => FrameReport::of_result(json),
+            _ => FrameReport::of_arguments(json),
+        }
+    }
+
     /// The short form of a state whose encoding is [`Encoding::Task`].
     pub fn task_frame(&self, program: Arc<Program>) -> Option<FrameReport> {
         let (machine, parts) = self.unpack_task(program).ok()?;
@@ -110,14 +124,7 @@ impl SavedState {
         expanded_bytes_max: usize,
     ) -> std::result::Result<Vec<FrameReport>, ImageError> {
         let (machine, flat) = match self.encoding {
-            Encoding::Arguments => {
-                let json = String::from_utf8_lossy(&self.bytes).into_owned();
-                return Ok(vec![FrameReport::of_arguments(json)]);
-            }
-            Encoding::Result => {
-                let json = String::from_utf8_lossy(&self.bytes).into_owned();
-                return Ok(vec![FrameReport::of_result(json)]);
-            }
+            Encoding::Arguments | Encoding::Result => return Ok(vec![self.text_frame()]),
             Encoding::Task => {
                 let (machine, parts) = self.unpack_task(program)?;
                 let mut listing = Listing::new(&machine);

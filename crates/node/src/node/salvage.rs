@@ -71,12 +71,8 @@ impl Node {
         let mut parts = Vec::new();
         for (registrar, all) in launches.iter_mut().filter(|(it, _)| !sent.contains_key(it)) {
             all.retain(|launch| is_lost(&self.topology.directory, launch.home));
-            if !all.is_empty() {
-                parts.push((
-                    *registrar,
-                    all[..all.len().min(KnownLaunch::PER_MESSAGE_MAX)].to_vec(),
-                ));
-            }
+            let first = KnownLaunch::in_parts(all.iter().cloned()).into_iter().next();
+            parts.extend(first.map(|part| (*registrar, part)));
         }
         self.drop_finished_salvage();
         for (registrar, part) in parts {

@@ -13,7 +13,8 @@
 //! needs its registrar. If the home refuses it, the claim is dropped and the client tries again.
 //!
 //! The claim and the record are two traces of one launch. When either place is lost, the loss recovery
-//! rebuilds its half from the other.
+//! rebuilds its half from the other. If one place holds both, a second place keeps a copy of the claim
+//! (`state/witness.rs`).
 
 use std::collections::BTreeMap;
 
@@ -38,8 +39,10 @@ pub struct Claim {
     pub home: PlaceId,
     /// Whether the home has accepted the launch. From then on the claim never changes.
     pub is_confirmed: bool,
-    /// As much of the arguments as a report shows, in case the home is lost.
+    /// The launch's arguments, in case the home is lost.
     pub arguments: Bytes,
+    /// Whether the launch is known to have been cancelled.
+    pub is_cancelled: bool,
 }
 
 impl Claim {
@@ -62,8 +65,30 @@ impl Claims {
         self.0.iter().flat_map(move |(batch, claims)| {
             let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
             let wanted = claims.0.iter().filter(move |(_, it)| it.is_confirmed == is_confirmed);
-            wanted.map(move |(id, claim)| KnownLaunch::new(key(id), claim.home, &claim.arguments))
+            wanted.map(move |(id, claim)| KnownLaunch {
+                key: key(id),
+                home: claim.home,
+                arguments: claim.arguments.clone(),
+                is_cancelled: claim.is_cancelled,
+            })
         })
+    }
+
+    /// Adds what another place knows of a launch, and returns whether the launch was unknown here.
+    pub fn learn(&mut self, launch: &KnownLaunch) -> bool {
+        let KnownLaunch { ref key, home, ref arguments, is_cancelled } = *launch;
+        let earlier = self.get(key).cloned();
+        let is_new = earlier.is_none();
+        let blank = Claim { home, is_confirmed: true, arguments: Bytes::new(), is_cancelled };
+        let mut claim = earlier.unwrap_or(blank);
+        if claim.home == home {
+            claim.is_cancelled |= is_cancelled;
+            if claim.arguments.is_empty() {
+                claim.arguments = Bytes::copy_from_slice(arguments);
+            }
+            self.set(key, claim);
+        }
+        is_new
     }
 
     /// The size of the claims when they are encoded. This takes time in proportion to their number.

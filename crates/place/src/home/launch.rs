@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{Encoding, ProgramHash};
+use waypoint_machine::Encoding;
 
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
@@ -42,8 +42,6 @@ const SAVED_BYTES_MAX: u64 = 1 << 30;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Launch {
     pub(super) limits: Limits,
-    /// `None` if the record was rebuilt after its home was lost.
-    program: Option<ProgramHash>,
     /// The launch's arguments, for the report on a lost agent of which nothing newer survives.
     arguments: Bytes,
     /// The launch's machines, by their outermost agents.
@@ -125,11 +123,9 @@ impl Effects {
 
 impl Launch {
     pub fn new(NewLaunch { terms, arguments }: &NewLaunch) -> Launch {
-        let (program, arguments) = (Some(terms.program), arguments.clone());
         Launch {
             limits: terms.limits,
-            program,
-            arguments,
+            arguments: arguments.clone(),
             trace: Trace::new(terms.tracing),
             ..Launch::blank()
         }
@@ -138,7 +134,6 @@ impl Launch {
     fn blank() -> Launch {
         Launch {
             limits: Limits::default(),
-            program: None,
             arguments: Bytes::new(),
             machines: BTreeMap::new(),
             members: BTreeMap::new(),
@@ -185,7 +180,7 @@ impl Launch {
         size_of::<Launch>() + texts + of_main + of_agents + self.mail_bytes
     }
 
-    pub fn arguments(&self) -> &[u8] {
+    pub fn arguments(&self) -> &Bytes {
         &self.arguments
     }
 
@@ -221,6 +216,10 @@ impl Launch {
         self.cancellation.is_some()
     }
 
+    pub fn is_cancelled_by_owner(&self) -> bool {
+        self.cancellation == Some(Cancellation::Requested)
+    }
+
     pub fn live(&self) -> u64 {
         self.live_agents + self.live_servers
     }
@@ -243,7 +242,7 @@ impl Launch {
             // `main` may return before the cancellation reaches it, or before a child prints.
             Ok(json) if self.has_dropped_output => {
                 let (kind, message) = Cancellation::TooMuchOutput.describe();
-                Err(Box::new(Report::bare(kind, message, home).with_result(self.program, json)))
+                Err(Box::new(Report::bare(kind, message, home).with_result(json)))
             }
             result => result,
         };
@@ -414,7 +413,7 @@ impl Launch {
             && agent == AgentId::FIRST
         {
             let saved = report.failure.saved.take();
-            report = report.with_arguments(None, &self.arguments);
+            report = report.with_arguments(&self.arguments);
             report.failure.saved = saved;
         }
         let lacks_state = report.failure.frames.is_empty() && report.failure.saved.is_none();
@@ -422,7 +421,7 @@ impl Launch {
             && !self.arguments.is_empty()
             && (agent == AgentId::FIRST || report.may_be_stale())
         {
-            true => report.with_arguments(self.program, &self.arguments),
+            true => report.with_arguments(&self.arguments),
             false => report,
         }
     }

@@ -39,6 +39,8 @@ const BATCHES_LISTED_MAX: usize = 256;
 pub struct Home {
     pub inbound: Inbound,
     pub claims: Claims,
+    /// What the place keeps as the witness of other places' launches. See `state/witness.rs`.
+    pub copies: Claims,
     pub batches: BTreeMap<Name, Batch>,
     pub loss: Loss,
     /// Batches that the place forgot before it retired. Its successor could not forget them at the
@@ -107,17 +109,20 @@ impl Home {
         self.batches.keys().cloned().chain(self.claims.batch_names())
     }
 
-    /// Those that have a record or a confirmed claim here, given that this is the place `id`.
+    /// Those that have a record, a confirmed claim or a copy here, given that this is the place `id`.
     pub fn known_launches(&self, id: PlaceId) -> impl Iterator<Item = KnownLaunch> {
+        let known = move |batch: &Name, launch: &Name| {
+            KnownLaunch::new(LaunchKey { batch: batch.clone(), id: launch.clone() }, id)
+        };
         let recorded = self.batches.iter().flat_map(move |(name, batch)| {
-            let running = batch.running.iter().map(|(id, launch)| (id, launch.arguments()));
-            let all = running.chain(batch.outcomes.ids().map(|id| (id, &[][..])));
-            all.map(move |(launch, arguments)| {
-                let key = LaunchKey { batch: name.clone(), id: launch.clone() };
-                KnownLaunch::new(key, id, arguments)
-            })
+            let running = batch.running.iter().map(move |(id, launch)| KnownLaunch {
+                arguments: launch.arguments().clone(),
+                is_cancelled: launch.is_cancelled_by_owner(),
+                ..known(name, id)
+            });
+            running.chain(batch.outcomes.ids().map(move |id| known(name, id)))
         });
-        recorded.chain(self.claims.launches(true))
+        recorded.chain(self.claims.launches(true)).chain(self.copies.launches(true))
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
@@ -210,7 +215,8 @@ impl Home {
             let running = postcard::experimental::serialized_size(&batch.running);
             batch.outcomes.size_bytes() + running.expect("a launch can be encoded") as u64
         };
-        self.batches.values().map(of_batch).sum::<u64>() + self.claims.size_bytes()
+        let claims = self.claims.size_bytes() + self.copies.size_bytes();
+        self.batches.values().map(of_batch).sum::<u64>() + claims
     }
 
     pub fn running_in(&self, batch: &str) -> u64 {

@@ -143,7 +143,15 @@ impl Leader {
         {
             return;
         }
-        let verdict = self.judge(context, message.to, kind, Some(cargo));
+        // The launch's home has retired into its registrar, or the registrar is no longer the only open
+        // place. The client's next try will go by way of a witness.
+        let lacks_witness = kind == CargoKind::Launch
+            && message.from == self.draft.state().id
+            && context.directory.open_after(message.from).next().is_some();
+        let verdict = match lacks_witness {
+            true => Verdict::Refused(RefusalReason::Full),
+            false => self.judge(context, message.to, kind, Some(cargo)),
+        };
         if let Body::Offer { cargo: Cargo::Letter(letter), .. } = &mut message.body
             && !self.admit_letter(context, message.to, letter)
         {

@@ -7,7 +7,7 @@ use waypoint_machine::{Answer, TableOperation};
 use super::Leader;
 use super::draft::Held;
 use super::room::Lack;
-use crate::command::{Command, LossRecoveryOrder, Once, Rejection, Reply, Ticket};
+use crate::command::{Command, LossRecoveryOrder, Once, Phase, Rejection, Reply, Ticket};
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::letter::Letter;
@@ -107,7 +107,7 @@ impl Leader {
             Command::Freeze { attempt, successor, drops_tables } => {
                 return self.freeze(at, attempt, successor, drops_tables);
             }
-            Command::LossRecovery(order) => return self.take_loss_recovery(order),
+            Command::LossRecovery(order) => return self.take_loss_recovery(context, order),
             Command::Close
                 if at == state.id
                     && let Lifecycle::Frozen { successor }
@@ -136,6 +136,10 @@ impl Leader {
             Command::ListClosedBatches => return Ok(Reply::ClosedBatches(state.closed_batches())),
             Command::CloseBatches(closed) => {
                 Change::Read { at, from: at, letter: Box::new(Letter::ClosedBatches(closed)) }
+            }
+            Command::Witness(launch) => {
+                let (at, letter) = (state.id, Box::new(Letter::Copies(vec![launch])));
+                Change::Read { at, from: at, letter }
             }
             Command::CreateTable(name) => Change::CreateTable(name),
             Command::WriteLease { batch, .. } if state.forgotten.contains(&batch) => {
@@ -196,7 +200,11 @@ impl Leader {
         Ok(Reply::Done)
     }
 
-    fn take_loss_recovery(&mut self, order: LossRecoveryOrder) -> CommandResult {
+    fn take_loss_recovery(
+        &mut self,
+        context: Context<'_>,
+        order: LossRecoveryOrder,
+    ) -> CommandResult {
         let (loss_recovery, phase) = (&self.draft.state().loss_recovery, order.phase);
         // A later fence empties channels without verdicts. An earlier loss recovery must not mistake
         // that for the channels having been settled.
@@ -206,8 +214,9 @@ impl Leader {
         if !loss_recovery.has_begun(&order) {
             self.draft.change(Change::LossRecovery(order));
         }
+        let owes_copies = phase == Phase::Judge && !self.has_delivered_copies(context);
         let state = self.draft.state();
-        match state.is_loss_recovery_phase_over(phase) {
+        match state.is_loss_recovery_phase_over(phase) && !owes_copies {
             true => Ok(Reply::Batches(state.loss_recovery.batches())),
             false => Err(Rejection::Busy),
         }

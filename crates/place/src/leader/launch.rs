@@ -8,6 +8,7 @@ use waypoint_machine::RefusalReason;
 
 use super::Leader;
 use super::admission::{SATURATED_PERCENT, weight};
+use super::draft::Held;
 use super::room::{self, Lack, Priority};
 use crate::command::{Rejection, Reply, Ticket};
 use crate::home::Verdict;
@@ -53,8 +54,7 @@ impl WaitingClients {
         verdict: Verdict,
         outputs: &mut VecDeque<Output>,
     ) {
-        let of_launch = (key.clone(), Ticket(0))..=(key.clone(), Ticket(u64::MAX));
-        for ((_, ticket), (home, _)) in self.clients.extract_if(of_launch, |_, _| true) {
+        for (ticket, home) in self.take(key) {
             let reply = match verdict {
                 Verdict::Accepted => Reply::Done,
                 Verdict::Refused(RefusalReason::Full) => Reply::Rejected(Rejection::HomeBusy(home)),
@@ -62,7 +62,15 @@ impl WaitingClients {
             };
             outputs.push_back(Output::Reply { ticket, reply });
         }
+    }
+
+    /// Removes the clients that wait for this launch, each with the launch's home.
+    pub fn take(&mut self, key: &LaunchKey) -> Vec<(Ticket, PlaceId)> {
+        let of_launch = (key.clone(), Ticket(0))..=(key.clone(), Ticket(u64::MAX));
+        let clients = self.clients.extract_if(of_launch, |_, _| true);
+        let clients = clients.map(|((_, ticket), (home, _))| (ticket, home)).collect();
         self.next_check.take_if(|_| self.clients.is_empty());
+        clients
     }
 
     pub fn advance(&mut self, now: Moment, outputs: &mut VecDeque<Output>) {
@@ -96,12 +104,48 @@ impl Leader {
             None => {
                 let home = launch.terms.home;
                 check_new_claim(state, context, at, &launch)?;
+                if state.homes.contains_key(&home) {
+                    self.prepare_own_launch(context, &launch)?;
+                }
                 self.draft.change(Change::Claim { registrar: at, launch });
                 home
             }
         };
-        self.waiting_clients.add(key, ticket, home, context.now);
+        let witness = &self.draft.state().witness;
+        let awaited = witness.place.filter(|_| witness.is_awaited_by(&key)).unwrap_or(home);
+        self.waiting_clients.add(key, ticket, awaited, context.now);
         Ok(None)
+    }
+
+    /// For a launch whose home is here too. Once its copy has gone to a witness, it can no longer be
+    /// refused, so the home judges it first.
+    fn prepare_own_launch(
+        &mut self,
+        context: Context<'_>,
+        launch: &NewLaunch,
+    ) -> Result<(), Rejection> {
+        self.choose_witness(context);
+        let (state, home) = (self.draft.state(), launch.terms.home);
+        let Some(witness) = state.witness.place else { return Ok(()) };
+        if self.judge_launch(context, home, Some(launch)) != Verdict::Accepted {
+            return Err(Rejection::HomeBusy(home));
+        }
+        if state.outbox.is_backed_up(witness) {
+            return Err(Rejection::HomeBusy(witness));
+        }
+        self.draft.change(Change::Clock(self.clock.now()));
+        Ok(())
+    }
+
+    /// Acknowledges those of these launches that no longer wait for a witness, once that is committed.
+    pub(super) fn acknowledge_witnessed(&mut self, launches: Vec<LaunchKey>) {
+        for key in launches {
+            if !self.draft.state().witness.is_awaited_by(&key) {
+                for (ticket, _) in self.waiting_clients.take(&key) {
+                    self.draft.hold(Held::Reply(ticket, Reply::Done));
+                }
+            }
+        }
     }
 
     /// The home's verdict on a launch. A launch that can never start here is accepted, so that it gets

@@ -22,6 +22,7 @@ mod room;
 mod scan;
 mod schedule;
 mod transmit;
+mod witness;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -263,6 +264,7 @@ impl Leader {
                 break;
             }
         }
+        self.review_witness(context);
         if self.draft.state().is_ready_to_hand_over() {
             // Update the clock first, so that the time left on each timeout is right even if the place
             // has been idle.

@@ -17,6 +17,7 @@ use super::admission::{Destinations, PARTS_PER_AGENT, weight};
 use crate::home::Verdict;
 use crate::host::{Context, Output};
 use crate::ids::{Moment, PlaceId, Sequence};
+use crate::letter::Letter;
 use crate::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::place_summary::OldestDoubt;
 use crate::record::Change;
@@ -279,6 +280,7 @@ impl Leader {
         let now = context.now;
         let Some(attempts) = self.transmitter.untrack((to, sequence)) else { return };
         self.transmitter.destinations.hear_verdict(now, to, attempts.probes, advice.is_impaired);
+        let mut witnessed = Vec::new();
         match self.draft.state().outbox.get(to, sequence) {
             Some(Item::Hop(_)) => {
                 let was_full = verdict == Verdict::Refused(RefusalReason::Full);
@@ -295,11 +297,17 @@ impl Leader {
                 let key = &claimed.launch.terms.launch;
                 self.waiting_clients.handle_verdict(key, verdict, &mut self.outputs)
             }
+            Some(Item::Letter(letter)) if let Letter::Copies(launches) = &**letter => {
+                let keys = launches.iter().map(|launch| &launch.key);
+                let witness = &self.draft.state().witness;
+                witnessed.extend(keys.filter(|key| witness.is_awaited_by(key)).cloned());
+            }
             _ => {}
         }
         // This change is not urgent. If an agent waits for the verdict, its next step makes the record
         // urgent.
         let change = Change::Settle { to, sequence, verdict };
         self.draft.change_without_urgency(change, context);
+        self.acknowledge_witnessed(witnessed);
     }
 }

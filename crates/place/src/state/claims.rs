@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+
 use super::{Event, Item, State};
 use crate::home::{Claim, Verdict};
 use crate::ids::PlaceId;
-use crate::launch::{ClaimedLaunch, KnownLaunch, NewLaunch, shown_part};
+use crate::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
 use crate::letter::Letter;
 
 impl State {
@@ -17,13 +19,15 @@ impl State {
         if claims.get(key).is_some() {
             return;
         }
-        claims.set(
-            key,
-            Claim { home, is_confirmed: false, arguments: shown_part(&launch.arguments) },
-        );
+        // The claim outlasts the record that brought the arguments, and must not keep all of it alive.
+        let arguments = Bytes::copy_from_slice(&launch.arguments);
+        claims.set(key, Claim { home, is_confirmed: false, arguments, is_cancelled: false });
         let is_batch_cancelled = self.cancellations.cancelled_batches.contains(&key.batch);
         let claimed = ClaimedLaunch { registrar, launch, is_batch_cancelled };
-        self.outbox.push(home, Item::Launch(Box::new(claimed)), events);
+        match self.witness.place.filter(|_| self.homes.contains_key(&home)) {
+            Some(witness) => self.wait_for_witness(witness, claimed, events),
+            None => self.outbox.push(home, Item::Launch(Box::new(claimed)), events),
+        }
     }
 
     pub(super) fn settle_claim(&mut self, claimed: &ClaimedLaunch, verdict: Verdict) {
@@ -44,16 +48,7 @@ impl State {
         mut launches: Vec<KnownLaunch>,
     ) -> Vec<KnownLaunch> {
         let claims = &mut self.homes.entry(registrar).or_default().claims;
-        launches.retain(|KnownLaunch { key, home, arguments }| {
-            let is_new = !self.forgotten.contains(&key.batch) && claims.get(key).is_none();
-            if is_new {
-                claims.set(
-                    key,
-                    Claim { home: *home, is_confirmed: true, arguments: arguments.clone() },
-                );
-            }
-            is_new
-        });
+        launches.retain(|it| !self.forgotten.contains(&it.key.batch) && claims.learn(it));
         launches
     }
 

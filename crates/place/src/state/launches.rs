@@ -40,6 +40,9 @@ impl State {
         if is_batch_cancelled && !self.is_closed(&key.batch) {
             self.cancel_batch(key.batch.clone(), events);
         }
+        if self.witness.place.is_none() && self.homes.contains_key(&registrar) {
+            self.witness.owe_copies();
+        }
         let record = Launch::new(&launch);
         // If the home is lost, the loss recovery may have found this launch's claim before the offer came.
         let Some(batch) = self.add_record(home, key, record) else { return };
@@ -121,12 +124,15 @@ impl State {
     }
 
     pub(super) fn read_lost_record(&mut self, known: KnownLaunch, events: &mut Vec<Event>) {
-        let KnownLaunch { key, home, arguments } = known;
+        let KnownLaunch { key, home, arguments, is_cancelled } = known;
         // A loss recovery finds every living agent. So if a launch first becomes known after the
         // recovery, it has no living agents.
         let is_too_late = self.rebuild_record(home, &key) && self.counted_home(home).is_ok();
         self.with_launch(home, &key, events, |launch, effects| {
             launch.restore_arguments(arguments);
+            if is_cancelled {
+                launch.cancel(Cancellation::Requested, effects);
+            }
             if is_too_late {
                 launch.judge(home, effects);
             }
@@ -167,12 +173,14 @@ impl State {
         for home in self.homes.values_mut() {
             home.remove_batch(&batch);
             home.claims.forget(&batch);
+            home.copies.forget(&batch);
             home.forgotten.remove(&batch);
         }
         self.cancellations.forget(&batch);
         self.loss_recovery.forget(&batch);
         self.leases.forget(&batch);
         self.launch_holds.retain(|(held, _), _| *held != batch);
+        self.witness.forget(&batch);
         self.forgotten.insert(batch);
         if self.loss_recovery.has_losses() {
             self.wake_cancelled(events);

@@ -12,10 +12,10 @@
 //!
 //! The place that answers for a lost one is its *stand-in*. Every surviving place tells the stand-in
 //! which launches had their launch records or claims at the lost place, and the stand-in rebuilds them.
-//! A launch whose home and registrar were both lost may have run without leaving any trace. So in the
-//! batches that existed at the time of the loss, the stand-in refuses ids that it does not know. To
-//! find those batches, each place keeps the name of every batch that has taken a step there, until the
-//! batch is forgotten.
+//! Every launch is known at two places (`witness.rs`), so one loss hides none. If two places are lost
+//! together, a launch may have run without leaving any trace. In the batches that existed then, the
+//! stand-in therefore refuses ids that it does not know. To find those batches, each place keeps the
+//! name of every batch that has taken a step there, until the batch is forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -204,8 +204,7 @@ impl State {
         let seen = self.loss_recovery.seen.take().unwrap_or_default();
         self.loss_recovery.batches.extend(seen.keys().map(|(launch, _)| launch.batch.clone()));
         self.loss_recovery.batches.extend(self.homes.values().flat_map(Home::batch_names));
-        let seen_launches =
-            seen.keys().map(|(key, home)| KnownLaunch::new(key.clone(), *home, &[]));
+        let seen_launches = seen.keys().map(|(key, home)| KnownLaunch::new(key.clone(), *home));
         let mut letters = self.letters_to_stand_ins(order, seen_launches);
         let mut by_home: BTreeMap<PlaceId, Vec<(LaunchKey, LiveAgents)>> = BTreeMap::new();
         for ((launch, home), live_agents) in seen {
@@ -232,14 +231,16 @@ impl State {
                 letters.push((stand_in, Letter::ClosedBatches(self.closed_batches())));
             }
             let claims = known.iter().filter(|it| it.key.registrar(order.registrars) == lost);
-            letters.extend(in_parts(claims).map(|part| (lost, Letter::Claims(part))));
+            letters.extend(parts(claims).map(|part| (lost, Letter::Claims(part))));
             let records = known.iter().filter(|it| it.home == lost);
-            letters.extend(in_parts(records).map(|part| (lost, Letter::LostRecords(part))));
+            letters.extend(parts(records).map(|part| (lost, Letter::LostRecords(part))));
         }
         letters
     }
 
     fn judge(&mut self, order: &LossRecoveryOrder, events: &mut Vec<Event>) {
+        // The lost place may have been the witness, or this place may now answer for it.
+        self.witness.owe_copies();
         let mut running = Vec::new();
         for (id, home) in &mut self.homes {
             home.learn_of_lost_batches(&order.batches);
@@ -253,9 +254,6 @@ impl State {
     }
 }
 
-fn in_parts<'a>(
-    mut launches: impl Iterator<Item = &'a KnownLaunch>,
-) -> impl Iterator<Item = Vec<KnownLaunch>> {
-    let next = move || launches.by_ref().take(KnownLaunch::PER_MESSAGE_MAX).cloned().collect();
-    std::iter::repeat_with(next).take_while(|part: &Vec<_>| !part.is_empty())
+fn parts<'a>(all: impl Iterator<Item = &'a KnownLaunch>) -> impl Iterator<Item = Vec<KnownLaunch>> {
+    KnownLaunch::in_parts(all.cloned()).into_iter()
 }

@@ -15,6 +15,7 @@ mod queue;
 mod residents;
 mod retire;
 mod session;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +30,7 @@ pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};
 use residents::Residents;
 pub use session::{Recalled, Sessions};
+use witness::Witness;
 
 use crate::cancellation::{Cancellation, Cancellations, Target};
 use crate::command::Document;
@@ -65,6 +67,7 @@ pub struct State {
     /// The place's own home, and the homes of the retired and lost places that it answers for.
     pub(crate) homes: BTreeMap<PlaceId, Home>,
     pub(crate) queue: Queue,
+    pub(crate) witness: Witness,
     pub(crate) cancellations: Cancellations,
     pub(crate) loss_recovery: LossRecovery,
     /// The place has found that it lost committed data, and has stopped serving.
@@ -132,6 +135,7 @@ impl State {
             outbox: Outbox::default(),
             homes: BTreeMap::from([(id, Home::default())]),
             queue: Queue::default(),
+            witness: Witness::default(),
             cancellations: Cancellations::default(),
             loss_recovery: LossRecovery::default(),
             is_halted: false,
@@ -176,6 +180,7 @@ impl State {
         let of_residents = self.residents.iter().map(|(_, resident)| resident.terms.program);
         let of_homes = self.homes.values().flat_map(Home::programs);
         let on_their_way = self.queue.programs().chain(self.outbox.programs());
+        let on_their_way = on_their_way.chain(self.witness.programs());
         of_residents.chain(of_homes).chain(on_their_way).collect()
     }
 
@@ -231,7 +236,7 @@ impl State {
     fn accepted_launches(&self) -> impl Iterator<Item = KnownLaunch> {
         let of_homes = self.homes.iter().flat_map(|(id, home)| home.known_launches(*id));
         let terms = self.residents.iter().map(|(_, resident)| &resident.terms);
-        of_homes.chain(terms.map(|terms| KnownLaunch::new(terms.launch.clone(), terms.home, &[])))
+        of_homes.chain(terms.map(|terms| KnownLaunch::new(terms.launch.clone(), terms.home)))
     }
 
     pub fn summary(&self) -> Summary {
@@ -275,9 +280,11 @@ impl State {
             Change::Settle { to, sequence, verdict } => match self.outbox.remove(to, sequence) {
                 Some(Item::Hop(id)) => self.settle_hop(id, verdict, events),
                 Some(Item::Launch(claimed)) => self.settle_claim(&claimed, verdict),
-                Some(Item::Letter(_)) | None => {}
+                Some(Item::Letter(letter)) => self.settle_copies(to, &letter, events),
+                None => {}
             },
             Change::Claim { registrar, launch } => self.claim(registrar, launch, events),
+            Change::ChooseWitness(place) => self.choose_witness(place, events),
             Change::Salvage { registrar, launches } => self.salvage(registrar, launches, events),
             Change::Launch(claimed) => self.launch(*claimed, events),
             Change::Start(position) => self.queue.remove(position),
@@ -353,6 +360,7 @@ impl State {
                 }
             }
             Letter::Claims(launches) => drop(self.restore_claims(at, launches)),
+            Letter::Copies(launches) => self.keep_copies(at, &launches),
             Letter::LostRecords(launches) => {
                 launches.into_iter().for_each(|launch| self.read_lost_record(launch, events))
             }

@@ -28,7 +28,9 @@ impl State {
     }
 
     pub(crate) fn is_ready_to_hand_over(&self) -> bool {
-        matches!(self.lifecycle, Lifecycle::Frozen { .. }) && self.outbox.len() == 0
+        matches!(self.lifecycle, Lifecycle::Frozen { .. })
+            && self.outbox.len() == 0
+            && !self.witness.is_awaited()
     }
 
     pub(super) fn hand_over(&mut self, events: &mut Vec<Event>) {
@@ -62,6 +64,7 @@ impl State {
                 .extend(handover_state.closed.forgotten.iter().filter(is_running_here).cloned());
         }
         self.homes.extend(handover_state.homes);
+        self.witness.owe_copies();
         self.alarms
             .extend(handover_state.alarms.into_iter().map(|(due, alarm)| (translate(due), alarm)));
         self.cancellations.absorb(handover_state.cancellations);

@@ -85,7 +85,7 @@ impl AgentStep {
         }
         let Form::Arguments(json) = &self.resident.form else { return failure };
         let report = Report { failure, ..Report::bare("", "", self.place) };
-        let mut failure = report.with_arguments(Some(self.resident.terms.program), json).failure;
+        let mut failure = report.with_arguments(json).failure;
         if let (Some(outermost), [frame]) = (at_failure.first(), &mut failure.frames[..]) {
             frame.file = outermost.file.clone();
             if outermost.function == frame.function {

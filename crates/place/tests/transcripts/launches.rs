@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde_json::json;
 use waypoint_place::{
-    Command, Era, LaunchKey, Limits, LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId,
-    Rejection, Reply, Standing, Terms,
+    Command, Era, InspectQuery, KnownLaunch, LaunchKey, Limits, LossRecoveryOrder, NewLaunch,
+    Outcome, Phase, PlaceId, Rejection, Reply, Standing, Terms, View,
 };
 
 use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
@@ -61,7 +61,8 @@ fn lose_with(world: &mut World, lost: &[PlaceId], mut before: impl FnMut(&mut Wo
             else {
                 panic!("{place:?} has not finished {phase:?}")
             };
-            batches.extend(known);
+            // As the coordinator knows, a single loss hides no launch.
+            batches.extend(known.into_iter().filter(|_| order.lost.len() > 1));
         }
     }
 }
@@ -360,8 +361,8 @@ def main(_):
         return 'only the child is lost'
 ";
     let mut world = World::new();
-    world.severed = Some((A, REGISTRAR));
     launch(&mut world, REGISTRAR, "a", source);
+    world.severed = Some((A, REGISTRAR));
     world.pass(5.0);
     assert_eq!(world.row(B, "has ended"), Some(json!(true)));
     lose(&mut world, &[A]);
@@ -387,4 +388,75 @@ fn a_place_that_waits_in_a_later_phase_of_a_loss_recovery_has_finished_the_earli
     assert!(is_over(Phase::Fence));
     assert!(!is_over(Phase::Watch), "it waits for the verdict on the hop");
     assert!(is_over(Phase::Fence));
+}
+
+/// The whole state of the first failed launch, as text.
+fn saved_text(world: &mut World, home: PlaceId, id: &str) -> String {
+    let launch = LaunchKey { id: id.into(), ..the_launch() };
+    let query = InspectQuery::SavedState { launch, child: None, from: 0 };
+    let Reply::View(view) = world.ask(home, Command::Inspect(Box::new(query))) else { panic!() };
+    let View::SavedState(Some((saved, 0))) = *view else { panic!("{view:?}") };
+    saved.text_frame().variables.remove(0).1
+}
+
+#[test]
+fn a_launch_is_reported_with_all_its_arguments_whichever_one_place_knew_of_it() {
+    for home in [REGISTRAR, A] {
+        let mut world = World::new();
+        let arguments = format!("[\"{}\"]", "x".repeat(5000));
+        let sleeper = starting_at(&mut world, home, "a", "def main(_): sleep(3600)");
+        let sleeper = NewLaunch { arguments: arguments.clone().into(), ..sleeper };
+        assert_eq!(world.submit(sleeper), Reply::Done);
+        lose(&mut world, &[home]);
+        assert_eq!(failures(&outcomes(&mut world, home)[0]), ["PlaceLost"]);
+        assert_eq!(saved_text(&mut world, home, "a"), arguments);
+        assert_eq!(launch(&mut world, B, "a", COUNT_A_RUN), Reply::Done);
+        assert_eq!(launch(&mut world, B, "new", COUNT_A_RUN), Reply::Done);
+        assert_eq!(outcomes(&mut world, B).len(), 1);
+    }
+}
+
+#[test]
+fn a_launch_at_its_own_registrar_waits_for_a_witness_and_any_open_place_will_do() {
+    let mut world = World::new();
+    world.unreachable = Some(A);
+    let own = starting_at(&mut world, REGISTRAR, "a", COUNT_A_RUN);
+    let ticket = world.tell(REGISTRAR, Command::Launch(own));
+    world.pass(0.3);
+    assert_eq!((world.reply(ticket), world.row(REGISTRAR, "runs")), (None, None));
+    world.fail_over(REGISTRAR);
+    assert_eq!(result(&outcomes(&mut world, REGISTRAR)[0]), json!(1));
+    assert_eq!(world.state(B).known_launches().count(), 1);
+}
+
+#[test]
+fn a_launch_gets_a_witness_when_its_registrar_retires_into_its_home() {
+    let mut world = World::new();
+    launch(&mut world, A, "a", "def main(_): sleep(3600)");
+    world.retire(REGISTRAR, A);
+    world.pass(1.0);
+    let known: Vec<_> = world.state(B).known_launches().collect();
+    assert!(matches!(&known[..], [launch] if launch.arguments == r#"["order 17"]"#), "{known:?}");
+}
+
+#[test]
+fn a_launch_gets_a_witness_when_its_home_stands_in_for_its_registrar() {
+    let mut world = World::new();
+    launch(&mut world, B, "a", "def main(_): sleep(3600)");
+    lose(&mut world, &[REGISTRAR]);
+    assert_eq!(world.state(A).known_launches().count(), 1);
+}
+
+#[test]
+fn a_cancellation_that_a_second_place_knows_outlives_the_home() {
+    let mut world = World::new();
+    launch(&mut world, A, "launch", "def main(_):\n    travel('b')\n    sleep(3600)\n");
+    world.pass(1.0);
+    (world.loses_hints, world.severed) = (true, Some((A, B)));
+    assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
+    let known = KnownLaunch { is_cancelled: true, ..KnownLaunch::new(the_launch(), A) };
+    assert_eq!(world.ask(REGISTRAR, Command::Witness(known)), Reply::Done);
+    lose(&mut world, &[A]);
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled"]);
+    assert_eq!(world.summary(B).agents, 0);
 }

@@ -36,8 +36,9 @@ fn saved_state(world: &mut World, child: Option<u64>) -> Option<SavedState> {
 fn whole_frames(world: &mut World, child: Option<u64>) -> Vec<FrameReport> {
     world.fail_over(HOME);
     let saved = saved_state(world, child).expect("the state was kept");
-    assert!(world.state(HOME).programs().contains(&saved.program), "its code is kept too");
-    saved.frames(world.program(saved.program), 4 << 20).unwrap()
+    let Some(program) = saved.needed_program() else { return vec![saved.text_frame()] };
+    assert!(world.state(HOME).programs().contains(&program), "its code is kept too");
+    saved.frames(world.program(program), 4 << 20).unwrap()
 }
 
 fn variable<'a>(frames: &'a [FrameReport], name: &str) -> &'a str {

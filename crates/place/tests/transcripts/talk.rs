@@ -132,6 +132,8 @@ def main():
     let launch = world.new_launch(Limits::default(), source, "[]");
     // The home never runs out of work, so it is given one turn and one commit at a time.
     let ticket = world.tell(HOME, Command::Launch(launch));
+    let copy = world.intercept(HOME, A);
+    world.deliver(&copy);
     let reply_to = |world: &mut World, ticket| {
         (0..3).find_map(|_| {
             take(&mut world.wire).iter().for_each(|message| world.hand(HOME, message));

@@ -10,9 +10,9 @@ use serde_json::Value;
 use waypoint_compiler::Sources;
 use waypoint_machine::{Answer, Budget, Program, ProgramHash, TableOperation};
 use waypoint_place::{
-    Backstop, Command, Context, Directory, Hints, LaunchKey, Limits, Listing, MapFreshness,
-    Message, Moment, NewLaunch, Outcome, Output, Place, PlaceId, Reply, Room, Standing, State,
-    Step, Summary, Terms, Ticket, Timestamp,
+    Backstop, Body, Cargo, Command, Context, Directory, Hints, LaunchKey, Limits, Listing,
+    MapFreshness, Message, Moment, NewLaunch, Outcome, Output, Place, PlaceId, Reply, Room,
+    Standing, State, Step, Summary, Terms, Ticket, Timestamp,
 };
 
 /// The registrar and the home of every launch.
@@ -160,7 +160,7 @@ impl World {
         assert_eq!(self.submit(launch), Reply::Done);
     }
 
-    /// Gives the launch to its registrar, and lets only that place and the launch's home talk.
+    /// Gives the launch to its registrar, and lets only that place, the launch's home and any witness talk.
     pub fn submit(&mut self, launch: NewLaunch) -> Reply {
         let places = [HOME, self.around.directory.resolve(HOME), launch.terms.home];
         let ticket = self.tell(HOME, Command::Launch(launch));
@@ -169,7 +169,11 @@ impl World {
             if let Some(reply) = self.reply(ticket) {
                 return reply;
             }
-            let is_theirs = |it: &Message| places.contains(&it.to);
+            let is_copy = |it: &Message| {
+                it.from == places[1]
+                    && matches!(it.body, Body::Offer { cargo: Cargo::Letter(_), .. })
+            };
+            let is_theirs = |it: &Message| places.contains(&it.to) || is_copy(it);
             let index = self.wire.iter().position(is_theirs).expect("the launch is under way");
             let message = self.wire.remove(index).unwrap();
             self.deliver(&message);

@@ -9,12 +9,16 @@ use std::time::Duration;
 use futures_util::future::{pending, select_ok};
 use tokio::time::{sleep, timeout};
 use waypoint_api::{Code, Problem};
-use waypoint_place::{Command, InspectQuery, LaunchKey, NewLaunch, PlaceId, Rejection, Reply};
+use waypoint_place::{
+    Command, InspectQuery, KnownLaunch, LaunchKey, NewLaunch, PlaceId, Rejection, Reply,
+};
 
 use super::gateway::{Call, rejected, unexpected};
 
 /// If the registrar has not said by then where a launch's home is, every place is asked.
 const REGISTRAR_TIMEOUT: Duration = Duration::from_millis(700);
+/// How long one place has to store a cancellation before the next is asked as well.
+const WITNESS_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Call {
     /// Sends a launch to its registrar. A `busy` error is returned instead of retried, so that the
@@ -44,6 +48,31 @@ impl Call {
         let answered = timeout(self.timeout, asking).await;
         answered
             .map_err(|_| (self.unavailable(&[silent_home.unwrap_or(registrar)]), silent_home))?
+    }
+
+    /// Cancels a launch. The home may be lost before the launch's agents hear of that, so a second place
+    /// must know too. The home's stand-in then learns it from there.
+    pub async fn cancel(&self, launch: LaunchKey) -> Result<(), Problem> {
+        let home = self.find_home(&launch).await?;
+        let known = KnownLaunch { is_cancelled: true, ..KnownLaunch::new(launch.clone(), home) };
+        loop {
+            let directory = self.directory();
+            self.ask(home, Command::Cancel(launch.clone())).await?;
+            let others = directory.open_after(directory.resolve(home)).zip(0..);
+            let tell = async |(place, turn)| {
+                sleep(WITNESS_INTERVAL * turn).await;
+                self.ask(place, Command::Witness(known.clone())).await
+            };
+            let telling: Vec<_> = others.map(|other| Box::pin(tell(other))).collect();
+            if !telling.is_empty() {
+                let told = timeout(self.timeout, select_ok(telling)).await;
+                told.map_err(|_| self.unavailable(&Vec::from_iter(directory.open_after(home))))??;
+            }
+            // If a place has retired or been lost meanwhile, the two may now be one.
+            if self.directory().living().eq(directory.living()) {
+                return Ok(());
+            }
+        }
     }
 
     /// Finds a launch's home. This works as long as either the registrar or the home answers.

@@ -83,7 +83,7 @@ pub async fn follow(
     operation_id = "cancel_launch", tag = "launches", responses((status = OK, body = Done)))]
 pub async fn cancel(call: Call, Path((batch, id)): Path<(String, String)>) -> Answered {
     let launch = call.launch_key(&batch, &id)?;
-    call.ask(call.find_home(&launch).await?, Command::Cancel(launch)).await?;
+    call.cancel(launch).await?;
     Ok(done())
 }
 

@@ -8,7 +8,8 @@ use std::time::Duration;
 use futures_util::future::try_join3;
 use serde_json::Value;
 use waypoint_place::{
-    Command, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection, Reply, Report, Terms, Tracing,
+    Command, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection, Reply, Report, Terms,
+    Tracing,
 };
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
@@ -37,6 +38,13 @@ pub struct Order {
 impl Order {
     fn may_lose_both_places(&self, sim: &Sim) -> bool {
         sim.scenario.may_lose(self.home) && sim.scenario.may_lose(self.registrar)
+    }
+
+    /// Whether a second place was lost before the cluster had recovered from the first, and the
+    /// launch's registrar was one of them. Only that can hide a launch.
+    fn may_be_hidden(&self, sim: &Sim) -> bool {
+        let map = sim.map();
+        map.places.iter().any(|place| place.hides_launches) && sim.scenario.may_lose(self.registrar)
     }
 
     /// The same promises are asked of a traced launch as of any other.
@@ -94,7 +102,7 @@ pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
             ledger.castaways.borrow_mut().insert(id.clone(), children);
         }
         let reply = launch(sim, order, order.home, order.version).await;
-        if reply == Reply::Rejected(Rejection::Lost) && sim.scenario.may_lose(order.registrar) {
+        if reply == Reply::Rejected(Rejection::Lost) && order.may_be_hidden(sim) {
             // The audit fails if this refused launch has left any mark.
             sim.reach("loss: a launch was refused by its registrar's stand-in");
             ledger.refused.borrow_mut().insert(id.clone());
@@ -137,6 +145,7 @@ async fn launch(sim: &Sim, order: &Order, home: PlaceId, version: u64) -> Reply 
 /// their old replicas has named it.
 fn is_record_lost(sim: &Sim, order: &Order, reply: &Reply) -> bool {
     order.may_lose_both_places(sim)
+        && order.may_be_hidden(sim)
         && matches!(reply, Reply::Rejected(Rejection::Lost | Rejection::NoSuchLaunch))
 }
 
@@ -168,7 +177,15 @@ async fn cancel(sim: &Sim, order: &Order, has_cancelled: &Cell<bool>) -> Checked
     sim.sleep(client.random.millis(1..=5000)).await;
     sim.tell(format_args!("{} is to be cancelled", order.key.id));
     has_cancelled.set(true);
-    let reply = ask_home(sim, &mut client, order, Command::Cancel(order.key.clone())).await;
+    let command = Command::Cancel(order.key.clone());
+    let mut reply = ask_home(sim, &mut client, order, command.clone()).await;
+    if reply == Reply::Done && sim.scenario.may_lose(order.home) {
+        // As the server does, tell a second place, and then whichever place answers for the home by now.
+        let known = KnownLaunch::new(order.key.clone(), order.home);
+        let witness = Command::Witness(KnownLaunch { is_cancelled: true, ..known });
+        client.command(sim.places()[0], witness).await;
+        reply = ask_home(sim, &mut client, order, command).await;
+    }
     let is_right = reply == Reply::Done || is_record_lost(sim, order, &reply);
     require!(is_right, "its cancel was answered with {reply:?}");
     Ok(())

@@ -55,7 +55,15 @@ impl<'a> Reader<'a> {
         let turn = self.call.gateway.renderer.clone().acquire_owned().await;
         let room_bytes = text_bytes_max().saturating_sub(self.text_bytes as u64);
         let Some(saved) = self.fetch(child).await? else { return Ok(()) };
-        let program = self.program(saved.program).await?;
+        let Some(program) = saved.needed_program() else {
+            if saved.bytes.len() as u64 <= room_bytes {
+                self.text_bytes += saved.bytes.len();
+                state.frames = vec![outcomes::frame(saved.text_frame())];
+                state.complete = Some(true);
+            }
+            return Ok(());
+        };
+        let program = self.program(program).await?;
         let (batch, id) = (self.launch.batch.clone(), self.launch.id.clone());
         let rendered = on_a_thread(move || {
             let _turn = turn;
