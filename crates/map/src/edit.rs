@@ -49,12 +49,6 @@ pub enum Edit {
     // Only the coordinator makes the remaining edits.
     Arrange(Survey),
     BeginHandover(PlaceId),
-    /// Notes a handover that the place has already begun. The map that began it may have been lost when
-    /// the metadata group was founded again.
-    ResumeHandover {
-        place: PlaceId,
-        successor: PlaceId,
-    },
     AbandonHandover {
         attempt: u64,
     },
@@ -130,7 +124,6 @@ impl ClusterMap {
             Edit::AddTable(ref name) => next.add_table(name),
             Edit::Arrange(ref survey) => next.arrange(survey),
             Edit::BeginHandover(place) => next.begin_handover(place)?,
-            Edit::ResumeHandover { place, successor } => next.resume_handover(place, successor),
             Edit::AbandonHandover { attempt } if is_current(attempt) => next.handover = None,
             Edit::FinishHandover { attempt } if is_current(attempt) => next.finish_handover(),
             Edit::FinishLossRecovery { era } => {
@@ -286,23 +279,6 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// If the successor has been lost meanwhile, the place's records may be lost too, and only the
-    /// operator can say so.
-    fn resume_handover(&mut self, place: PlaceId, successor: PlaceId) {
-        let successor = match self.standing(successor) {
-            Some(Standing::Open | Standing::Retiring) => successor,
-            Some(Standing::Retired { successor }) => successor,
-            Some(Standing::Lost { .. }) | None => return,
-        };
-        if self.handover.is_none()
-            && self.loss_recovery.is_none()
-            && self.standing(place) == Some(Standing::Retiring)
-            && successor != place
-        {
-            self.handover = Some(Handover { attempt: self.version, place, successor });
-        }
-    }
-
     fn finish_handover(&mut self) {
         if let Some(Handover { place, successor, .. }) = self.handover.take() {
             self.replace(place, |standing| match standing {
@@ -332,14 +308,10 @@ impl ClusterMap {
         loss_recovery.era = era;
         loss_recovery.lost.retain(|earlier| !lost.contains(earlier));
         loss_recovery.lost.extend(lost);
-        // A place that was handing over to this one may have sent its handover state already.
-        match self
-            .handover
-            .take_if(|handover| [handover.place, handover.successor].contains(&place))
-        {
-            Some(handover) => self.declare_lost(handover.place),
-            None => Ok(()),
-        }
+        // Launch records must not move while they are being counted, and a frozen place would hold the
+        // counting up. The retiring place still has everything, and tries again afterwards.
+        self.handover = None;
+        Ok(())
     }
 
     /// Ends a place, and gives a new standing to it and to every place that it answered for. Returns

@@ -11,21 +11,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use waypoint_map::{ClusterMap, Edit};
+use waypoint_map::{ClusterMap, Edit, Handover};
 use waypoint_place::{
     Command, Era, LossRecoveryOrder, Moment, Name, Phase, PlaceId, Reply, Standing,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CoordinatorTask {
+    /// Closes a retiring place that is not handing over, or thaws it if it believes that it is.
     Close(PlaceId),
-    /// Checks that the successor is up before a handover begins. A handover cannot be undone, so if the
-    /// successor is lost during one, the retiring place is lost too.
+    /// Checks that the successor is up before a handover begins, because a frozen place answers nobody.
     PingSuccessor {
         place: PlaceId,
         successor: PlaceId,
     },
     Freeze {
+        attempt: u64,
+    },
+    /// Waits until the successor is not the only place that knows of any launch.
+    DeliverCopies {
         attempt: u64,
     },
     LossRecovery {
@@ -41,6 +45,8 @@ pub struct Coordinator {
     loss_recovery: Progress,
     /// The retiring places that were ready to hand over when they last answered.
     ready: BTreeSet<PlaceId>,
+    /// The latest attempt whose handover state is known to have reached the successor.
+    handed_over: Option<u64>,
 }
 
 #[derive(Default)]
@@ -60,22 +66,28 @@ impl Coordinator {
     pub fn tasks(&mut self, map: &ClusterMap) -> BTreeMap<CoordinatorTask, (PlaceId, Command)> {
         let mut tasks = self.loss_recovery_tasks(map);
         match map.handover {
-            Some(handover) => {
-                let (attempt, successor) = (handover.attempt, handover.successor);
-                let drops_tables = map.places[handover.place.0 as usize].drops_tables;
-                let freeze = Command::Freeze { attempt, successor, drops_tables };
-                tasks.insert(CoordinatorTask::Freeze { attempt }, (handover.place, freeze));
+            Some(Handover { attempt, successor, .. }) if self.handed_over == Some(attempt) => {
+                let task = CoordinatorTask::DeliverCopies { attempt };
+                tasks.insert(task, (successor, Command::DeliverCopies));
             }
-            None => {
-                for place in retiring(map) {
-                    tasks.insert(CoordinatorTask::Close(place), (place, Command::Close));
-                    if self.ready.contains(&place)
-                        && let Ok(successor) = map.successor_for(place)
-                    {
-                        let task = CoordinatorTask::PingSuccessor { place, successor };
-                        tasks.insert(task, (successor, Command::Ping));
-                    }
-                }
+            Some(Handover { attempt, place, successor }) => {
+                let drops_tables = map.places[place.0 as usize].drops_tables;
+                let freeze = Command::Freeze { attempt, successor, drops_tables };
+                tasks.insert(CoordinatorTask::Freeze { attempt }, (place, freeze));
+            }
+            None => {}
+        }
+        for place in retiring(map).filter(|it| map.handover.is_none_or(|other| other.place != *it))
+        {
+            // An attempt has the number of the version that it was added to, so later ones are spared.
+            let thaw = Command::Thaw { attempt: map.version.saturating_sub(1) };
+            tasks.insert(CoordinatorTask::Close(place), (place, thaw));
+            if map.handover.is_none()
+                && self.ready.contains(&place)
+                && let Ok(successor) = map.successor_for(place)
+            {
+                let task = CoordinatorTask::PingSuccessor { place, successor };
+                tasks.insert(task, (successor, Command::Ping));
             }
         }
         tasks
@@ -90,12 +102,6 @@ impl Coordinator {
             self.loss_recovery = Progress { era: loss_recovery.era, ..Progress::default() };
         }
         let Progress { era, phase, ref finished, ref batches } = self.loss_recovery;
-        // Launch records must not move between places while they are being counted, so the later phases
-        // wait for a handover to end. Fencing does not, because the handover may need a verdict from
-        // the lost place.
-        if phase != Phase::Fence && map.handover.is_some() {
-            return BTreeMap::new();
-        }
         let directory = map.directory();
         let order = LossRecoveryOrder {
             era,
@@ -135,13 +141,14 @@ impl Coordinator {
                 };
                 None
             }
-            (CoordinatorTask::Close(place), Reply::HandingOver(successor)) => {
-                Some(Edit::ResumeHandover { place, successor })
-            }
             (CoordinatorTask::PingSuccessor { place, .. }, Reply::Done) => {
                 self.ready.take(&place).map(Edit::BeginHandover)
             }
             (CoordinatorTask::Freeze { attempt }, Reply::Done) => {
+                (self.handed_over, self.due) = (Some(attempt), Moment::default());
+                None
+            }
+            (CoordinatorTask::DeliverCopies { attempt }, Reply::Done) => {
                 Some(Edit::FinishHandover { attempt })
             }
             (CoordinatorTask::Freeze { attempt }, Reply::Occupancy(_)) => {

@@ -33,10 +33,16 @@ pub enum Command {
     GetOccupancy,
     /// `Occupancy`. From now on the place refuses arrivals. This is the first stage of retirement.
     Close,
-    /// `Occupancy`, while the place is too full to freeze. Otherwise the place freezes permanently, and
-    /// replies `Busy` until the successor has taken over, and then `Done`. Only one place may be at
+    /// `Occupancy`, while the place is too full to freeze. Otherwise the place freezes, and replies
+    /// `Busy` until the successor has its handover state, and then `Done`. Only one place may be at
     /// this stage at a time, and each attempt must have a higher number than the last.
     Freeze { attempt: u64, successor: PlaceId, drops_tables: bool },
+    /// `Occupancy`. Like `Close`, and no attempt up to this number will be finished. So the place thaws
+    /// if one of them has frozen it.
+    Thaw { attempt: u64 },
+    /// `Done`, once every launch that the place holds or is about to take over is known at a second
+    /// place too.
+    DeliverCopies,
     /// `Published`, with the newest document. This document is stored if its version is higher than any
     /// before. The metadata group is a place that stores the cluster map in this way.
     Publish(Document),

@@ -51,6 +51,7 @@ pub enum Letter {
 /// What a retired place leaves behind. Tables and agents are never part of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HandoverState {
+    pub attempt: u64,
     pub homes: BTreeMap<PlaceId, Home>,
     /// The timeouts of the agents that wait for messages, measured by `clock`.
     pub alarms: Vec<(Timestamp, Alarm)>,

@@ -122,6 +122,11 @@ pub enum Change {
     // Retiring, and losing a place.
     Retire(Lifecycle),
     HandOver,
+    /// At a successor: takes over what a place has handed over, or else discards it.
+    EndHandover {
+        from: PlaceId,
+        is_taken_over: bool,
+    },
     /// Names every place that has ever been lost.
     Fence(Vec<(PlaceId, Era)>),
     LossRecovery(LossRecoveryOrder),
@@ -188,9 +193,11 @@ pub enum Lifecycle {
     },
     Frozen {
         successor: PlaceId,
+        attempt: u64,
     },
     HandedOver {
         successor: PlaceId,
+        attempt: u64,
     },
 }
 

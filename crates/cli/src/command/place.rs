@@ -87,15 +87,10 @@ impl Place {
 /// The command is its own `--force`, so it says what it gives up before it does so.
 fn announce_loss(map: &ClusterMap, name: &str) {
     let directory = map.directory();
-    let Some(place) = directory.find(name).filter(|it| !map.replicas(*it).is_empty()) else {
-        return;
-    };
-    output::note(&format!(
-        "giving up {name} for good, with its tables and the agents that are there"
-    ));
-    if let Some(handover) = map.handover.filter(|handover| handover.successor == place) {
-        let retiring = directory.name(handover.place);
-        output::note(&format!("{retiring} is retiring into {name}, and is given up with it"));
+    if directory.find(name).is_some_and(|place| !map.replicas(place).is_empty()) {
+        output::note(&format!(
+            "giving up {name} for good, with its tables and the agents that are there"
+        ));
     }
 }
 

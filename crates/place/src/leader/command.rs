@@ -107,17 +107,24 @@ impl Leader {
             Command::Freeze { attempt, successor, drops_tables } => {
                 return self.freeze(at, attempt, successor, drops_tables);
             }
+            Command::Thaw { attempt } => return own(state, at).map(|()| self.close(attempt)),
             Command::LossRecovery(order) => return self.take_loss_recovery(context, order),
             Command::Close
                 if at == state.id
-                    && let Lifecycle::Frozen { successor }
-                    | Lifecycle::HandedOver { successor } = state.lifecycle =>
+                    && let Lifecycle::Frozen { successor, .. }
+                    | Lifecycle::HandedOver { successor, .. } = state.lifecycle =>
             {
                 return Ok(Reply::HandingOver(successor));
             }
             // The client will retry, and the successor will answer once it has taken over.
             _ if state.lifecycle.is_frozen() => return Err(Rejection::Busy),
             Command::Ping => return Ok(Reply::Done),
+            Command::DeliverCopies => {
+                return self
+                    .has_delivered_copies(context)
+                    .then_some(Reply::Done)
+                    .ok_or(Rejection::Busy);
+            }
             Command::Inspect(_) => unreachable!("inspections have a queue of their own"),
             Command::GetOccupancy => {
                 return own(state, at).map(|()| Reply::Occupancy(self.occupancy()));

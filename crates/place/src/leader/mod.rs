@@ -232,6 +232,9 @@ impl Leader {
             self.answer_watchers(committed, context.now, false);
             return self.turn_all_away();
         }
+        while let Some(change) = self.draft.state().decided_handover(context.directory) {
+            self.draft.change(change);
+        }
         if self.draft.state().loss_recovery.era() < context.directory.era() {
             self.draft.change(Change::Fence(context.directory.losses().collect()));
         }

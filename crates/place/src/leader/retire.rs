@@ -25,9 +25,12 @@ impl Leader {
         }
     }
 
+    /// Closes the place, and declines every attempt to freeze it up to this number.
     pub(super) fn close(&mut self, declined: u64) -> Reply {
         match self.draft.state().lifecycle {
             Lifecycle::Closed { declined: earlier } if earlier >= declined => {}
+            Lifecycle::Frozen { attempt, .. } | Lifecycle::HandedOver { attempt, .. }
+                if attempt > declined => {}
             _ => self.draft.change(Change::Retire(Lifecycle::Closed { declined })),
         }
         Reply::Occupancy(self.occupancy())
@@ -47,14 +50,26 @@ impl Leader {
             _ if successor == state.id => {
                 Err(Rejection::Invalid("a place cannot succeed itself".to_owned()))
             }
-            Lifecycle::HandedOver { .. } if state.outbox.len() == 0 => Ok(Reply::Done),
+            // The map has given up the earlier attempt, or has forgotten it.
+            Lifecycle::Frozen { attempt: earlier, .. }
+            | Lifecycle::HandedOver { attempt: earlier, .. }
+                if earlier < attempt =>
+            {
+                self.close(earlier);
+                Err(Rejection::Busy)
+            }
+            Lifecycle::HandedOver { attempt: own, .. }
+                if own == attempt && state.outbox.len() == 0 =>
+            {
+                Ok(Reply::Done)
+            }
             Lifecycle::HandedOver { .. } | Lifecycle::Frozen { .. } => Err(Rejection::Busy),
             Lifecycle::Closed { declined } if attempt <= declined => Ok(self.close(attempt)),
             Lifecycle::Open | Lifecycle::Closed { .. } => {
                 if !self.occupancy().allows_freezing(drops_tables) {
                     return Ok(self.close(attempt));
                 }
-                self.draft.change(Change::Retire(Lifecycle::Frozen { successor }));
+                self.draft.change(Change::Retire(Lifecycle::Frozen { successor, attempt }));
                 Err(Rejection::Busy)
             }
         }

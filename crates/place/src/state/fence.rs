@@ -25,8 +25,6 @@ impl State {
     }
 
     fn shut_out(&mut self, lost: PlaceId, era: Era, events: &mut Vec<Event>) {
-        // The place may have been lost while retiring, after its handover state arrived here. That
-        // state is discarded, because it lacks the letters that were still on their way.
         self.homes.remove(&lost);
         self.cancellations.hear(lost, u64::MAX, &[], Vec::new());
         for item in self.outbox.begin_again(lost, era) {

@@ -40,7 +40,7 @@ use crate::home::{Home, Launch};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
 use crate::launch::KnownLaunch;
 use crate::ledger::{Ledger, Usage};
-use crate::letter::Letter;
+use crate::letter::{HandoverState, Letter};
 use crate::post::Address;
 use crate::record::{Change, Lifecycle};
 use crate::resident::{Alarm, Wakeup};
@@ -66,6 +66,8 @@ pub struct State {
     pub(crate) outbox: Outbox,
     /// The place's own home, and the homes of the retired and lost places that it answers for.
     pub(crate) homes: BTreeMap<PlaceId, Home>,
+    /// What retiring places have handed over, until the map shows what has become of them.
+    pub(crate) handovers: BTreeMap<PlaceId, HandoverState>,
     pub(crate) queue: Queue,
     pub(crate) witness: Witness,
     pub(crate) cancellations: Cancellations,
@@ -134,6 +136,7 @@ impl State {
             alarms: BTreeSet::new(),
             outbox: Outbox::default(),
             homes: BTreeMap::from([(id, Home::default())]),
+            handovers: BTreeMap::new(),
             queue: Queue::default(),
             witness: Witness::default(),
             cancellations: Cancellations::default(),
@@ -178,7 +181,7 @@ impl State {
     /// The code that a replica must have if it holds this state.
     pub fn programs(&self) -> BTreeSet<ProgramHash> {
         let of_residents = self.residents.iter().map(|(_, resident)| resident.terms.program);
-        let of_homes = self.homes.values().flat_map(Home::programs);
+        let of_homes = self.homes_held().flat_map(|(_, home)| home.programs());
         let on_their_way = self.queue.programs().chain(self.outbox.programs());
         let on_their_way = on_their_way.chain(self.witness.programs());
         of_residents.chain(of_homes).chain(on_their_way).collect()
@@ -201,7 +204,8 @@ impl State {
     fn sum_ledgers(&self, read: impl Fn(&Ledger) -> u64) -> Usage {
         let (agent_bytes, waiting_bytes) = (read(self.residents.bytes()), read(self.queue.bytes()));
         let homes = || self.homes.values();
-        let of_homes: u64 = homes().map(|it| read(&it.bytes) + read(it.claims.bytes())).sum();
+        let of_claims = |home: &Home| read(home.claims.bytes()) + read(home.copies.bytes());
+        let of_homes: u64 = homes().map(|home| read(&home.bytes) + of_claims(home)).sum();
         Usage {
             agent_bytes,
             waiting_bytes,
@@ -234,7 +238,7 @@ impl State {
 
     /// Like `known_launches`, without the launches that their homes may still refuse.
     fn accepted_launches(&self) -> impl Iterator<Item = KnownLaunch> {
-        let of_homes = self.homes.iter().flat_map(|(id, home)| home.known_launches(*id));
+        let of_homes = self.homes_held().flat_map(|(id, home)| home.known_launches(*id));
         let terms = self.residents.iter().map(|(_, resident)| &resident.terms);
         of_homes.chain(terms.map(|terms| KnownLaunch::new(terms.launch.clone(), terms.home)))
     }
@@ -307,6 +311,9 @@ impl State {
             }
             Change::Retire(lifecycle) => self.set_lifecycle(lifecycle, events),
             Change::HandOver => self.hand_over(events),
+            Change::EndHandover { from, is_taken_over } => {
+                self.end_handover(from, is_taken_over, events)
+            }
             Change::Fence(losses) => self.fence(losses, events),
             Change::Halt => self.is_halted = true,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
@@ -379,7 +386,7 @@ impl State {
                 transaction.into_writes().into_iter().for_each(|write| tables.write(write));
                 self.answer(reply_to, &launch, Wakeup::Answer(answer), events);
             }
-            Letter::HandoverState(handover_state) => self.take_over(*handover_state, events),
+            Letter::HandoverState(handover_state) => self.receive_handover(from, *handover_state),
             Letter::Cancellations { version, predecessors, cancellations } => {
                 self.cancellations.hear(from, version, &predecessors, cancellations);
                 self.wake_cancelled(events);
@@ -407,8 +414,10 @@ impl State {
         Timestamp(self.clock.0.saturating_add_signed(self.wall_offset_micros))
     }
 
+    /// A place that has handed over its alarms must not act on them too.
     pub(crate) fn next_alarm(&self) -> Option<Timestamp> {
-        self.alarms.first().map(|(due, _)| *due)
+        let is_handed_over = matches!(self.lifecycle, Lifecycle::HandedOver { .. });
+        self.alarms.first().filter(|_| !is_handed_over).map(|(due, _)| *due)
     }
 }
 

@@ -3,17 +3,22 @@
 //! - The place *closes*. It refuses arrivals, and waits until its agents and servers have left.
 //! - The place is *frozen*. It decides no more offers, so its outbox drains and its state stops
 //!   changing.
-//! - The place *hands over* to a successor everything that others may still need. The handover is one
-//!   ordinary letter, so it arrives exactly once.
+//! - The place *hands over* to a successor a copy of everything that others may still need. The
+//!   handover is one ordinary letter, so it arrives exactly once.
 //!
-//! Senders that got no answer from the frozen place keep retrying. Once the cluster map names the
-//! successor, the successor answers in the retired place's name, using the same floors and verdicts.
+//! As in a two-phase commit, the cluster map then decides. The successor only stores the copy, and
+//! *takes over* once the map says that the place has retired. Until then the attempt can be given up,
+//! as it is when any place is lost: the place *thaws*, and still has all that it had.
+//!
+//! Senders that got no answer from the frozen place keep retrying. Once the successor has taken over,
+//! it answers in the retired place's name, using the same floors and verdicts.
 
 use super::{Event, Item, State};
+use crate::directory::{Directory, Standing};
 use crate::home::Home;
 use crate::ids::{Name, PlaceId, Timestamp};
 use crate::letter::{HandoverState, Letter};
-use crate::record::Lifecycle;
+use crate::record::{Change, Lifecycle};
 
 impl State {
     /// Whether the place still decides offers from this source. A frozen place must accept what it sent
@@ -34,14 +39,15 @@ impl State {
     }
 
     pub(super) fn hand_over(&mut self, events: &mut Vec<Event>) {
-        let Lifecycle::Frozen { successor } = self.lifecycle else { return };
-        self.lifecycle = Lifecycle::HandedOver { successor };
+        let Lifecycle::Frozen { successor, attempt } = self.lifecycle else { return };
+        self.lifecycle = Lifecycle::HandedOver { successor, attempt };
         let handover_state = HandoverState {
-            homes: std::mem::take(&mut self.homes),
+            attempt,
+            homes: self.homes.clone(),
             closed: self.closed_batches(),
-            alarms: std::mem::take(&mut self.alarms).into_iter().collect(),
+            alarms: self.alarms.iter().cloned().collect(),
             clock: self.clock,
-            cancellations: std::mem::take(&mut self.cancellations),
+            cancellations: self.cancellations.clone(),
             batches: self.loss_recovery.batches(),
         };
         self.outbox.push(
@@ -51,22 +57,52 @@ impl State {
         );
     }
 
-    pub(super) fn take_over(&mut self, mut handover_state: HandoverState, events: &mut Vec<Event>) {
+    /// Stores what a retiring place has handed over, unless a later attempt has overtaken it.
+    pub(super) fn receive_handover(&mut self, from: PlaceId, mut handover_state: HandoverState) {
+        if self.handovers.get(&from).is_some_and(|it| it.attempt > handover_state.attempt) {
+            return;
+        }
         // The two places' clocks may differ by anything, so what carries over is the time left.
-        let now = self.clock;
-        let translate = |due: Timestamp| {
-            Timestamp(now.0.saturating_add(due.0.saturating_sub(handover_state.clock.0)))
+        let (now, then) = (self.clock, handover_state.clock);
+        let translate =
+            |due: Timestamp| Timestamp(now.0.saturating_add(due.0.saturating_sub(then.0)));
+        for home in handover_state.homes.values_mut() {
+            home.for_each_running(|_, launch| launch.translate_timeouts(translate));
+        }
+        handover_state.alarms.iter_mut().for_each(|(due, _)| *due = translate(*due));
+        self.handovers.insert(from, handover_state);
+        self.witness.owe_copies();
+    }
+
+    /// The homes that the place answers for, and those that it is about to take over.
+    pub(crate) fn homes_held(&self) -> impl Iterator<Item = (&PlaceId, &Home)> {
+        self.homes.iter().chain(self.handovers.values().flat_map(|handover| &handover.homes))
+    }
+
+    /// The change that ends a stored handover, if the map has decided any.
+    pub(crate) fn decided_handover(&self, directory: &Directory) -> Option<Change> {
+        let from = *self.handovers.keys().find(|from| directory.resolve(**from) != **from)?;
+        let is_taken_over = directory.standing(from) == Standing::Retired { successor: self.id };
+        Some(Change::EndHandover { from, is_taken_over })
+    }
+
+    pub(super) fn end_handover(
+        &mut self,
+        from: PlaceId,
+        is_taken_over: bool,
+        events: &mut Vec<Event>,
+    ) {
+        let Some(mut handover_state) = self.handovers.remove(&from).filter(|_| is_taken_over)
+        else {
+            return;
         };
         let is_running_here = |batch: &&Name| self.running_in(batch) > 0;
         for home in handover_state.homes.values_mut() {
-            home.for_each_running(|_, launch| launch.translate_timeouts(translate));
             home.forgotten
                 .extend(handover_state.closed.forgotten.iter().filter(is_running_here).cloned());
         }
         self.homes.extend(handover_state.homes);
-        self.witness.owe_copies();
-        self.alarms
-            .extend(handover_state.alarms.into_iter().map(|(due, alarm)| (translate(due), alarm)));
+        self.alarms.extend(handover_state.alarms);
         self.cancellations.absorb(handover_state.cancellations);
         handover_state.batches.iter().for_each(|batch| self.loss_recovery.note_batch(batch));
         self.close_batches(handover_state.closed, events);

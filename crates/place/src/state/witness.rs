@@ -109,7 +109,7 @@ impl State {
 
     /// The launches whose claims and records are both here, and those that are being cancelled.
     fn known_only_here(&self) -> Vec<KnownLaunch> {
-        let homes = || self.homes.iter();
+        let homes = || self.homes_held();
         let by_id: BTreeMap<_, _> = homes().collect();
         let is_recorded_here =
             |it: &KnownLaunch| by_id.get(&it.home).is_some_and(|home| home.has_record_of(&it.key));
@@ -122,8 +122,8 @@ impl State {
 
     /// Acts on the verdict on a letter to `to`, if the letter held copies.
     pub(super) fn settle_copies(&mut self, to: PlaceId, letter: &Letter, events: &mut Vec<Event>) {
-        // If the witness has retired into this place, the copies have only come back.
-        if self.homes.contains_key(&to) {
+        // If the witness retires into this place, the copies only come back.
+        if self.homes.contains_key(&to) || self.handovers.contains_key(&to) {
             return;
         }
         let Letter::Copies(launches) = letter else { return };

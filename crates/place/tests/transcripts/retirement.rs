@@ -99,3 +99,27 @@ def main():
         assert!((100.0..101.0).contains(&waited), "{waited} s, with {ahead:?} ahead");
     }
 }
+
+#[test]
+fn a_place_keeps_everything_if_its_successor_is_lost_after_it_has_handed_over() {
+    let source = "
+def main():
+    try:
+        receive(timeout=20)
+    except TimeoutError:
+        return stock.add('timeouts', 1)
+";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(1.0);
+    let freeze = Command::Freeze { attempt: 1, successor: B, drops_tables: true };
+    world.ask(HOME, freeze.clone());
+    world.pass(30.0);
+    assert_eq!(world.ask(HOME, freeze.clone()), Reply::Done);
+    assert_eq!(world.row(A, "timeouts"), None, "neither place acts before the map has decided");
+
+    world.unreachable = Some(B);
+    assert!(matches!(world.ask(HOME, Command::Thaw { attempt: 1 }), Reply::Occupancy(_)));
+    assert!(matches!(world.ask(HOME, freeze), Reply::Occupancy(_)), "a late command is declined");
+    assert_eq!(result(&world.finish()), json!(1));
+}
