@@ -12,7 +12,7 @@ use crate::command::ClosedBatches;
 use crate::home::Home;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
 use crate::launch::KnownLaunch;
-use crate::post::{Address, End, LiveAgents, Post, Posts};
+use crate::post::{Address, LiveAgents, Post, Posts};
 use crate::report::Report;
 use crate::resident::{Alarm, Wakeup};
 
@@ -84,14 +84,13 @@ impl Letter {
             _ => (None, &[][..], None),
         };
         // A home has the code of its own launches, but the stand-in of a lost one may not.
-        let failed = posts.iter().filter_map(|post| match post {
-            Post::Ended { end: End::Failed(report), .. } => Some(report),
+        let of_ends = posts.iter().filter_map(|post| match post {
+            Post::Ended { end, .. } => end.program(),
             _ => None,
         });
-        let states = failed.chain(stranded).filter_map(|report| report.failure.saved.as_ref());
         let of_handover_state =
             handover_state.into_iter().flat_map(|handover_state| handover_state.programs());
-        of_handover_state.chain(states.filter_map(|saved| saved.needed_program()))
+        of_handover_state.chain(of_ends).chain(stranded.and_then(|report| report.program()))
     }
 
     /// The owner whose agent it is from or for. The places' own letters count as the operator's.

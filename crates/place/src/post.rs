@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
 
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
 use crate::launch::Limits;
@@ -81,13 +82,23 @@ pub enum Awaited {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum End {
     Json(String),
-    Parcel(Bytes),
+    /// With the program that is needed to read it, which the stand-in of a lost home may lack.
+    Parcel(Bytes, ProgramHash),
     Failed(Box<Report>),
     /// A server that was stopped through no fault of its own.
     Closed,
 }
 
 impl End {
+    /// The program that is needed to show it.
+    pub fn program(&self) -> Option<ProgramHash> {
+        match self {
+            End::Parcel(_, program) => Some(*program),
+            End::Failed(report) => report.program(),
+            End::Json(_) | End::Closed => None,
+        }
+    }
+
     /// The size of a failed agent's saved state, which does not count against any of the program's
     /// budgets.
     pub fn saved_bytes(&self) -> usize {
@@ -97,7 +108,7 @@ impl End {
     pub fn size_bytes(&self) -> usize {
         match self {
             End::Json(text) => text.len(),
-            End::Parcel(parcel) => parcel.len(),
+            End::Parcel(parcel, _) => parcel.len(),
             End::Failed(report) => report.size_bytes(),
             End::Closed => 0,
         }

@@ -50,6 +50,11 @@ impl Report {
         self.failure.saved.as_ref().map_or(0, |saved| saved.bytes.len())
     }
 
+    /// The program that is needed to show the agent's whole state.
+    pub(crate) fn program(&self) -> Option<ProgramHash> {
+        self.failure.saved.as_ref()?.needed_program()
+    }
+
     /// A copy without the agent's whole state, for a reply.
     pub(crate) fn short(&self) -> Report {
         let mut report = self.clone();
@@ -75,6 +80,15 @@ impl Report {
     /// Shows what `main` returned as its state.
     pub(crate) fn with_result(self, json: String) -> Report {
         self.with_json(Encoding::Result, json.into())
+    }
+
+    /// The same for a child. Only the program can turn its value into text.
+    pub(crate) fn with_parcel(mut self, program: ProgramHash, bytes: Bytes) -> Report {
+        let text = "<see `waypoint inspect --full`>".to_owned();
+        self.failure.frames = vec![FrameReport::of_result(text)];
+        self.failure.saved =
+            Some(Box::new(SavedState { program, encoding: Encoding::Parcel, bytes }));
+        self
     }
 
     fn with_json(mut self, encoding: Encoding, json: Bytes) -> Report {

@@ -51,6 +51,8 @@ pub enum Encoding {
     Machine,
     /// The JSON that `main` returned, in a launch that failed all the same.
     Result,
+    /// The same for another agent, whose value is a parcel.
+    Parcel,
 }
 
 impl FrameReport {
@@ -65,7 +67,7 @@ impl FrameReport {
         }
     }
 
-    /// The frame that is shown when `main` has returned.
+    /// The frame that is shown when an agent has returned.
     pub fn of_result(json: String) -> FrameReport {
         let variables = vec![("result".to_owned(), json)];
         FrameReport { variables, ..FrameReport::of_arguments(String::new()) }
@@ -125,6 +127,16 @@ impl SavedState {
     ) -> std::result::Result<Vec<FrameReport>, ImageError> {
         let (machine, flat) = match self.encoding {
             Encoding::Arguments | Encoding::Result => return Ok(vec![self.text_frame()]),
+            Encoding::Parcel => {
+                let mut machine = Machine::new(program, UNLIMITED);
+                let value = machine.unpack(&self.bytes)?;
+                let mut listing = Listing::new(&machine);
+                let frame =
+                    FrameReport { variables: Vec::new(), ..FrameReport::of_result(String::new()) };
+                listing.frames.push((frame, Vec::new()));
+                listing.show("result", value);
+                return Ok(listing.describe(expanded_bytes_max)?);
+            }
             Encoding::Task => {
                 let (machine, parts) = self.unpack_task(program)?;
                 let mut listing = Listing::new(&machine);

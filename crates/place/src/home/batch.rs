@@ -45,8 +45,7 @@ pub struct Batch {
 impl Batch {
     /// Stores an outcome, and returns whether that filled a block of outcomes.
     pub fn file(&mut self, outcome: Outcome, clock: Timestamp) -> bool {
-        let states = outcome.reports().filter_map(|report| report.failure.saved.as_ref());
-        self.programs_of_failures.extend(states.filter_map(|saved| saved.needed_program()));
+        self.programs_of_failures.extend(outcome.reports().filter_map(Report::program));
         if self.running.is_empty() {
             self.programs = self.programs_of_failures.clone();
         }

@@ -62,6 +62,9 @@ pub struct Launch {
     live_servers: u64,
     output: String,
     has_dropped_output: bool,
+    /// What was printed after letters were lost. It is shown only with the outcome, because a reader that
+    /// has seen the lost output could not tell where to go on from.
+    output_after_gap: String,
     trace: Option<Box<Trace>>,
     result: Option<Result<String, Box<Report>>>,
     failures: Vec<Report>,
@@ -148,6 +151,7 @@ impl Launch {
             live_servers: 0,
             output: String::new(),
             has_dropped_output: false,
+            output_after_gap: String::new(),
             trace: None,
             result: None,
             failures: Vec::new(),
@@ -237,7 +241,7 @@ impl Launch {
     pub fn into_outcome(self, id: Name, home: PlaceId) -> Outcome {
         let message = "the launch's home lost count of its agents";
         let miscounted = || Err(Box::new(Report::bare("MachineFault", message, home)));
-        let Launch { result, output, failures, dead_letters, trace, .. } = self;
+        let Launch { result, output, output_after_gap, failures, dead_letters, trace, .. } = self;
         let result = match result.unwrap_or_else(miscounted) {
             // `main` may return before the cancellation reaches it, or before a child prints.
             Ok(json) if self.has_dropped_output => {
@@ -246,7 +250,7 @@ impl Launch {
             }
             result => result,
         };
-        Outcome { id, result, output, failures, dead_letters, trace }
+        Outcome { id, result, output: output + &output_after_gap, failures, dead_letters, trace }
     }
 
     pub fn abandon(&mut self, report: Report, effects: &mut Effects) {
@@ -266,6 +270,12 @@ impl Launch {
     pub fn read(&mut self, letter: Posts, effects: &mut Effects) {
         self.meet_first_agent();
         if self.has_lost_letters {
+            // The launch must wait for an agent that was born after the loss recovery had counted them.
+            for post in &letter.posts {
+                if let Post::Born { agent, .. } = post {
+                    self.admit_if_unknown(*agent, effects);
+                }
+            }
             return self.read_after_gap(letter.address, letter.posts, effects);
         }
         self.mail_bytes += posts_bytes(&letter.posts);
@@ -369,10 +379,23 @@ impl Launch {
         effects.has_news = true;
     }
 
+    pub(super) fn print_after_gap(&mut self, text: &str) {
+        if self.output.len() + self.output_after_gap.len() <= OUTPUT_BYTES_MAX {
+            self.output_after_gap += text;
+        }
+    }
+
     fn note(&mut self, note: Note, address: Address, effects: &mut Effects) {
         if let Some(trace) = &mut self.trace {
             trace.file(note, address.place, self.output.len() as u64);
             effects.has_news = true;
+        }
+    }
+
+    /// Counts an agent whose birth may have been lost, so that the launch waits for its report.
+    pub(super) fn admit_if_unknown(&mut self, agent: AgentId, effects: &mut Effects) {
+        if !self.members.contains_key(&agent) {
+            self.admit(agent, false, effects);
         }
     }
 

@@ -14,6 +14,8 @@ use crate::resident::Wakeup;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossCheck {
     unseen: BTreeSet<AgentId>,
+    /// The agents that were seen alive, whether or not the home had heard of them.
+    seen: BTreeSet<AgentId>,
     /// How many letters each machine that was seen had sent.
     letters_sent: BTreeMap<AgentId, u64>,
     /// The newest state that survives of each agent that was in doubt towards a lost place.
@@ -40,6 +42,7 @@ impl Launch {
         let letters_sent = unread.collect();
         let loss_check = self.loss_check.get_or_insert_default();
         (loss_check.unseen, loss_check.letters_sent) = (unseen, letters_sent);
+        loss_check.seen.clear();
     }
 
     pub fn handle_live_agents(&mut self, live_agents: LiveAgents) {
@@ -47,6 +50,7 @@ impl Launch {
         for (machine, live_agent) in live_agents {
             self.limits = live_agent.limits.unwrap_or(self.limits);
             live_agent.agents.iter().for_each(|agent| _ = loss_check.unseen.remove(agent));
+            loss_check.seen.extend(&live_agent.agents);
             if let Some(sent) = live_agent.letters_sent {
                 let letters_sent = loss_check.letters_sent.entry(machine).or_default();
                 *letters_sent = sent.max(*letters_sent);
@@ -67,7 +71,11 @@ impl Launch {
 
     pub fn judge(&mut self, lost_place: PlaceId, effects: &mut Effects) {
         let Some(loss_check) = &self.loss_check else { return };
-        let (has_gap, unseen) = (self.has_gap(loss_check), loss_check.unseen.clone());
+        let (has_gap, seen) = (self.has_gap(loss_check), loss_check.seen.clone());
+        // If an agent's birth was lost, the copy that it left behind may be the only sign of it.
+        let is_unknown = |it: &&AgentId| !self.members.contains_key(it) && !seen.contains(it);
+        let unknown = loss_check.stranded.keys().filter(is_unknown);
+        let unseen: Vec<AgentId> = loss_check.unseen.iter().chain(unknown).copied().collect();
         let cancellation = match (std::mem::take(&mut self.is_rebuilt), has_gap) {
             (true, _) => Cancellation::HomeLost,
             (false, true) => Cancellation::LettersLost,
@@ -75,6 +83,7 @@ impl Launch {
         };
         if has_gap {
             self.has_lost_letters = true;
+            seen.into_iter().for_each(|agent| self.admit_if_unknown(agent, effects));
             self.cancel(cancellation, effects);
             effects.cancellations.push((None, cancellation));
             effects.leaves_orphans = true;
@@ -83,6 +92,7 @@ impl Launch {
             }
         }
         for agent in unseen {
+            self.admit_if_unknown(agent, effects);
             self.has_lost_an_agent |= !self.has_seen_end_of(agent);
             self.end_as_lost(agent, cancellation, None, lost_place, effects);
         }
@@ -121,9 +131,9 @@ impl Launch {
         self.end(agent, End::Failed(Box::new(report)), effects);
     }
 
-    /// Reads a letter of a launch that has lost other letters. Its messages and output cannot be
-    /// trusted, so the only thing that counts is which agents have stopped, and in what state. Each of
-    /// those agents fails as lost.
+    /// Reads a letter of a launch that has lost other letters. Its messages cannot be trusted, and so
+    /// neither can the values that agents return. Each agent that ends fails as lost, and its report
+    /// has its state or its value.
     pub(super) fn read_after_gap(
         &mut self,
         address: Address,
@@ -137,8 +147,17 @@ impl Launch {
                 Post::Await { .. } => {
                     effects.wakeups.push((address, Wakeup::Cancelled(Cancellation::LettersLost)))
                 }
+                Post::Output(text) => self.print_after_gap(&text),
                 Post::Ended { agent, end, .. } => {
-                    let own = if let End::Failed(report) = end { Some(*report) } else { None };
+                    let (kind, message) = Cancellation::LettersLost.describe();
+                    let bare = Report::bare(kind, message, address.place);
+                    let own = match end {
+                        End::Failed(report) => Some(*report),
+                        End::Json(value) => Some(bare.with_result(value)),
+                        End::Parcel(value, program) => Some(bare.with_parcel(program, value)),
+                        End::Closed => None,
+                    };
+                    self.admit_if_unknown(agent, effects);
                     self.end_as_lost(agent, Cancellation::LettersLost, own, address.place, effects);
                 }
                 _ => {}

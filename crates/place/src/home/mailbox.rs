@@ -324,7 +324,7 @@ impl Launch {
     ) -> Option<bool> {
         let answer = match end {
             End::Json(value) => Answer::Json(value.clone()),
-            End::Parcel(value) => Answer::Parcel(value.clone()),
+            End::Parcel(value, _) => Answer::Parcel(value.clone()),
             End::Failed(report) => Answer::Error(
                 Problem::AgentFailed,
                 format!("{}: {}", report.failure.kind, report.failure.message),

@@ -144,7 +144,9 @@ impl Run<'_> {
             let next = match stop {
                 Stop::Request(request) => self.request(request)?,
                 Stop::Ended(Ending::Json(value)) => self.end(End::Json(value))?,
-                Stop::Ended(Ending::Parcel(value)) => self.end(End::Parcel(value))?,
+                Stop::Ended(Ending::Parcel(value)) => {
+                    self.end(End::Parcel(value, self.step.resident.terms.program))?
+                }
                 Stop::Failed(failure) => self.fail(*failure)?,
                 Stop::Paused | Stop::Built | Stop::Import(_) => {
                     return Err(dropped("MachineFault", "an agent stopped for no reason"));

@@ -390,13 +390,20 @@ fn a_place_that_waits_in_a_later_phase_of_a_loss_recovery_has_finished_the_earli
     assert!(is_over(Phase::Fence));
 }
 
-/// The whole state of the first failed launch, as text.
-fn saved_text(world: &mut World, home: PlaceId, id: &str) -> String {
+/// The first variable in the whole state of a launch's `main`, or of one of its failed children.
+fn saved_text(world: &mut World, home: PlaceId, id: &str, child: Option<u64>) -> String {
     let launch = LaunchKey { id: id.into(), ..the_launch() };
-    let query = InspectQuery::SavedState { launch, child: None, from: 0 };
+    let query = InspectQuery::SavedState { launch, child, from: 0 };
     let Reply::View(view) = world.ask(home, Command::Inspect(Box::new(query))) else { panic!() };
     let View::SavedState(Some((saved, 0))) = *view else { panic!("{view:?}") };
-    saved.text_frame().variables.remove(0).1
+    let mut frames = match saved.needed_program() {
+        Some(program) => {
+            assert!(world.state(B).programs().contains(&program), "the stand-in keeps the code");
+            saved.frames(world.program(program), 1 << 20).unwrap()
+        }
+        None => vec![saved.text_frame()],
+    };
+    frames.remove(0).variables.remove(0).1
 }
 
 #[test]
@@ -409,7 +416,7 @@ fn a_launch_is_reported_with_all_its_arguments_whichever_one_place_knew_of_it() 
         assert_eq!(world.submit(sleeper), Reply::Done);
         lose(&mut world, &[home]);
         assert_eq!(failures(&outcomes(&mut world, home)[0]), ["PlaceLost"]);
-        assert_eq!(saved_text(&mut world, home, "a"), arguments);
+        assert_eq!(saved_text(&mut world, home, "a", None), arguments);
         assert_eq!(launch(&mut world, B, "a", COUNT_A_RUN), Reply::Done);
         assert_eq!(launch(&mut world, B, "new", COUNT_A_RUN), Reply::Done);
         assert_eq!(outcomes(&mut world, B).len(), 1);
@@ -459,4 +466,47 @@ fn a_cancellation_that_a_second_place_knows_outlives_the_home() {
     lose(&mut world, &[A]);
     assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled"]);
     assert_eq!(world.summary(B).agents, 0);
+}
+
+#[test]
+fn what_an_agent_returned_and_printed_after_its_home_went_down_is_in_its_report() {
+    let source = "
+def main(_):
+    print('lost')
+    travel('b')
+    sleep(2)
+    print('kept')
+    return 'x' * 5000
+";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    world.unreachable = Some(A);
+    world.pass(5.0);
+    lose(&mut world, &[A]);
+    let outcome = &outcomes(&mut world, A)[0];
+    assert_eq!((failures(outcome), &*outcome.output), (vec!["PlaceLost"], "kept\n"));
+    assert_eq!(saved_text(&mut world, A, "a", None), json!("x".repeat(5000)).to_string());
+}
+
+#[test]
+fn children_whose_births_were_lost_with_their_home_are_reported_with_what_they_held() {
+    let source = "
+def child(seconds):
+    travel('b')
+    sleep(seconds)
+    return {seconds}
+
+def main(_):
+    for each in [spawn(child, 2), spawn(child, 3600)]:
+        each.join()
+";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    world.unreachable = Some(A);
+    world.pass(5.0);
+    lose(&mut world, &[A]);
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"; 3]);
+    assert_eq!([0, 1].map(|child| saved_text(&mut world, A, "a", Some(child))), ["{2}", "3600"]);
 }

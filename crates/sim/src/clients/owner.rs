@@ -225,6 +225,13 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
         let Reply::Progress { output, outcome, .. } = reply else {
             return Err(format!("it was acknowledged, and now the answer is {reply:?}"));
         };
+        // If the home was lost, the output that survives need not continue what has been read.
+        let is_lost =
+            |it: &&Arc<Outcome>| sim.scenario.may_lose(order.home) && losses::is_written_off(it);
+        if let Some(outcome) = outcome.as_ref().filter(is_lost) {
+            ledger.note_outcome(outcome)?;
+            return Ok(outcome.clone());
+        }
         for line in output.lines() {
             let mark = Mark::parse(line)?;
             let place = sim.scenario.place_names.iter().position(|name| name == mark.place);
@@ -233,9 +240,7 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
         }
         read += &output;
         if let Some(outcome) = outcome {
-            let is_lost = sim.scenario.may_lose(order.home) && losses::is_written_off(&outcome);
-            let is_same = read == outcome.output || (is_lost && read.starts_with(&outcome.output));
-            require!(is_same, "it printed\n{read}and then\n{}", outcome.output);
+            require!(read == outcome.output, "it printed\n{read}and then\n{}", outcome.output);
             ledger.note_outcome(&outcome)?;
             return Ok(outcome);
         }
