@@ -251,10 +251,23 @@ def test_the_client_follows_the_map(cluster):
 
 
 @pytest.mark.waypoint(nodes=3, timeout=120)
-def test_a_lost_home_is_reported_after_the_results_that_survive(cluster):
+def test_one_lost_place_hides_no_result(cluster):
     cluster.client.launch(VISIT, "b", visits(range(50), ["depot-0"]))
     assert len(list(cluster.client.results("b"))) == 50
-    command(cluster, "place", "declare-lost", "depot-1")
+    command(cluster, "place", "declare-lost", "depot-1", "--force")
+    assert len({outcome.id for outcome in cluster.client.results("b")}) == 50
+
+
+@pytest.mark.waypoint(timeout=120)
+def test_two_lost_homes_are_reported_after_the_results_that_survive(cluster):
+    source = "def main(number): pass"
+    stream = [Launch(str(number), "depot-0", [number]) for number in range(50)]
+    cluster.client.launch(Program.from_source(source), "b", stream)
+    assert len(list(cluster.client.results("b"))) == 50
+    for place in ["depot-1", "depot-2"]:
+        cluster.make_unreachable(place)
+    for place in ["depot-1", "depot-2"]:
+        command(cluster, "place", "declare-lost", place, "--force")
     survivors = []
     with pytest.raises(PlaceLost, match="depot-1"):
         for outcome in cluster.client.results("b"):
@@ -279,8 +292,6 @@ def test_a_reader_gives_each_launch_one_outcome_when_its_home_is_lost_meanwhile(
     cluster.client.launch(Program.from_source(source), "b", stream)
     outcomes = cluster.client.results("b")
     ids = [outcome.id for outcome in itertools.islice(outcomes, 20)]
-    command(cluster, "place", "declare-lost", "depot-1")
-    with pytest.raises(PlaceLost, match="depot-1"):
-        for outcome in outcomes:
-            ids.append(outcome.id)
-    assert len(ids) == len(set(ids)) > 20
+    command(cluster, "place", "declare-lost", "depot-1", "--force")
+    ids.extend(outcome.id for outcome in outcomes)
+    assert len(ids) == len(set(ids)) == 40

@@ -29,7 +29,7 @@ pub use launch::{
     Compiled, Launch, Launches, Limits, SourceDirectory, SourceFiles, Upload, Uploaded, Verdict,
 };
 pub use lease::{LEASE_TIME, Lease, LeaseState, LeaseStore, LeaseWatch, Leases};
-pub use lost::{Loss, Losses};
+pub use lost::{DeclareLost, Loss, Losses};
 pub use members::{AtRisk, NewPlace, Removal, Remove};
 pub use outcome::{
     Cursor, Ending, Fault, Frame, Holder, Memory, Outcome, Page, Path, Progress, Read, Report,

@@ -7,6 +7,13 @@ use utoipa::ToSchema;
 
 use super::{Code, Page, Problem};
 
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct DeclareLost {
+    /// Give the place up even if it still serves.
+    pub force: bool,
+}
+
 /// How far the loss recovery has got. The declaration itself is committed in any case.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "stage", rename_all = "snake_case")]

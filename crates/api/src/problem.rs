@@ -75,6 +75,8 @@ codes! {
         "let that `waypoint launch` finish or repeat it, or cancel the batch, and then read the results again";
     Superseded, 409, "A later write of the session has applied.",
         "number a session's writes upwards, and send one at a time";
+    StillServing, 409, "The place still serves, so it was not declared lost.",
+        "close it with `waypoint place retire`, which loses nothing, or give it up with --force";
     HoldsRows, 409, "The place cannot retire without dropping rows.",
         "move and delete the rows, or give `--drop-tables`";
     HoldsResults, 409, "The place has more results than it can hand to a successor.",

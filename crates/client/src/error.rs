@@ -39,8 +39,7 @@ impl Error {
     /// Whether the caller asked for something wrong, as opposed to the work having failed.
     pub fn is_bad_input(&self) -> bool {
         use Code::{
-            HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired,
-            StillRunning, Superseded, Unavailable,
+            HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired, StillRunning, StillServing, Superseded, Unavailable,
         };
         !matches!(
             self.code(),
@@ -51,6 +50,7 @@ impl Error {
                     | LeaseExpired
                     | PlaceLost
                     | HoldsRows
+                    | StillServing
                     | HoldsResults
                     | Internal
                     | Unavailable

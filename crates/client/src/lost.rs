@@ -5,7 +5,7 @@ use std::time::Duration;
 use hyper::Method;
 use tokio::time::sleep;
 
-use crate::api::Loss;
+use crate::api::{DeclareLost, Loss};
 use crate::request::Request;
 use crate::route::Route;
 use crate::{Client, Result};
@@ -18,9 +18,10 @@ const SILENT_LOOKS_MAX: u32 = 3;
 impl Client {
     /// Declares a place lost. Returns an empty list once the loss recovery is over, or else the
     /// places that delay it. The recovery continues by itself once they are back, or are declared
-    /// lost too.
-    pub async fn declare_lost(&self, place: &str) -> Result<Vec<String>> {
-        let request = Request::new(Method::POST, &["places", place, "lost"]);
+    /// lost too. A place that still serves is refused, unless `force` is set.
+    pub async fn declare_lost(&self, place: &str, force: bool) -> Result<Vec<String>> {
+        let request =
+            Request::new(Method::POST, &["places", place, "lost"]).with(&DeclareLost { force });
         let (mut route, mut silent_looks) = (Route::anywhere(), 0);
         loop {
             match self.call(&mut route, &request).await? {

@@ -62,7 +62,7 @@ impl Command {
             Command::RemoveNode { node, force: true } => format!("node remove n{node} --force"),
             Command::AddPlace { place } => format!("place add {place}"),
             Command::RetirePlace { place } => format!("place retire {place} --drop-tables"),
-            Command::LosePlace { place } => format!("place declare-lost {place}"),
+            Command::LosePlace { place } => format!("place declare-lost {place} --force"),
             Command::Launch { batch, .. } => format!("launch {TRIP_FILE} --batch {batch}"),
             Command::Results { batch } => format!("results {batch} --wait"),
             Command::Cancel { batch, id: None } => format!("cancel {batch}"),

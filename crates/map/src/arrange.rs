@@ -49,6 +49,8 @@ pub struct Report {
     pub long_down: BTreeSet<NodeId>,
     /// Whether it has yet to report launches of a lost place, of which it may hold the only trace.
     pub has_salvage: bool,
+    /// Whether it has yet to give the outcomes of a lost place to its stand-in.
+    pub owes_outcomes: bool,
     /// Such a node is given no more replicas.
     pub is_short_of_disk: bool,
 }

@@ -296,6 +296,7 @@ impl ClusterMap {
         }
         let successor = self.successor_for(place)?;
         let era = Era(self.directory().era().0.checked_add(1).ok_or(EditError::TooManyLost)?);
+        let holders: Vec<NodeId> = self.members(place).collect();
         let lost = self.replace(place, |_| Standing::Lost { successor, era });
         // Every launch is known at two places, unless the other has just been lost too, or this one may
         // have been the only open place and had no witness.
@@ -306,6 +307,7 @@ impl ClusterMap {
         }
         let loss_recovery = self.loss_recovery.get_or_insert_default();
         loss_recovery.era = era;
+        loss_recovery.holders.extend(holders);
         loss_recovery.lost.retain(|earlier| !lost.contains(earlier));
         loss_recovery.lost.extend(lost);
         // Launch records must not move while they are being counted, and a frozen place would hold the

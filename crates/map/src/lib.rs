@@ -89,6 +89,8 @@ pub struct Handover {
 pub struct LossRecovery {
     pub era: Era,
     pub lost: Vec<PlaceId>,
+    /// The nodes that had replicas of them, which may have survived.
+    pub holders: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

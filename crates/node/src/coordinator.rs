@@ -63,8 +63,14 @@ impl Coordinator {
     }
 
     /// The tasks that should be running now, each with the place to send it to and its command.
-    pub fn tasks(&mut self, map: &ClusterMap) -> BTreeMap<CoordinatorTask, (PlaceId, Command)> {
+    /// `awaits_outcomes` holds back the judgement of the launches whose homes are lost.
+    pub fn tasks(
+        &mut self,
+        map: &ClusterMap,
+        awaits_outcomes: bool,
+    ) -> BTreeMap<CoordinatorTask, (PlaceId, Command)> {
         let mut tasks = self.loss_recovery_tasks(map);
+        tasks.retain(|_, _| !awaits_outcomes || self.loss_recovery.phase < Phase::Judge);
         match map.handover {
             Some(Handover { attempt, successor, .. }) if self.handed_over == Some(attempt) => {
                 let task = CoordinatorTask::DeliverCopies { attempt };

@@ -83,9 +83,8 @@ pub enum BlobKey {
     Map,
     /// The nodes that this node knows to have been removed.
     Removed,
-    /// The launches that this node's replicas of lost places knew of, until their registrars have been
-    /// told.
-    Salvage,
+    /// The state of this node's replica of a lost place, until all that it holds has been saved.
+    Salvage(PlaceId),
     /// The watermark which showed that this disk has lost data. See `node/losses.rs`.
     Loss,
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use waypoint_machine::{Manifest, ProgramHash};
 use waypoint_map::{ClusterMap, Edit, EditError, Incarnation, NodeId};
-use waypoint_place::{Command, PlaceId, Reply};
+use waypoint_place::{Command, PlaceId, Reply, State};
 
 use crate::disk::{GroupId, Write, WriteNumber};
 use crate::job::Job;
@@ -51,6 +51,12 @@ pub enum Output {
     /// map shows. It may have served alone since. The host must stop the node, save the map as for
     /// `StartFrom`, set the disk's contents aside, and start the node again.
     Forked(Arc<ClusterMap>),
+    /// Write the rows and the outcomes of this replica of a lost place where the operator can read them,
+    /// unless that has been done before. Then call [`Node::handle_set_aside`](crate::Node::handle_set_aside).
+    SetAside {
+        place: PlaceId,
+        state: Box<State>,
+    },
     /// The node has been removed from the cluster, and is to stop for good.
     Removed,
     /// A report for the operator, at most every few seconds, of peers that do not answer by the usual

@@ -77,6 +77,8 @@ pub enum Command {
     Salvage(Vec<KnownLaunch>),
 
     // The rest go to a home.
+    /// `Done`, once the home has a stand-in.
+    SalvageOutcomes(Box<Salvaged>),
     /// `Results`: the outcomes from position `from` on, in the order in which the launches ended.
     /// Without `wait`, the reply is up to date. With `wait`, the reply comes when there are new
     /// outcomes or after a timeout, and its count of running launches may be stale.
@@ -301,6 +303,25 @@ pub struct LossRecoveryOrder {
     pub batches: Vec<Name>,
 }
 
+/// Outcomes of one batch at a lost home, which were found on a surviving replica.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Salvaged {
+    /// That of the home's loss. An earlier stand-in, which has been lost too, must not take them.
+    pub era: Era,
+    /// That of the replica's last entry.
+    pub term: u64,
+    pub batch: Name,
+    /// The one program that the states of their failed agents need, if any.
+    pub program: Option<ProgramHash>,
+    pub outcomes: Vec<Arc<Outcome>>,
+}
+
+impl Salvaged {
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.outcomes.iter().map(|outcome| outcome.size_bytes()).sum()
+    }
+}
+
 /// The names of the batches in which no more launches may run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClosedBatches {
@@ -313,6 +334,7 @@ impl Command {
     pub fn program(&self) -> Option<ProgramHash> {
         match self {
             Command::Launch(launch) => Some(launch.terms.program),
+            Command::SalvageOutcomes(salvaged) => salvaged.program,
             _ => None,
         }
     }
@@ -321,6 +343,7 @@ impl Command {
         let contents = match self {
             Command::Launch(launch) => launch.arguments.len(),
             Command::Salvage(launches) => KnownLaunch::size_bytes(launches),
+            Command::SalvageOutcomes(salvaged) => salvaged.size_bytes(),
             Command::Table { operations, .. } => {
                 operations.iter().map(crate::tables::operation_bytes).sum()
             }

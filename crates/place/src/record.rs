@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, ProgramHash};
 
 use crate::cancellation::Cancellation;
-use crate::command::{Document, Lease, LossRecoveryOrder, Once};
+use crate::command::{Document, Lease, LossRecoveryOrder, Once, Salvaged};
 use crate::delta::Delta;
 use crate::home::Verdict;
 use crate::ids::{Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
@@ -87,6 +87,10 @@ pub enum Change {
         registrar: PlaceId,
         launches: Vec<KnownLaunch>,
     },
+    SalvageOutcomes {
+        home: PlaceId,
+        salvaged: Box<Salvaged>,
+    },
     /// At a home: records the launch, which then waits for room to start.
     Launch(Box<ClaimedLaunch>),
     /// The launch at this position in the queue takes its first step, in the changes that follow.
@@ -160,6 +164,7 @@ impl Change {
             Change::Claim { launch, .. } => (Some(launch.terms.program), None),
             Change::Launch(claimed) => (Some(claimed.launch.terms.program), None),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => (None, Some(&**letter)),
+            Change::SalvageOutcomes { salvaged, .. } => (salvaged.program, None),
             _ => (None, None),
         };
         program.into_iter().chain(letter.into_iter().flat_map(Letter::programs))
@@ -174,6 +179,7 @@ impl Change {
             Change::Mail { letter, .. } | Change::Read { letter, .. } => letter.size_bytes(),
             Change::Claim { launch, .. } => launch.size_bytes(),
             Change::Launch(claimed) => claimed.launch.size_bytes(),
+            Change::SalvageOutcomes { salvaged, .. } => salvaged.size_bytes(),
             Change::Salvage { launches, .. } => KnownLaunch::size_bytes(launches),
             _ => 0,
         };

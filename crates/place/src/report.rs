@@ -34,6 +34,20 @@ pub struct Report {
 }
 
 impl Outcome {
+    /// Roughly its size, with the whole states of its failed agents.
+    pub(crate) fn size_bytes(&self) -> usize {
+        let reports = self.reports().map(|report| report.size_bytes() + report.saved_bytes());
+        let trace = self.trace.as_ref().map_or(0, |trace| trace.size_bytes());
+        let texts = self.id.len() + self.output.len() + self.result.as_ref().map_or(0, String::len);
+        size_of::<Outcome>() + texts + trace + reports.sum::<usize>()
+    }
+
+    /// Drops the whole states of its failed agents, and keeps their short forms.
+    pub(crate) fn drop_states(&mut self) {
+        let main = self.result.as_mut().err().map(|report| &mut **report);
+        main.into_iter().chain(&mut self.failures).for_each(|report| report.failure.saved = None);
+    }
+
     /// The reports of all its agents that failed, with `main`'s first.
     pub fn reports(&self) -> impl Iterator<Item = &Report> {
         self.result.as_ref().err().map(|report| &**report).into_iter().chain(&self.failures)

@@ -85,6 +85,15 @@ impl Tables {
         self.tables.get(table).is_some_and(|rows| rows.has_large(key))
     }
 
+    pub fn try_for_each_row<E>(
+        &self,
+        mut visit: impl FnMut(&str, &str, &str) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.tables.iter().try_for_each(|(table, rows)| {
+            rows.starting_at("").try_for_each(|(key, value)| visit(table, key, value))
+        })
+    }
+
     pub fn repack(&mut self) {
         self.tables =
             self.tables.iter().map(|(name, rows)| (name.clone(), rows.repacked())).collect();

@@ -5,6 +5,7 @@
 //! release         the binary that last started from this log
 //! log/            the shared log
 //! damaged-1/      a log that could not be trusted, kept until the operator deletes it
+//! lost/           what was left of places that were declared lost, kept in the same way
 //! ```
 //!
 //! If two processes wrote one log, or a node ran on another node's log, committed data could be
@@ -234,7 +235,7 @@ fn lock(directory: &File) -> io::Result<bool> {
 
 /// Creates a directory and those above it. A synced file is still lost in a power cut if the entry
 /// of a directory on its path was not synced.
-fn create_durably(path: &Path) -> io::Result<()> {
+pub fn create_durably(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_durably(parent)?;

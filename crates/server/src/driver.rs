@@ -16,7 +16,7 @@ use waypoint_config::Cluster;
 use waypoint_node::{
     ClusterMap, Encoded, Job, Node, NodeId, Now, Output, ReplicaBatch, RequestId, Response,
 };
-use waypoint_place::Backstop;
+use waypoint_place::{Backstop, PlaceId, State};
 
 use crate::backstop::Supervisor;
 use crate::clock::Clock;
@@ -28,6 +28,7 @@ use crate::logging::{self, EventLog};
 use crate::pace::Pace;
 use crate::pool::Pool;
 use crate::process;
+use crate::set_aside::set_aside;
 use crate::transport::{Event, Transport};
 
 /// Bounds a round, so that a flood of inputs cannot delay the node's pings and acknowledgements.
@@ -51,6 +52,7 @@ pub struct Workers {
     steps: Pool,
     isolated_steps: Pool,
     checkpoints: Pool,
+    lost_replicas: Pool,
 }
 
 impl Workers {
@@ -71,6 +73,7 @@ impl Workers {
             ),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
             checkpoints: Pool::new("checkpoint", checkpoint_threads_max, CHECKPOINT_NICENESS),
+            lost_replicas: Pool::new("lost replicas", 1, CHECKPOINT_NICENESS),
         }
     }
 
@@ -148,6 +151,15 @@ impl Driver {
         process::restart([])
     }
 
+    fn set_aside(&self, place: PlaceId, state: Box<State>) {
+        let (path, map, inbox) =
+            (self.data_path.clone(), self.node.map().clone(), self.inbox.clone());
+        self.workers.lost_replicas.run(move || {
+            set_aside(&path, &map.directory(), place, &state);
+            inbox.push(Input::SetAside(place));
+        });
+    }
+
     /// Returns after [`Input::Stop`] or [`Input::StopWanted`], when the log is closed.
     pub fn run(mut self) {
         let mut batch = Vec::new();
@@ -213,6 +225,7 @@ impl Driver {
                 }
                 self.node.handle_job_done(now, done);
             }
+            Input::SetAside(place) => self.node.handle_set_aside(now, place),
             Input::Request { id, request, responder } => {
                 self.responders.insert(id, responder);
                 self.node.handle_request(now, id, request);
@@ -255,6 +268,7 @@ impl Driver {
                 Output::MapConfirmed => drop(self.is_map_confirmed.send_replace(true)),
                 Output::StartFrom(map) => self.start_from(&map),
                 Output::Forked(map) => self.start_afresh(&map),
+                Output::SetAside { place, state } => self.set_aside(place, state),
                 Output::Removed => self.removed.notify_one(),
                 Output::OutOfReach { detoured, silent } => {
                     logging::tell_of_reach(self.node.map(), detoured, silent)

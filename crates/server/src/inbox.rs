@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use waypoint_node::{
     GroupId, JobDone, ReplicaBatch, Request, RequestId, Response, Room, WriteNumber,
 };
+use waypoint_place::PlaceId;
 
 use crate::pings::Pings;
 use crate::transport::Event;
@@ -26,6 +27,7 @@ pub enum Input {
     Synced(WriteNumber),
     BatchDone(ReplicaBatch),
     JobDone(JobDone),
+    SetAside(PlaceId),
     Request {
         id: RequestId,
         request: Request,

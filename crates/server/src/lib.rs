@@ -35,6 +35,7 @@ mod pool;
 mod process;
 mod recovery;
 mod serve;
+mod set_aside;
 pub mod transport;
 mod usage;
 mod watermark;

@@ -57,6 +57,9 @@ pub enum Place {
     DeclareLost {
         /// The place's name
         place: String,
+        /// Give it up even if it still serves
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -69,9 +72,9 @@ impl Place {
             Place::AcceptLoss { places, map, force } => {
                 accept_loss(&client, AtRisk { places, map }, force).await
             }
-            Place::DeclareLost { place } => {
+            Place::DeclareLost { place, force } => {
                 announce_loss(&client.map().await, &place);
-                let silent = client.declare_lost(&place).await?.join(", ");
+                let silent = client.declare_lost(&place, force).await?.join(", ");
                 if !silent.is_empty() {
                     output::note(&format!(
                         "{place} is declared lost, but the loss recovery waits for {silent}: bring them \
@@ -84,12 +87,14 @@ impl Place {
     }
 }
 
-/// The command is its own `--force`, so it says what it gives up before it does so.
+/// Says what is at stake before anything is given up.
 fn announce_loss(map: &ClusterMap, name: &str) {
-    let directory = map.directory();
-    if directory.find(name).is_some_and(|place| !map.replicas(place).is_empty()) {
+    let replicas = map.directory().find(name).map_or(&[][..], |place| map.replicas(place));
+    if !replicas.is_empty() {
+        let nodes = Vec::from_iter(replicas.iter().map(ToString::to_string)).join(", ");
         output::note(&format!(
-            "giving up {name} for good, with its tables and the agents that are there"
+            "giving up {name} loses its tables and the agents that are there; any of {nodes} that \
+             still has its rows sets them aside, under lost/ in its data directory"
         ));
     }
 }

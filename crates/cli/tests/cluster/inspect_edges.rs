@@ -65,20 +65,23 @@ fn a_retiring_place_shows_who_holds_it_up_and_its_records_are_shown_after_it() {
 }
 
 #[test]
-fn agents_whose_home_was_lost_can_be_inspected_and_their_batch_never_looks_whole() {
+fn agents_whose_home_was_lost_can_be_inspected_and_two_losses_make_their_batch_look_incomplete() {
     const LEAVER: &str =
         "from waypoint import sleep, travel\ndef main(number):\n travel('depot-0')\n sleep(3600)";
-    let cluster = Cluster::start(3, 3);
+    let mut cluster = Cluster::start(7, 4);
     cluster.launch(LEAVER, "b", &launches(12, "depot-1"));
     look_until(&cluster, STUCK, |stuck| {
         stuck["groups"][0]["wait"]["cause"] == "timer" && stuck["groups"][0]["count"] == 12
     });
-    cluster.run(&["place", "declare-lost", "depot-1"], "").succeeds();
+    cluster.kill_nodes([2, 3]);
+    for place in ["depot-1", "depot-2"] {
+        cluster.run(&["place", "declare-lost", place], "").succeeds();
+    }
     says(&cluster, &["batches"], &["partly lost"]);
     says(&cluster, &["batches", "--failures", "b"], &["INCOMPLETE"]);
     for number in 0..12 {
         let launch = look(&cluster, &["inspect", "b", &format!("a{number}")]);
-        assert_eq!((&launch["status"], &launch["home"]), (&json!("running"), &json!("depot-2")));
+        assert_eq!((&launch["status"], &launch["home"]), (&json!("running"), &json!("depot-3")));
         assert_eq!(launch["agents"][0]["frames"][0]["source"], "sleep(3600)");
     }
 

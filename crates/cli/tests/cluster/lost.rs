@@ -133,14 +133,9 @@ fn a_reader_that_waits_while_a_home_is_lost_gets_one_outcome_for_each_launch() {
     cluster.launch(SLEEPER, "b", &launches(COUNT, "depot-1"));
     let reader = Running::start(&mut cluster.command(&["results", "b", "--wait"]));
     wait_until("half have ended", || reader.stdout().lines().count() == COUNT / 2);
-    cluster.run(&["place", "declare-lost", "depot-1"], "").succeeds();
-    let outcomes = reader.finish().fails(1, "may be missing").lines();
-    assert_eq!(ids(&outcomes).len(), outcomes.len(), "{outcomes:?}");
-    // Those whose ids were claimed at depot-1 too are named a moment later, by its old replicas.
-    let key = |id: &String| LaunchKey { batch: "b".into(), id: id.as_str().into() };
-    let all = (0..COUNT).map(|number| format!("a{number}"));
-    let claimed_elsewhere = all.filter(|id| key(id).registrar(3) != PlaceId(1)).collect();
-    assert!(ids(&outcomes).is_superset(&claimed_elsewhere), "{outcomes:?}");
+    cluster.run(&["place", "declare-lost", "depot-1", "--force"], "").succeeds();
+    let outcomes = reader.finish().succeeds().lines();
+    assert_eq!((outcomes.len(), ids(&outcomes).len()), (COUNT, COUNT), "{outcomes:?}");
 }
 
 #[test]
@@ -192,5 +187,31 @@ fn a_place_whose_disks_are_all_wiped_halts_until_it_is_declared_lost() {
 
     cluster.run(&["place", "declare-lost", "depot-1"], "").succeeds();
     cluster.open_gate("depot-0", "end");
-    cluster.run(&["results", "b", "--wait"], "").fails(1, "depot-1");
+    assert_eq!(cluster.run(&["results", "b", "--wait"], "").succeeds().lines().len(), COUNT);
+}
+
+#[test]
+fn the_last_copy_of_a_lost_place_keeps_its_outcomes_and_its_rows() {
+    let mut cluster = Cluster::start(7, 7);
+    cluster.launch(ERRAND, "b", &launches(COUNT, "depot-5"));
+    let by_id = |mut outcomes: Vec<Value>| {
+        outcomes.sort_by_key(|outcome| outcome["id"].to_string());
+        outcomes
+    };
+    let before = by_id(cluster.outcomes("b"));
+    cluster.run(&["place", "declare-lost", "depot-5"], "").fails(1, "--force");
+    // A restarted replica has caught up by the time that its node is healthy.
+    cluster.kill_nodes([6]);
+    cluster.start_nodes([6]);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    let rows = cluster.run(&["table", "dump", "inventory"], "").succeeds().lines();
+
+    // No other place has replicas on both of these.
+    cluster.kill_nodes([5, 0]);
+    cluster.run(&["place", "declare-lost", "depot-5"], "").succeeds();
+    assert_eq!(by_id(cluster.run(&["results", "b"], "").succeeds().lines()), before);
+    let table = cluster.directory().join("n6/lost/depot-5/tables/inventory.jsonl");
+    wait_until("the rows are set aside", || table.exists());
+    let kept: Value = serde_json::from_str(&std::fs::read_to_string(table).unwrap()).unwrap();
+    assert_eq!([kept], rows[..]);
 }

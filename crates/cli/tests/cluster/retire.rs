@@ -186,7 +186,7 @@ fn forgotten_and_cancelled_names_stay_closed_after_their_places_have_been_replac
     cluster.run(&["cancel", "cancelled"], "").succeeds();
     cluster.run(&["place", "add", "new"], "").succeeds();
     cluster.run(&["place", "retire", "depot-1"], "").succeeds();
-    cluster.run(&["place", "declare-lost", "depot-0"], "").succeeds();
+    cluster.run(&["place", "declare-lost", "depot-0", "--force"], "").succeeds();
 
     for line in launches(8, "new").lines() {
         let again = cluster.run(&["launch", "job.py", "--batch", "forgotten"], line);
@@ -205,7 +205,7 @@ fn a_forgotten_name_stays_closed_when_only_places_that_were_added_later_survive(
     cluster.results("b");
     cluster.run(&["forget", "b"], "").succeeds();
     cluster.run(&["place", "add", "new"], "").succeeds();
-    cluster.run(&["place", "declare-lost", "depot-0"], "").succeeds();
+    cluster.run(&["place", "declare-lost", "depot-0", "--force"], "").succeeds();
     let again = cluster.run(&["launch", "job.py", "--batch", "b"], &launches(1, "new"));
     assert!(again.status != Some(0) && again.stderr.contains("forgotten"), "{again:?}");
 }

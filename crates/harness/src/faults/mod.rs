@@ -87,7 +87,7 @@ pub enum Kind {
     LoseNode,
     AddPlace,
     RetirePlace,
-    /// `place declare-lost`, although the place's replicas may still be running.
+    /// `place declare-lost --force`, although the place's replicas may still be running.
     LosePlace,
     /// `results`, `cancel` and `forget` of a batch that does not exist.
     Mistype,

@@ -170,7 +170,8 @@ impl Node {
         }
         // A running replica could start to use any program that is in its view.
         self.recall_replicas();
-        let mut named: BTreeSet<_> = self.requests.programs().collect();
+        let mut named: BTreeSet<_> =
+            self.requests.programs().chain(self.salvage.programs()).collect();
         for replica in self.scheduler.ids().filter_map(|id| self.scheduler.lock(id)) {
             named.extend(replica.programs());
         }

@@ -12,6 +12,7 @@
 //! removals, which silence the old metadata group, that node founds a new one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use waypoint_map::{Edit, METADATA_GROUP, NodeId, Report, Survey};
 use waypoint_place::{Moment, PlaceId};
@@ -28,6 +29,8 @@ const REPORTS_PER_INTERVAL_MAX: usize = 64;
 /// a new connection.
 const NODES_PER_CONTACT_INTERVAL: usize = 32;
 const CONTACT_INTERVALS_MAX: usize = 16;
+/// How long loss recovery waits for a silent node that had a replica of the lost place.
+const SALVAGE_SILENCE_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Members {
@@ -146,6 +149,7 @@ impl Node {
             barriers: self.topology.map.arrivals().filter_map(barrier_of).collect(),
             long_down: self.long_down().collect(),
             has_salvage: !self.salvage.is_empty(),
+            owes_outcomes: self.owes_outcomes(),
             is_short_of_disk: self.room != Room::Plenty,
         };
         self.send_once_synced(self.writer.latest(), from, Item::Report(report));
@@ -153,6 +157,20 @@ impl Node {
 
     pub(super) fn handle_report(&mut self, from: NodeId, report: Report) {
         self.members.reports.insert(from, (self.now.moment, report));
+    }
+
+    /// Whether a node that had a replica of a lost place may still send outcomes to the stand-in.
+    pub(super) fn awaits_salvaged_outcomes(&self) -> bool {
+        let (map, members) = (&self.topology.map, &self.members);
+        let is_done = |node: &NodeId| {
+            let has_sent =
+                |it: &Report| it.map_version >= map.directory_version && !it.owes_outcomes;
+            let is_long = |since: &Moment| self.now.moment.since(*since) >= SALVAGE_SILENCE_MAX;
+            !self.topology.is_member(*node)
+                || members.reports.get(node).is_some_and(|(_, report)| has_sent(report))
+                || members.silent_since.get(node).is_some_and(is_long)
+        };
+        map.loss_recovery.as_ref().is_some_and(|recovery| !recovery.holders.iter().all(is_done))
     }
 
     pub(super) fn survey_deadline(&self) -> Option<Moment> {
@@ -163,6 +181,7 @@ impl Node {
             }
             false => {
                 (self.topology.needs_arranging
+                    || self.topology.map.loss_recovery.is_some()
                     || self.now.moment < self.members.survey_wanted_until)
                     && self.scheduler.led().contains(&METADATA_GROUP.into())
             }

@@ -153,7 +153,7 @@ impl Node {
             outputs: Outputs::default(),
             stopping: None,
             scheduler: Scheduler::new(settings.clone()),
-            salvage: Salvage::recover(stored.blobs.get(&BlobKey::Salvage)),
+            salvage: Salvage::recover(&stored.blobs),
             code: Code::recover(settings.clone(), stored.blobs, now.moment, &mut writer),
             hints: Hints::default(),
             peers: Peers::new(

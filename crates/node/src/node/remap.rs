@@ -41,8 +41,11 @@ pub(super) enum Task {
     ConfirmMap,
     /// Gives a newly founded metadata group its first document.
     PublishFirstMap,
-    /// A report of a lost place's launches to this registrar. See `salvage.rs`.
-    Salvage(PlaceId),
+    /// A command with what was left on a replica of a lost place. See `salvage.rs`.
+    Salvage {
+        round: u64,
+        to: PlaceId,
+    },
 }
 
 impl Tasks {
@@ -100,8 +103,8 @@ impl Node {
                     self.freshness.handle_reply(self.now.moment, reply == Some(Reply::Done));
                     self.scheduler.post_to_leaders(|| Input::MapConfirmed);
                 }
-                (Some(Task::Salvage(registrar)), reply) => {
-                    self.handle_salvage_reply(registrar, reply)
+                (Some(Task::Salvage { round, to }), reply) => {
+                    self.handle_salvage_reply(round, to, reply)
                 }
                 _ => {}
             }
@@ -110,7 +113,7 @@ impl Node {
         if self.freshness.poll_ping(self.now.moment) {
             self.start_task(Task::ConfirmMap, METADATA_GROUP, Command::Ping);
         }
-        self.send_salvage();
+        self.advance_salvage();
         if self.coordinator_deadline().is_some_and(|due| due <= self.now.moment) {
             self.run_coordinator_tasks();
         }
@@ -150,7 +153,9 @@ impl Node {
         let edit = self.tasks.coordinator.review_loss_recovery(&self.topology.map);
         self.begin_own_edit(edit);
         self.tasks.coordinator.due = self.now.moment + self.settings.search_interval;
-        let mut coordinator_tasks = self.tasks.coordinator.tasks(&self.topology.map);
+        let awaits_outcomes = self.awaits_salvaged_outcomes();
+        let mut coordinator_tasks =
+            self.tasks.coordinator.tasks(&self.topology.map, awaits_outcomes);
         let is_obsolete = |_: &RequestId, task: &mut Task| matches!(task, Task::Coordinator(coordinator_task) if coordinator_tasks.remove(coordinator_task).is_none());
         for (id, _) in self.tasks.pending.extract_if(.., is_obsolete) {
             self.requests.cancel(id);

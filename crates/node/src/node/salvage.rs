@@ -1,109 +1,170 @@
-//! Reporting the launches that a replica of a lost place knows of, before the replica is deleted.
+//! Saving what a replica of a lost place still has, before the replica is deleted.
 //!
-//! The operator may declare a place lost while some of its replicas still exist. If two of them are
-//! running, cut off from the rest of the cluster, they even continue to acknowledge launches, of which
-//! no other place has any trace. So when a node learns of the loss, it sends the name of each launch to
-//! that launch's registrar, which ensures that the launch gets an outcome.
+//! The operator may declare a place lost while some of its replicas still exist, and one of them may be
+//! the last copy of its data. So a node that learns of the loss keeps the replica's state on its disk
+//! until it has done three things:
 //!
-//! Places that fail together are declared lost one at a time. The node therefore keeps every name until
-//! loss recovery is over. Only then does it drop the launches whose homes survived, because those homes
-//! have reported them already.
+//! 1. The host has set the rows and the outcomes aside, in files that the operator can read.
+//! 2. The stand-in has the outcomes. Loss recovery waits for this while the node is up, so that no
+//!    outcome turns into a failure.
+//! 3. Each launch's registrar has its name, and so ensures that it gets an outcome. Two replicas that
+//!    are cut off from the rest of the cluster may have acknowledged launches of which no other place
+//!    has any trace. Places that fail together are declared lost one at a time, so this waits until
+//!    loss recovery is over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use waypoint_place::{Command, Directory, KnownLaunch, Moment, PlaceId, Reply, Standing, State};
+use waypoint_machine::ProgramHash;
+use waypoint_place::{Command, Era, Moment, PlaceId, Reply, Standing, State};
 
 use super::Node;
 use super::remap::Task;
 use crate::disk::{BlobKey, Entry, GroupId, Write};
+use crate::interface::Output;
+use crate::now::Now;
 
-/// The names that no registrar has confirmed yet. They are kept on disk until all are confirmed.
 #[derive(Default)]
 pub struct Salvage {
-    /// By registrar.
-    launches: BTreeMap<PlaceId, Vec<KnownLaunch>>,
-    /// How many of each registrar's first launches are in a command that has no reply yet.
-    sent: BTreeMap<PlaceId, usize>,
+    remains: BTreeMap<PlaceId, Remains>,
+    /// What is being sent, and in which era that began. Another loss begins it again.
+    stage: Option<(Stage, Era)>,
+    /// Counts the stages, so that a reply from an earlier one can be ignored.
+    round: u64,
+    /// The stage's commands that have yet to succeed, by the place that they go to.
+    commands: BTreeMap<PlaceId, VecDeque<Command>>,
+    /// The places whose first command has no reply yet.
+    awaited: BTreeSet<PlaceId>,
     due: Moment,
 }
 
+/// What is left of one replica.
+struct Remains {
+    state: State,
+    /// That of its last entry, or the highest if all its entries are known to be committed.
+    term: u64,
+    is_set_aside: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Outcomes,
+    Names,
+}
+
 impl Salvage {
-    pub fn recover(stored: Option<&Bytes>) -> Salvage {
-        let launches = stored.and_then(|bytes| postcard::from_bytes(bytes).ok());
-        Salvage { launches: launches.unwrap_or_default(), ..Salvage::default() }
+    pub fn recover(blobs: &BTreeMap<BlobKey, Bytes>) -> Salvage {
+        let decode = |(key, data): (&BlobKey, &Bytes)| {
+            let BlobKey::Salvage(place) = *key else { return None };
+            let (term, state) = data.split_first_chunk()?;
+            let (term, state) = (u64::from_le_bytes(*term), State::decode(state).ok()?);
+            Some((place, Remains { state, term, is_set_aside: false }))
+        };
+        Salvage { remains: blobs.iter().filter_map(decode).collect(), ..Salvage::default() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.launches.is_empty()
+        self.remains.is_empty()
+    }
+
+    /// The code that the failed agents' states need.
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        self.remains.values().flat_map(|remains| remains.state.programs())
     }
 }
 
 impl Node {
+    /// Reports that the files of an [`Output::SetAside`] are durable.
+    pub fn handle_set_aside(&mut self, now: Now, place: PlaceId) {
+        self.note_input(now);
+        self.salvage.remains.entry(place).and_modify(|remains| remains.is_set_aside = true);
+    }
+
+    pub(super) fn owes_outcomes(&self) -> bool {
+        let Salvage { remains, stage, commands, .. } = &self.salvage;
+        let current = stage.filter(|(_, era)| *era == self.topology.directory.era());
+        let is_sending = |(stage, _)| stage == Stage::Outcomes && !commands.is_empty();
+        !remains.is_empty() && current.is_none_or(is_sending)
+    }
+
     pub(super) fn salvage_deadline(&self) -> Option<Moment> {
-        let Salvage { launches, sent, due } = &self.salvage;
-        (sent.len() < launches.len() && self.topology.map.loss_recovery.is_none()).then_some(*due)
+        let Salvage { remains, stage, commands, awaited, due, .. } = &self.salvage;
+        (awaited.len() < commands.len() || (stage.is_none() && !remains.is_empty())).then_some(*due)
     }
 
     /// Deletes a replica from the disk. The entries are those that `state` does not include.
     pub(super) fn drop_group(&mut self, group: GroupId, state: Option<State>, entries: &[Entry]) {
-        let directory = self.topology.directory.clone();
-        if let Some(state) = state.filter(|_| is_lost(&directory, group.place())) {
+        let place = group.place();
+        let is_lost = matches!(self.topology.directory.standing(place), Standing::Lost { .. });
+        if let Some(state) = state.filter(|_| is_lost) {
             // This replica may not know that an entry was committed, so all of them count.
             let state = state.with_records(entries.iter().map(|entry| &entry.data));
-            for launch in state.known_launches() {
-                let registrar = directory.registrar_of(&launch.key);
-                self.salvage.launches.entry(registrar).or_default().push(launch);
-            }
-            if !self.salvage.launches.is_empty() {
-                let data = postcard::to_stdvec(&self.salvage.launches).expect("names encode");
-                self.writer.write(Write::PutBlob { key: BlobKey::Salvage, data: data.into() });
-            }
+            let term = entries.last().map_or(u64::MAX, |entry| entry.term);
+            let data = [&term.to_le_bytes()[..], &state.encode()].concat().into();
+            self.writer.write(Write::PutBlob { key: BlobKey::Salvage(place), data });
+            self.salvage.remains.insert(place, Remains { state, term, is_set_aside: false });
+            self.salvage.stage = None;
         }
         self.writer.write(Write::DropGroup { group });
     }
 
-    pub(super) fn send_salvage(&mut self) {
-        if self.salvage_deadline().is_none_or(|due| due > self.now.moment) {
+    pub(super) fn advance_salvage(&mut self) {
+        if self.salvage.is_empty() {
             return;
         }
-        let Salvage { launches, sent, .. } = &mut self.salvage;
-        let mut parts = Vec::new();
-        for (registrar, all) in launches.iter_mut().filter(|(it, _)| !sent.contains_key(it)) {
-            all.retain(|launch| is_lost(&self.topology.directory, launch.home));
-            let first = KnownLaunch::in_parts(all.iter().cloned()).into_iter().next();
-            parts.extend(first.map(|part| (*registrar, part)));
+        if self.salvage.stage.is_none_or(|(_, era)| era != self.topology.directory.era()) {
+            self.begin_salvage_stage(Stage::Outcomes);
         }
-        self.drop_finished_salvage();
-        for (registrar, part) in parts {
-            self.salvage.sent.insert(registrar, part.len());
-            self.start_task(Task::Salvage(registrar), registrar, Command::Salvage(part));
+        if self.salvage.commands.is_empty() && self.topology.map.loss_recovery.is_none() {
+            if matches!(self.salvage.stage, Some((Stage::Outcomes, _))) {
+                self.begin_salvage_stage(Stage::Names);
+            }
+            let Salvage { remains, commands, .. } = &mut self.salvage;
+            for (place, _) in remains.extract_if(.., |_, it| it.is_set_aside && commands.is_empty())
+            {
+                self.writer.write(Write::DropBlob { key: BlobKey::Salvage(place) });
+            }
+        }
+        let Salvage { commands, awaited, round, due, .. } = &mut self.salvage;
+        let firsts =
+            commands.iter().filter(|(to, _)| *due <= self.now.moment && awaited.insert(**to));
+        let firsts: Vec<_> = firsts.map(|(to, all)| (*round, *to, all[0].clone())).collect();
+        for (round, to, command) in firsts {
+            self.start_task(Task::Salvage { round, to }, to, command);
         }
     }
 
-    pub(super) fn handle_salvage_reply(&mut self, registrar: PlaceId, reply: Option<Reply>) {
-        let Salvage { launches, sent, due } = &mut self.salvage;
-        let (Some(count), Some(all)) = (sent.remove(&registrar), launches.get_mut(&registrar))
-        else {
+    fn begin_salvage_stage(&mut self, stage: Stage) {
+        let (salvage, directory) = (&mut self.salvage, &self.topology.directory);
+        let is_first = salvage.stage.replace((stage, directory.era())).is_none();
+        (salvage.round, salvage.commands, salvage.awaited) =
+            (salvage.round + 1, [].into(), [].into());
+        for (place, Remains { state, term, is_set_aside }) in &salvage.remains {
+            if is_first && !is_set_aside {
+                self.outputs
+                    .push(Output::SetAside { place: *place, state: Box::new(state.clone()) });
+            }
+            let has_program = |hash| self.code.programs().contains_key(&hash);
+            let commands = match stage {
+                Stage::Outcomes => state.salvage_outcomes(directory, *term, has_program),
+                Stage::Names => state.salvage_launches(directory),
+            };
+            for (to, command) in commands {
+                salvage.commands.entry(to).or_default().push_back(command);
+            }
+        }
+    }
+
+    pub(super) fn handle_salvage_reply(&mut self, round: u64, to: PlaceId, reply: Option<Reply>) {
+        let salvage = &mut self.salvage;
+        if round != salvage.round || !salvage.awaited.remove(&to) {
             return;
-        };
+        }
         if reply != Some(Reply::Done) {
-            *due = self.now.moment + self.settings.ask_again_after;
+            salvage.due = self.now.moment + self.settings.ask_again_after;
             return;
         }
-        all.drain(..count);
-        self.drop_finished_salvage();
+        salvage.commands.entry(to).or_default().pop_front();
+        salvage.commands.retain(|_, all| !all.is_empty());
     }
-
-    fn drop_finished_salvage(&mut self) {
-        let launches = &mut self.salvage.launches;
-        launches.retain(|_, all| !all.is_empty());
-        if launches.is_empty() {
-            self.writer.write(Write::DropBlob { key: BlobKey::Salvage });
-        }
-    }
-}
-
-fn is_lost(directory: &Directory, place: PlaceId) -> bool {
-    matches!(directory.standing(place), Standing::Lost { .. })
 }

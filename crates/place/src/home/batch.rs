@@ -49,6 +49,8 @@ impl Batch {
         if self.running.is_empty() {
             self.programs = self.programs_of_failures.clone();
         }
+        // A salvaged outcome can bring a program that no launch here has brought.
+        self.programs.extend(outcome.reports().filter_map(Report::program));
         self.last_ended = Some(clock);
         self.failed += u64::from(outcome.result.is_err());
         if let Err(report) = &outcome.result

@@ -253,6 +253,28 @@ impl Launch {
         Outcome { id, result, output: output + &output_after_gap, failures, dead_letters, trace }
     }
 
+    pub fn is_rebuilt(&self) -> bool {
+        self.is_rebuilt
+    }
+
+    /// Ends a rebuilt launch with the outcome that it had before its home was lost.
+    pub fn end_with(&mut self, outcome: Outcome, effects: &mut Effects) {
+        let Outcome { result, output, failures, dead_letters, trace, .. } = outcome;
+        let failed = failures.iter().filter(|report| !report.is_cancellation());
+        let clock = effects.clock;
+        effects.failed_children.extend(failed.map(|it| Failed::new(Name::default(), it, clock)));
+        let (result, live_agents) = (Some(result), 0);
+        *self = Launch {
+            result,
+            output,
+            failures,
+            dead_letters,
+            trace,
+            live_agents,
+            ..Launch::blank()
+        };
+    }
+
     pub fn abandon(&mut self, report: Report, effects: &mut Effects) {
         self.meet_first_agent();
         self.end(AgentId::FIRST, End::Failed(Box::new(report)), effects);

@@ -58,6 +58,10 @@ impl Launch {
         }
     }
 
+    pub fn was_seen_alive(&self) -> bool {
+        self.loss_check.as_ref().is_some_and(|loss_check| !loss_check.seen.is_empty())
+    }
+
     /// Whether any of the launch's letters were lost. A lost letter may have held a message or a birth,
     /// so what follows it may not be what the program's source says. The whole launch is then stopped.
     fn has_gap(&self, loss_check: &LossCheck) -> bool {

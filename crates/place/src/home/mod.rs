@@ -25,7 +25,7 @@ use crate::command::{Rejection, Reply, Results};
 use crate::ids::{Era, LaunchKey, Name, PlaceId, owner_of};
 use crate::launch::KnownLaunch;
 use crate::ledger::Ledger;
-use crate::report::Outcome;
+use crate::report::{Outcome, Report};
 use crate::trace::Trace;
 use crate::view::{Tally, View};
 
@@ -43,6 +43,9 @@ pub struct Home {
     pub copies: Claims,
     pub batches: BTreeMap<Name, Batch>,
     pub loss: Loss,
+    /// At a stand-in: the outcomes that surviving replicas had, until their launches are judged. Each has
+    /// the last term of the replica's log. See `state/salvage.rs`.
+    pub salvaged: BTreeMap<LaunchKey, (u64, Arc<Outcome>)>,
     /// Batches that the place forgot before it retired. Its successor could not forget them at the
     /// handover, because it still had running launches in them.
     pub forgotten: BTreeSet<Name>,
@@ -126,7 +129,9 @@ impl Home {
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        self.batches.values().flat_map(|batch| batch.programs.iter().copied())
+        let reports = self.salvaged.values().flat_map(|(_, outcome)| outcome.reports());
+        let of_batches = self.batches.values().flat_map(|batch| batch.programs.iter().copied());
+        of_batches.chain(reports.filter_map(Report::program))
     }
 
     pub fn for_each_running(&mut self, mut visit: impl FnMut(&LaunchKey, &mut Launch)) {

@@ -75,15 +75,13 @@ impl Outcomes {
     pub fn starting_at(&self, position: u64) -> impl Iterator<Item = Arc<Outcome>> {
         self.with_states_from(position).map(|mut outcome| {
             if outcome.saved_bytes() > 0 {
-                let Outcome { result, failures, .. } = Arc::make_mut(&mut outcome);
-                let reports = result.as_mut().err().map(|it| &mut **it).into_iter().chain(failures);
-                reports.for_each(|report| report.failure.saved = None);
+                Arc::make_mut(&mut outcome).drop_states();
             }
             outcome
         })
     }
 
-    fn with_states_from(&self, position: u64) -> impl Iterator<Item = Arc<Outcome>> {
+    pub fn with_states_from(&self, position: u64) -> impl Iterator<Item = Arc<Outcome>> {
         let open_start = self.len().saturating_sub(self.open.len() as u64);
         let passed = match position < open_start {
             true => {

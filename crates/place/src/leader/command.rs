@@ -107,6 +107,9 @@ impl Leader {
             Command::Freeze { attempt, successor, drops_tables } => {
                 return self.freeze(at, attempt, successor, drops_tables);
             }
+            Command::GetOccupancy => {
+                return own(state, at).map(|()| Reply::Occupancy(self.occupancy()));
+            }
             Command::Thaw { attempt } => return own(state, at).map(|()| self.close(attempt)),
             Command::LossRecovery(order) => return self.take_loss_recovery(context, order),
             Command::Close
@@ -126,9 +129,6 @@ impl Leader {
                     .ok_or(Rejection::Busy);
             }
             Command::Inspect(_) => unreachable!("inspections have a queue of their own"),
-            Command::GetOccupancy => {
-                return own(state, at).map(|()| Reply::Occupancy(self.occupancy()));
-            }
             Command::Close => return own(state, at).map(|()| self.close(0)),
             Command::SetCapacity { capacity, session } => {
                 own(state, at)?;
@@ -178,6 +178,14 @@ impl Leader {
                     return Err(Rejection::Busy);
                 }
                 Change::Salvage { registrar: at, launches }
+            }
+            Command::SalvageOutcomes(salvaged) => {
+                state
+                    .homes
+                    .get(&at)
+                    .filter(|home| home.era >= salvaged.era)
+                    .ok_or(Rejection::Busy)?;
+                Change::SalvageOutcomes { home: at, salvaged }
             }
             Command::Results { batch, from, .. } => {
                 return Ok(Reply::Results(state.home_for(at, &batch)?.results(&batch, from)));

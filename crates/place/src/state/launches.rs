@@ -133,10 +133,10 @@ impl State {
             if is_cancelled {
                 launch.cancel(Cancellation::Requested, effects);
             }
-            if is_too_late {
-                launch.judge(home, effects);
-            }
         });
+        if is_too_late {
+            self.judge_launch(home, &key, home, events);
+        }
     }
 
     pub(super) fn cancel(&mut self, home: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
@@ -174,6 +174,7 @@ impl State {
             home.remove_batch(&batch);
             home.claims.forget(&batch);
             home.copies.forget(&batch);
+            home.salvaged.retain(|key, _| key.batch != batch);
             home.forgotten.remove(&batch);
         }
         self.cancellations.forget(&batch);

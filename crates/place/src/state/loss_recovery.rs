@@ -249,7 +249,7 @@ impl State {
         let latest = order.lost.last().map_or(self.id, |(lost, _)| *lost);
         for (home, key) in running {
             let place = if self.loss_recovery.is_lost(home) { home } else { latest };
-            self.with_launch(home, &key, events, |launch, effects| launch.judge(place, effects));
+            self.judge_launch(home, &key, place, events);
         }
     }
 }

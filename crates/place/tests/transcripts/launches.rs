@@ -510,3 +510,21 @@ def main(_):
     assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"; 3]);
     assert_eq!([0, 1].map(|child| saved_text(&mut world, A, "a", Some(child))), ["{2}", "3600"]);
 }
+
+#[test]
+fn outcomes_on_a_surviving_replica_do_not_change() {
+    let mut world = World::new();
+    launch(&mut world, A, "done", "def main(_):\n    print('hi')\n    return 17\n");
+    launch(&mut world, A, "failed", "def main(order):\n    raise ValueError\n");
+    let before = outcomes(&mut world, A);
+    let replica = world.state(A).clone();
+    lose_with(&mut world, &[A], |world, phase| {
+        if phase == Phase::List {
+            for (to, command) in replica.salvage_outcomes(world.directory(), 1, |_| true) {
+                assert_eq!(world.ask(to, command), Reply::Done);
+            }
+        }
+    });
+    assert_eq!(outcomes(&mut world, A), before);
+    assert_eq!(saved_text(&mut world, A, "failed", None), "'order 17'");
+}

@@ -285,6 +285,10 @@ impl World {
         self.around.programs[&hash].clone()
     }
 
+    pub fn directory(&self) -> &Directory {
+        &self.around.directory
+    }
+
     pub fn state(&self, at: PlaceId) -> &State {
         self.places[at.0 as usize].state()
     }

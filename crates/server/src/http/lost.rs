@@ -7,21 +7,29 @@ use std::time::Duration;
 
 use axum::extract::Path;
 use futures_util::future::join_all;
-use waypoint_api::Loss;
+use waypoint_api::{Code, DeclareLost, Loss, Problem};
 use waypoint_node::Edit;
-use waypoint_place::Command;
+use waypoint_place::{Command, Occupancy, PlaceId, Reply};
 
-use super::body::json;
+use super::body::{Payload, json};
 use super::gateway::Call;
 use super::guard::Answered;
 
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a place has to show that it serves. This is longer than an election takes.
+const SERVING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Declare a place lost. Repeat it until the stage is `counted`.
 #[utoipa::path(post, path = "/v1/places/{place}/lost", operation_id = "declare_lost",
-    tag = "members", responses((status = OK, body = Loss)))]
-pub async fn declare(call: Call, Path(name): Path<String>) -> Answered {
-    let map = call.edit_map(Edit::DeclareLost(call.place(&name).await?)).await?;
+    tag = "members", request_body = DeclareLost, responses((status = OK, body = Loss)))]
+pub async fn declare(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
+    let DeclareLost { force } =
+        if body.bytes.is_empty() { DeclareLost::default() } else { body.parse().await? };
+    let place = call.place(&name).await?;
+    if !force && call.directory().resolve(place) == place {
+        check_does_not_serve(&call, place, &name).await?;
+    }
+    let map = call.edit_map(Edit::DeclareLost(place)).await?;
     if map.loss_recovery.is_none() {
         return Ok(json(&Loss::Counted));
     }
@@ -31,4 +39,20 @@ pub async fn declare(call: Call, Path(name): Path<String>) -> Answered {
     let silent = directory.living().zip(pings).filter(|(_, ping)| ping.is_err());
     let silent = silent.map(|(place, _)| directory.name(place).to_owned()).collect();
     Ok(json(&Loss::Counting { silent }))
+}
+
+async fn check_does_not_serve(call: &Call, place: PlaceId, name: &str) -> Result<(), Problem> {
+    // Silence says nothing about the place if this node is the one that is cut off.
+    call.edit_map(Edit::Nothing).await?;
+    let call = Call { timeout: SERVING_TIMEOUT, ..call.clone() };
+    let Ok(Reply::Occupancy(Occupancy { agents, rows, .. })) =
+        call.ask(place, Command::GetOccupancy).await
+    else {
+        return Ok(());
+    };
+    let message = format!(
+        "{name} still serves, so it has not been declared lost; that would give up its rows ({rows}) \
+         and the agents that are there ({agents})"
+    );
+    Err(Problem::new(Code::StillServing, message))
 }

@@ -39,6 +39,8 @@ mod tables;
 mod tokens;
 mod trace;
 
+pub(crate) use outcomes::publish as publish_outcome;
+
 use std::sync::Arc;
 
 use axum::{Router, middleware};

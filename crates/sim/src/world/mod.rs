@@ -21,6 +21,7 @@ use waypoint_node::{
     ClusterMap, Job, NodeId, ReplicaBatch, Request, RequestId, Response, Room, Settings,
     WriteNumber,
 };
+use waypoint_place::PlaceId;
 
 pub use self::forger::Forger;
 pub use self::host::{Host, Stop, Traffic};
@@ -90,6 +91,7 @@ enum Input {
     Synced(WriteNumber),
     Batch(ReplicaBatch),
     Job(Job),
+    SetAside(PlaceId),
     Request(RequestId, Request),
     Cancel(RequestId),
     CheckpointsWanted,

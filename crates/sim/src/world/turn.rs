@@ -85,6 +85,7 @@ impl World {
                     node.handle_batch_done(now, batch);
                 }
                 Input::Job(job) => node.handle_job_done(now, job.run()),
+                Input::SetAside(place) => node.handle_set_aside(now, place),
                 Input::Cancel(request_id) => node.cancel_request(request_id),
                 Input::Room(room) => node.handle_room(now, room),
                 Input::StopWanted => node.handle_stop_wanted(now),
@@ -147,6 +148,10 @@ impl World {
                 let factor = if self.random.percent(2) { 20 } else { 1 };
                 let time = self.random.micros(1..=self.pace.turn_us * factor);
                 self.schedule_at(node, time, Local::Input(Input::Batch(batch)));
+            }
+            Output::SetAside { place, .. } => {
+                let time = self.random.micros(100..=self.pace.job_us);
+                self.schedule_at(node, time, Local::Input(Input::SetAside(place)));
             }
             Output::Job(job) => {
                 let time =
