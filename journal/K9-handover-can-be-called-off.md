@@ -7,6 +7,6 @@
 **Fix.** The handover is now a two-phase commit that the map decides (`place/src/state/retire.rs`). The retiring place sends a copy and keeps its own. The successor stores the copy, and acts on it
 only once the map says that the place has retired. Declaring a place lost calls the attempt off, and the coordinator thaws every retiring place that the map does not show as handing over.
 
-**Tests.** `a_place_keeps_everything_if_its_successor_is_lost_after_it_has_handed_over` in `transcripts/retirement.rs`, and `sim/src/regressions/handovers.rs`.
+**Tests.** `a_place_keeps_everything_if_its_handover_is_called_off_after_it_has_arrived` in `transcripts/retirement.rs`, and `sim/src/regressions/handovers.rs`.
 
 **Cost.** A retirement takes one more round trip, and a timeout that falls due during it fires only when it is over. The formats of records and packets change.

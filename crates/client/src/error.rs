@@ -39,7 +39,8 @@ impl Error {
     /// Whether the caller asked for something wrong, as opposed to the work having failed.
     pub fn is_bad_input(&self) -> bool {
         use Code::{
-            HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired, StillRunning, StillServing, Superseded, Unavailable,
+            HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired,
+            StillRunning, StillServing, Superseded, Unavailable,
         };
         !matches!(
             self.code(),

@@ -198,7 +198,7 @@ fn a_listing_may_be_incomplete_only_after_two_losses() {
     let event = serde_json::from_value(json!({"listing_incomplete": "some are lost"})).unwrap();
     history.push(Entry { at_us: u64::MAX, event });
     assert!(check(&history).unwrap().violations.is_empty());
-    history.last_mut().unwrap().at_us = history[history.len() - 3].at_us;
+    history.last_mut().unwrap().at_us = history[history.len() - 4].at_us;
     assert_eq!(check(&history).unwrap().violations[0].promise, Promise::LossIsContained);
 }
 

@@ -204,7 +204,10 @@ impl Leader {
             Command::HoldLaunches { batch, holder, time } => {
                 let now = self.clock.now();
                 let until = now.after_seconds(time.as_secs_f64());
-                Change::HoldLaunches { batch, holder, now, until }
+                // A launch that waits for its witness has been judged already, and must be counted.
+                let is_settled = !state.witness.is_awaited_in(&batch);
+                self.draft.change(Change::HoldLaunches { batch, holder, now, until });
+                return is_settled.then_some(Reply::Done).ok_or(Rejection::Busy);
             }
             Command::Forget(batch) => match state.running_in(&batch) {
                 0 => Change::Forget(batch),

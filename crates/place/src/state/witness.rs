@@ -53,6 +53,10 @@ impl Witness {
         self.waiting.contains_key(key)
     }
 
+    pub fn is_awaited_in(&self, batch: &Name) -> bool {
+        self.waiting.keys().any(|key| key.batch == *batch)
+    }
+
     pub fn has_unsent_copies(&self) -> bool {
         self.debt == Debt::Unsent
     }

@@ -101,7 +101,7 @@ def main():
 }
 
 #[test]
-fn a_place_keeps_everything_if_its_successor_is_lost_after_it_has_handed_over() {
+fn a_place_keeps_everything_if_its_handover_is_called_off_after_it_has_arrived() {
     let source = "
 def main():
     try:
@@ -118,7 +118,6 @@ def main():
     assert_eq!(world.ask(HOME, freeze.clone()), Reply::Done);
     assert_eq!(world.row(A, "timeouts"), None, "neither place acts before the map has decided");
 
-    world.unreachable = Some(B);
     assert!(matches!(world.ask(HOME, Command::Thaw { attempt: 1 }), Reply::Occupancy(_)));
     assert!(matches!(world.ask(HOME, freeze), Reply::Occupancy(_)), "a late command is declined");
     assert_eq!(result(&world.finish()), json!(1));

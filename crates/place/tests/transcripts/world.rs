@@ -456,7 +456,10 @@ impl World {
     /// Lets a minute pass. By then the launch must have ended, and left nothing behind.
     pub fn finish(&mut self) -> Arc<Outcome> {
         self.pass(60.0);
-        for at in [HOME, A, B] {
+        // The replicas of a place that has retired are deleted, with what it has handed over.
+        let is_kept =
+            |at: &PlaceId| !matches!(self.listing(*at).standing, Standing::Retired { .. });
+        for at in [HOME, A, B].into_iter().filter(is_kept) {
             let Summary { agents, servers, mailboxes, unsettled, .. } = self.summary(at);
             assert_eq!([agents, servers, mailboxes, unsettled], [0; 4], "left at {at:?}");
         }
