@@ -100,6 +100,7 @@ impl Letter {
             | Letter::TableCall { launch, .. }
             | Letter::Stranded { launch, .. } => launch.owner(),
             Letter::Wakeup { owner, .. } => owner,
+            Letter::Copies(launches) if let [launch] = &launches[..] => launch.key.owner(),
             _ => "",
         }
     }

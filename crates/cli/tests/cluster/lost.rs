@@ -105,10 +105,8 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
     let mut after = results("far").lines();
     after.sort_by_key(|line| before.iter().position(|it| it["id"] == line["id"]));
     assert_eq!(after, before);
-    // One replica each of depot-0 and depot-2 is left, and names the ids that were claimed there.
-    let key = |number| LaunchKey { batch: "near".into(), id: format!("a{number}").into() };
-    let traceable = (0..COUNT).filter(|number| key(*number).registrar(7) != PlaceId(1)).count();
-    wait_until("every launch with a trace is named", || results("near").lines().len() == traceable);
+    // One replica each of depot-0 and depot-2 is left, and names the ids that were claimed or witnessed there.
+    wait_until("every launch is named", || results("near").lines().len() == COUNT);
     let named = results("near").lines();
     for outcome in &named {
         assert_eq!(outcome["error"]["type"], "PlaceLost", "{outcome}");
@@ -118,12 +116,17 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
         cluster.run(&["launch", "job.py", "--batch", batch], &launches(COUNT, place))
     };
     assert_eq!(repeat("far", "depot-4").succeeds().lines().len(), COUNT);
-    assert_eq!(ids(&repeat("near", "depot-4").fails(1, "were refused").lines()), ids(&named));
+    let more = launches(2 * COUNT, "depot-4");
+    let refused =
+        cluster.run(&["launch", "job.py", "--batch", "far"], &more).fails(1, "were refused");
+    let new = refused.lines().len() - COUNT;
+    assert_eq!(results("far").lines().len(), COUNT + new);
+    assert_eq!(ids(&repeat("near", "depot-4").succeeds().lines()), ids(&named));
     assert_eq!(repeat("near", "depot-1").succeeds().lines().len(), COUNT);
     let all = results("near").lines();
     assert_eq!((all.len(), ids(&all).len()), (COUNT, COUNT));
     assert!(all.iter().all(|outcome| outcome["error"]["type"] == "PlaceLost"), "{all:?}");
-    assert_eq!(cluster.stock("depot-5", "runs"), 2 * COUNT);
+    assert_eq!(cluster.stock("depot-5", "runs"), 2 * COUNT + new);
 }
 
 #[test]
@@ -140,26 +143,32 @@ fn a_reader_that_waits_while_a_home_is_lost_gets_one_outcome_for_each_launch() {
 
 #[test]
 fn launches_that_the_replicas_of_a_lost_place_acknowledge_get_outcomes_later() {
-    let mut cluster = Cluster::start(7, 7);
+    // It takes two places to acknowledge a launch, and depot-8 is on the same nodes as depot-1.
+    let mut cluster = Cluster::start(7, 9);
     cluster.run(&["status", "--wait-healthy"], "").succeeds();
     cluster.kill_nodes([1, 2, 3]);
-    for place in ["depot-0", "depot-1", "depot-2"] {
-        cluster.run(&["place", "declare-lost", place], "").succeeds();
+    let declare = |place| Running::start(&mut cluster.command(&["place", "declare-lost", place]));
+    for declaring in ["depot-0", "depot-1", "depot-2", "depot-7", "depot-8"].map(declare) {
+        declaring.finish().succeeds();
     }
     cluster.kill_nodes([0, 4, 5, 6]);
     cluster.start_nodes([1, 2, 3]);
     cluster.write("job.py", ERRAND);
     std::fs::write(cluster.directory().join("input"), launches(COUNT, "depot-1")).unwrap();
     let input = File::open(cluster.directory().join("input")).unwrap();
+    // The launcher's lease must be kept at one of the two as well.
+    let keeper = |batch: &String| LaunchKey { batch: batch.into(), id: "".into() }.registrar(9);
+    let batch =
+        (0..).map(|number| format!("b{number}")).find(|it| keeper(it) == PlaceId(1)).unwrap();
     let launch =
-        Running::start(cluster.command(&["launch", "job.py", "--batch", "b"]).stdin(input));
+        Running::start(cluster.command(&["launch", "job.py", "--batch", &batch]).stdin(input));
     wait_until("the old replicas acknowledge a launch", || launch.stdout().ends_with('\n'));
     launch.signal("KILL");
     let acknowledged = ids(&launch.finish().lines());
 
     cluster.start_nodes([0, 4, 5, 6]);
     wait_until("each has an outcome", || {
-        let outcomes = cluster.run(&["results", "b"], "").lines();
+        let outcomes = cluster.run(&["results", &batch], "").lines();
         assert!(outcomes.iter().all(|it| it["error"]["type"] == "PlaceLost"), "{outcomes:?}");
         ids(&outcomes).is_superset(&acknowledged)
     });

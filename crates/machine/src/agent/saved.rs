@@ -129,7 +129,7 @@ impl SavedState {
             Encoding::Arguments | Encoding::Result => return Ok(vec![self.text_frame()]),
             Encoding::Parcel => {
                 let mut machine = Machine::new(program, UNLIMITED);
-                let value = machine.unpack(&self.bytes)?;
+                let value = machine.unpack_task(&self.bytes)?;
                 let mut listing = Listing::new(&machine);
                 let frame =
                     FrameReport { variables: Vec::new(), ..FrameReport::of_result(String::new()) };

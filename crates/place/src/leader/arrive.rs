@@ -9,6 +9,7 @@ use super::{Input, Leader};
 use crate::home::{Inbound, Known, Verdict};
 use crate::host::{Context, Output};
 use crate::ids::{Era, PlaceId, Sequence};
+use crate::letter::Letter;
 use crate::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
@@ -152,12 +153,17 @@ impl Leader {
             true => Verdict::Refused(RefusalReason::Full),
             false => self.judge(context, message.to, kind, Some(cargo)),
         };
+        // A witness's copies are counted as part of their launches, and not as letters.
+        let counted_as = match cargo {
+            Cargo::Letter(letter) if matches!(**letter, Letter::Copies(_)) => CargoKind::Launch,
+            _ => kind,
+        };
         if let Body::Offer { cargo: Cargo::Letter(letter), .. } = &mut message.body
             && !self.admit_letter(context, message.to, letter)
         {
             return;
         }
-        self.record_verdict(&message, floor, kind, verdict);
+        self.record_verdict(&message, floor, counted_as, verdict);
         match message.body {
             _ if verdict != Verdict::Accepted => {}
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {

@@ -130,7 +130,7 @@ impl Leader {
         if self.judge_launch(context, home, Some(launch)) != Verdict::Accepted {
             return Err(Rejection::HomeBusy(home));
         }
-        if state.outbox.is_backed_up(witness) {
+        if state.outbox.is_backed_up(witness, launch.terms.launch.owner()) {
             return Err(Rejection::HomeBusy(witness));
         }
         self.draft.change(Change::Clock(self.clock.now()));
