@@ -17,7 +17,7 @@
 //!
 //! Whatever does not grow the place always goes ahead: reads, deletes, cancelling and forgetting.
 //!
-//! A launch is *at fault* if it accounts for much of a holder that has no room in memory. Once the place
+//! A launch is *at fault* if it accounts for much of a large holder that has no room in memory. Once the place
 //! has been short for some seconds, such a launch is stopped, with a report. A lack of disk stops no launch,
 //! because another program may be the cause.
 
@@ -45,7 +45,7 @@ const PLACE_BYTES_MAX: u64 = 3584 << 20;
 const HELD_PER_FREE_BYTE: i64 = 6;
 /// Growth up to this size is small. An agent that leaves or ends may always grow by this much.
 const SMALL_BYTES_MAX: u64 = 16 << 10;
-/// A launch is at fault if it accounts for one part in this many of its holder.
+/// A launch is at fault only if it accounts for one part in this many of all the room.
 const FAULT_FRACTION: u64 = 16;
 /// How long the place must have been short of memory before a launch is stopped.
 const GRACE: Duration = Duration::from_secs(5);
@@ -243,7 +243,13 @@ impl Leader {
     }
 
     /// `agent_bytes` is the size of the launch's residents at this place.
-    fn is_at_fault(&self, launch: &LaunchKey, agent_bytes: u64, growth: &Growth) -> bool {
+    fn is_at_fault(
+        &self,
+        context: Context<'_>,
+        launch: &LaunchKey,
+        agent_bytes: u64,
+        growth: &Growth,
+    ) -> bool {
         let own_bytes = match growth.holder {
             Holder::Table(_) => self.shortage.writers.get(launch).copied().unwrap_or(0),
             Holder::Owner(_) => {
@@ -251,8 +257,13 @@ impl Leader {
                 agent_bytes + records.map(|record| record.size_bytes() as u64).sum::<u64>()
             }
         };
-        let all_bytes = self.held_by(&growth.holder) + growth.bytes;
-        own_bytes + growth.bytes > SMALL_BYTES_MAX.max(all_bytes / FAULT_FRACTION)
+        let of_nodes = context.room.memory.map_or(u64::MAX, |it| u64::from(it.whole_mib) << 20);
+        let (whole_bytes, held_bytes) =
+            (of_nodes.min(PLACE_BYTES_MAX), self.held_by(&growth.holder));
+        // A holder that has little is short because of others, unless it asks for more than can ever fit.
+        let is_to_blame =
+            held_bytes >= whole_bytes / 8 || held_bytes + growth.bytes > whole_bytes * 3 / 4;
+        is_to_blame && own_bytes + growth.bytes > whole_bytes.max(held_bytes) / FAULT_FRACTION
     }
 
     /// Lets the held steps run again if they now fit, or if their agents are to stop.
@@ -275,7 +286,12 @@ impl Leader {
                 && self.shortage.has_lasted(context.now)
                 && {
                     let sizes = by_launch.get_or_insert_with(|| agent_bytes_by_launch(state));
-                    self.is_at_fault(launch, sizes.get(launch).copied().unwrap_or(0), &growth)
+                    self.is_at_fault(
+                        context,
+                        launch,
+                        sizes.get(launch).copied().unwrap_or(0),
+                        &growth,
+                    )
                 };
             if is_at_fault {
                 self.shortage.at_fault.insert(id, Cancellation::OutOfRoom);
@@ -330,7 +346,9 @@ impl Leader {
         });
         let is_stopping = state.cancellation_of_launch(&launch).is_some()
             || record.is_some_and(|record| record.is_cancelled());
-        if !is_stopping && (cancellation.is_none() || !self.is_at_fault(&launch, 0, &growth)) {
+        if !is_stopping
+            && (cancellation.is_none() || !self.is_at_fault(context, &launch, 0, &growth))
+        {
             return false;
         }
         match letter {

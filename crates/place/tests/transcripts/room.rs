@@ -135,6 +135,18 @@ def main():
 }
 
 #[test]
+fn an_agent_waits_and_does_not_fail_while_other_places_hold_the_memory() {
+    let source = "def main():\n    cargo = 'x' * 3_000_000\n    sleep(1)\n    return len(cargo)\n";
+    let mut world = World::new();
+    world.room = |at, size_bytes| little_memory(at, size_bytes + WHOLE_BYTES);
+    world.launch(Limits::default(), source);
+    world.pass(30.0);
+    assert_eq!(world.summary(A).agents, 1);
+    world.room = little_memory;
+    assert_eq!(result(&world.finish()), json!(3_000_000));
+}
+
+#[test]
 fn a_full_place_refuses_new_rows_and_still_overwrites_and_deletes() {
     let mut world = World::new();
     world.room = little_memory;
