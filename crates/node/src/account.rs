@@ -11,6 +11,8 @@ use waypoint_place::Headroom;
 /// What a host needs whatever its places hold: for the program, packets, retained entries and running
 /// steps. It is this part of its memory.
 const MEMORY_RESERVED_FRACTION: u64 = 3;
+/// Each byte that is on its way exists about six times, so only this part of the memory may be.
+const MEMORY_MOVING_FRACTION: u64 = 40;
 /// What is kept free on a disk for small records, and for the segments that wait to be reused.
 const DISK_RESERVED_BYTES: u64 = 48 << 20;
 /// The bounds on what each owner and each table may hold at a place in any case.
@@ -33,6 +35,8 @@ pub struct DiskSpace {
 pub struct Holdings {
     pub state_bytes: u64,
     pub largest_state_bytes: u64,
+    /// The records that are not committed, and the writes that are not synced.
+    pub moving_bytes: u64,
     /// The size of the programs in memory, and of their modules on the disk.
     pub code_bytes: u64,
     pub module_bytes: u64,
@@ -46,6 +50,8 @@ pub struct Account {
     /// The log is about to take the space that a checkpoint needs. Until checkpoints have freed some, the
     /// node's places write slowly.
     pub is_disk_cramped: bool,
+    /// See [`waypoint_place::Room::is_busy`].
+    pub is_busy: bool,
 }
 
 impl Account {
@@ -54,7 +60,7 @@ impl Account {
         // state. A disk holds the old checkpoint until the new one is written, and may have to copy that of
         // another place before it can free the old one.
         let memory = memory_bytes.map(|bytes| {
-            held.headroom(bytes - bytes / MEMORY_RESERVED_FRACTION, 3, held.code_bytes)
+            held.headroom(bytes - bytes / MEMORY_RESERVED_FRACTION, (4, 5), held.code_bytes)
         });
         let reserved_bytes = disk.map_or(0, |it| DISK_RESERVED_BYTES.min(it.usable_bytes / 2));
         let usable_bytes = disk.map(|it| it.usable_bytes - reserved_bytes);
@@ -66,8 +72,10 @@ impl Account {
         Account {
             memory,
             is_disk_cramped,
+            is_busy: memory_bytes
+                .is_some_and(|all| held.moving_bytes > all / MEMORY_MOVING_FRACTION),
             disk: usable_bytes
-                .map(|bytes| held.headroom(bytes, 1, other_bytes + held.module_bytes)),
+                .map(|bytes| held.headroom(bytes, (3, 2), other_bytes + held.module_bytes)),
         }
     }
 
@@ -99,12 +107,17 @@ impl Account {
 }
 
 impl Holdings {
-    /// The states take half as much again as their size, because a leader has two copies of some parts and
-    /// a log has entries besides its checkpoints. There is also room for some copies of the largest. The
-    /// result is in terms of the growth of that one, which costs most.
-    fn headroom(self, limit_bytes: u64, copies: u64, other_bytes: u64) -> Headroom {
-        let used_bytes = self.state_bytes * 3 / 2 + copies * self.largest_state_bytes + other_bytes;
-        let as_growth = |bytes: u64| bytes.saturating_mul(2) / (3 + 2 * copies);
-        Headroom::new(as_growth(limit_bytes), as_growth(used_bytes))
+    /// Each byte of every state costs `of_all` half bytes, because a leader has two copies of some parts, and a
+    /// log has entries besides its checkpoints. Each byte of the largest costs `of_largest` more, for its
+    /// copies. The result is in terms of the growth of that one, which costs most.
+    fn headroom(
+        self,
+        limit_bytes: u64,
+        (of_all, of_largest): (u64, u64),
+        other_bytes: u64,
+    ) -> Headroom {
+        let of_states = (of_all * self.state_bytes + of_largest * self.largest_state_bytes) / 2;
+        let as_growth = |bytes: u64| bytes.saturating_mul(2) / (of_all + of_largest);
+        Headroom::new(as_growth(limit_bytes), as_growth(of_states + other_bytes))
     }
 }

@@ -62,6 +62,8 @@ pub struct Room {
     pub share_bytes: u64,
     /// The size that the place had when the above was worked out. It may have grown since.
     pub counted_bytes: u64,
+    /// Whether a node has as many bytes on their way to its disk or its peers as its memory allows.
+    pub is_busy: bool,
 }
 
 /// How far a place could grow on one node. The unit is large so that every packet can carry this.

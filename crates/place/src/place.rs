@@ -63,6 +63,11 @@ impl Place {
         self.committed.size_bytes().max(speculative)
     }
 
+    /// The size of the changes that this replica has made as a leader, and that are not committed yet.
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.leader.as_ref().map_or(0, |leader| leader.uncommitted_bytes())
+    }
+
     pub fn is_leading(&self) -> bool {
         self.leader.is_some()
     }

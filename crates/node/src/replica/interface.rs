@@ -184,6 +184,7 @@ pub struct Totals {
     /// `agent_bytes`, and the size of the waiting launches and the failed agents' states.
     pub load_bytes: usize,
     pub state_bytes: usize,
+    pub uncommitted_bytes: usize,
     pub retained_bytes: usize,
 }
 
@@ -193,6 +194,8 @@ impl Totals {
         self.agents_under_way = self.agents_under_way + new.agents_under_way - old.agents_under_way;
         self.agent_bytes = self.agent_bytes + new.agent_bytes - old.agent_bytes;
         self.load_bytes = self.load_bytes + new.load_bytes - old.load_bytes;
+        self.uncommitted_bytes =
+            self.uncommitted_bytes + new.uncommitted_bytes - old.uncommitted_bytes;
         self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;
         self.retained_bytes = self.retained_bytes + new.retained_bytes - old.retained_bytes;
     }

@@ -224,6 +224,7 @@ impl Replica {
                 agents_under_way: self.place.agents_under_way(),
                 agent_bytes: usage.agent_bytes as usize,
                 load_bytes: usage.load_bytes() as usize,
+                uncommitted_bytes: self.place.uncommitted_bytes(),
                 state_bytes: self.outputs.counted_bytes as usize,
                 retained_bytes: self.raft.log().size_bytes(),
             },

@@ -96,6 +96,7 @@ impl View {
             disk: Headroom::least(self.disk_accounts(place).filter_map(|it| it.disk)),
             share_bytes: self.pressure.share_bytes,
             counted_bytes,
+            is_busy: self.living_members(place).any(|(_, it)| it.account.is_busy),
         };
         Context { room, ..self.context() }
     }

@@ -138,11 +138,14 @@ impl Draft {
         self.starting_agents
     }
 
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.open.bytes + self.proposed.iter().map(|(record, _)| record.bytes).sum::<usize>()
+    }
+
     pub fn has_room(&self) -> bool {
         self.open.bytes < OPEN_BYTES_MAX
             && self.open.changes.len() < OPEN_CHANGES_MAX
-            && self.proposed.iter().map(|(record, _)| record.bytes).sum::<usize>()
-                < PROPOSED_BYTES_MAX
+            && self.uncommitted_bytes() < PROPOSED_BYTES_MAX
     }
 
     pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {

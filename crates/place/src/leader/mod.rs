@@ -139,6 +139,10 @@ impl Leader {
         self.clock.steady()
     }
 
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.draft.uncommitted_bytes()
+    }
+
     pub fn speculative(&self) -> &State {
         self.draft.state()
     }
@@ -149,7 +153,7 @@ impl Leader {
         self.draft.repack(committed);
         self.queued_offers = self.queued_offers.clone();
         self.scheduler = self.scheduler.clone();
-        self.shortage.forget_light_writers();
+        self.shortage.repack();
         self.waiting_clients = self.waiting_clients.clone();
         self.transmitter = self.transmitter.clone();
         self.inputs.shrink_to_fit();

@@ -50,6 +50,10 @@ const FAULT_FRACTION: u64 = 16;
 /// How long the place must have been short of memory before a launch is stopped.
 const GRACE: Duration = Duration::from_secs(5);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
+const REVIEWED_AT_ONCE_MAX: usize = 2048;
+/// A record is copied several times on its way to the disks, even if the place does not grow. So a step that
+/// stores more than this waits while the nodes are busy with others.
+const BULKY_BYTES_MIN: usize = 8 << 20;
 const WRITERS_MAX: usize = 1024;
 
 /// What asks for room. Each value is how many thirty-seconds of the whole it must leave free. So new work
@@ -82,10 +86,22 @@ pub struct Growth {
     bytes: u64,
 }
 
+/// Why a step is held.
+#[derive(Clone)]
+pub enum Obstacle {
+    Growth(Growth),
+    /// Its record would be large, and the nodes have many bytes on their way already.
+    Busy,
+}
+
 #[derive(Clone, Default)]
 pub struct Shortage {
     /// The residents whose steps did not fit.
-    held: BTreeMap<ResidentId, Growth>,
+    held: BTreeMap<ResidentId, Obstacle>,
+    /// Where the next review of those begins.
+    reviewed: ResidentId,
+    /// The size of each launch's residents, and when it was measured.
+    survey: Option<(Moment, BTreeMap<LaunchKey, u64>)>,
     /// The residents whose next step is to stop their launch.
     at_fault: BTreeMap<ResidentId, Cancellation>,
     next_check: Moment,
@@ -104,8 +120,8 @@ impl Shortage {
         self.held.contains_key(&id)
     }
 
-    pub fn hold(&mut self, id: ResidentId, growth: Growth) {
-        self.held.insert(id, growth);
+    pub fn hold(&mut self, id: ResidentId, obstacle: Obstacle) {
+        self.held.insert(id, obstacle);
     }
 
     pub fn cancellation_of(&self, id: ResidentId) -> Option<Cancellation> {
@@ -127,8 +143,9 @@ impl Shortage {
         }
     }
 
-    pub fn forget_light_writers(&mut self) {
+    pub fn repack(&mut self) {
         self.writers.retain(|_, bytes| *bytes > SMALL_BYTES_MAX);
+        self.survey = None;
     }
 
     /// Notes a refusal for lack of memory, and returns whether those have gone on for long.
@@ -206,14 +223,14 @@ impl Leader {
         self.check_growth(context, &growth).is_ok()
     }
 
-    /// The growth for which a step has no room, if there is any. `before` is the resident that took it.
+    /// Why a step cannot be recorded now, if it cannot. `before` is the resident that took it.
     pub(super) fn lack_for_step(
         &self,
         context: Context<'_>,
         id: ResidentId,
         before: &Resident,
         effects: &Effects,
-    ) -> Option<Growth> {
+    ) -> Option<Obstacle> {
         if self.must_stop(context, id, before) {
             return None;
         }
@@ -229,10 +246,14 @@ impl Leader {
             && (has_ended || matches!(after.wait, Wait::Hop { traveller: None, .. }));
         let bytes = net_bytes(new_bytes.saturating_sub(old_bytes), is_leaving);
         let growth = Growth { holder: Holder::Owner(after.terms.launch.owner().into()), bytes };
-        match self.check_growth(context, &growth) {
+        let lacking = match self.check_growth(context, &growth) {
             Ok(()) => self.lack_for_writes(context, &effects.writes).map(|(_, growth)| growth),
             Err(_) => Some(growth),
-        }
+        };
+        let row_bytes =
+            || effects.writes.iter().flat_map(|it| &it.value).map(|it| it.len()).sum::<usize>();
+        let is_busy = context.room.is_busy && new_bytes + row_bytes() > BULKY_BYTES_MIN;
+        lacking.map(Obstacle::Growth).or(is_busy.then_some(Obstacle::Busy))
     }
 
     fn must_stop(&self, context: Context<'_>, id: ResidentId, resident: &Resident) -> bool {
@@ -266,43 +287,67 @@ impl Leader {
         is_to_blame && own_bytes + growth.bytes > whole_bytes.max(held_bytes) / FAULT_FRACTION
     }
 
-    /// Lets the held steps run again if they now fit, or if their agents are to stop.
+    /// Lets some held steps run again, if they now fit or their agents are to stop.
     pub(super) fn review_held_steps(&mut self, context: Context<'_>) {
         if self.shortage.next_deadline().is_none_or(|due| context.now < due) {
             return;
         }
-        self.shortage.next_check = context.now + RECHECK_INTERVAL;
-        let mut by_launch: Option<BTreeMap<LaunchKey, u64>> = None;
+        let Shortage { held, reviewed, next_check, .. } = &mut self.shortage;
+        let some = held.range(*reviewed..).take(REVIEWED_AT_ONCE_MAX);
+        let some: Vec<_> = some.map(|(id, step)| (*id, step.clone())).collect();
+        (*reviewed, *next_check) = match some.get(REVIEWED_AT_ONCE_MAX - 1) {
+            Some((last, _)) => (*last, context.now + RECHECK_INTERVAL / 10),
+            None => (ResidentId(0), context.now + RECHECK_INTERVAL),
+        };
         // Steps are released only as far as they fit together, or most would be discarded again.
         let mut released: BTreeMap<Holder, u64> = BTreeMap::new();
-        for (id, growth) in std::mem::take(&mut self.shortage.held) {
-            let state = self.draft.state();
-            let Some(resident) = state.residents.get(id) else { continue };
-            let (launch, earlier) = (&resident.terms.launch, released.get(&growth.holder).copied());
-            let together = Growth { bytes: earlier.unwrap_or(0) + growth.bytes, ..growth.clone() };
-            let lack = self.check_growth(context, &together).err();
-            let is_at_fault = lack == Some(Lack::Memory)
-                && earlier.is_none()
-                && self.shortage.has_lasted(context.now)
-                && {
-                    let sizes = by_launch.get_or_insert_with(|| agent_bytes_by_launch(state));
-                    self.is_at_fault(
-                        context,
-                        launch,
-                        sizes.get(launch).copied().unwrap_or(0),
-                        &growth,
-                    )
+        let mut is_busy = context.room.is_busy;
+        for (id, step) in some {
+            let resident = self.draft.state().residents.get(id);
+            let may_go = resident.is_none_or(|it| self.must_stop(context, id, it))
+                || match step {
+                    Obstacle::Busy => !std::mem::replace(&mut is_busy, true),
+                    Obstacle::Growth(growth) => {
+                        self.review_growth(context, id, growth, &mut released)
+                    }
                 };
-            if is_at_fault {
-                self.shortage.at_fault.insert(id, Cancellation::OutOfRoom);
-            } else if lack.is_none() {
-                released.insert(together.holder, together.bytes);
-            } else if !self.must_stop(context, id, resident) {
-                self.shortage.hold(id, growth);
-                continue;
+            if may_go {
+                self.shortage.held.remove(&id);
+                if self.draft.state().residents.get(id).is_some() {
+                    self.scheduler.wake(id);
+                }
             }
-            self.scheduler.wake(id);
         }
+    }
+
+    /// Returns whether the resident's step should run again: because it fits, or to stop its launch.
+    fn review_growth(
+        &mut self,
+        context: Context<'_>,
+        id: ResidentId,
+        growth: Growth,
+        released: &mut BTreeMap<Holder, u64>,
+    ) -> bool {
+        let earlier = released.get(&growth.holder).copied();
+        let together = Growth { bytes: earlier.unwrap_or(0) + growth.bytes, ..growth.clone() };
+        let Err(lack) = self.check_growth(context, &together) else {
+            released.insert(together.holder, together.bytes);
+            return true;
+        };
+        if lack != Lack::Memory || earlier.is_some() || !self.shortage.has_lasted(context.now) {
+            return false;
+        }
+        let state = self.draft.state();
+        let Some(launch) = state.residents.get(id).map(|it| &it.terms.launch) else { return false };
+        let survey = &mut self.shortage.survey;
+        survey.take_if(|(made_at, _)| context.now.since(*made_at) >= GRACE);
+        let (_, sizes) = survey.get_or_insert_with(|| (context.now, agent_bytes_by_launch(state)));
+        let agent_bytes = sizes.get(launch).copied().unwrap_or(0);
+        let is_at_fault = self.is_at_fault(context, launch, agent_bytes, &growth);
+        if is_at_fault {
+            self.shortage.at_fault.insert(id, Cancellation::OutOfRoom);
+        }
+        is_at_fault
     }
 
     /// Decides whether a letter for the home `at` may be read now. It may be changed so that it stops its

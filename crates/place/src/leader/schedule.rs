@@ -358,8 +358,8 @@ impl Leader {
         {
             return Err(Deferred::BackedUp { home });
         }
-        if let Some(growth) = self.lack_for_step(context, id, before, &effects) {
-            self.shortage.hold(id, growth);
+        if let Some(obstacle) = self.lack_for_step(context, id, before, &effects) {
+            self.shortage.hold(id, obstacle);
             return Err(Deferred::NoRoom);
         }
         if self.must_confirm_map(context, id, &effects) {
@@ -436,8 +436,8 @@ impl Leader {
             return self.defer(id, Deferred::Oversized);
         }
         let before = self.runnable(id);
-        if let Some(growth) = self.lack_for_step(context, id, &before, &effects) {
-            return self.shortage.hold(id, growth);
+        if let Some(obstacle) = self.lack_for_step(context, id, &before, &effects) {
+            return self.shortage.hold(id, obstacle);
         }
         if self.must_confirm_map(context, id, &effects) {
             return;

@@ -18,6 +18,7 @@ fn little_memory(_: PlaceId, size_bytes: u64) -> Room {
         disk: None,
         share_bytes: 64 << 10,
         counted_bytes: size_bytes,
+        is_busy: false,
     }
 }
 
@@ -144,6 +145,18 @@ fn an_agent_waits_and_does_not_fail_while_other_places_hold_the_memory() {
     assert_eq!(world.summary(A).agents, 1);
     world.room = little_memory;
     assert_eq!(result(&world.finish()), json!(3_000_000));
+}
+
+#[test]
+fn a_large_step_waits_while_the_nodes_are_busy_with_others() {
+    let source = "def main():\n    stock.put('k', 'x' * 9_000_000)\n    return 'done'\n";
+    let mut world = World::new();
+    world.room = |_, _| Room { is_busy: true, ..Room::default() };
+    world.launch(Limits::default(), source);
+    world.pass(10.0);
+    assert_eq!(world.summary(A).rows, 0);
+    world.room = |_, _| Room::default();
+    assert_eq!(result(&world.finish()), json!("done"));
 }
 
 #[test]
