@@ -42,6 +42,8 @@ pub struct LedPlace {
     pub place: PlaceId,
     pub term: u64,
     pub summary: Summary,
+    /// The followers that are so far behind that they need a snapshot.
+    pub far_behind: Vec<NodeId>,
 }
 
 /// Counts of events since the node started. The first eight count what it committed as a leader.

@@ -506,7 +506,10 @@ impl Replica {
 
     pub fn led_place(&self) -> Option<LedPlace> {
         let (place, term) = (self.outputs.group.place(), self.leading_term()?);
-        Some(LedPlace { place, term, summary: self.place.summary() })
+        let is_far_behind =
+            |node: &NodeId| self.raft.progress(*node).matched < self.raft.log().base().index;
+        let far_behind = self.followers.iter().map(|it| it.node).filter(is_far_behind).collect();
+        Some(LedPlace { place, term, summary: self.place.summary(), far_behind })
     }
 
     pub fn metrics(&self, now: Moment) -> Option<PlaceMetrics> {

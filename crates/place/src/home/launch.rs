@@ -180,7 +180,8 @@ impl Launch {
         };
         let of_agents = self.members.len() * size_of::<(AgentId, Member)>()
             + (self.kept_bytes + self.saved_bytes) as usize;
-        let texts = self.arguments.len() + self.output.len();
+        // Copies of the state share nearly everything, but not the output.
+        let texts = self.arguments.len() + 2 * self.output.len();
         size_of::<Launch>() + texts + of_main + of_agents + self.mail_bytes
     }
 

@@ -157,7 +157,14 @@ fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Status {
             }
         }
     }
-    let of_node = |node: NodeId| Some(node_status(views.get(node.0 as usize)?.as_ref()?));
+    let of_node = |node: NodeId| {
+        let view = views.get(node.0 as usize)?.as_ref()?;
+        // A replica that needs a snapshot is no copy of its place, and may not know that.
+        let is_far_behind =
+            |led: &LedPlace| led.far_behind.contains(&node) && !view.unsettled.contains(&led.place);
+        let far_behind = leaders.values().filter(|(_, led)| is_far_behind(led)).count() as u64;
+        Some(NodeStatus { recovering: Some(view.recovering + far_behind), ..node_status(view) })
+    };
     let halts = halts(views);
     let halt_of = |place| halts.get(&place).map(|halt| explain(map, place, *halt));
     let of_place = |place| match halt_of(place) {
@@ -179,7 +186,6 @@ fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Status {
 fn node_status(view: &waypoint_node::Status) -> NodeStatus {
     NodeStatus {
         up: true,
-        recovering: Some(view.recovering),
         disk_full: view.is_disk_full,
         disk_hung: view.is_disk_hung,
         stopping: view.is_stopping,

@@ -72,3 +72,25 @@ fn a_place_that_has_shrunk_checkpoints_although_it_is_not_quiet() {
         },
     );
 }
+
+#[test]
+fn a_leader_names_the_follower_that_needs_a_snapshot() {
+    let scenario = || {
+        let mut scenario = cluster(3, 1);
+        scenario.settings.retained_age_max = SECOND;
+        scenario
+    };
+    run(scenario, async |sim| {
+        let far_behind = || {
+            let led = sim.nodes().into_iter().flat_map(|node| status(sim, node).led);
+            led.filter(|it| it.place == PLACE).flat_map(|it| it.far_behind).collect::<Vec<_>>()
+        };
+        write(sim, PLACE).await;
+        require!(far_behind().is_empty(), "a healthy follower is named");
+        isolate(sim, &[N2]);
+        write(sim, PLACE).await;
+        wait_until(sim, "n2 is named", || far_behind() == [N2]).await?;
+        heal(sim);
+        wait_until(sim, "n2 has caught up", || far_behind().is_empty()).await
+    });
+}
