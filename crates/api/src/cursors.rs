@@ -30,11 +30,21 @@ impl Cursors {
     }
 
     /// Moves past the page, and returns those of its outcomes that are new to the reader.
-    pub fn advance(&mut self, page: Page) -> Vec<Outcome> {
-        let Page { home, era, from, mut outcomes, .. } = page;
-        self.positions.insert(home, Position { era, from: from + outcomes.len() as u64 });
+    pub fn advance(&mut self, mut page: Page) -> Vec<Outcome> {
+        let outcomes = std::mem::take(&mut page.outcomes);
+        self.advance_past(&page, outcomes, |outcome| &outcome.id)
+    }
+
+    /// The same, for outcomes that have been taken out of their page, in any form.
+    pub fn advance_past<T>(
+        &mut self,
+        &Page { ref home, era, from, .. }: &Page,
+        mut outcomes: Vec<T>,
+        id: fn(&T) -> &String,
+    ) -> Vec<T> {
+        self.positions.insert(home.clone(), Position { era, from: from + outcomes.len() as u64 });
         outcomes.retain(|outcome| {
-            let is_new = self.given.insert(self.given.hasher().hash_one(&outcome.id));
+            let is_new = self.given.insert(self.given.hasher().hash_one(id(outcome)));
             // Only a stand-in can repeat a launch.
             is_new || era == 0
         });

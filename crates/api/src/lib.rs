@@ -6,6 +6,7 @@ mod inspect;
 mod json;
 mod launch;
 mod lease;
+mod lines;
 mod lost;
 mod members;
 mod outcome;
@@ -29,6 +30,7 @@ pub use launch::{
     Compiled, Launch, Launches, Limits, SourceDirectory, SourceFiles, Upload, Uploaded, Verdict,
 };
 pub use lease::{LEASE_TIME, Lease, LeaseState, LeaseStore, LeaseWatch, Leases};
+pub use lines::Lines;
 pub use lost::{DeclareLost, Loss, Losses};
 pub use members::{AtRisk, NewPlace, Removal, Remove};
 pub use outcome::{
@@ -39,7 +41,7 @@ pub use overview::{NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOvervie
 pub use problem::{Code, Problem, Refusal};
 pub use retire::{Retire, Retirement};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
-pub use table::{Answer, Answers, Once, Operation, Row, Session, Transaction};
+pub use table::{Answer, Answers, Once, Operation, Row, RowPage, Session, Transaction};
 pub use token::{
     DEFAULT_CEILINGS, Grant, ListedToken, Spread, Tokens, full_batch_name, owner_of_batch,
 };

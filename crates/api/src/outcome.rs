@@ -4,7 +4,7 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Json, Problem, Trace};
+use super::{Json, Lines, Problem, Trace};
 
 /// It has `result` if it is done, and `error`, `place` and `state` if it failed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -19,7 +19,8 @@ pub struct Outcome {
     pub place: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub state: Option<State>,
-    pub output: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    pub output: Lines,
     /// Of its other agents.
     pub failures: Vec<Report>,
     pub dead_letters: u64,

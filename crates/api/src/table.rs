@@ -80,6 +80,17 @@ pub struct Answer {
     pub value: Option<Json>,
 }
 
+/// The next rows of a dump. Its last page has `finished` or an `error`.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct RowPage {
+    /// `[key, value]` pairs.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "Json::present")]
+    pub rows: Option<Json>,
+    pub finished: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
+}
+
 impl Row {
     pub fn parse(line: &[u8]) -> Result<Row, Problem> {
         let row: Row = parse_object(line)?;

@@ -10,7 +10,7 @@ use waypoint_map::NodeId;
 use waypoint_place::PlaceId;
 
 use crate::api::Code;
-use crate::request::{Request, RetryReason};
+use crate::request::{Request, Response, RetryReason};
 use crate::{Client, Result};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
@@ -175,10 +175,23 @@ impl Client {
         route: &mut Route,
         request: &Request,
     ) -> Result<T> {
+        self.call_and_read(route, request, Response::whole).await
+    }
+
+    /// Like `call`, but `read` reads the response, and may find that another try is needed.
+    pub(crate) async fn call_and_read<T, F>(
+        &self,
+        route: &mut Route,
+        request: &Request,
+        read: impl Fn(Response) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = std::result::Result<T, RetryReason>>,
+    {
         loop {
             let node = route.pick(self);
             let timeout = route.timeout() + time_to_store(request);
-            let trying = async { self.nodes.send(node, request, timeout).await?.whole().await };
+            let trying = async { read(self.nodes.send(node, request, timeout).await?).await };
             let retry_reason = match trying.await {
                 Ok(answer) => {
                     route.succeed();

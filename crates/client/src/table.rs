@@ -12,9 +12,10 @@ use tokio::time::Instant;
 use waypoint_place::PlaceId;
 
 use crate::api::{
-    Answer, Answers, Code, Json, Once, Operation, Problem, Row, Session, Transaction, check_name,
+    Answer, Answers, Code, Json, Once, Operation, Problem, Row, RowPage, Session, Transaction,
+    check_name,
 };
-use crate::request::Request;
+use crate::request::{Request, Response, RetryReason};
 use crate::route::Route;
 use crate::{Client, Error, Result};
 
@@ -133,7 +134,7 @@ impl Client {
     }
 
     /// Streams a table's rows, place by place and in key order. Each place's rows come from one
-    /// scan, so they are consistent with each other.
+    /// snapshot, so they are consistent with each other.
     pub fn dump(&self, table: &str, place: Option<&str>) -> BoxStream<'static, Result<Row>> {
         let (client, table) = (self.clone(), table.to_owned());
         let scans = match place {
@@ -154,12 +155,18 @@ impl Client {
         }))
     }
 
+    /// No row is given until all have arrived, because a dump that breaks off begins again from a new
+    /// snapshot.
     async fn scan(self, place: String, table: String) -> Result<Scanned> {
-        let everything = Operation::Scan { prefix: String::new(), after: None, limit: None };
-        let pairs = self.perform(&place, &table, everything).await?.ok_or_else(no_answer)?;
-        let pairs = pairs.pairs().map_err(|_| no_answer())?;
-        let row = move |(key, value)| Ok(Row { place: place.clone(), key, value });
-        Ok(Box::new(pairs.into_iter().map(row)))
+        check_name("a table's name", &table)?;
+        let mut route = Route::to(self.find_place(&place).await?);
+        let request = Request::new(Method::GET, &["places", &place, "dumps", &table]);
+        let pages = self.call_and_read(&mut route, &request, read_pages).await?;
+        Ok(Box::new(pages.into_iter().flat_map(move |page| {
+            let row = |(key, value)| Ok(Row { place: place.clone(), key, value });
+            let pairs = page.pairs();
+            pairs.map_or_else(|_| vec![Err(no_answer())], |it| it.into_iter().map(row).collect())
+        })))
     }
 
     /// Returns the place, and the size of the rows.
@@ -221,6 +228,21 @@ impl Backlog {
             self.queues.remove(&place);
         } else {
             self.ready.push_back(place);
+        }
+    }
+}
+
+async fn read_pages(mut response: Response) -> std::result::Result<Vec<Json>, RetryReason> {
+    let (mut pages, mut is_finished) = (Vec::new(), false);
+    loop {
+        let lines: Vec<RowPage> = response.lines().await?;
+        if lines.is_empty() {
+            return if is_finished { Ok(pages) } else { Err(RetryReason::cut_short()) };
+        }
+        for RowPage { rows, finished, error } in lines {
+            error.map_or(Ok(()), |problem| Err(RetryReason::Refused(problem)))?;
+            pages.extend(rows);
+            is_finished = finished;
         }
     }
 }

@@ -25,7 +25,7 @@ pub use agent::{
     Problem, RefusalReason, Request, SavedState, Site, TableOperation, add_json,
 };
 pub use cpython::cpython_module_lacks;
-pub use heap::fuel_spent_on_this_thread;
+pub use heap::{fuel_spent_in_this_process, fuel_spent_on_this_thread};
 pub use image::ImageError;
 pub use library::{PRELUDE, is_builtin, is_public, library_source, native_names};
 pub use machine::{Budget, Machine, Output, Stop};

@@ -8,9 +8,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, ProgramHash, TableOperation};
 
+use crate::home::outcome_bytes;
 use crate::ids::{Era, LaunchKey, Name, PlaceId, SessionId};
 use crate::launch::{KnownLaunch, NewLaunch};
 use crate::report::Outcome;
+use crate::tables::answer_bytes;
 use crate::trace::Trace;
 use crate::view::{InspectQuery, View};
 
@@ -65,6 +67,9 @@ pub enum Command {
     Table { name: Name, operations: Vec<TableOperation>, once: Option<Once> },
     /// `Done`. The place keeps a copy of what is said of a launch, in case the launch's home is lost.
     Witness(KnownLaunch),
+    /// What the read gives, or `NeedsRoom` if that is larger than `bytes_max`. The sender can so set
+    /// memory aside for a large reply before it comes.
+    Read { read: Box<Read>, bytes_max: u64 },
 
     // These go to the launches' registrar.
     /// `Done`, once the launch's home has committed it, or if a launch with the same key exists
@@ -100,6 +105,39 @@ pub enum Command {
     Inspect(Box<InspectQuery>),
 }
 
+/// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the
+/// [`Command`] of the same name does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Read {
+    /// `Rows`: the next rows of one snapshot of a table. Without `from`, a new snapshot is taken.
+    Rows {
+        name: Name,
+        from: Option<RowCursor>,
+    },
+    Table {
+        name: Name,
+        operations: Vec<TableOperation>,
+    },
+    Results {
+        batch: Name,
+        from: u64,
+        wait: bool,
+    },
+    Follow {
+        launch: LaunchKey,
+        from: u64,
+        notes_from: u64,
+    },
+}
+
+/// How far a snapshot of a table has been read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RowCursor {
+    /// The leadership in which the snapshot was taken, and its number there.
+    pub(crate) snapshot: (u64, u64),
+    pub(crate) next_key: String,
+}
+
 /// Identifies a write, so that it applies once however often it is sent. A session has one write in
 /// progress at a time, and numbers its writes upwards from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +170,43 @@ pub enum Reply {
     View(Box<View>),
     /// Answers `Close` at a place that has already begun to hand over to this successor.
     HandingOver(PlaceId),
+    /// `[key, value]` pairs as JSON, and where to go on unless they are the last.
+    Rows {
+        json: String,
+        next: Option<RowCursor>,
+    },
+}
+
+impl Reply {
+    /// The size of a reply to a [`Read`].
+    pub fn read_bytes(&self) -> usize {
+        match self {
+            Reply::Answers(answers) => answers.iter().map(answer_bytes).sum(),
+            Reply::Rows { json, .. } => json.len(),
+            Reply::Results(results) => results.outcomes.iter().map(|it| outcome_bytes(it)).sum(),
+            Reply::Progress { output, trace, outcome } => {
+                let trace_bytes = trace.as_deref().map_or(0, Trace::size_bytes);
+                output.len() + trace_bytes + outcome.as_deref().map_or(0, outcome_bytes)
+            }
+            _ => 0,
+        }
+    }
+
+    /// Leaves out the outcomes that do not fit, or else says how much room the reply needs.
+    pub(crate) fn within(mut self, bytes_max: usize) -> Reply {
+        if let Reply::Results(results) = &mut self {
+            let mut bytes = 0;
+            results.outcomes.retain(|outcome| {
+                let is_first = bytes == 0;
+                bytes += outcome_bytes(outcome);
+                is_first || bytes <= bytes_max
+            });
+        }
+        match self.read_bytes() {
+            bytes if bytes > bytes_max => Reply::Rejected(Rejection::NeedsRoom(bytes as u64)),
+            _ => self,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -232,6 +307,11 @@ pub enum Rejection {
     Superseded,
     #[error("{0}")]
     Invalid(String),
+    #[error("the reply needs about {0} bytes")]
+    NeedsRoom(u64),
+    /// Begin the dump again.
+    #[error("its snapshot of the table is gone, perhaps because it has a new leader")]
+    SnapshotGone,
 }
 
 /// Of two copies of one lease, the greater is the newer.
@@ -344,6 +424,12 @@ impl Command {
             Command::Launch(launch) => launch.arguments.len(),
             Command::Salvage(launches) => KnownLaunch::size_bytes(launches),
             Command::SalvageOutcomes(salvaged) => salvaged.size_bytes(),
+            Command::Read { read, .. } => match &**read {
+                Read::Table { operations, .. } => {
+                    operations.iter().map(crate::tables::operation_bytes).sum()
+                }
+                _ => 0,
+            },
             Command::Table { operations, .. } => {
                 operations.iter().map(crate::tables::operation_bytes).sum()
             }

@@ -40,6 +40,7 @@ pub enum Work {
         tables: Tables,
         name: Name,
         operations: Vec<TableOperation>,
+        bytes_max: usize,
     },
     RemoteScan {
         call: Box<RemoteScan>,
@@ -53,7 +54,7 @@ pub enum Work {
 
 pub enum Done {
     Agent(Box<AgentStepped>),
-    Read { ticket: Ticket, answers: Vec<Answer> },
+    Read { ticket: Ticket, answers: Option<Vec<Answer>>, bytes_max: usize },
     RemoteScan { call: Box<RemoteScan>, answer: Answer },
     Dump { ticket: Ticket, view: Box<View> },
 }
@@ -98,9 +99,9 @@ impl Step {
     pub fn run(self) -> Stepped {
         let done = match self.work {
             Work::Agent(step) => Done::Agent(Box::new(step.run())),
-            Work::Read { ticket, tables, name, operations } => {
-                let answers = Transaction::new(&tables).read_all(&name, &operations);
-                Done::Read { ticket, answers }
+            Work::Read { ticket, tables, name, operations, bytes_max } => {
+                let answers = Transaction::new(&tables).read_all(&name, &operations, bytes_max);
+                Done::Read { ticket, answers, bytes_max }
             }
             Work::RemoteScan { call, tables } => {
                 let answer = Transaction::new(&tables)

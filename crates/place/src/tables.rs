@@ -94,6 +94,26 @@ impl Tables {
         })
     }
 
+    /// The rows from `first_key` on that fit in `bytes_max`, but at least one, as a scan gives them. The
+    /// key of the next row comes with them.
+    pub fn page(
+        &self,
+        name: &str,
+        first_key: &str,
+        bytes_max: usize,
+    ) -> Option<(String, Option<String>)> {
+        let mut json = String::from("[");
+        for (key, value) in self.tables.get(name)?.starting_at(first_key) {
+            // A byte of the key can take six when it is escaped.
+            let most_bytes = json.len() + 6 * key.len() + value.len() + r#",["",]]"#.len();
+            if json.len() > 1 && most_bytes > bytes_max {
+                return Some((json + "]", Some(key.to_owned())));
+            }
+            push_row(&mut json, key, value);
+        }
+        Some((json + "]", None))
+    }
+
     pub fn repack(&mut self) {
         self.tables =
             self.tables.iter().map(|(name, rows)| (name.clone(), rows.repacked())).collect();
@@ -164,8 +184,14 @@ impl<'a> Transaction<'a> {
     }
 
     /// Like `perform_all`, for a worker thread, which has time for large scans.
-    pub fn read_all(&mut self, name: &str, operations: &[TableOperation]) -> Vec<Answer> {
-        self.perform_all(name, operations, SCAN_BYTES_MAX).unwrap_or_else(|| vec![too_large()])
+    pub fn read_all(
+        &mut self,
+        name: &str,
+        operations: &[TableOperation],
+        bytes_max: usize,
+    ) -> Option<Vec<Answer>> {
+        let answers = self.perform_all(name, operations, bytes_max.min(SCAN_BYTES_MAX));
+        answers.or_else(|| (bytes_max >= SCAN_BYTES_MAX).then(|| vec![too_large()]))
     }
 
     /// Performs one operation. Returns `None` as soon as a scan would return more than
@@ -255,10 +281,14 @@ fn rows_as_json<'a>(
         if json.len() + key.len() + value.len() > bytes_max {
             return None;
         }
-        let separator = if json.len() > 1 { ",[" } else { "[" };
-        json.extend([separator, &serde_json::Value::from(key).to_string(), ",", value, "]"]);
+        push_row(&mut json, key, value);
     }
     Some(Answer::Json(json + "]"))
+}
+
+fn push_row(json: &mut String, key: &str, value: &str) {
+    let separator = if json.len() > 1 { ",[" } else { "[" };
+    json.extend([separator, &serde_json::Value::from(key).to_string(), ",", value, "]"]);
 }
 
 pub fn too_large() -> Answer {

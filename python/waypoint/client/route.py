@@ -4,11 +4,12 @@ import logging
 import random
 import threading
 import time
+from collections.abc import Callable
 from typing import Any
 
 from .directory import Node
 from .errors import NoSuchPlace, Problem, Unavailable, is_transient
-from .nodes import Nodes, Request
+from .nodes import Nodes, Request, Response
 
 FIRST_PAUSE_SECONDS = 0.005
 PAUSE_SECONDS_MAX = 0.5
@@ -100,13 +101,15 @@ class Route:
         """Tries until it has an answer, or an error that no retry would mend."""
         return self.call_somewhere(request)[1]
 
-    def call_somewhere(self, request: Request) -> tuple[Node, Any]:
+    def call_somewhere(
+        self, request: Request, read: Callable[[Response], Any] = Response.whole
+    ) -> tuple[Node, Any]:
         self.succeed()
         while True:
             node = self.pick()
             try:
                 with self.nodes.send(node, request, self.timeout(request)) as response:
-                    return node, response.whole()
+                    return node, read(response)
             except Problem as error:
                 problem = error
             self.suffer(problem)

@@ -9,9 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from .errors import PlaceRetired, Problem
+from .errors import PlaceRetired, Problem, Silent, parse_problem
 from .forks import keep_from_children
-from .nodes import Nodes, Request
+from .nodes import Nodes, Request, Response
 from .route import TIMEOUT_SECONDS_MAX, Route, check_place, refresh_map
 from .values import check_name, dump, encode, encode_text, path
 
@@ -209,10 +209,25 @@ def _writes(puts: list[Operation]) -> Iterator[list[Operation]]:
 
 
 def dump_everywhere(sessions: Sessions, table: str) -> Iterator[Row]:
+    check_name("a table's name", table)
     refresh_map(sessions.nodes)
     for place in sessions.nodes.map_cache.living_places:
+        request = Request("GET", path("places", place, "dumps", table))
         try:
-            rows = Table(sessions, place, table).scan()
+            _, rows = Route(sessions.nodes, place).call_somewhere(request, _read_rows)
         except PlaceRetired:
             continue
         yield from (Row(place, key, value) for key, value in rows)
+
+
+def _read_rows(response: Response) -> list[Any]:
+    """It gives none until it has all, since a dump that breaks off begins with a new snapshot."""
+    rows, is_finished = [], False
+    for page in filter(None, response.lines()):
+        if "error" in page:
+            raise parse_problem(page["error"])
+        rows += page["rows"]
+        is_finished = page["finished"]
+    if not is_finished:
+        raise Silent("a node's response was cut short")
+    return rows

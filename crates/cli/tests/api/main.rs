@@ -3,6 +3,7 @@
 mod client;
 mod errors;
 mod fuzz;
+mod greedy;
 mod owners;
 mod raw;
 

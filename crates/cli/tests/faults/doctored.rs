@@ -32,7 +32,10 @@ const FORGERIES: &[Forgery] = &[
         visits(history, |visit| visit.refusal = Some("full".to_owned()));
     }),
     ("a line printed twice", Promise::Output, |history| {
-        outcomes(history, |outcome| outcome.output.extend(outcome.output.last().cloned()));
+        outcomes(history, |outcome| {
+            let last = outcome.output.iter().last().map(str::to_owned);
+            last.inspect(|line| outcome.output.push(line));
+        });
     }),
     ("a step run again after its output was seen", Promise::Output, |history| {
         visits(history, |visit| visit.dice += 1);
@@ -90,7 +93,7 @@ fn outcomes(history: &mut History, change: impl Fn(&mut Outcome)) {
             Event::Listed { outcome, .. } => change(outcome),
             Event::Answered { reply: Reply::Followed { output, outcome }, .. } => {
                 change(outcome);
-                *output = outcome.output.join("\n");
+                *output = Vec::from_iter(outcome.output.iter()).join("\n");
             }
             _ => {}
         }
@@ -99,10 +102,10 @@ fn outcomes(history: &mut History, change: impl Fn(&mut Outcome)) {
 
 fn visits(history: &mut History, change: impl Fn(&mut Visit)) {
     outcomes(history, |outcome| {
-        for line in &mut outcome.output {
+        for line in std::mem::take(&mut outcome.output).iter() {
             let mut visit = serde_json::from_str(line).unwrap();
             change(&mut visit);
-            *line = serde_json::to_string(&visit).unwrap();
+            outcome.output.push(&serde_json::to_string(&visit).unwrap());
         }
     });
 }

@@ -49,7 +49,7 @@ impl Launch<'_> {
         followed = self.followed;
         if !self.attempts.is_empty() && !self.is_acknowledged() {
             let Some((_, outcome)) = self.listed.first() else { return };
-            listed_output = outcome.output.join("\n");
+            listed_output = Vec::from_iter(outcome.output.iter()).join("\n");
             followed = Some((u64::MAX, &listed_output, outcome));
         }
         let (Some(Attempt { plan, .. }), Some((to_us, output, outcome))) =
@@ -76,7 +76,7 @@ impl Launch<'_> {
             variant.and_then(|variant| variant.map_or(Ok(()), |it| self.check_winner(it))),
             self.check_ending(plan, outcome),
             self.check_listings(outcome),
-            require(output.lines().eq(&outcome.output), Promise::Output, || {
+            require(output.lines().eq(outcome.output.iter()), Promise::Output, || {
                 format!("its owner saw {output:?}, but the outcome has {:?}", outcome.output)
             }),
         ];

@@ -12,7 +12,7 @@ use super::{Promise, Report, Span, Violation};
 use crate::plan::{Cell, NOWHERE, Plan, Tour, Visit};
 
 pub fn read_visits(outcome: &Outcome) -> Finding<Vec<Visit>> {
-    let visits: Result<_, _> = outcome.output.iter().map(|it| serde_json::from_str(it)).collect();
+    let visits: Result<_, _> = outcome.output.iter().map(serde_json::from_str).collect();
     visits.map_err(|error| Violation { promise: Promise::Output, detail: error.to_string() })
 }
 

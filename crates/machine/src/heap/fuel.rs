@@ -16,6 +16,13 @@ thread_local! {
     static SPENT: AtomicU64 = const { AtomicU64::new(0) };
 }
 
+static SPENT_IN_PROCESS: AtomicU64 = AtomicU64::new(0);
+
+/// The sum of [`fuel_spent_on_this_thread`] over all threads.
+pub fn fuel_spent_in_this_process() -> u64 {
+    SPENT_IN_PROCESS.load(Relaxed)
+}
+
 /// How much fuel machines have spent on this thread, less up to one slice for each step. It wraps.
 pub fn fuel_spent_on_this_thread() -> u64 {
     SPENT.with(|spent| spent.load(Relaxed))
@@ -24,6 +31,7 @@ pub fn fuel_spent_on_this_thread() -> u64 {
 /// Bounded work that no agent pays for is counted too, so that the host does not take it for a hang.
 pub fn count_as_spent(fuel: u64) {
     SPENT.with(|spent| spent.fetch_add(fuel, Relaxed));
+    SPENT_IN_PROCESS.fetch_add(fuel, Relaxed);
 }
 
 /// Its fields are cells, because code that only reads the heap pays too.

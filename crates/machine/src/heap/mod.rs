@@ -28,7 +28,7 @@ use std::sync::Arc;
 pub use ancestry::ANCESTORS_MAX;
 pub use attributes::{Access, Storage};
 pub use dict::{DUMMY, Dict};
-pub use fuel::{Fuel, count_as_spent, fuel_spent_on_this_thread};
+pub use fuel::{Fuel, count_as_spent, fuel_spent_in_this_process, fuel_spent_on_this_thread};
 pub use hash::{Demand, hash_of_tuple, valid_hash};
 pub use identity::{Identities, Identity};
 pub use key::{check_identity, is_simple};

@@ -20,7 +20,7 @@ pub use self::claims::Claim;
 use self::claims::Claims;
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{Effects, Launch};
-use self::outcomes::outcome_bytes;
+pub(crate) use self::outcomes::outcome_bytes;
 use crate::command::{Rejection, Reply, Results};
 use crate::ids::{Era, LaunchKey, Name, PlaceId, owner_of};
 use crate::launch::KnownLaunch;

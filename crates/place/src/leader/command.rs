@@ -7,7 +7,7 @@ use waypoint_machine::{Answer, TableOperation};
 use super::Leader;
 use super::draft::Held;
 use super::room::Lack;
-use crate::command::{Command, LossRecoveryOrder, Once, Phase, Rejection, Reply, Ticket};
+use crate::command::{Command, LossRecoveryOrder, Once, Phase, Read, Rejection, Reply, Ticket};
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::letter::Letter;
@@ -32,6 +32,7 @@ pub struct Watcher {
     ticket: Ticket,
     at: PlaceId,
     command: Command,
+    bytes_max: usize,
     pub due: Moment,
 }
 
@@ -46,13 +47,35 @@ impl Leader {
         at: PlaceId,
         command: Command,
     ) {
+        let (command, bytes_max) = match command {
+            Command::Read { read, bytes_max } => {
+                let bytes_max = usize::try_from(bytes_max).unwrap_or(usize::MAX);
+                let command = match *read {
+                    Read::Rows { name, from } => {
+                        let result = self.read_rows(context.now, at, &name, from, bytes_max);
+                        return self.reply(ticket, result, bytes_max);
+                    }
+                    Read::Table { name, operations } => {
+                        Command::Table { name, operations, once: None }
+                    }
+                    Read::Results { batch, from, wait } => Command::Results { batch, from, wait },
+                    Read::Follow { launch, from, notes_from } => {
+                        Command::Follow { launch, from, notes_from }
+                    }
+                };
+                (command, bytes_max)
+            }
+            command => (command, usize::MAX),
+        };
         if let Some((reply, is_news)) = watch(committed, at, &command) {
+            let reply = reply.within(bytes_max);
             match is_news || self.watchers.len() >= WATCHERS_MAX {
                 true => self.outputs.push_back(Output::Reply { ticket, reply }),
                 false => self.watchers.push(Watcher {
                     ticket,
                     at,
                     command,
+                    bytes_max,
                     due: context.now + WATCH_TIME,
                 }),
             }
@@ -62,7 +85,7 @@ impl Leader {
             Command::Table { name, operations, once: None }
                 if self.can_read(at, &name, &operations) =>
             {
-                let Some(result) = self.read(ticket, name, operations) else { return };
+                let Some(result) = self.read(ticket, name, operations, bytes_max) else { return };
                 result
             }
             Command::Launch(launch) if !self.draft.state().lifecycle.is_frozen() => {
@@ -73,13 +96,18 @@ impl Leader {
             }
             command => self.perform(context, at, command),
         };
-        match result.unwrap_or_else(Reply::Rejected) {
+        self.reply(ticket, result, bytes_max);
+    }
+
+    pub(super) fn reply(&mut self, ticket: Ticket, result: CommandResult, bytes_max: usize) {
+        match result.unwrap_or_else(Reply::Rejected).within(bytes_max) {
             // These rejections say nothing about the state, and a flood of them must not cost a record
             // each.
             reply @ Reply::Rejected(
                 Rejection::Busy
                 | Rejection::ShortOfDisk
                 | Rejection::ShortOfMemory
+                | Rejection::NeedsRoom(_)
                 | Rejection::HomeBusy(_),
             ) => self.outputs.push_back(Output::Reply { ticket, reply }),
             reply => self.draft.hold(Held::Reply(ticket, reply)),
@@ -95,6 +123,7 @@ impl Leader {
             let watched = watch(committed, watcher.at, &watcher.command);
             let (reply, is_news) = watched.unwrap_or((Reply::Rejected(Rejection::Busy), true));
             if is_due || is_news {
+                let reply = reply.within(watcher.bytes_max);
                 self.outputs.push_back(Output::Reply { ticket: watcher.ticket, reply });
             }
             !is_due && !is_news
@@ -129,6 +158,7 @@ impl Leader {
                     .ok_or(Rejection::Busy);
             }
             Command::Inspect(_) => unreachable!("inspections have a queue of their own"),
+            Command::Read { .. } => unreachable!("a read has been unwrapped"),
             Command::Close => return own(state, at).map(|()| self.close(0)),
             Command::SetCapacity { capacity, session } => {
                 own(state, at)?;
@@ -157,6 +187,7 @@ impl Leader {
             Command::KnowsBatch(batch) => return Ok(Reply::KnowsBatch(state.knows_batch(&batch))),
             Command::OpenSession => {
                 own(state, at)?;
+                self.draft.change(Change::Clock(self.clock.now()));
                 self.draft.change(Change::OpenSession);
                 return Ok(Reply::Session(self.draft.state().sessions.newest()));
             }
@@ -319,7 +350,7 @@ pub(super) fn answered(answers: Vec<Answer>) -> CommandResult {
 }
 
 /// A successor answers for a retired place's launches, but not for its tables.
-fn own(state: &State, at: PlaceId) -> Result<(), Rejection> {
+pub(super) fn own(state: &State, at: PlaceId) -> Result<(), Rejection> {
     (at == state.id).then_some(()).ok_or(Rejection::Retired)
 }
 

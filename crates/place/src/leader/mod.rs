@@ -70,6 +70,7 @@ pub struct Leader {
     /// How many scans worker threads are running. `scanned_offers` lists the offers that wait for one.
     long_scans: usize,
     scanned_offers: BTreeSet<(PlaceId, Sequence)>,
+    snapshots: scan::Snapshots,
     put_off: PutOff,
     shortage: Shortage,
     admission: Admission,
@@ -119,6 +120,7 @@ impl Leader {
             queued_offers: BTreeSet::new(),
             queued_launches: 0,
             long_scans: 0,
+            snapshots: scan::Snapshots::new(seed),
             scanned_offers: BTreeSet::new(),
             put_off: PutOff::default(),
             shortage: Shortage::default(),
@@ -247,6 +249,7 @@ impl Leader {
             self.draft.change(change);
         }
         self.run_inspect(committed, context);
+        self.snapshots.expire(context.now);
         if self.can_work()
             && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
         {

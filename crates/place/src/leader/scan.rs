@@ -4,24 +4,66 @@
 //! thread against a copy of the tables, and takes effect at the time of that copy. Its answer is held
 //! until a later record commits. That proves that everything it read was committed, and that this
 //! replica was still the leader.
+//!
+//! A dump may be larger than any one reply. The leader keeps a *snapshot* of the tables for it, which is
+//! cheap, and gives out its rows a page at a time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
-use super::command::{CommandResult, answered};
-use super::draft::Held;
-use crate::command::{Rejection, Reply, Ticket};
+use super::command::{CommandResult, answered, own};
+use crate::command::{Rejection, Reply, RowCursor, Ticket};
 use crate::home::Verdict;
-use crate::ids::{Name, PlaceId};
+use crate::ids::{Moment, Name, PlaceId};
 use crate::letter::Letter;
 use crate::long::{RemoteScan, Work};
 use crate::message::{Body, Cargo, CargoKind, Message};
 use crate::record::Change;
 use crate::resident::Wakeup;
-use crate::tables::{QUICK_SCAN_BYTES_MAX, Transaction, is_write};
+use crate::tables::{QUICK_SCAN_BYTES_MAX, Tables, Transaction, is_write};
 
 /// Further long scans are rejected, and their senders try again.
 const LONG_SCANS_AT_ONCE_MAX: usize = 4;
+/// How many times as much room a scan asks for, when it has run out without knowing its size.
+const SCAN_GROWTH: u64 = 8;
+const PAGE_BYTES: usize = 1 << 20;
+/// A snapshot keeps old rows in memory, so one that is not read for this long is dropped.
+const SNAPSHOT_IDLE_MAX: Duration = Duration::from_secs(60);
+/// Beyond this many, the snapshot that has been idle longest is dropped.
+const SNAPSHOTS_MAX: usize = 64;
+
+pub struct Snapshots {
+    /// A random number, which keeps a cursor from an earlier leader from matching.
+    tenure: u64,
+    taken: u64,
+    /// Each with the time of its last use.
+    all: BTreeMap<(u64, u64), (Tables, Moment)>,
+}
+
+impl Snapshots {
+    pub fn new(seed: [u8; 32]) -> Snapshots {
+        let tenure = u64::from_le_bytes(*seed.first_chunk().expect("a seed is 32 bytes"));
+        Snapshots { tenure, taken: 0, all: BTreeMap::new() }
+    }
+
+    pub fn expire(&mut self, now: Moment) {
+        self.all.retain(|_, (_, used_at)| now.since(*used_at) < SNAPSHOT_IDLE_MAX);
+    }
+
+    fn take(&mut self, tables: &Tables, now: Moment) -> RowCursor {
+        if self.all.len() >= SNAPSHOTS_MAX {
+            let idlest = self.all.iter().min_by_key(|(_, (_, used_at))| *used_at);
+            idlest.map(|(id, _)| *id).and_then(|id| self.all.remove(&id));
+        }
+        self.taken += 1;
+        let snapshot = (self.tenure, self.taken);
+        self.all.insert(snapshot, (tables.clone(), now));
+        RowCursor { snapshot, next_key: String::new() }
+    }
+}
 
 impl Leader {
     /// Whether the operations only read, from a table that this place has and can serve.
@@ -39,6 +81,7 @@ impl Leader {
         ticket: Ticket,
         name: Name,
         operations: Vec<TableOperation>,
+        bytes_max: usize,
     ) -> Option<CommandResult> {
         let tables = self.draft.tables();
         if let Some(answers) =
@@ -46,13 +89,48 @@ impl Leader {
         {
             return Some(answered(answers));
         }
-        let work = Work::Read { ticket, tables: tables.clone(), name, operations };
+        if bytes_max <= QUICK_SCAN_BYTES_MAX {
+            return Some(Err(Rejection::NeedsRoom(SCAN_GROWTH * QUICK_SCAN_BYTES_MAX as u64)));
+        }
+        let work = Work::Read { ticket, tables: tables.clone(), name, operations, bytes_max };
         (!self.start_scan(work)).then_some(Err(Rejection::Busy))
     }
 
-    pub(super) fn finish_read(&mut self, ticket: Ticket, answers: Vec<Answer>) {
+    /// There are no answers if a scan passed `bytes_max`.
+    pub(super) fn finish_read(
+        &mut self,
+        ticket: Ticket,
+        answers: Option<Vec<Answer>>,
+        bytes_max: usize,
+    ) {
         self.long_scans -= 1;
-        self.draft.hold(Held::Reply(ticket, answered(answers).unwrap_or_else(Reply::Rejected)));
+        let needs_room = Rejection::NeedsRoom(SCAN_GROWTH.saturating_mul(bytes_max as u64));
+        self.reply(ticket, answers.ok_or(needs_room).and_then(answered), bytes_max);
+    }
+
+    pub(super) fn read_rows(
+        &mut self,
+        now: Moment,
+        at: PlaceId,
+        name: &Name,
+        from: Option<RowCursor>,
+        bytes_max: usize,
+    ) -> CommandResult {
+        if self.draft.state().lifecycle.is_frozen() {
+            return Err(Rejection::Busy);
+        }
+        own(self.draft.state(), at)?;
+        let RowCursor { snapshot, next_key } =
+            from.unwrap_or_else(|| self.snapshots.take(self.draft.tables(), now));
+        let (tables, used_at) =
+            self.snapshots.all.get_mut(&snapshot).ok_or(Rejection::SnapshotGone)?;
+        *used_at = now;
+        let page = tables.page(name, &next_key, bytes_max.min(PAGE_BYTES));
+        let (json, next_key) = page.ok_or_else(|| Rejection::NoSuchTable(name.clone()))?;
+        if next_key.is_none() && json.len() <= bytes_max {
+            self.snapshots.all.remove(&snapshot);
+        }
+        Ok(Reply::Rows { json, next: next_key.map(|next_key| RowCursor { snapshot, next_key }) })
     }
 
     /// Returns whether the offer contains a long scan, and so must not be decided yet. Every replica

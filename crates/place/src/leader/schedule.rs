@@ -400,7 +400,9 @@ impl Leader {
         match stepped.done {
             _ if stepped.tenure != self.scheduler.tenure => {}
             Done::Agent(stepped) => self.finish_long(context, *stepped),
-            Done::Read { ticket, answers } => self.finish_read(ticket, answers),
+            Done::Read { ticket, answers, bytes_max } => {
+                self.finish_read(ticket, answers, bytes_max)
+            }
             Done::RemoteScan { call, answer } => self.finish_remote_scan(*call, answer),
             Done::Dump { ticket, view } => self.finish_inspect(ticket, view),
         }

@@ -325,7 +325,7 @@ impl State {
             Change::CreateTable(name) => self.tables.catch_up().create(name),
             Change::Publish(document) => self.document = document,
             Change::WriteLease { batch, lease } => self.leases.write(batch, lease),
-            Change::OpenSession => self.sessions.open(),
+            Change::OpenSession => self.sessions.open(self.clock),
             Change::Remember { once, answers } => self.sessions.remember(once, answers),
         }
     }

@@ -4,16 +4,21 @@
 //! from a new one, and answer that the session has expired instead of applying a write twice.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use waypoint_machine::Answer;
 
 use crate::command::Once;
-use crate::ids::SessionId;
+use crate::ids::{SessionId, Timestamp};
 use crate::resident::answer_bytes;
 
-/// Beyond this many, the one that has been idle longest is forgotten.
-const SESSIONS_MAX: usize = 2048;
+/// This many are kept however long they have been idle.
+const IDLE_SESSIONS_MAX: usize = 2048;
+/// Others are kept for at least this long, so that a client can ride out a fault.
+const IDLE_TIME_MIN: Duration = Duration::from_secs(120);
+/// Beyond this many, the idlest are forgotten all the same.
+const SESSIONS_MAX: usize = 65_536;
 /// Beyond this total of answers, the idlest session that has large answers is forgotten.
 const ANSWERS_BYTES_MAX: u64 = 32 << 20;
 
@@ -22,6 +27,8 @@ pub struct Sessions {
     all: BTreeMap<SessionId, Session>,
     opened: u64,
     uses: u64,
+    /// When idle sessions were last looked for, and the value of `uses` then.
+    last_sweep: (Timestamp, u64),
     answer_bytes: u64,
 }
 
@@ -55,8 +62,7 @@ impl Sessions {
     /// Forgets the session that has been idle longest, among those with answers of at least this size.
     /// Returns whether that freed any answers.
     fn expire_idlest(&mut self, bytes_min: u64) -> bool {
-        let large =
-            self.all.iter().filter(|(_, it)| bytes_min == 0 || it.answer_bytes() >= bytes_min);
+        let large = self.all.iter().filter(|(_, it)| it.answer_bytes() >= bytes_min);
         let idlest = large.min_by_key(|(_, session)| session.last_use).map(|(id, _)| *id);
         let bytes = idlest.and_then(|id| self.all.remove(&id)).map_or(0, |it| it.answer_bytes());
         self.answer_bytes = self.answer_bytes.saturating_sub(bytes);
@@ -67,9 +73,25 @@ impl Sessions {
         SessionId(self.opened)
     }
 
-    pub fn open(&mut self) {
+    /// Forgets the sessions that have had no use since this one, except for the `kept` newest.
+    fn expire_unused_since(&mut self, last_use: u64, kept: usize) {
+        let mut idlest = Vec::from_iter(self.all.iter().map(|(id, it)| (it.last_use, *id)));
+        idlest.sort_unstable();
+        idlest.truncate(idlest.len().saturating_sub(kept));
+        for (_, id) in idlest.into_iter().take_while(|(used, _)| *used <= last_use) {
+            let bytes = self.all.remove(&id).map_or(0, |it| it.answer_bytes());
+            self.answer_bytes = self.answer_bytes.saturating_sub(bytes);
+        }
+    }
+
+    pub fn open(&mut self, now: Timestamp) {
+        let (swept_at, uses_then) = self.last_sweep;
+        if now.since(swept_at) >= IDLE_TIME_MIN {
+            self.expire_unused_since(uses_then, IDLE_SESSIONS_MAX);
+            self.last_sweep = (now, self.uses);
+        }
         if self.all.len() >= SESSIONS_MAX {
-            self.expire_idlest(0);
+            self.expire_unused_since(u64::MAX, SESSIONS_MAX / 8 * 7);
         }
         self.opened += 1;
         self.remember(Once { session: self.newest(), number: 0 }, Vec::new());
@@ -99,5 +121,25 @@ impl Sessions {
             }
             _ => Recalled::Superseded,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_sessions_displaces_only_those_that_have_long_been_idle() {
+        let mut sessions = Sessions::default();
+        let is_kept = |sessions: &Sessions| {
+            matches!(sessions.recall(Once { session: SessionId(1), number: 1 }), Recalled::New)
+        };
+        for second in 0..250 {
+            (0..100).for_each(|_| sessions.open(Timestamp(second * 1_000_000)));
+            assert!(second >= 120 || is_kept(&sessions));
+        }
+        assert!(!is_kept(&sessions));
+        (0..SESSIONS_MAX).for_each(|_| sessions.open(Timestamp(250_000_000)));
+        assert!(sessions.all.len() <= SESSIONS_MAX);
     }
 }

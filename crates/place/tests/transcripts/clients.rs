@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use waypoint_machine::{Answer, TableOperation};
-use waypoint_place::{Command, Lease, LeaseState, Limits, Once, Rejection, Reply, SessionId};
+use waypoint_place::{Command, Lease, LeaseState, Limits, Once, Read, Rejection, Reply, SessionId};
 
 use crate::world::{A, HOME, World, result, the_launch};
 
@@ -202,4 +202,27 @@ fn a_held_batch_takes_no_launch_until_the_hold_ends() {
     assert_eq!(world.submit(launch.clone()), Reply::Rejected(Rejection::HomeBusy(HOME)));
     world.pass(11.0);
     assert_eq!(world.submit(launch), Reply::Done);
+}
+
+#[test]
+fn a_dump_is_one_snapshot_in_pages_that_fit() {
+    let mut world = World::new();
+    let session = open_session(&mut world);
+    let put = |key: &str, value: &str| TableOperation::Put { key: key.into(), value: value.into() };
+    let large = "7".repeat(100);
+    world.ask(A, write(session, 1, vec![put("a", "1"), put("b", &large), put("c", "3")]));
+    let page = |from, bytes_max| Command::Read {
+        read: Box::new(Read::Rows { name: "stock".into(), from }),
+        bytes_max,
+    };
+    let Reply::Rows { json, next } = world.ask(A, page(None, 50)) else { panic!() };
+    assert_eq!(json, r#"[["a",1]]"#);
+    world.ask(A, write(session, 2, vec![put("c", "4")]));
+    assert_eq!(world.ask(A, page(next.clone(), 50)), Reply::Rejected(Rejection::NeedsRoom(108)));
+    let json = format!(r#"[["b",{large}],["c",3]]"#);
+    assert_eq!(world.ask(A, page(next, 500)), Reply::Rows { json, next: None });
+
+    let Reply::Rows { next, .. } = world.ask(A, page(None, 50)) else { panic!() };
+    world.fail_over(A);
+    assert_eq!(world.ask(A, page(next, 500)), Reply::Rejected(Rejection::SnapshotGone));
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use std::{mem, ptr, thread};
 
 use waypoint_api::NAME_BYTES_MAX;
-use waypoint_machine::fuel_spent_on_this_thread;
+use waypoint_machine::{fuel_spent_in_this_process, fuel_spent_on_this_thread};
 use waypoint_place::{Fault, LaunchKey};
 
 use super::isolate;
@@ -102,11 +102,16 @@ fn run_watched(launch: Option<&LaunchKey>, unpaid_time_max: Duration, work: &mut
         }
     }
 
-    let fuel_at_start = fuel_spent_on_this_thread();
+    let fuel_at_start = fuel_spent(launch);
     let watched = Watched { launch, unpaid_time_max, fuel_at_start, ticks: AtomicU32::new(0) };
     WATCHED.with(|current| current.store(ptr::from_ref(&watched).cast_mut().cast(), Release));
     let _clear = Clear;
     work();
+}
+
+/// A child is timed as a whole, and a build runs its top levels on a thread of their own.
+fn fuel_spent(launch: Option<&LaunchKey>) -> u64 {
+    if launch.is_some() { fuel_spent_on_this_thread() } else { fuel_spent_in_this_process() }
 }
 
 /// Returns the watched work that a signal interrupted. Only a signal handler may call this, and the
@@ -123,7 +128,7 @@ extern "C" fn on_tick(_: c_int, info: &libc::siginfo_t, _: *mut c_void) {
         return;
     };
     let used = TICK * watched.ticks.fetch_add(1, Relaxed);
-    let fuel = fuel_spent_on_this_thread().wrapping_sub(watched.fuel_at_start);
+    let fuel = fuel_spent(watched.launch).wrapping_sub(watched.fuel_at_start);
     let paid = Duration::from_nanos(fuel.saturating_mul(TIME_PER_FUEL.as_nanos() as u64));
     let has_hung = used.saturating_sub(paid) >= watched.unpaid_time_max;
     match watched.launch {

@@ -3,21 +3,24 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use axum::body::{Body, Bytes, HttpBody};
+use axum::body::{Body, BodyDataStream, Bytes, HttpBody};
 use axum::extract::{FromRequest, Request};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use utoipa::ToSchema;
 use waypoint_api::{BODY_BYTES_MAX, Code, ITEMS_MAX, Problem, parse_object};
 
-use super::gateway::Gateway;
+use super::allowance::{FREE_BYTES_MAX, Reservation};
+use super::caller::Caller;
+use super::connection::Connection;
+use super::gateway::{Gateway, Held, unexpected};
 use super::guard::Refused;
 
 pub const JSON: &str = "application/json";
@@ -44,20 +47,36 @@ pub struct Payload {
     pub bytes: Bytes,
     /// The body's share of the gateway's memory limit. Keep it as long as anything that is made
     /// from the bytes.
-    pub room: OwnedSemaphorePermit,
+    pub room: Reservation,
 }
 
 impl FromRequest<Arc<Gateway>> for Payload {
     type Rejection = Refused;
 
     async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<Payload, Refused> {
-        let body = request.into_body();
+        let (mut head, body) = request.into_parts();
+        let caller: Caller = head.extensions.remove().ok_or_else(unexpected)?;
+        let connection: Arc<Connection> = head.extensions.remove().ok_or_else(unexpected)?;
         let size = body.size_hint().exact().unwrap_or(BODY_BYTES_MAX as u64);
         if size > BODY_BYTES_MAX as u64 {
             return Err(too_large().into());
         }
-        let room = gateway.body_room.clone().acquire_many_owned(size as u32).await;
-        Ok(Payload { bytes: read(body).await?, room: room.expect("the room is never closed") })
+        // Announcing a large body is not enough to be given memory for it.
+        let (mut bytes, mut chunks) = (Vec::new(), body.into_data_stream());
+        if read(&mut chunks, &mut bytes, FREE_BYTES_MAX).await? {
+            return Ok(Payload { bytes: bytes.into(), room: Reservation::default() });
+        }
+        let mut room = gateway.bodies.reserve(&caller, size as usize).await;
+        bytes.reserve_exact((size as usize).saturating_sub(bytes.len()));
+        connection.is_receiving.store(true, Relaxed);
+        let is_whole = read(&mut chunks, &mut bytes, BODY_BYTES_MAX).await;
+        connection.is_receiving.store(false, Relaxed);
+        if !is_whole? {
+            return Err(too_large().into());
+        }
+        bytes.shrink_to_fit();
+        room.shrink_to(bytes.len());
+        Ok(Payload { bytes: bytes.into(), room })
     }
 }
 
@@ -68,19 +87,20 @@ impl Payload {
     }
 }
 
-async fn read(body: Body) -> Result<Bytes, Problem> {
-    let mut bytes = Vec::with_capacity(body.size_hint().lower() as usize);
-    let mut chunks = body.into_data_stream();
-    loop {
+/// Reads until it has more than `bytes_max`. Returns whether the body ended first.
+async fn read(
+    chunks: &mut BodyDataStream,
+    bytes: &mut Vec<u8>,
+    bytes_max: usize,
+) -> Result<bool, Problem> {
+    while bytes.len() <= bytes_max {
         match timeout(STALL_TIMEOUT, chunks.next()).await {
-            Ok(None) => return Ok(bytes.into()),
-            Ok(Some(Ok(chunk))) if bytes.len() + chunk.len() > BODY_BYTES_MAX => {
-                return Err(too_large());
-            }
+            Ok(None) => return Ok(true),
             Ok(Some(Ok(chunk))) => bytes.extend_from_slice(&chunk),
             _ => return Err(Problem::new(Code::Unavailable, "the request's body was cut short")),
         }
     }
+    Ok(false)
 }
 
 fn too_large() -> Problem {
@@ -122,22 +142,35 @@ pub fn json(value: &impl Serialize) -> Response {
     ([(CONTENT_TYPE, JSON)], line(value)).into_response()
 }
 
+/// Like [`json`], for a value that was read into reserved memory.
+pub async fn large_json<T: Serialize>(
+    Held { bytes, room }: Held,
+    make: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<Response, Problem> {
+    let body = in_proportion(bytes, move || Ok(room.cover(line(&make()?)))).await?;
+    Ok(([(CONTENT_TYPE, JSON)], body).into_response())
+}
+
 pub fn done() -> Response {
     json(&Done {})
 }
 
 /// The stream is polled only as fast as the client reads, and dropped when the client hangs up.
-pub fn lines(lines: impl Stream<Item = Vec<u8>> + Send + 'static) -> Response {
-    let chunks = stream::unfold(Box::pin(lines.fuse()), |mut lines| async move {
-        let heartbeat = |_| Some(b"\n".to_vec());
-        let mut chunk =
-            timeout(HEARTBEAT_INTERVAL, lines.next()).await.unwrap_or_else(heartbeat)?;
-        while chunk.len() < CHUNK_BYTES
-            && let Some(Some(line)) = lines.next().now_or_never()
-        {
-            chunk.extend_from_slice(&line);
+pub fn lines(lines: impl Stream<Item: Into<Bytes>> + Send + 'static) -> Response {
+    let lines = Box::pin(lines.map(Into::<Bytes>::into).fuse());
+    let chunks = stream::unfold(lines, |mut lines| async move {
+        let heartbeat = |_| Some(Bytes::from_static(b"\n"));
+        let mut next = timeout(HEARTBEAT_INTERVAL, lines.next()).await.unwrap_or_else(heartbeat);
+        let mut small = Vec::new();
+        // A large line is not copied, because its memory is reserved for only as long as it lives.
+        while let Some(line) = next.take_if(|line| small.len() + line.len() < CHUNK_BYTES) {
+            small.extend_from_slice(&line);
+            next = lines.next().now_or_never().flatten();
         }
-        Some((Ok::<_, Infallible>(chunk), lines))
+        let chunks =
+            Vec::from_iter((!small.is_empty()).then(|| small.into()).into_iter().chain(next));
+        (!chunks.is_empty()).then(|| (stream::iter(chunks), lines))
     });
-    ([(CONTENT_TYPE, JSON_LINES)], Body::from_stream(chunks)).into_response()
+    let body = Body::from_stream(chunks.flatten().map(Ok::<Bytes, Infallible>));
+    ([(CONTENT_TYPE, JSON_LINES)], body).into_response()
 }

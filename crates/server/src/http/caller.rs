@@ -43,6 +43,7 @@ const OWNERS_ROUTES: &[&str] = &[
     "/v1/batches/{batch}/leases",
     "/v1/batches/{batch}/results",
     "/v1/batches/{batch}/pages",
+    "/v1/places/{place}/dumps/{table}",
     "/v1/places/{place}/sessions",
     "/v1/places/{place}/tables/{table}",
     "/v1/places/{place}/tables/{table}/{*key}",

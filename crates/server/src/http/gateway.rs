@@ -16,18 +16,19 @@ use tokio::time::{sleep, timeout};
 use waypoint_api::{Code, Problem, TIMEOUT_HEADER, name_some};
 use waypoint_config::{ClusterId, Token};
 use waypoint_node::{ClusterMap, Edit, EditError, NodeId, Request, Response};
-use waypoint_place::{Command, Directory, PlaceId, Rejection, Reply};
+use waypoint_place::{Command, Directory, PlaceId, Read, Rejection, Reply};
 
+use super::allowance::{Allowance, FREE_BYTES_MAX, Reservation};
 use super::caller::Caller;
 use super::guard::Refused;
 use super::overview::Overviews;
 use super::recent::Recent;
+use super::tables::IdleSessions;
+use super::uploads::Uploads;
 use crate::handle::NodeHandle;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const TIMEOUT_MAX: Duration = Duration::from_secs(600);
-/// The most memory for the bodies of all requests in progress. Further bodies wait to be read.
-const BODIES_BYTES_MAX: usize = 256 << 20;
 const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
 
@@ -39,7 +40,11 @@ pub struct Gateway {
     pub node: NodeHandle,
     /// The cached directory of places, with the version of the map that it was made from.
     directory: Mutex<(u64, Arc<Directory>)>,
-    pub body_room: Arc<Semaphore>,
+    /// These are apart because a request holds its body while it waits for room for its answer.
+    pub bodies: Allowance,
+    pub answers: Allowance,
+    pub uploads: Uploads,
+    pub sessions: IdleSessions,
     /// One program is compiled at a time, since each may use a whole budget.
     pub compiler: Arc<Semaphore>,
     /// The whole state of only one failed agent is rendered at a time, for the same reason.
@@ -63,7 +68,10 @@ impl Gateway {
             token,
             directory: Mutex::new((map.version, Arc::new(map.directory()))),
             node,
-            body_room: Arc::new(Semaphore::new(BODIES_BYTES_MAX)),
+            bodies: Allowance::new(),
+            answers: Allowance::new(),
+            uploads: Uploads::default(),
+            sessions: IdleSessions::default(),
             compiler: Arc::new(Semaphore::new(1)),
             renderer: Arc::new(Semaphore::new(1)),
             linker: Arc::new(Semaphore::new(1)),
@@ -80,6 +88,13 @@ impl Gateway {
         let measuring = async move { node.disk_used_and_free_bytes().await };
         timeout(DISK_TIMEOUT, self.disk.get(Duration::ZERO, measuring)).await.ok()??
     }
+}
+
+/// The size of a reply, and the memory that is reserved for it and for its JSON.
+#[derive(Default)]
+pub struct Held {
+    pub bytes: usize,
+    pub room: Reservation,
 }
 
 /// The context in which one HTTP request sends commands to places. It is cheap to clone.
@@ -158,6 +173,37 @@ impl Call {
         timeout(self.timeout, asking).await.map_err(|_| self.unavailable(&[place]))?
     }
 
+    /// Like `ask`, for a reply that may be large. If it is larger than `expected_bytes`, the place says
+    /// so, and is asked again once there is memory for the reply.
+    pub async fn read(
+        &self,
+        place: PlaceId,
+        read: Read,
+        mut expected_bytes: usize,
+    ) -> Result<(Reply, Held), Problem> {
+        loop {
+            let copies = if expected_bytes > FREE_BYTES_MAX { 2 } else { 1 };
+            let mut room = self.reserve(expected_bytes.saturating_mul(copies)).await;
+            let (read, bytes_max) = (Box::new(read.clone()), expected_bytes as u64);
+            match self.ask(place, Command::Read { read, bytes_max }).await? {
+                // The reply may grow meanwhile.
+                Reply::Rejected(Rejection::NeedsRoom(bytes)) => {
+                    expected_bytes = bytes.saturating_add(bytes / 8) as usize;
+                }
+                reply => {
+                    let bytes = reply.read_bytes();
+                    room.shrink_to(2 * bytes);
+                    return Ok((reply, Held { bytes, room }));
+                }
+            }
+        }
+    }
+
+    /// Waits until there is memory for an answer of this size.
+    pub async fn reserve(&self, bytes: usize) -> Reservation {
+        self.gateway.answers.reserve(&self.caller, bytes).await
+    }
+
     /// Sends a command to all these places concurrently. If any do not answer, the one error lists
     /// them.
     pub async fn ask_each(
@@ -183,6 +229,7 @@ impl Call {
 
     async fn send(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
         match self.request(place, command).await? {
+            reply @ Reply::Rejected(Rejection::NeedsRoom(_)) => Ok(reply),
             Reply::Rejected(rejection) => Err(rejected(self.directory().name(place), rejection)),
             reply => Ok(reply),
         }
@@ -231,7 +278,8 @@ pub fn rejected(place: &str, rejection: Rejection) -> Problem {
     let code = match rejection {
         Rejection::Busy => return Problem::new(Code::Busy, format!("{place} is busy")),
         Rejection::ShortOfDisk | Rejection::ShortOfMemory | Rejection::HomeBusy(_) => Code::Busy,
-        Rejection::HomeSilent(_) => Code::Unavailable,
+        Rejection::NeedsRoom(_) => Code::TooLarge,
+        Rejection::HomeSilent(_) | Rejection::SnapshotGone => Code::Unavailable,
         Rejection::NoSuchTable(_) => Code::NoSuchTable,
         Rejection::NoSuchLaunch => return Problem::new(Code::NoSuchLaunch, rejection.to_string()),
         Rejection::Forgotten(_) => return Problem::new(Code::Forgotten, rejection.to_string()),

@@ -14,6 +14,7 @@ use waypoint_node::PROTOCOL_VERSION;
 
 use super::body::{JSON, json};
 use super::caller::Caller;
+use super::connection::Connection;
 use super::gateway::Gateway;
 
 const REASON_BYTES_MAX: usize = 4096;
@@ -47,6 +48,9 @@ pub async fn guard(
     next: Next,
 ) -> Answered {
     let caller = admit(&gateway, request.headers()).await?;
+    if let Some(connection) = request.extensions().get::<Arc<Connection>>() {
+        *connection.caller.lock() = Some(caller.clone());
+    }
     request.extensions_mut().insert(caller);
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let mut response = in_our_shape(next.run(request).await, method, uri).await.into_response();

@@ -9,12 +9,16 @@ use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{Launches, Problem, Progress, Verdict};
-use waypoint_place::{Command, LaunchKey, Name, NewLaunch, Reply, Terms};
+use waypoint_place::{Command, LaunchKey, Name, NewLaunch, Read, Reply, Terms};
 
-use super::body::{Done, JSON_LINES, Payload, check_count, done, json, line, lines};
+use super::allowance::FREE_BYTES_MAX;
+use super::body::{Done, JSON_LINES, Payload, check_count, done, large_json, line, lines};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::{budgets, outcomes, programs, trace};
+
+/// About what a launch takes while it waits for its verdict, however few bytes it was sent in.
+const WORKING_BYTES_PER_LAUNCH: usize = 1 << 10;
 
 /// The first launch with a given id in a request, and the positions of all the launches with that
 /// id. Commands can overtake each other, so the later duplicates are never sent. They share the
@@ -48,10 +52,11 @@ pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload)
     // From here on, a place that this node's directory lacks does not exist.
     call.directory_with(request.launches.iter().map(|it| &*it.place).collect()).await?;
     let distinct = prepare(&call, batch, request)?;
+    let working_room = call.reserve(distinct.len() * WORKING_BYTES_PER_LAUNCH).await;
     let verdicts: FuturesUnordered<_> =
         distinct.into_iter().map(|each| send(call.clone(), each)).collect();
     Ok(lines(verdicts.inspect(move |_| {
-        let _kept = &payload.room;
+        let _kept = (&payload.room, &working_room);
     })))
 }
 
@@ -65,17 +70,22 @@ pub async fn follow(
 ) -> Answered {
     let launch = call.launch_key(&batch, &id)?;
     let home = call.find_home(&launch).await?;
-    let reply = call.watching().ask(home, Command::Follow { launch, from, notes_from }).await?;
+    let read = Read::Follow { launch, from, notes_from };
+    let (reply, held) = call.watching().read(home, read, FREE_BYTES_MAX).await?;
     let Reply::Progress { output, trace, outcome } = reply else { return Err(unexpected().into()) };
-    let outcome = outcome.map(|outcome| outcomes::publish(&call.directory(), &outcome));
-    let trace = trace.map(|trace| trace::publish(&call.directory(), *trace));
-    let progress = Progress { output, trace, outcome: outcome.transpose()? };
-    if !progress.has_news() {
+    let directory = call.directory();
+    let trace = trace.map(|trace| trace::publish(&directory, *trace));
+    let progress = Progress { output, trace, outcome: None };
+    if outcome.is_none() && !progress.has_news() {
         // A leader that is cut off would report no news for ever, so check that it can still
         // commit.
         call.ask(home, Command::Ping).await?;
     }
-    Ok(json(&progress))
+    let publish = move || {
+        let outcome = outcome.map(|outcome| outcomes::publish(&directory, &outcome));
+        Ok(Progress { outcome: outcome.transpose()?, ..progress })
+    };
+    Ok(large_json(held, publish).await?)
 }
 
 /// Cancel one launch.

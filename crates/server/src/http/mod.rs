@@ -9,10 +9,12 @@
 //! because the client can try another node. A request that concerns many homes is answered as a
 //! stream of lines, so that a home that is down does not delay the others.
 
+mod allowance;
 mod batches;
 mod body;
 mod budgets;
 mod caller;
+mod connection;
 mod console;
 mod current;
 mod gateway;
@@ -38,6 +40,7 @@ mod status;
 mod tables;
 mod tokens;
 mod trace;
+mod uploads;
 
 pub(crate) use outcomes::publish as publish_outcome;
 
@@ -107,6 +110,7 @@ fn routes() -> Vec<Route> {
         routes!(tables::create),
         routes!(tables::open_session),
         routes!(tables::scan),
+        routes!(tables::dump),
         routes!(tables::transact),
         routes!(tables::get),
         routes!(tables::put),

@@ -14,7 +14,7 @@ pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome,
         error: None,
         place: None,
         state: None,
-        output: outcome.output.split_terminator('\n').map(str::to_owned).collect(),
+        output: api::Lines::of(&outcome.output),
         failures: outcome.failures.iter().map(|each| report(directory, each)).collect(),
         dead_letters: outcome.dead_letters,
     };

@@ -161,6 +161,7 @@ pub fn parse_name(call: &Call, text: &str) -> Result<ProgramHash, Problem> {
 }
 
 async fn store(call: &Call, modules: Vec<Module>) -> Answered {
+    call.gateway.uploads.admit(&call.caller, &modules)?;
     let manifest = Manifest { modules: modules.iter().map(Module::hash).collect() };
     let modules = modules.iter().map(|module| module.bytes().clone()).collect();
     match call.gateway.node.request(Request::PutProgram { manifest, modules }).await {

@@ -8,9 +8,11 @@
 //! The exception is a home that is declared lost. Its stand-in begins a new list, in a new *era*,
 //! so a position is valid only in the era in which it was counted.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use axum::extract::{Path, Query};
+use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc};
@@ -18,10 +20,11 @@ use utoipa::IntoParams;
 use waypoint_api::{
     self as api, Cursor, Cursors, LeaseWatch, Losses, Page, Problem, Read, Refusal, Until,
 };
-use waypoint_place::{Command, Era, Name, PlaceId, Reply, Results, Standing};
+use waypoint_place::{self as place, Command, Era, Name, PlaceId, Reply, Results, Standing};
 
-use super::body::{JSON_LINES, Payload, check_count, line, lines};
-use super::gateway::{Call, unexpected};
+use super::allowance::FREE_BYTES_MAX;
+use super::body::{JSON_LINES, Payload, check_count, in_proportion, line, lines};
+use super::gateway::{Call, Held, unexpected};
 use super::guard::Answered;
 use super::leases::BatchLeases;
 use super::openapi::ResultLine;
@@ -29,6 +32,10 @@ use super::outcomes;
 
 /// How many pages of existing outcomes one request fetches concurrently. Each page has about 1 MiB.
 const BACKLOG_PAGES_MAX: usize = 16;
+const PAGE_BYTES: usize = 1 << 20;
+/// The homes of one request share this much memory for news, which needs no reservation.
+const NEWS_BYTES: usize = 512 << 10;
+const HOMES_NEWS_BYTES_MIN: usize = 2 << 10;
 const OUTCOMES_PER_LINE_MAX: usize = 256;
 /// After this many polls without news, the home must show that its leader has not been cut off.
 const SILENT_POLLS_MAX: u32 = 8;
@@ -46,6 +53,7 @@ pub struct Options {
 struct Reader {
     call: Call,
     backlog_pages: Arc<Semaphore>,
+    news_bytes_max: usize,
     batch: Name,
     home: PlaceId,
     until: Until,
@@ -66,7 +74,7 @@ struct AllHomes {
     batch: Name,
     cursors: Cursors,
     losses: Losses,
-    sender: mpsc::Sender<Vec<u8>>,
+    sender: mpsc::Sender<Bytes>,
 }
 
 /// What a reader does once it has no backlog.
@@ -84,6 +92,9 @@ enum Next {
 pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
     let Read { cursors, until } = payload.parse().await?;
     check_count("cursors", cursors.len())?;
+    if cursors.iter().map(|it| &it.home).collect::<HashSet<_>>().len() < cursors.len() {
+        return Err(Problem::new(api::Code::Invalid, "a home may have only one cursor").into());
+    }
     let directory = call.directory_with(cursors.iter().map(|it| &*it.home).collect()).await?;
     let find = |cursor: Cursor| match directory.find(&cursor.home) {
         Some(place) => Ok((place, cursor)),
@@ -91,7 +102,11 @@ pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) 
     };
     let cursors = cursors.into_iter().map(find).collect::<Result<_, _>>()?;
     let batch = call.batch_name(&batch)?;
-    Ok(lines(read(call, batch, cursors, until).map(page_lines)))
+    let encode =
+        |(page, Held { bytes, room })| in_proportion(bytes, || Ok(room.cover(page_lines(page))));
+    // Encoding fails only if the node is stopping. The client then misses a page, so the stream ends.
+    let encoded = read(call, batch, cursors, until).then(encode);
+    Ok(lines(encoded.scan((), |(), lines| std::future::ready(lines.ok()))))
 }
 
 /// Encodes a page as lines. A client can use only whole lines, so a long page is split. The client
@@ -126,7 +141,7 @@ pub async fn all(call: Call, Path(batch): Path<String>, options: Query<Options>)
         };
         let read = read.and_then(|()| all.losses.problem(&batch).map_or(Ok(()), Err));
         if let Err(error) = read.and_then(|()| watch.check_none_expired(&batch)) {
-            let _ = all.sender.send(line(&Refusal { error })).await;
+            let _ = all.sender.send(line(&Refusal { error }).into()).await;
         }
     };
     // The reading yields no item itself. As part of the stream, it stops when the client hangs up.
@@ -197,13 +212,23 @@ impl AllHomes {
         let cursor = |home| (home, self.cursors.of(directory.name(home)));
         let mut pages =
             read(self.call.clone(), self.batch.clone(), homes.map(cursor).collect(), until);
-        while let Some(mut page) = pages.next().await {
+        while let Some((mut page, held)) = pages.next().await {
             self.losses.note(&mut page);
             page.error.take().map_or(Ok(()), Err)?;
-            if !page.outcomes.is_empty()
-                && let Ok(room) = self.sender.reserve().await
+            let outcomes = std::mem::take(&mut page.outcomes);
+            let encode = move || Ok(outcomes.into_iter().map(|it| (line(&it), it.id)).collect());
+            let encoded: Vec<(Vec<u8>, String)> = in_proportion(held.bytes, encode).await?;
+            if !encoded.is_empty()
+                && let Ok(slot) = self.sender.reserve().await
             {
-                room.send(self.cursors.advance(page).iter().flat_map(line).collect());
+                let new = self.cursors.advance_past(&page, encoded, |(_, id)| id).into_iter();
+                let joined = new.map(|(line, _)| line).reduce(|mut all, line| {
+                    all.extend(line);
+                    all
+                });
+                if let Some(lines) = joined {
+                    slot.send(held.room.cover(lines));
+                }
             }
         }
         Ok(())
@@ -220,12 +245,15 @@ fn read(
     batch: Name,
     cursors: Vec<(PlaceId, Cursor)>,
     until: Until,
-) -> impl Stream<Item = Page> + Unpin + Send {
+) -> impl Stream<Item = (Page, Held)> + Unpin + Send {
+    let news_bytes_max =
+        (NEWS_BYTES / cursors.len().max(1)).clamp(HOMES_NEWS_BYTES_MIN, FREE_BYTES_MAX);
     let backlog_pages = Arc::new(Semaphore::new(BACKLOG_PAGES_MAX));
     stream::select_all(cursors.into_iter().map(|(home, cursor)| {
         let reader = Reader {
             call: call.clone(),
             backlog_pages: backlog_pages.clone(),
+            news_bytes_max,
             batch: batch.clone(),
             home,
             until,
@@ -242,13 +270,13 @@ fn read(
 }
 
 impl Reader {
-    fn into_pages(self) -> impl Stream<Item = Page> {
+    fn into_pages(self) -> impl Stream<Item = (Page, Held)> {
         stream::unfold(Some(self), |reader| async {
             let mut reader = reader?;
             let home = reader.call.directory().name(reader.home).to_owned();
-            let mut page = Page { home, ..Page::default() };
+            let (mut page, mut held) = (Page { home, ..Page::default() }, Held::default());
             match reader.step().await {
-                Ok(outcomes) => (page.outcomes, page.finished) = (outcomes, reader.is_finished()),
+                Ok(read) => ((page.outcomes, held), page.finished) = (read, reader.is_finished()),
                 Err(problem) => page.error = Some(problem),
             }
             page.from = reader.from - page.outcomes.len() as u64;
@@ -262,7 +290,7 @@ impl Reader {
             let standing = reader.call.directory().standing(reader.home);
             page.is_stand_in = matches!(standing, Standing::Lost { .. });
             let goes_on = !page.finished && page.error.is_none();
-            Some((page, goes_on.then_some(reader)))
+            Some(((page, held), goes_on.then_some(reader)))
         })
     }
 
@@ -270,20 +298,20 @@ impl Reader {
         self.next == Next::Finish && self.from >= self.ended
     }
 
-    async fn step(&mut self) -> Result<Vec<api::Outcome>, Problem> {
+    async fn step(&mut self) -> Result<(Vec<api::Outcome>, Held), Problem> {
         if self.from < self.ended {
             let backlog_pages = self.backlog_pages.clone();
             let _permit = backlog_pages.acquire().await;
-            return self.poll().await;
+            return self.poll(PAGE_BYTES).await;
         }
         match self.next {
-            Next::Count => self.count().await.map(|()| Vec::new()),
-            Next::Poll | Next::Finish => self.poll().await,
+            Next::Count => self.count().await.map(|()| Default::default()),
+            Next::Poll | Next::Finish => self.poll(self.news_bytes_max).await,
         }
     }
 
     async fn count(&mut self) -> Result<(), Problem> {
-        let counts = self.ask(&self.call, count_command(&self.batch)).await?;
+        let counts = results_of(self.call.ask(self.home, count_command(&self.batch)).await?)?;
         self.enter_era(counts.era)?;
         (self.ended, self.running, self.silent_polls) = (counts.ended, counts.running, 0);
         self.may_be_incomplete = counts.may_be_incomplete;
@@ -295,17 +323,21 @@ impl Reader {
         Ok(())
     }
 
-    async fn poll(&mut self) -> Result<Vec<api::Outcome>, Problem> {
+    async fn poll(&mut self, expected_bytes: usize) -> Result<(Vec<api::Outcome>, Held), Problem> {
         // If known outcomes did not arrive, an outdated leader is answering. A read that does not
         // wait needs a quorum, and so finds the current leader.
         let wait = self.silent_polls == 0 || self.from >= self.ended;
-        let command = Command::Results { batch: self.batch.clone(), from: self.from, wait };
-        let results = self.ask(&self.call.watching(), command).await?;
+        let read = place::Read::Results { batch: self.batch.clone(), from: self.from, wait };
+        let (reply, held) = self.call.watching().read(self.home, read, expected_bytes).await?;
+        let results = results_of(reply)?;
         if self.enter_era(results.era)? {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
-        self.from += results.outcomes.len() as u64;
-        self.silent_polls = if results.outcomes.is_empty() { self.silent_polls + 1 } else { 0 };
+        let (directory, stored) = (self.call.directory(), results.outcomes);
+        let publish = move || stored.iter().map(|it| outcomes::publish(&directory, it)).collect();
+        let outcomes: Vec<api::Outcome> = in_proportion(held.bytes, publish).await?;
+        self.from += outcomes.len() as u64;
+        self.silent_polls = if outcomes.is_empty() { self.silent_polls + 1 } else { 0 };
         if self.next != Next::Finish {
             self.ended = self.ended.max(results.ended);
             let may_be_over = self.until == Until::Ended && results.running == 0;
@@ -313,11 +345,7 @@ impl Reader {
                 self.next = Next::Count;
             }
         }
-        results
-            .outcomes
-            .iter()
-            .map(|each| outcomes::publish(&self.call.directory(), each))
-            .collect()
+        Ok((outcomes, held))
     }
 
     /// Restarts from the first outcome if the home was lost after `from` was counted. Returns
@@ -333,11 +361,11 @@ impl Reader {
         }
         Ok(era > known)
     }
+}
 
-    async fn ask(&self, call: &Call, command: Command) -> Result<Results, Problem> {
-        match call.ask(self.home, command).await? {
-            Reply::Results(results) => Ok(results),
-            _ => Err(unexpected()),
-        }
+fn results_of(reply: Reply) -> Result<Results, Problem> {
+    match reply {
+        Reply::Results(results) => Ok(results),
+        _ => Err(unexpected()),
     }
 }

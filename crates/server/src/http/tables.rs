@@ -2,23 +2,41 @@
 //!
 //! This node sends a command again when a leader fails, so every write needs a session to make it
 //! apply exactly once. A client that supplies its own session can also safely repeat the write at
-//! another node. For any other client, this node opens a new session, which protects only the one
-//! request.
+//! another node. For any other client, this node lends one of its own sessions, which protects only
+//! the one request.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Path, Query};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{
-    self as api, Answers, Code, Json, Operation, Problem, Session, Transaction, check_name,
+    self as api, Answers, Code, Json, Operation, Problem, RowPage, Session, Transaction, check_name,
 };
 use waypoint_machine::{Answer, TableOperation};
 use waypoint_node::Edit;
-use waypoint_place::{Command, Once, PlaceId, Reply, SessionId};
+use waypoint_place::{Command, Name, Once, PlaceId, Read, Reply, RowCursor, SessionId};
 
-use super::body::{Done, Payload, check_count, done, in_proportion, json};
+use super::allowance::FREE_BYTES_MAX;
+use super::body::{
+    Done, JSON_LINES, Payload, check_count, done, in_proportion, json, large_json, line, lines,
+};
 use super::caller::check_seal;
-use super::gateway::{Call, unexpected};
+use super::gateway::{Call, Held, unexpected};
 use super::guard::Answered;
+
+/// A place keeps a session for far longer than this.
+const SESSION_IDLE_MAX: Duration = Duration::from_secs(1);
+/// The size of a page of a dump, and the most that a write may answer.
+const PAGE_BYTES: usize = 1 << 20;
+
+/// This node's own sessions that have no write under way, by place, with each one's next write.
+#[derive(Default)]
+pub struct IdleSessions(Mutex<HashMap<PlaceId, Vec<(Once, Instant)>>>);
 
 type TablePath = Path<(String, String)>;
 type RowPath = Path<(String, String, String)>;
@@ -61,8 +79,8 @@ pub async fn open_session(call: Call, Path(place): Path<String>) -> Answered {
 #[utoipa::path(post, path = "/v1/places/{place}/tables/{table}", operation_id = "transact",
     tag = "tables", request_body = Transaction, responses((status = OK, body = Answers)))]
 pub async fn transact(call: Call, Path((place, table)): TablePath, mut body: Payload) -> Answered {
-    let answers = perform(&call, &place, &table, body.parse().await?).await?;
-    Ok(json(&Answers { answers }))
+    let (answers, held) = perform(&call, &place, &table, body.parse().await?).await?;
+    Ok(large_json(held, || Ok(Answers { answers })).await?)
 }
 
 /// Read `[key, value]` pairs in key order, as one consistent and current view.
@@ -70,7 +88,42 @@ pub async fn transact(call: Call, Path((place, table)): TablePath, mut body: Pay
     tag = "tables", params(Range), responses((status = OK, body = Vec<Vec<Json>>)))]
 pub async fn scan(call: Call, Path((place, table)): TablePath, range: Query<Range>) -> Answered {
     let Query(Range { prefix, after, limit }) = range;
-    Ok(json(&perform_one(&call, &place, &table, Operation::Scan { prefix, after, limit }).await?))
+    let scan = Operation::Scan { prefix, after, limit };
+    let (rows, held) = perform_one(&call, &place, &table, scan).await?;
+    Ok(large_json(held, || Ok(rows)).await?)
+}
+
+/// Stream all of a table's rows in key order, as one consistent and current view.
+#[utoipa::path(get, path = "/v1/places/{place}/dumps/{table}", operation_id = "dump_table",
+    tag = "tables", responses((status = OK, body = RowPage, content_type = JSON_LINES)))]
+pub async fn dump(call: Call, Path((place, table)): TablePath) -> Answered {
+    let (place, name) = (call.place(&place).await?, Name::from(&*table));
+    call.caller.check_table(&table)?;
+    let (first, next) = read_page(&call, place, &name, None).await?;
+    let rest = stream::unfold((call, name, next), move |(call, name, from)| async move {
+        let failed =
+            |error| (line(&RowPage { error: Some(error), ..RowPage::default() }).into(), None);
+        let (page, next) = read_page(&call, place, &name, Some(from?)).await.unwrap_or_else(failed);
+        Some((page, (call, name, next)))
+    });
+    Ok(lines(stream::iter([first]).chain(rest)))
+}
+
+async fn read_page(
+    call: &Call,
+    place: PlaceId,
+    name: &Name,
+    from: Option<RowCursor>,
+) -> Result<(Bytes, Option<RowCursor>), Problem> {
+    let expected_bytes = if from.is_some() { PAGE_BYTES } else { FREE_BYTES_MAX };
+    let read = Read::Rows { name: name.clone(), from };
+    let (reply, Held { bytes, room }) = call.read(place, read, expected_bytes).await?;
+    let Reply::Rows { json, next } = reply else { return Err(unexpected()) };
+    in_proportion(bytes, move || {
+        let rows = Some(Json::from_cluster(json)?);
+        Ok((room.cover(line(&RowPage { rows, finished: next.is_none(), error: None })), next))
+    })
+    .await
 }
 
 /// Read a row's value.
@@ -78,7 +131,8 @@ pub async fn scan(call: Call, Path((place, table)): TablePath, range: Query<Rang
     tag = "tables", responses((status = OK, body = Json)))]
 pub async fn get(call: Call, Path((place, table, key)): RowPath) -> Answered {
     let missing = Problem::new(Code::NoSuchRow, format!("{place} has no `{key}` in `{table}`"));
-    Ok(json(&perform_one(&call, &place, &table, Operation::Get { key }).await?.ok_or(missing)?))
+    let (value, held) = perform_one(&call, &place, &table, Operation::Get { key }).await?;
+    Ok(large_json(held, || value.ok_or(missing)).await?)
 }
 
 /// Write a row. Sending this again is a new write.
@@ -107,9 +161,10 @@ async fn perform_one(
     place: &str,
     table: &str,
     operation: Operation,
-) -> Result<Option<Json>, Problem> {
+) -> Result<(Option<Json>, Held), Problem> {
     let transaction = Transaction { operations: vec![operation], once: None };
-    Ok(perform(call, place, table, transaction).await?.pop().ok_or_else(unexpected)?.value)
+    let (mut answers, held) = perform(call, place, table, transaction).await?;
+    Ok((answers.pop().ok_or_else(unexpected)?.value, held))
 }
 
 async fn perform(
@@ -117,11 +172,12 @@ async fn perform(
     place: &str,
     table: &str,
     Transaction { operations, once }: Transaction,
-) -> Result<Vec<api::Answer>, Problem> {
+) -> Result<(Vec<api::Answer>, Held), Problem> {
     let place = call.place(place).await?;
     call.caller.check_table(table)?;
     check_count("operations", operations.len())?;
     check_scans(&operations)?;
+    let is_lent = once.is_none();
     let once = match once {
         Some(api::Once { session, seal, number }) => {
             let session = SessionId(session);
@@ -129,17 +185,47 @@ async fn perform(
             Some(Once { session, number })
         }
         None if operations.iter().any(Operation::is_write) => {
-            Some(Once { session: new_session(call, place).await?, number: 1 })
+            Some(match call.gateway.sessions.take(place) {
+                Some(once) => once,
+                None => Once { session: new_session(call, place).await?, number: 1 },
+            })
         }
         None => None,
     };
-    let operations = operations.into_iter().map(lower).collect();
-    match call.ask(place, Command::Table { name: table.into(), operations, once }).await? {
-        Reply::Answers(answers) => {
-            let size = answers.iter().map(answer_bytes).sum();
-            in_proportion(size, || answers.into_iter().map(publish).collect()).await
+    let reads = operations.iter().any(|each| !each.is_write());
+    let (name, operations) = (table.into(), operations.into_iter().map(lower).collect());
+    let (reply, held) = match once {
+        None => call.read(place, Read::Table { name, operations }, FREE_BYTES_MAX).await?,
+        Some(once) => {
+            let room = call.reserve(if reads { PAGE_BYTES } else { 0 }).await;
+            let reply =
+                call.ask(place, Command::Table { name, operations, once: Some(once) }).await?;
+            // After an error the session is dropped, since its write might still be under way.
+            if is_lent {
+                call.gateway.sessions.give_back(place, Once { number: once.number + 1, ..once });
+            }
+            let bytes = reply.read_bytes();
+            (reply, Held { bytes, room })
         }
-        _ => Err(unexpected()),
+    };
+    let Reply::Answers(answers) = reply else { return Err(unexpected()) };
+    let publishing = in_proportion(held.bytes, || answers.into_iter().map(publish).collect());
+    Ok((publishing.await?, held))
+}
+
+impl IdleSessions {
+    fn take(&self, place: PlaceId) -> Option<Once> {
+        let mut all = self.0.lock();
+        let newest = all.get_mut(&place)?.pop();
+        let usable = newest.filter(|(_, since)| since.elapsed() < SESSION_IDLE_MAX);
+        if usable.is_none() {
+            all.remove(&place);
+        }
+        usable.map(|(once, _)| once)
+    }
+
+    fn give_back(&self, place: PlaceId, next: Once) {
+        self.0.lock().entry(place).or_default().push((next, Instant::now()));
     }
 }
 
@@ -174,12 +260,5 @@ fn publish(answer: Answer) -> Result<api::Answer, Problem> {
         Answer::Done | Answer::Missing => Ok(api::Answer { value: None }),
         Answer::Json(text) => Ok(api::Answer { value: Some(Json::from_cluster(text)?) }),
         _ => Err(unexpected()),
-    }
-}
-
-fn answer_bytes(answer: &Answer) -> usize {
-    match answer {
-        Answer::Json(text) => text.len(),
-        _ => 0,
     }
 }

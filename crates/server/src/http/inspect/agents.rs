@@ -15,11 +15,14 @@ use waypoint_machine::ProgramHash;
 use waypoint_place::{AgentId, Cause, Directory, InspectQuery, LaunchKey, PlaceId, Seen, View};
 
 use super::{full, waits};
-use crate::http::body::{json, on_a_thread};
-use crate::http::gateway::Call;
+use crate::http::body::large_json;
+use crate::http::gateway::{Call, Held};
 use crate::http::guard::Answered;
 use crate::http::outcomes::{self, MAIN};
 
+/// An inspection has a whole outcome, whose size is not known beforehand. Reserving this much for each
+/// lets only a few of one caller's run at once.
+const INSPECTION_BYTES: usize = 32 << 20;
 /// No place lists more agents than this, so asking again would not find the rest.
 const AGENTS_MAX: usize = 64;
 const SWEEPS_MAX: usize = 6;
@@ -67,6 +70,7 @@ pub async fn inspect(
     };
     let mut search =
         Search { call, launch, home, only, found: BTreeMap::new(), program: None, silent };
+    let room = search.call.reserve(INSPECTION_BYTES).await;
     // Asking the home first detects a launch that does not exist, and avoids asking every place
     // about a launch that has ended.
     let mut standing = search.ask_home().await?;
@@ -85,11 +89,10 @@ pub async fn inspect(
         }
     }
     let mut inspection = search.publish(standing).await?;
-    if !full {
-        return Ok(json(&inspection));
+    if full {
+        search.complete_states(&mut inspection).await?;
     }
-    search.complete_states(&mut inspection).await?;
-    Ok(on_a_thread(move || Ok(json(&inspection))).await?)
+    Ok(large_json(Held { bytes: INSPECTION_BYTES, room }, || Ok(inspection)).await?)
 }
 
 fn tag(id: &str) -> Result<u32, Problem> {

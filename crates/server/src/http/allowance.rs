@@ -1,0 +1,87 @@
+//! Bounds the memory of the requests and answers that a node holds for its clients.
+//!
+//! Whatever is large is reserved before it is read or built, and all at once, so that no two requests
+//! can each hold half of what they need. The operator has an allowance of its own, and an owner may use
+//! only a share of the owners' allowance. Small things need no reservation, so they never wait.
+//! While somebody waits, `connection.rs` closes the connections whose clients have stalled.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::caller::Caller;
+
+pub const FREE_BYTES_MAX: usize = 64 << 10;
+const TOTAL_BYTES: usize = 256 << 20;
+const SHARE_BYTES: usize = 96 << 20;
+
+pub struct Allowance {
+    operator: Arc<Semaphore>,
+    owners: Arc<Semaphore>,
+    shares: Mutex<HashMap<String, Arc<Semaphore>>>,
+}
+
+/// Memory that is set aside until this is dropped.
+#[derive(Default)]
+pub struct Reservation(Vec<OwnedSemaphorePermit>);
+
+struct Reserved {
+    bytes: Vec<u8>,
+    _reservation: Reservation,
+}
+
+impl Allowance {
+    pub fn new() -> Allowance {
+        let total = || Arc::new(Semaphore::new(TOTAL_BYTES));
+        Allowance { operator: total(), owners: total(), shares: Mutex::default() }
+    }
+
+    /// Waits for its turn. Something that is larger than the caller's whole share takes all of it.
+    pub async fn reserve(&self, caller: &Caller, bytes: usize) -> Reservation {
+        let most = if caller.owner().is_some() { SHARE_BYTES } else { TOTAL_BYTES };
+        let mut permits = Vec::new();
+        if bytes > FREE_BYTES_MAX {
+            for pool in self.pools(caller) {
+                let permit = pool.acquire_many_owned(bytes.min(most) as u32).await;
+                permits.push(permit.expect("a pool is never closed"));
+            }
+        }
+        Reservation(permits)
+    }
+
+    /// Whether what this caller holds may keep somebody waiting. Whoever waits has taken what was left.
+    pub fn is_used_up(&self, caller: &Caller) -> bool {
+        self.pools(caller).iter().any(|pool| pool.available_permits() == 0)
+    }
+
+    /// An owner's share comes first, so that its queue does not stand before other owners.
+    fn pools(&self, caller: &Caller) -> Vec<Arc<Semaphore>> {
+        let Some(owner) = caller.owner() else { return vec![self.operator.clone()] };
+        let new = || Arc::new(Semaphore::new(SHARE_BYTES));
+        let share = self.shares.lock().entry(owner.name.to_string()).or_insert_with(new).clone();
+        vec![share, self.owners.clone()]
+    }
+}
+
+impl Reservation {
+    pub fn shrink_to(&mut self, bytes: usize) {
+        for permit in &mut self.0 {
+            drop(permit.split(permit.num_permits().saturating_sub(bytes)));
+        }
+    }
+
+    /// Keeps the reservation until the bytes have been sent, or dropped.
+    pub fn cover(mut self, bytes: Vec<u8>) -> Bytes {
+        self.shrink_to(bytes.capacity());
+        Bytes::from_owner(Reserved { bytes, _reservation: self })
+    }
+}
+
+impl AsRef<[u8]> for Reserved {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

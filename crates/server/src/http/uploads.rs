@@ -1,0 +1,60 @@
+//! Bounds the programs that a caller can make a node keep without using them.
+//!
+//! A few bytes of source can build a large program, and a node keeps each upload for a minute. So
+//! there is a limit on one program, and on what one caller has uploaded lately.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use waypoint_api::{BODY_BYTES_MAX, Code, Problem};
+use waypoint_machine::{Module, ModuleHash};
+
+use super::caller::Caller;
+
+/// The most that a compiled upload can carry in Base64. A program of source is held to the same.
+const PROGRAM_BYTES_MAX: usize = BODY_BYTES_MAX / 4 * 3;
+const RECENT_TIME: Duration = Duration::from_secs(60);
+const OWNERS_RECENT_BYTES_MAX: usize = 128 << 20;
+const OPERATORS_RECENT_BYTES_MAX: usize = 256 << 20;
+/// A module takes memory beyond its own bytes.
+const MODULE_BYTES_MIN: usize = 64 << 10;
+
+/// The size of each module, and when it was last uploaded.
+type Recent = HashMap<ModuleHash, (usize, Instant)>;
+
+/// By owner.
+#[derive(Default)]
+pub struct Uploads(Mutex<HashMap<Option<String>, Recent>>);
+
+impl Uploads {
+    pub fn admit(&self, caller: &Caller, modules: &[Module]) -> Result<(), Problem> {
+        let bytes: usize = modules.iter().map(|module| module.bytes().len()).sum();
+        if bytes > PROGRAM_BYTES_MAX {
+            let message =
+                format!("a built program may have {PROGRAM_BYTES_MAX} bytes, not {bytes}");
+            let remedy = "keep large data in a table, or make it in `main`".to_owned();
+            return Err(Problem { remedy, ..Problem::new(Code::TooLarge, message) });
+        }
+        let owner = caller.owner().map(|owner| owner.name.to_string());
+        let most =
+            if owner.is_some() { OWNERS_RECENT_BYTES_MAX } else { OPERATORS_RECENT_BYTES_MAX };
+        let mut all = self.0.lock();
+        let recent = all.entry(owner).or_default();
+        recent.retain(|_, (_, at)| at.elapsed() < RECENT_TIME);
+        let is_full = recent.values().map(|(bytes, _)| bytes).sum::<usize>() >= most;
+        if is_full && modules.iter().any(|module| !recent.contains_key(&module.hash())) {
+            return Err(Problem::new(
+                Code::Busy,
+                "too much code has been uploaded in the last minute",
+            ));
+        }
+        for module in modules {
+            recent.insert(
+                module.hash(),
+                (module.bytes().len().max(MODULE_BYTES_MIN), Instant::now()),
+            );
+        }
+        Ok(())
+    }
+}
