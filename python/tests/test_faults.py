@@ -214,6 +214,7 @@ def test_a_node_that_has_lost_the_program_is_given_it_again(cluster, failed_atte
         # A restart alone is not enough: the upload may have reached the disk.
         with cluster.make_unreachable("depot-0"):
             shutil.rmtree(cluster.directory / "n0")
+            (cluster.directory / "n0.started").unlink()
         yield from visits(range(3), cluster.places)
 
     cluster.client.launch(VISIT, "b", after_a_restart())

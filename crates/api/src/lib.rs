@@ -60,7 +60,7 @@ pub const PROTOCOL_HEADER: &str = "waypoint-protocol";
 /// Of a batch, a launch or a table. Each hop carries the first two.
 pub const NAME_BYTES_MAX: usize = 256;
 /// Of a launch's arguments, or of a row.
-pub const VALUE_BYTES_MAX: usize = 33 << 20;
+pub const VALUE_BYTES_MAX: usize = waypoint_machine::ROW_BYTES_MAX;
 pub const BODY_BYTES_MAX: usize = 40 << 20;
 /// Of launches or operations in one request.
 pub const ITEMS_MAX: usize = 16_384;

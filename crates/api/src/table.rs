@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use waypoint_machine::row_bytes;
 
 use super::{Json, Problem, check_size, parse_object};
 
@@ -102,13 +103,22 @@ impl Row {
         check_size("a row", self.size_bytes())
     }
 
-    /// At most, as JSON: a byte of the key can take six when it is escaped.
+    /// At most, as JSON.
     pub fn size_bytes(&self) -> usize {
-        6 * self.key.len() + self.value.text().len()
+        row_bytes(&self.key, self.value.text())
     }
 }
 
 impl Operation {
+    pub fn check(&self) -> Result<(), Problem> {
+        match self {
+            Operation::Put { key, value } | Operation::Add { key, amount: value } => {
+                check_size("a row", row_bytes(key, value.text()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn is_write(&self) -> bool {
         matches!(self, Operation::Put { .. } | Operation::Add { .. } | Operation::Delete { .. })
     }

@@ -8,10 +8,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, ProgramHash, TableOperation};
 
-use crate::home::outcome_bytes;
 use crate::ids::{Era, LaunchKey, Name, PlaceId, SessionId};
 use crate::launch::{KnownLaunch, NewLaunch};
-use crate::report::Outcome;
+use crate::report::{Outcome, outcome_bytes};
 use crate::tables::answer_bytes;
 use crate::trace::Trace;
 use crate::view::{InspectQuery, View};

@@ -54,6 +54,16 @@ impl Outcome {
     }
 }
 
+pub(crate) fn outcome_bytes(outcome: &Outcome) -> usize {
+    let result = outcome.result.as_ref().map_or_else(|report| report.size_bytes(), String::len);
+    size_of::<Outcome>()
+        + outcome.id.len()
+        + result
+        + outcome.output.len()
+        + outcome.trace.as_ref().map_or(0, |trace| trace.size_bytes())
+        + outcome.failures.iter().map(Report::size_bytes).sum::<usize>()
+}
+
 impl Report {
     pub(crate) fn new(failure: Failure, place: PlaceId, agent: &Boundary) -> Report {
         Report { agent: agent.agent, failure, place, hops: agent.hops, trail: agent.trail.clone() }

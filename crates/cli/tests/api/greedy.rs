@@ -80,3 +80,11 @@ async fn a_small_request_cannot_ask_for_much_memory() {
     assert_eq!(api.refused("POST", "batches/b/pages", &twice), "400 invalid");
     assert_eq!(api.refused("POST", "sources/a.py", "DATA = b'x' * 40_000_000"), "413 too_large");
 }
+
+#[tokio::test]
+async fn a_row_is_refused_if_its_dump_could_not_be_loaded() {
+    let (cluster, _) = start(1, 1).await;
+    let value = format!("\"{}\"", "\u{85}".repeat(6 << 20));
+    let row = "places/depot-0/tables/inventory/k";
+    assert_eq!(Caller::new(cluster.directory()).refused("PUT", row, &value), "413 too_large");
+}

@@ -21,7 +21,10 @@ use bytes::Bytes;
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
 pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};
-pub use request::{Answer, Ending, Problem, RefusalReason, Request, TableOperation, add_json};
+pub use request::{
+    Answer, Ending, Problem, ROW_BYTES_MAX, RefusalReason, Request, TableOperation, add_json,
+    row_bytes,
+};
 pub use saved::{Encoding, SavedState};
 
 use crate::error::{Result, fault, raise};

@@ -264,11 +264,9 @@ fn table(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 /// Refuses a row that could not be scanned, or dumped and loaded again.
 fn check_row(key: &str, json: &str) -> Result<()> {
-    const BYTES_MAX: usize = 33 << 20;
     /// JSON may be nested 1,000 deep, and a scan adds two levels.
     const NESTING_MAX: usize = 998;
-    // A byte of the key can take six when it is escaped.
-    if 6 * key.len() + json.len() > BYTES_MAX {
+    if super::row_bytes(key, json) > super::ROW_BYTES_MAX {
         return Err(value_error("a row may have 33 MiB at most: split it into several"));
     }
     let (mut depth, mut is_in_string, mut bytes) = (0, false, json.bytes());

@@ -137,6 +137,20 @@ pub enum Ending {
     Parcel(Bytes),
 }
 
+/// A larger row could not be dumped and loaded again.
+pub const ROW_BYTES_MAX: usize = 33 << 20;
+
+/// The most that a row takes in a dump. A byte of the key can take six when it is escaped, and so can
+/// each letter of the value that would steer a terminal.
+pub fn row_bytes(key: &str, json: &str) -> usize {
+    let steers = |letter: &char| matches!(letter, '\u{80}'..='\u{9f}' | '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    let growth = match json.is_ascii() {
+        true => 0,
+        false => json.chars().filter(steers).map(|letter| 6 - letter.len_utf8()).sum(),
+    };
+    6 * key.len() + json.len() + growth
+}
+
 /// The sum of two JSON numbers as Python would add them, for a table's `add`.
 pub fn add_json(left: &str, right: &str) -> Result<String, (Problem, String)> {
     let is_number =

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::ids::Name;
-use crate::report::{Outcome, Report};
+use crate::report::{Outcome, Report, outcome_bytes};
 
 /// A block is full once it reaches this size. Larger blocks compress hardly any better.
 const BLOCK_BYTES_MIN: usize = 64 << 10;
@@ -124,16 +124,6 @@ impl Outcomes {
             *own = other.clone();
         }
     }
-}
-
-pub fn outcome_bytes(outcome: &Outcome) -> usize {
-    let result = outcome.result.as_ref().map_or_else(|report| report.size_bytes(), String::len);
-    size_of::<Outcome>()
-        + outcome.id.len()
-        + result
-        + outcome.output.len()
-        + outcome.trace.as_ref().map_or(0, |trace| trace.size_bytes())
-        + outcome.failures.iter().map(Report::size_bytes).sum::<usize>()
 }
 
 impl Outcome {

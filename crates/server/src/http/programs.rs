@@ -101,7 +101,8 @@ async fn build(
     size_bytes: usize,
     sources: impl FnOnce() -> Result<Sources, Problem> + Send + 'static,
 ) -> Result<Vec<Module>, Problem> {
-    let turn = call.gateway.compiler.clone().acquire_owned().await;
+    let own_turn = call.gateway.uploads.take_turn(&call.caller).await;
+    let turn = (own_turn, call.gateway.compiler.clone().acquire_owned().await);
     let caller = call.caller.clone();
     let built = on_a_thread(move || {
         let _turn = turn;

@@ -177,6 +177,7 @@ async fn perform(
     call.caller.check_table(table)?;
     check_count("operations", operations.len())?;
     check_scans(&operations)?;
+    operations.iter().try_for_each(Operation::check)?;
     let is_lent = once.is_none();
     let once = match once {
         Some(api::Once { session, seal, number }) => {

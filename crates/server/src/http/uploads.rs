@@ -4,9 +4,11 @@
 //! there is a limit on one program, and on what one caller has uploaded lately.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use waypoint_api::{BODY_BYTES_MAX, Code, Problem};
 use waypoint_machine::{Module, ModuleHash};
 
@@ -23,11 +25,22 @@ const MODULE_BYTES_MIN: usize = 64 << 10;
 /// The size of each module, and when it was last uploaded.
 type Recent = HashMap<ModuleHash, (usize, Instant)>;
 
-/// By owner.
+/// Both are by owner.
 #[derive(Default)]
-pub struct Uploads(Mutex<HashMap<Option<String>, Recent>>);
+pub struct Uploads {
+    recent: Mutex<HashMap<Option<String>, Recent>>,
+    turns: Mutex<HashMap<Option<String>, Arc<Semaphore>>>,
+}
 
 impl Uploads {
+    /// Lets one of a caller's programs at a time wait for the compiler, so that callers take turns.
+    pub async fn take_turn(&self, caller: &Caller) -> impl Send + use<> {
+        let owner = caller.owner().map(|owner| owner.name.to_string());
+        let new = || Arc::new(Semaphore::new(1));
+        let turn = self.turns.lock().entry(owner).or_insert_with(new).clone();
+        turn.acquire_owned().await
+    }
+
     pub fn admit(&self, caller: &Caller, modules: &[Module]) -> Result<(), Problem> {
         let bytes: usize = modules.iter().map(|module| module.bytes().len()).sum();
         if bytes > PROGRAM_BYTES_MAX {
@@ -39,7 +52,7 @@ impl Uploads {
         let owner = caller.owner().map(|owner| owner.name.to_string());
         let most =
             if owner.is_some() { OWNERS_RECENT_BYTES_MAX } else { OPERATORS_RECENT_BYTES_MAX };
-        let mut all = self.0.lock();
+        let mut all = self.recent.lock();
         let recent = all.entry(owner).or_default();
         recent.retain(|_, (_, at)| at.elapsed() < RECENT_TIME);
         let is_full = recent.values().map(|(bytes, _)| bytes).sum::<usize>() >= most;
