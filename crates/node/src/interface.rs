@@ -57,6 +57,9 @@ pub enum Output {
         place: PlaceId,
         state: Box<State>,
     },
+    /// A neighbour has seen this node further on than it is, so its machine was restored from a snapshot that
+    /// included its memory. The host must carry out no later output, and start the node again.
+    Restored,
     /// The node has been removed from the cluster, and is to stop for good.
     Removed,
     /// A report for the operator, at most every few seconds, of peers that do not answer by the usual

@@ -138,6 +138,10 @@ pub struct Envelope {
     pub appends_sent: u64,
     /// The highest such count that the sender has seen from the receiver.
     pub appends_seen: u64,
+    /// A count that rises with each batch of writes at the sender, and at each of its starts.
+    pub age: u64,
+    /// The highest such count that the sender has seen from any incarnation of the receiver.
+    pub age_seen: u64,
 }
 
 /// What a node tells its neighbours so that they can balance leadership. See `balance`.

@@ -8,7 +8,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use tokio::sync::{Notify, oneshot, watch};
@@ -179,6 +179,7 @@ impl Driver {
                 self.node.next_deadline().into_iter().chain(self.event_log.next_deadline());
             let deadline = deadlines.min().and_then(|moment| self.clock.instant(moment));
             self.keepalive.end_round();
+            let due = deadline.map(|deadline| deadline.max(Instant::now()));
             std::thread::sleep(self.pace.pause(Instant::now(), deadline));
             self.inbox.take(&mut batch, INPUTS_PER_ADVANCE_MAX, deadline);
             if batch.iter().any(|input| matches!(input, Input::Stop)) {
@@ -187,6 +188,7 @@ impl Driver {
             self.keepalive.begin_round(|| self.node.pings());
             self.pace.begin_round(Instant::now(), self.node.commit_time());
             let now = self.clock.now();
+            self.node.handle_suspended(began, due.map_or(Duration::ZERO, |due| due.elapsed()));
             let mut moment = began.moment;
             for input in batch.drain(..) {
                 // The node's clock must never go back.
@@ -269,6 +271,14 @@ impl Driver {
                 Output::StartFrom(map) => self.start_from(&map),
                 Output::Forked(map) => self.start_afresh(&map),
                 Output::SetAside { place, state } => self.set_aside(place, state),
+                Output::Restored => {
+                    tracing::error!(
+                        event = "restored",
+                        "this machine has been put back to an earlier state while the node was \
+                         running, so the node restarts itself, and catches up from its peers"
+                    );
+                    process::restart([])
+                }
                 Output::Removed => self.removed.notify_one(),
                 Output::OutOfReach { detoured, silent } => {
                     logging::tell_of_reach(self.node.map(), detoured, silent)

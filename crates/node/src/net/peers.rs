@@ -9,6 +9,10 @@
 //! Pings leave at each *tick*. The time by which a tick is late does not count as silence, so a node
 //! that is itself paused does not blame its neighbours. If either of two neighbours is short of CPU
 //! (`health/cpu.rs`), each allows the other a longer silence.
+//!
+//! A machine that is restored from a snapshot of its memory has an old disk, but its node does not start
+//! again. To notice that, each node tells its neighbours its *age*, and they repeat the highest that they
+//! have seen. A node that hears of an age that it has not reached has been put back in time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::{replace, take};
@@ -39,7 +43,12 @@ const PIGGYBACK_FLIGHT_BYTES_MAX: u64 = 512 << 10;
 /// 2 s for which `place add` waits for a place that does not answer.
 const PAUSE_UNNOTICED_MAX: Duration = Duration::from_secs(1);
 
+/// A node that starts makes itself this much older than its neighbours remember it. That covers what an
+/// earlier incarnation did after it was last heard.
+const AGE_GAP: u64 = 1 << 20;
+
 pub struct Peers {
+    age: u64,
     me: NodeId,
     incarnation: Incarnation,
     settings: Settings,
@@ -67,6 +76,9 @@ pub struct Peers {
 
 #[derive(Default)]
 struct Neighbour {
+    age_seen: u64,
+    /// Whether it has ever addressed this incarnation.
+    has_met_us: bool,
     incarnation: Option<Incarnation>,
     /// When its last packet came, while we tell this neighbour that we hear it.
     heard_at: Option<Moment>,
@@ -115,6 +127,7 @@ impl Peers {
         let (neighbours, neighbour_ids, outbox) = Default::default();
         let (next_tick, local) = (now + settings.ping_interval, VecDeque::new());
         Peers {
+            age: 0,
             me,
             incarnation,
             overlay: Overlay::new(me, settings.clone(), map),
@@ -250,9 +263,12 @@ impl Peers {
         let is_new_to_us = has_restarted || neighbour.heard_at.is_none();
         if has_restarted {
             let (incarnation, window) = (Some(envelope.sender), neighbour.window.after_restart());
-            *neighbour = Neighbour { incarnation, window, ..Neighbour::default() };
+            let Neighbour { age_seen, has_met_us, .. } = *neighbour;
+            *neighbour =
+                Neighbour { incarnation, window, age_seen, has_met_us, ..Neighbour::default() };
             self.outbox.drop_raft_messages(from);
         }
+        neighbour.age_seen = neighbour.age_seen.max(envelope.age);
         neighbour.heard_at = Some(now);
         neighbour.slowdown = envelope.slowdown.min(SLOWDOWN_MAX);
         neighbour.load_report = envelope.load_report;
@@ -263,6 +279,7 @@ impl Peers {
         // final.
         neighbour.is_stopping |= envelope.is_stopping;
         let is_for_me = envelope.receiver == Some(self.incarnation);
+        neighbour.has_met_us |= is_for_me;
         // Disks that hang together usually respond again together, and that should cost no election.
         let is_worse_off = envelope.is_disk_hung && !self.is_disk_hung;
         let is_well = is_for_me && envelope.is_hearing && !is_worse_off;
@@ -299,6 +316,20 @@ impl Peers {
             readings.map(|(reading, read_at)| SteadyClock { reading, read_at }.at(now))
         };
         Some([heard().min()?, heard().max()?])
+    }
+
+    pub fn note_batch_of_writes(&mut self) {
+        self.age = self.age.saturating_add(1);
+    }
+
+    /// Returns whether the envelope shows that this node has been put back in time. Until a neighbour has met
+    /// this incarnation, it speaks of an earlier one.
+    pub fn compare_ages(&mut self, from: NodeId, envelope: &Envelope) -> bool {
+        let Some(neighbour) = self.neighbours.get(from) else { return false };
+        if envelope.age_seen > self.age && !neighbour.has_met_us {
+            self.age = envelope.age_seen.saturating_add(AGE_GAP);
+        }
+        envelope.age_seen > self.age
     }
 
     /// Notes an item that came in the sender's own packet, without a path.
@@ -506,6 +537,8 @@ impl Peers {
             load_report: self.load_report,
             appends_sent: if lane == Lane::Normal { neighbour.window.sent } else { 0 },
             appends_seen: neighbour.window.seen,
+            age: self.age,
+            age_seen: neighbour.age_seen,
         });
         Packet {
             envelope,

@@ -4,6 +4,8 @@
 //! replicas of. It therefore stores the watermark that showed the loss, until its map has been confirmed.
 //! By then each of its replicas has stored what it lacks.
 
+use std::time::Duration;
+
 use waypoint_map::{ClusterMap, NodeId};
 use waypoint_place::PlaceId;
 
@@ -11,7 +13,12 @@ use super::Node;
 use crate::disk::{BlobKey, GroupId, Stored, Write};
 use crate::provenance::Halt;
 use crate::watermark::Watermark;
+use crate::now::Now;
+use crate::replica::Input;
 use crate::writer::Writer;
+
+/// By this time the node's peers have excluded it, so it needs both of them to take part again in any case.
+const SUSPENSION_MIN: Duration = Duration::from_secs(5);
 
 /// Returns the watermark that shows a loss, whether it was found at this start or at an earlier one.
 pub(super) fn find(stored: &Stored, writer: &mut Writer) -> Option<Watermark> {
@@ -42,6 +49,17 @@ pub(super) fn has_forked(
 }
 
 impl Node {
+    /// Reports that the process did not run for this long, before any input that came meanwhile. It may have
+    /// been restored from a snapshot that no neighbour within reach can tell it of, so its replicas recover.
+    pub fn handle_suspended(&mut self, now: Now, length: Duration) {
+        if length >= SUSPENSION_MIN {
+            self.note_input(now);
+            for id in self.scheduler.ids().collect::<Vec<_>>() {
+                self.scheduler.post(id, Input::Suspended);
+            }
+        }
+    }
+
     /// Call this once the node has opened a replica of every group that it may have lost.
     pub(super) fn forget_loss(&mut self) {
         if self.loss.take().is_some() {

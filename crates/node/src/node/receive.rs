@@ -5,7 +5,7 @@ use waypoint_place::PlaceId;
 
 use super::Node;
 use crate::disk::{GroupId, Room};
-use crate::interface::Response;
+use crate::interface::{Output, Response};
 use crate::net::News;
 use crate::now::Now;
 use crate::packet::{Item, Packet};
@@ -19,6 +19,9 @@ impl Node {
         }
         if self.topology.map.node(from).is_none() {
             return self.handle_introduction(packet);
+        }
+        if packet.envelope.is_some_and(|envelope| self.peers.compare_ages(from, &envelope)) {
+            return self.outputs.push(Output::Restored);
         }
         if self.room == Room::Full {
             return;

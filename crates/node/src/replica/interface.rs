@@ -82,6 +82,8 @@ pub enum Input {
     Encoded(Purpose, Snapshot),
     Decoded(Origin, Option<Box<Decoded>>),
 
+    /// See [`Node::handle_suspended`](crate::Node::handle_suspended).
+    Suspended,
     PeerRestarted(NodeId),
     PeerRevived(NodeId),
     /// Messages to these places may have been lost.

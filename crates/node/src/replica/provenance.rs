@@ -21,11 +21,14 @@ impl Replica {
         is_first_run: bool,
     ) {
         let (configuration, removed) = (&self.slots.configuration, &view.topology.removed);
+        // A pair gives a dead node's slot away without barriers, as any group does a removed node's.
+        let takes_a_lost_slot = configuration.lacks_a_removed_disk(view.me, removed)
+            || (configuration.replicas.len() == 2 && configuration.pending().is_none());
         let is_blank = *stored == StoredGroup::default();
         let lost = match configuration.newcomer() == Some(view.me) && is_blank {
             _ if is_first_run => None,
-            true if configuration.lacks_a_removed_disk(view.me, removed) => Some(ANY_POSITION),
-            true => lost.filter(|it| *it != ANY_POSITION).or(Some(Position::default())),
+            true if takes_a_lost_slot => Some(ANY_POSITION),
+            true => lost.or(Some(Position::default())),
             false => lost,
         };
         let mut provenance = stored.provenance;
@@ -99,6 +102,14 @@ impl Replica {
                 self.raft.step_down();
                 self.begin_recovery(view);
             }
+        }
+    }
+
+    /// The node has been suspended for long, perhaps as a snapshot, so the disk may be old.
+    pub(super) fn handle_suspended(&mut self, view: &View) {
+        if !self.slots.recovery_peers.is_empty() {
+            self.raft.step_down();
+            self.begin_recovery(view);
         }
     }
 

@@ -42,6 +42,7 @@ impl Replica {
             Input::OtherHistory { from, history, .. } => {
                 self.handle_other_history(view, from, history)
             }
+            Input::Suspended => self.handle_suspended(view),
             Input::AcceptLoss => self.accept_loss(view),
             Input::Message { from, term, message } => {
                 self.handle_message(view, from, term, message)

@@ -46,7 +46,9 @@ impl World {
             return Ok(());
         }
         let (mut outputs, wait) = self.run_node(id)?;
-        if let Some(last) = outputs.iter().position(|it| matches!(it, Output::Forked(_))) {
+        if let Some(last) =
+            outputs.iter().position(|it| matches!(it, Output::Forked(_) | Output::Restored))
+        {
             outputs.truncate(last + 1);
         }
         let is_removed = outputs.iter().any(|output| matches!(output, Output::Removed));
@@ -67,6 +69,7 @@ impl World {
         let process = host.process.as_mut().expect("only a running node has turns");
         let (node, now) = (&mut process.node, host.clock.read(self.event_queue.now));
         let had_inputs = !process.inbox.is_empty();
+        node.handle_suspended(now, std::mem::take(&mut process.paused_for));
         for input in process.inbox.drain(..) {
             match input {
                 Input::Packet(from, bytes) => {
@@ -131,6 +134,12 @@ impl World {
                 self.stop(node, Stop::Killed)?;
                 (self.host(node).first_map, self.host(node).disk.durable) =
                     (Some(map), Stored::default());
+                self.start(node)?;
+            }
+            // A late packet from an earlier incarnation can cause this too.
+            Output::Restored => {
+                self.log.count("node: took itself to be restored", 1);
+                self.stop(node, Stop::Killed)?;
                 self.start(node)?;
             }
             Output::Removed => self.check_is_removed(node)?,
