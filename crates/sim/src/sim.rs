@@ -113,12 +113,31 @@ impl Sim {
         self.scenario.map.standing(place).is_none()
     }
 
-    /// While slots move, any two disks may come to share a place, so only one may be bad at a time.
+    /// Whether any nodes' disks may be given up, because no disk is bad and no group is still growing.
     pub fn may_lose_a_disk(&self) -> bool {
+        self.has_three_copies() && self.world().hosts.iter().all(|host| !host.disk.is_bad)
+    }
+
+    /// Whether this node's disk would be the only bad one of each of its groups. An old disk can bring back
+    /// any replica that its node has had, so the groups of earlier maps count too.
+    pub fn may_spoil_disk(&self, node: NodeId) -> bool {
+        let has_three_copies = self.has_three_copies();
+        let world = self.world();
+        let is_bad = |it: &NodeId| world.hosts[it.0 as usize].disk.is_bad;
+        let maps = world.maps.values().chain([&self.scenario.map]);
+        let mut neighbours = maps.flat_map(|map| map.neighbours_of(node));
+        // Two nodes are given up together only so that the metadata group is founded again.
+        let given_up = world.hosts.iter().filter(|host| host.is_written_off && host.disk.is_bad);
+        has_three_copies
+            && !is_bad(&node)
+            && !neighbours.any(|it| is_bad(&it))
+            && given_up.count() < 2
+    }
+
+    fn has_three_copies(&self) -> bool {
         let map = self.map();
         map.groups().all(|place| map.replicas(place).len() == 3)
             && map.arrivals().all(|(_, arrival)| arrival.from.is_some())
-            && self.world().hosts.iter().all(|host| !host.disk.is_bad)
     }
 
     /// The initial places that last to the end of the run.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use waypoint_node::{Room, Stored};
 
-use super::Strike;
+use super::{Strike, restart};
 use crate::check::{Checked, failover};
 use crate::world::Stop;
 
@@ -115,15 +115,29 @@ async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
     sim.world().host(victim).disk.durable = contents;
     sim.world().host(victim).disk.is_bad = true;
     sim.tell(format_args!("{victim} stops, and its disk is replaced"));
+    if sim.scenario.moves_replicas()
+        && sim.world().hosts.iter().filter(|it| it.disk.is_bad).count() > 1
+    {
+        sim.reach("disk: bad beside another while replicas may move");
+    }
     strike.last().await;
     sim.tell(format_args!("{victim} starts"));
-    sim.world().start(victim)
+    sim.world().start(victim)?;
+    while strike.random.percent(40) {
+        sim.sleep(strike.random.millis(1..=200) / sim.scenario.haste).await;
+        if !sim.is_stormy() || !sim.world().host(victim).disk.is_bad {
+            break;
+        }
+        sim.reach("disk: a bad one restarted before it had caught up");
+        restart(sim, victim, Stop::PowerLost, Duration::ZERO).await?;
+    }
+    Ok(())
 }
 
 /// Of a place's three disks, only one at a time may be bad.
 fn is_within_the_fault_model(strike: &Strike<'_>) -> bool {
     if strike.sim.scenario.moves_replicas() {
-        return strike.sim.may_lose_a_disk();
+        return strike.sim.may_spoil_disk(strike.victim);
     }
     let map = &strike.sim.scenario.map;
     map.groups_at(strike.victim).all(|place| {

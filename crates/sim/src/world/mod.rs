@@ -43,7 +43,7 @@ pub struct World {
     pub is_observed: bool,
     pub newest_map: Arc<ClusterMap>,
     /// By version.
-    maps: BTreeMap<u64, Arc<ClusterMap>>,
+    pub maps: BTreeMap<u64, Arc<ClusterMap>>,
     settings: Settings,
     pace: Pace,
     random: Random,
