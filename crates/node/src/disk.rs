@@ -1,5 +1,7 @@
 //! What a node asks its disk to keep, and what it expects to find there when it starts.
 
+mod watermark;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -8,9 +10,9 @@ use waypoint_machine::{ModuleHash, ProgramHash};
 use waypoint_map::{ClusterMap, NodeId, Position};
 use waypoint_place::{Place, PlaceId};
 
+pub use self::watermark::Watermark;
 use crate::exclusion::Promises;
 use crate::provenance::Provenance;
-use crate::watermark::Watermark;
 
 /// Identifies a Raft group. A place's group has the same number as the place.
 #[derive(

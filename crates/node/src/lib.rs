@@ -40,6 +40,7 @@ mod disk;
 mod encoded;
 pub mod exclusion;
 mod freshness;
+pub mod halt;
 mod health;
 mod interface;
 mod job;
@@ -61,15 +62,16 @@ mod scheduler;
 mod settings;
 mod timers;
 mod topology;
-mod watermark;
 mod writer;
 
 pub use account::DiskSpace;
 pub use condense::Condenser;
+pub use disk::Watermark;
 pub use disk::{
     BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
 };
 pub use encoded::Encoded;
+pub use halt::Halt;
 pub use interface::{Output, Request, Response, StartError};
 pub use job::{Job, JobDone};
 pub use metrics::{
@@ -79,11 +81,9 @@ pub use metrics::{
 pub use node::Node;
 pub use now::Now;
 pub use packet::{Incarnation, Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
-pub use provenance::Halt;
 pub use request_id::RequestId;
 pub use scheduler::ReplicaBatch;
 pub use settings::Settings;
-pub use watermark::Watermark;
 pub use waypoint_map::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
 pub use waypoint_map::{
     Arrival, ClusterMap, Edit, EditError, Handover, LossRecovery, METADATA_GROUP, Membership,

@@ -4,20 +4,16 @@
 //! on from a log that lacks committed entries, or from nothing. So each answer also carries two facts:
 //!
 //! - Whether the replica is known to have **lost** entries. Its node can tell from its watermark
-//!   (`watermark.rs`), and the replica stores the fact until it has caught up. A replica with no entries has
+//!   (`disk/watermark.rs`), and the replica stores the fact until it has caught up. A replica with no entries has
 //!   lost some too, if any peer knows that every replica once had one.
 //! - The **history** of its log: a random id that the group's first leader chose. Terms and indexes mean
 //!   nothing across histories, so Raft would mix two of them up.
 //!
-//! A replica that finds a quorum of disks lost, or two histories, changes nothing and asks again. The halt
+//! A replica that finds a quorum of disks lost, or two histories, changes nothing and asks again (`halt.rs`). The halt
 //! ends when the right disks are back, or when the operator accepts the loss.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use serde::{Deserialize, Serialize};
-use waypoint_map::{Configuration, NodeId, Position};
-
-use crate::recovery::Answer;
+use waypoint_map::Position;
 
 /// A log that was lost may have reached any position, unless a watermark says where it ended.
 pub const ANY_POSITION: Position = Position { term: u64::MAX, index: u64::MAX };
@@ -49,16 +45,6 @@ pub enum Reach {
     HeldByAll,
 }
 
-/// Why a group cannot go on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Halt {
-    /// A quorum of its disks have lost entries, and the best copy that is left may lack some.
-    MayBeBehind,
-    /// A quorum of its disks have lost entries, and no replica has any.
-    NoCopy,
-    TwoHistories,
-}
-
 impl History {
     pub fn conflicts_with(self, other: History) -> bool {
         self.id != other.id && self.reach.min(other.reach) >= Reach::Committed
@@ -73,33 +59,4 @@ impl History {
             *self = leaders;
         }
     }
-}
-
-impl Answer {
-    /// How far the replica's log may have reached before it lost entries, given all the answers.
-    pub fn lost(&self, answers: &BTreeMap<NodeId, Answer>) -> Option<Position> {
-        let had_entries =
-            answers.values().any(|it| it.provenance.history.reach == Reach::HeldByAll);
-        self.provenance.lost.or((had_entries && self.position.index == 0).then_some(ANY_POSITION))
-    }
-}
-
-/// Examines the answers of a recovering replica's peers, together with its own.
-pub fn find_halt(
-    configuration: &Configuration,
-    removed: &BTreeSet<NodeId>,
-    answers: &BTreeMap<NodeId, Answer>,
-) -> Option<Halt> {
-    let histories = || answers.values().map(|answer| answer.provenance.history);
-    if histories().any(|one| histories().any(|other| one.conflicts_with(other))) {
-        return Some(Halt::TwoHistories);
-    }
-    // As in an election, a log that is no further than another has no committed entry that the other lacks.
-    let best = answers.values().map(|answer| answer.position).max().unwrap_or_default();
-    let is_gone = |node: NodeId| {
-        removed.contains(&node)
-            || answers.get(&node).is_some_and(|it| it.lost(answers) > Some(best))
-    };
-    let halt = if best.index == 0 { Halt::NoCopy } else { Halt::MayBeBehind };
-    configuration.has_lost_a_quorum(is_gone).then_some(halt)
 }

@@ -3,7 +3,8 @@
 
 use waypoint_map::{Configuration, NodeId};
 use waypoint_node::exclusion::{Exclusion, Pact, Pledge, Promises, Stance};
-use waypoint_node::provenance::{ANY_POSITION, Provenance, find_halt};
+use waypoint_node::halt::find_halt;
+use waypoint_node::provenance::{ANY_POSITION, Provenance};
 use waypoint_node::recovery::{Answer, Position, Recovery};
 
 use super::{Flaw, NODES_MAX};

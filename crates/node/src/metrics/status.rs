@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_map::{Incarnation, NodeId};
 use waypoint_place::{PlaceId, Summary};
 
-use crate::provenance::Halt;
+use crate::halt::Halt;
 
 /// One node's report on itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! What a node does on finding that its disk has lost data. See also `watermark.rs` and `provenance.rs`.
+//! What a node does on finding that its disk has lost data. See also `disk/watermark.rs` and `provenance.rs`.
 //!
 //! The node's map may be as old as its disk, so it may learn only later of some groups that it had
 //! replicas of. It therefore stores the watermark that showed the loss, until its map has been confirmed.
@@ -10,9 +10,8 @@ use waypoint_map::{ClusterMap, NodeId};
 use waypoint_place::PlaceId;
 
 use super::Node;
-use crate::disk::{BlobKey, GroupId, Stored, Write};
-use crate::provenance::Halt;
-use crate::watermark::Watermark;
+use crate::disk::{BlobKey, GroupId, Stored, Watermark, Write};
+use crate::halt::Halt;
 use crate::now::Now;
 use crate::replica::Input;
 use crate::writer::Writer;

@@ -39,7 +39,7 @@ use crate::account::DiskSpace;
 use crate::balance::Balancer;
 use crate::code::Code;
 use crate::coordinator::Coordinator;
-use crate::disk::{BlobKey, GroupId, Room, Stored, WriteNumber};
+use crate::disk::{BlobKey, GroupId, Room, Stored, Watermark, WriteNumber};
 use crate::freshness::Freshness;
 use crate::health::Health;
 use crate::interface::{Output, Request, Response, StartError};
@@ -57,7 +57,6 @@ use crate::requests::{RequestBody, Requests, Target};
 use crate::scheduler::Scheduler;
 use crate::settings::Settings;
 use crate::topology::Topology;
-use crate::watermark::Watermark;
 use crate::writer::{Held, Writer};
 
 pub struct Node {

@@ -55,10 +55,11 @@ pub use self::view::{Pressure, View};
 use crate::balance::{self, Lead};
 use crate::disk::{Entry, GroupId, Room, StoredGroup, Write};
 use crate::exclusion::Exclusion;
+use crate::halt::Halt;
 use crate::job::Decoded;
 use crate::metrics::{LedPlace, PlaceMetrics};
 use crate::packet::Item;
-use crate::provenance::{Halt, History};
+use crate::provenance::History;
 use crate::random::Random;
 use crate::recovery::Recovery;
 

@@ -7,8 +7,9 @@ use super::Replica;
 use super::interface::Output;
 use super::view::View;
 use crate::disk::{StoredGroup, Write};
+use crate::halt::{Halt, find_halt};
 use crate::packet::{Item, RaftMessage};
-use crate::provenance::{ANY_POSITION, Halt, History, Provenance, Reach, find_halt};
+use crate::provenance::{ANY_POSITION, History, Provenance, Reach};
 use crate::recovery::{Answer, Recovery};
 
 impl Replica {

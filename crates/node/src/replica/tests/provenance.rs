@@ -1,7 +1,8 @@
 use waypoint_map::Position;
 
 use super::group::{Group, PLACE};
-use crate::provenance::{ANY_POSITION, Halt};
+use crate::halt::Halt;
+use crate::provenance::ANY_POSITION;
 use crate::replica::Input;
 
 /// Every replica holds the entries up to 1.2.

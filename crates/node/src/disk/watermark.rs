@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use waypoint_map::{ClusterMap, Position};
 
-use crate::disk::{BlobKey, GroupId, Stored, StoredGroup, Write};
+use super::{BlobKey, GroupId, Stored, StoredGroup, Write};
 use crate::provenance::ANY_POSITION;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,48 @@
+//! Decides from the answers to a recovery whether the group must halt. `provenance.rs` explains why.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use waypoint_map::{Configuration, NodeId, Position};
+
+use crate::provenance::{ANY_POSITION, Reach};
+use crate::recovery::Answer;
+
+/// Why a group cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Halt {
+    /// A quorum of its disks have lost entries, and the best copy that is left may lack some.
+    MayBeBehind,
+    /// A quorum of its disks have lost entries, and no replica has any.
+    NoCopy,
+    TwoHistories,
+}
+
+impl Answer {
+    /// How far the replica's log may have reached before it lost entries, given all the answers.
+    pub fn lost(&self, answers: &BTreeMap<NodeId, Answer>) -> Option<Position> {
+        let had_entries =
+            answers.values().any(|it| it.provenance.history.reach == Reach::HeldByAll);
+        self.provenance.lost.or((had_entries && self.position.index == 0).then_some(ANY_POSITION))
+    }
+}
+
+/// Examines the answers of a recovering replica's peers, together with its own.
+pub fn find_halt(
+    configuration: &Configuration,
+    removed: &BTreeSet<NodeId>,
+    answers: &BTreeMap<NodeId, Answer>,
+) -> Option<Halt> {
+    let histories = || answers.values().map(|answer| answer.provenance.history);
+    if histories().any(|one| histories().any(|other| one.conflicts_with(other))) {
+        return Some(Halt::TwoHistories);
+    }
+    // As in an election, a log that is no further than another has no committed entry that the other lacks.
+    let best = answers.values().map(|answer| answer.position).max().unwrap_or_default();
+    let is_gone = |node: NodeId| {
+        removed.contains(&node)
+            || answers.get(&node).is_some_and(|it| it.lost(answers) > Some(best))
+    };
+    let halt = if best.index == 0 { Halt::NoCopy } else { Halt::MayBeBehind };
+    configuration.has_lost_a_quorum(is_gone).then_some(halt)
+}
