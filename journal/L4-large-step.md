@@ -5,7 +5,7 @@
 **Cause.** The node's thread applies a record in one piece, and sent no pings meanwhile. Running the replica on another thread would not
 help, because the node's thread locks it in each round of balancing.
 
-**Fix.** For a minute after a node has finished a step with many writes, or has received a large body, another thread pings its neighbours
+**Fix.** For a minute after a node has finished a very large step, or has received a large body, another thread pings its neighbours
 whenever a round lasts long.
 
 **Test.** `pings_go_on_during_a_long_round_only_when_a_large_record_is_expected`, in `crates/server/src/keepalive.rs`, and the case

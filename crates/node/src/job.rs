@@ -106,9 +106,9 @@ impl Job {
 }
 
 impl JobDone {
-    /// How many rows the node will have to write at once, if this is a step.
-    pub fn rows_written(&self) -> usize {
-        if let Done::Stepped(_, stepped) = &self.0 { stepped.rows_written() } else { 0 }
+    /// See [`Stepped::is_large`].
+    pub fn is_large_step(&self) -> bool {
+        matches!(&self.0, Done::Stepped(_, stepped) if stepped.is_large())
     }
 }
 

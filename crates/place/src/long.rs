@@ -19,6 +19,9 @@ use crate::view::View;
 /// The answer to a scan from another place is stored in a record, and travels as one letter.
 const REMOTE_SCAN_BYTES_MAX: usize = 64 << 20;
 
+const LARGE_STEP_ITEMS_MIN: usize = 20_000;
+const LARGE_STEP_BYTES_MIN: usize = 16 << 20;
+
 /// A piece of long work. The host calls [`Step::run`] on a worker thread.
 pub struct Step {
     /// Tells one leader's steps from those of an earlier one on the same node.
@@ -68,9 +71,16 @@ pub struct RemoteScan {
 }
 
 impl Stepped {
-    pub fn rows_written(&self) -> usize {
-        let Done::Agent(stepped) = &self.done else { return 0 };
-        stepped.result.as_ref().map_or(0, |(effects, _)| effects.writes.len())
+    /// Whether recording it may take a good part of a second, or more.
+    pub fn is_large(&self) -> bool {
+        let Done::Agent(stepped) = &self.done else { return false };
+        let Some((effects, _)) = &stepped.result else { return false };
+        let values = effects.writes.iter().filter_map(|write| write.value.as_deref());
+        let posts = effects.posts.iter().map(|post| post.size_bytes());
+        let residents = effects.spawned.iter().chain([&effects.resident]).map(|it| it.size_bytes());
+        effects.writes.len() + effects.posts.len() >= LARGE_STEP_ITEMS_MIN
+            || values.map(str::len).chain(posts).chain(residents).sum::<usize>()
+                >= LARGE_STEP_BYTES_MIN
     }
 }
 

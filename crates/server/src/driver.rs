@@ -222,7 +222,7 @@ impl Driver {
             Input::Synced(number) => self.node.handle_synced(now, number),
             Input::BatchDone(batch) => self.node.handle_batch_done(now, batch),
             Input::JobDone(done) => {
-                if done.rows_written() >= keepalive::ROWS_MIN {
+                if done.is_large_step() {
                     self.keepalive.expect_large_record(self.node.pings());
                 }
                 self.node.handle_job_done(now, done);
@@ -245,7 +245,12 @@ impl Driver {
     }
 
     fn handle_packet(&mut self, now: Now, from: NodeId, packet: Encoded) {
-        if packet.bodies.iter().any(|body| body.len() >= keepalive::PACKET_BYTES_MIN) {
+        if packet
+            .bodies
+            .iter()
+            .chain([&packet.head])
+            .any(|part| part.len() >= keepalive::PACKET_BYTES_MIN)
+        {
             self.keepalive.expect_large_record(self.node.pings());
         }
         match packet.decode() {

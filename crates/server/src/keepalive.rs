@@ -14,8 +14,7 @@ use waypoint_node::NodeId;
 
 use crate::pool::Pool;
 
-/// A step that writes this many rows, or a packet of this size, may hold up the node's thread.
-pub const ROWS_MIN: usize = 20_000;
+/// A packet of this size may hold up the node's thread.
 pub const PACKET_BYTES_MIN: usize = 1 << 20;
 /// Long enough to record, replicate and apply the largest step.
 const WATCH_TIME: Duration = Duration::from_secs(60);

@@ -6,6 +6,7 @@
 //! building. Each such value is listed once, under a name in parentheses that says where it was.
 
 use std::collections::VecDeque;
+use std::fmt;
 
 use foldhash::HashSet;
 
@@ -15,17 +16,23 @@ use crate::machine::Machine;
 use crate::program::{Routine, RoutineId};
 use crate::value::Value;
 
+/// Names take far more room than values do, so any further values are listed without them.
+const NAMES_MAX: usize = 20_000;
+
 pub struct Search<'a> {
     machine: &'a Machine,
-    /// The objects that have been reached, and the other values that are listed.
+    /// The objects that have been reached, and the other values that variables show.
     seen: HashSet<Value>,
     /// Values that no text shows so far, each with its frame and its name.
     unshown: VecDeque<(usize, String, Value)>,
+    unnamed: Vec<Value>,
+    names_made: usize,
 }
 
 impl<'a> Search<'a> {
     pub fn new(machine: &'a Machine) -> Search<'a> {
-        Search { machine, seen: HashSet::default(), unshown: VecDeque::new() }
+        let (seen, unshown, unnamed) = Default::default();
+        Search { machine, seen, unshown, unnamed, names_made: 0 }
     }
 
     /// Notes that a frame shows this value, and so all that its `repr` shows.
@@ -38,24 +45,46 @@ impl<'a> Search<'a> {
     }
 
     /// Notes that a frame holds this value, which is listed unless something else shows it.
-    pub fn note_held(&mut self, frame: usize, name: String, value: Value) {
-        self.unshown.push_back((frame, name, value));
+    fn note_held(&mut self, frame: usize, name: fmt::Arguments<'_>, slot: Value) {
+        let Some(value) = self.machine.variable_in(slot) else { return };
+        let is_skipped = match value.as_object() {
+            Some(id) => id.region() == Region::Frozen || self.seen.contains(&value),
+            None => !self.is_data(value),
+        };
+        if is_skipped {
+            return;
+        }
+        if self.names_made == NAMES_MAX {
+            return self.unnamed.push(value);
+        }
+        self.names_made += 1;
+        self.unshown.push_back((frame, format!("({name})"), value));
     }
 
-    /// The next value to list, with its frame and its name. Call it once all variables are noted.
-    pub fn next_to_list(&mut self) -> Option<(usize, String, Value)> {
+    /// The next value to list, with its frame and name if it has any. Call it once all else is noted.
+    pub fn next_to_list(&mut self) -> Option<(Option<(usize, String)>, Value)> {
         loop {
-            let (frame, name, value) = self.unshown.pop_front()?;
-            let Some(value) = self.machine.variable_in(value) else { continue };
-            let is_code = value.as_object().is_some_and(|id| id.region() == Region::Frozen);
-            if is_code || self.seen.contains(&value) {
-                continue;
+            let (place, value) = match self.unshown.pop_front() {
+                Some((frame, name, value)) => (Some((frame, name)), value),
+                None => (None, self.unnamed.pop()?),
+            };
+            if value.as_object().is_none() {
+                return Some((place, value));
             }
-            self.note_shown(frame, value);
-            if self.is_data(value) {
-                return Some((frame, name, value));
+            if !self.seen.contains(&value) {
+                self.note_shown(place.as_ref().map_or(0, |(frame, _)| *frame), value);
+                if self.is_data(value) {
+                    return Some((place, value));
+                }
             }
         }
+    }
+
+    /// Notes the slots of a frame as held. Call it once all variables are noted as shown, since a
+    /// frame's operands and the library's arguments are mostly copies of those.
+    pub fn note_frame(&mut self, frame: usize, routine: RoutineId, slots: &[Value]) {
+        let is_new = |slot: &Value| if self.seen.contains(slot) { Value::NONE } else { *slot };
+        self.note_slots(frame, routine, 0, &slots.iter().map(is_new).collect::<Vec<_>>());
     }
 
     /// Whether its text says anything about the agent's data.
@@ -102,8 +131,8 @@ impl<'a> Search<'a> {
             }
             Object::Exception(exception) => {
                 shown(exception.arguments);
-                self.note_held(frame, "cause".to_owned(), exception.cause);
-                self.note_held(frame, "context".to_owned(), exception.context);
+                self.note_held(frame, format_args!("cause"), exception.cause);
+                self.note_held(frame, format_args!("context"), exception.context);
             }
             Object::Class(class) => {
                 shown(class.base);
@@ -121,12 +150,13 @@ impl<'a> Search<'a> {
                 attributes.into_iter().for_each(|it| self.note_attributes(frame, &inside(), it));
             }
             Object::Generator(it) => self.note_slots(frame, it.routine, 0, &it.slots),
-            _ => object.for_each_value(|part| self.note_held(frame, inside(), part)),
+            _ => object
+                .for_each_value(|part| self.note_held(frame, format_args!("{}", inside()), part)),
         }
     }
 
     /// Notes the slots of a routine, from the one at position `first` on, as held.
-    pub fn note_slots(&mut self, frame: usize, routine: RoutineId, first: usize, slots: &[Value]) {
+    fn note_slots(&mut self, frame: usize, routine: RoutineId, first: usize, slots: &[Value]) {
         let Routine { code, constants, .. } = self.machine.heap.program().routine(routine);
         let function = cut(&code.name, VARIABLE_BYTES_MAX);
         for (index, slot) in (first..).zip(slots) {
@@ -136,7 +166,7 @@ impl<'a> Search<'a> {
                 continue;
             }
             let name = name.map_or("value", |name| cut(name, VARIABLE_BYTES_MAX));
-            self.note_held(frame, format!("{name} in {function}"), *slot);
+            self.note_held(frame, format_args!("{name} in {function}"), *slot);
         }
     }
 
@@ -145,7 +175,7 @@ impl<'a> Search<'a> {
             let name = cut(self.machine.heap.str(&name).unwrap_or("value"), VARIABLE_BYTES_MAX);
             let is_label = name.starts_with("__") && self.machine.heap.str(&value).is_ok();
             if !is_label {
-                self.note_held(frame, format!("{name} {inside}"), value);
+                self.note_held(frame, format_args!("{name} {inside}"), value);
             }
         }
     }

@@ -125,7 +125,7 @@ impl SavedState {
         program: Arc<Program>,
         expanded_bytes_max: usize,
     ) -> std::result::Result<Vec<FrameReport>, ImageError> {
-        let (machine, flat) = match self.encoding {
+        let (mut machine, flat) = match self.encoding {
             Encoding::Arguments | Encoding::Result => return Ok(vec![self.text_frame()]),
             Encoding::Parcel => {
                 let mut machine = Machine::new(program, UNLIMITED);
@@ -135,14 +135,16 @@ impl SavedState {
                     FrameReport { variables: Vec::new(), ..FrameReport::of_result(String::new()) };
                 listing.frames.push((frame, Vec::new()));
                 listing.show("result", value);
-                return Ok(listing.describe(expanded_bytes_max)?);
+                let listed = listing.finish();
+                return Ok(machine.describe_listed(listed, expanded_bytes_max)?);
             }
             Encoding::Task => {
-                let (machine, parts) = self.unpack_task(program)?;
+                let (mut machine, parts) = self.unpack_task(program)?;
                 let mut listing = Listing::new(&machine);
                 listing.frames.push((FrameReport::of_task(Vec::new()), Vec::new()));
                 TASK_PARTS.iter().zip(parts).for_each(|(name, part)| listing.show(name, part));
-                return Ok(listing.describe(expanded_bytes_max)?);
+                let listed = listing.finish();
+                return Ok(machine.describe_listed(listed, expanded_bytes_max)?);
             }
             Encoding::Image | Encoding::Machine => {
                 let machine = Machine::restore(program, self.bytes.clone(), UNLIMITED)?;
@@ -159,7 +161,8 @@ impl SavedState {
         };
         let mut listing = Listing::new(&machine);
         listing.add_flat_frames(&flat)?;
-        Ok(listing.describe(expanded_bytes_max)?)
+        let listed = listing.finish();
+        Ok(machine.describe_listed(listed, expanded_bytes_max)?)
     }
 }
 
@@ -282,6 +285,7 @@ impl<'a> Listing<'a> {
         let malformed = || fault("the saved frames are not those of this program");
         let number = |value: &Value| value.as_int().and_then(|it| u32::try_from(it).ok());
         let (machine, first, mut outermost) = (self.machine, self.frames.len(), None);
+        let mut all_slots = Vec::new();
         while let [routine, pc, count, rest @ ..] = flat {
             let [Some(routine), Some(pc), Some(count)] = [routine, pc, count].map(number) else {
                 return Err(malformed());
@@ -298,7 +302,10 @@ impl<'a> Listing<'a> {
                 named.filter(|(_, it)| **it != ABSENT).for_each(|(name, it)| self.show(name, *it));
             }
             let owner = self.frames.len().saturating_sub(1).max(first);
-            self.search.note_slots(owner, position.routine, 0, slots);
+            all_slots.push((owner, position.routine, slots));
+        }
+        for (owner, routine, slots) in all_slots {
+            self.search.note_frame(owner, routine, slots);
         }
         if let Some(position) = outermost.filter(|_| self.frames.len() == first) {
             self.frames.push((machine.report_frame(position, &[], &mut 0), Vec::new()));
@@ -306,15 +313,37 @@ impl<'a> Listing<'a> {
         Ok(())
     }
 
-    /// Adds what no variable shows, and writes out every value. The names in one frame all differ.
-    fn describe(mut self, expanded_bytes_max: usize) -> Result<Vec<FrameReport>> {
-        while let Some((frame, name, value)) = self.search.next_to_list() {
-            self.add_variable(frame, format!("({name})"), value);
+    /// Adds what no variable shows.
+    fn finish(mut self) -> Listed {
+        let mut unnamed = Vec::new();
+        while let Some((place, value)) = self.search.next_to_list() {
+            match place {
+                Some((frame, name)) => self.add_variable(frame, name, value),
+                None => unnamed.push(value),
+            }
         }
-        let Listing { machine, frames, search } = self;
-        drop(search);
+        Listed { frames: self.frames, unnamed }
+    }
+}
+
+struct Listed {
+    frames: Vec<(FrameReport, Vec<Value>)>,
+    unnamed: Vec<Value>,
+}
+
+impl Machine {
+    /// Writes out every value. The names in one frame all differ.
+    fn describe_listed(
+        &mut self,
+        Listed { mut frames, unnamed }: Listed,
+        expanded_bytes_max: usize,
+    ) -> Result<Vec<FrameReport>> {
+        if let Some((frame, values)) = frames.last_mut().filter(|_| !unnamed.is_empty()) {
+            frame.variables.push(("(other values)".to_owned(), String::new()));
+            values.push(self.heap.new_list(unnamed)?);
+        }
         let values: Vec<Value> = frames.iter().flat_map(|(_, values)| values).copied().collect();
-        let mut texts = text::describe_whole(machine, &values, expanded_bytes_max)?.into_iter();
+        let mut texts = text::describe_whole(self, &values, expanded_bytes_max)?.into_iter();
         let mut frames: Vec<FrameReport> = frames.into_iter().map(|(frame, _)| frame).collect();
         for frame in &mut frames {
             let mut counts = HashMap::<String, usize>::default();

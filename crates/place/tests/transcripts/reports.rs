@@ -556,3 +556,21 @@ def main(order):
         assert_eq!(failures(&world.finish())[0], "BudgetExceeded", "{setup}");
     }
 }
+
+#[test]
+fn very_many_closures_keep_their_values_but_not_all_their_names() {
+    let source = "
+def keeper(count):
+    return lambda: count
+def main(order):
+    same = 0
+    kept = [keeper(n) for n in range(50_000)]
+    raise ValueError
+";
+    let mut world = launched(Limits::default(), source);
+    world.finish();
+    let frames = whole_frames(&mut world, None);
+    let held = frames[0].variables.iter().filter(|(name, _)| name.starts_with("(count in"));
+    let others = variable(&frames, "(other values)").split(", ").count();
+    assert_eq!((held.count(), others), (20_000, 30_000));
+}
