@@ -29,9 +29,9 @@ pub const MODULE: ScopeId = ScopeId(0);
 /// The variable through which methods find the class that they were written in.
 pub const CLASS_CELL: &str = "__class__";
 
-/// The two parameters of code for `eval` or `exec`.
-pub const GLOBALS: &str = ".globals";
-pub const LOCALS: &str = ".locals";
+/// The two parameters of code for `eval` or `exec`. No pattern can capture a keyword, and so take their slots.
+pub const GLOBALS: &str = ".global";
+pub const LOCALS: &str = ".nonlocal";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ScopeKind {
@@ -115,7 +115,7 @@ pub struct Scopes {
 pub fn analyse(body: &[Stmt], file: &File, reporter: &mut Reporter) -> Scopes {
     let mut scopes = collect::collect(body, file, reporter);
     if file.mode != Mode::Module {
-        scopes[MODULE].variables = vec![GLOBALS.to_owned(), LOCALS.to_owned()];
+        scopes[MODULE].variables.splice(..0, [GLOBALS.to_owned(), LOCALS.to_owned()]);
     }
     for id in (0..scopes.all.len()).map(ScopeId) {
         if file.mode != Mode::Module {
