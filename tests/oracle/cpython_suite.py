@@ -92,7 +92,7 @@ def compare(name, command):
         expected = outcomes([sys.executable, "-B"], folder, f"suite.{name}")
         names = {name for name, end, _ in expected.values() if end == "passed"}
         actual = {name: (end, why) for name, end, why in outcomes(command, folder, f"suite.{name}").values()}
-        if need_agent := [name for name, (_, why) in actual.items() if "top level runs when" in why]:
+        if need_agent := [name for name, (_, why) in actual.items() if "top level runs when" in why or "at a top level" in why]:
             actual |= {name: (end, why) for name, end, why in outcomes(command, folder, f"suite.{name}", need_agent).values()}
     return {name: actual.get(name, ("not run", "")) for name in sorted(names)}
 

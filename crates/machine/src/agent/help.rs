@@ -62,6 +62,12 @@ const ADVICE: &[(&str, &str, &str)] = &[
         "an agent cannot reach its host: pass data as arguments, or keep it in a table",
     ),
     (
+        "Unsupported",
+        "the clock or chance",
+        "a top level runs when the program is built, once for all launches: do this in `main`, \
+         which Waypoint calls itself, or in a function that it calls",
+    ),
+    (
         "RuntimeError",
         "top level runs when",
         "Waypoint calls `main` itself, so the file need not: remove the call, \

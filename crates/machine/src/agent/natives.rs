@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::{Ending, Request, TableOperation, report};
-use crate::error::{Cause, Result, type_error, value_error};
+use crate::error::{Cause, Result, type_error, unsupported, value_error};
 use crate::heap::{Id, Object, Region, View};
 use crate::library::modules::json;
 use crate::library::{Args, Native};
@@ -56,6 +56,13 @@ pub const NATIVES: &[Native] = &[
 
 impl Machine {
     fn request(&self, request: Request) -> Result<Value> {
+        use Request::{Now, Random, Sleep, SteadyClock};
+        // CPython has these at a top level, so the program must not take their absence for an answer.
+        if self.at_top_level()
+            && matches!(request, Now | SteadyClock | Random { .. } | Sleep { .. })
+        {
+            return Err(unsupported("using the clock or chance at a top level"));
+        }
         self.require_agent()?;
         Err(Cause::Stop(Stop::Request(request)).into())
     }
