@@ -28,7 +28,7 @@ pub use request::{
 pub use saved::{Encoding, SavedState};
 
 use crate::error::{Result, fault, raise};
-use crate::heap::{Fuel, Id, View};
+use crate::heap::{Fuel, Id, Object, View};
 use crate::library::modules::json;
 use crate::machine::{Budget, Machine};
 use crate::program::Program;
@@ -164,9 +164,13 @@ impl Machine {
             }
             Answer::Departed => {
                 let moved = self.objects_that_departed()?;
-                let handle = self.leave_boundary()?;
+                let start = self.frames[self.innermost_boundary()].base as usize;
+                let mut methods = self.stack[start..].to_vec();
+                self.leave_boundary()?;
                 self.heap.entomb(&moved);
-                handle
+                // Among these is the `__exit__` of each `with` block that the traveller was in.
+                methods.retain(|it| matches!(self.heap.peek(*it), Some(Object::Method { .. })));
+                self.heap.new_list(methods)?
             }
             Answer::Done => Value::NONE,
             Answer::Missing => Value::EXHAUSTED,

@@ -187,7 +187,8 @@ fn me(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     Ok(machine.anchor(machine.frames[machine.innermost_boundary()]))
 }
 
-/// `enclose(handle, function, arguments)`: runs the call inside a new boundary, and gives `handle`.
+/// `enclose(handle, function, arguments)`: runs the call inside a new boundary, and gives `handle` when it
+/// has ended. If it hops away instead, this gives a list of the bound methods that its frames held.
 fn enclose(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [handle, function, arguments] = args.exactly()?;
     machine.require_agent()?;

@@ -22,6 +22,8 @@ _start_server = _native("agent.serve")
 
 _BACKOFF_FIRST_SECONDS = 0.02
 _BACKOFF_LONGEST_SECONDS = 2.0
+# The library's context managers that change module state only for the length of a block.
+_SCOPED = (("_thread", "lock"), ("_thread", "RLock"), ("warnings", "catch_warnings"))
 
 
 def random():
@@ -125,7 +127,31 @@ def me():
 
 
 def agent(f, /, *args):
-    return Handle(_enter(_new_handle(), f, args))
+    surroundings = _surroundings()
+    token = _new_handle()
+    if (methods := _enter(token, f, args)) is not token:
+        _take_back(methods, *surroundings)
+    return Handle(token)
+
+
+def _surroundings():
+    variables, system = _modules.get("_contextvars"), _modules.get("sys")
+    return variables and variables.snapshot(), system and (system.stdout, system.stderr)
+
+
+def _take_back(methods, variables, streams):
+    """The `with` blocks of an agent that has hopped away end at another place. Its caller must not stay inside them."""
+    for method in reversed(methods):
+        try:
+            manager = type(method.__self__)
+        except Moved:
+            continue
+        if (manager.__module__, manager.__name__) in _SCOPED and method.__func__ is manager.__exit__:
+            method(None, None, None)
+    if variables:
+        _modules["_contextvars"].restore(*variables)
+    if streams:
+        _modules["sys"].stdout, _modules["sys"].stderr = streams
 
 
 def spawn(f, /, *args):

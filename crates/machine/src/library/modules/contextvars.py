@@ -42,6 +42,19 @@ def copy_context():
     return _current[0].copy()
 
 
+def snapshot():
+    return _current[0], _current[0]._values.copy()
+
+
+def restore(context, values):
+    # What is left alone stays shared with the program, and need not travel.
+    if _current[0] is not context:
+        _current[0] = context
+    now = context._values
+    if len(now) != len(values) or any([now.get(variable, _ABSENT) is not value for variable, value in values.items()]):
+        context._values = values
+
+
 class Token:
     __class_getitem__ = classmethod(_GenericAlias)
     MISSING = object()
