@@ -10,7 +10,7 @@ next(NUMBERS)
 visits = 0
 held = None
 REFUSED = []
-for name in ["here", "places", "now", "random", "me", "receive"]:
+for name in ["here", "places", "me", "receive"]:
     try:
         getattr(waypoint, name)()
     except RuntimeError:
