@@ -152,6 +152,8 @@ def _take_back(methods, variables, streams):
         _modules["_contextvars"].restore(*variables)
     if streams:
         _modules["sys"].stdout, _modules["sys"].stderr = streams
+    if "_random" in _modules:
+        _modules["_random"].after_fork(False)
 
 
 def spawn(f, /, *args):

@@ -20,6 +20,7 @@ use crate::host::Context;
 use crate::ids::{Moment, Timestamp};
 use crate::record::Change;
 use crate::state::State;
+use crate::step::STEPS_LEAD_MAX_MICROS;
 
 /// While an alarm is set, a jump of the wall clock is noticed and recorded within this time.
 const CHECK_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -43,6 +44,8 @@ pub struct Clock {
     steady: SteadyClock,
     wall: Timestamp,
     latest_wall: Timestamp,
+    /// The time of day that the latest step was given.
+    last_step: Timestamp,
     /// The steady clock was estimated from the time of day, and the followers have yet to hear of it.
     is_unannounced: bool,
 }
@@ -65,6 +68,7 @@ impl Clock {
             steady: SteadyClock { reading: reading.max(committed.clock), read_at: context.now },
             wall: context.wall_clock,
             latest_wall,
+            last_step: Timestamp::default(),
             is_unannounced: heard.is_none() && committed.next_alarm().is_some(),
         }
     }
@@ -80,6 +84,15 @@ impl Clock {
 
     pub fn time_of_day(&self) -> Timestamp {
         self.wall
+    }
+
+    /// The time of day for a new step. The steps of one turn each get a microsecond of their own, so that
+    /// agents which seed a generator or make an id from the time do not all get the same.
+    pub fn time_for_step(&mut self) -> Timestamp {
+        let next = self.last_step.0.saturating_add(1);
+        let is_near = next.saturating_sub(self.wall.0) <= STEPS_LEAD_MAX_MICROS;
+        self.last_step = if is_near { self.wall.max(Timestamp(next)) } else { self.wall };
+        self.last_step
     }
 
     pub fn observe(&mut self, context: Context<'_>) {

@@ -295,6 +295,7 @@ impl Leader {
             tables: self.draft.tables().clone(),
             clock: self.clock.now(),
             time_of_day: self.clock.time_of_day(),
+            starts_at: self.clock.time_for_step(),
             seed: self.scheduler.seed_for(id),
             cancellation: state
                 .cancellation_of(&resident)

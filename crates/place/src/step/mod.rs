@@ -27,6 +27,9 @@ use crate::post::Post;
 use crate::resident::{Resident, Wait, Wakeup};
 use crate::tables::{Tables, Transaction, Write, answer_bytes};
 
+/// If steps start further ahead of the host's clock than this, the clock was put back, and they follow it.
+pub(crate) const STEPS_LEAD_MAX_MICROS: u64 = 100_000;
+
 /// All that an agent's step depends on.
 pub struct AgentStep {
     pub(crate) place: PlaceId,
@@ -38,6 +41,8 @@ pub struct AgentStep {
     /// The place's steady clock.
     pub(crate) clock: Timestamp,
     pub(crate) time_of_day: Timestamp,
+    /// The time that the agent sees first, which is no other step's. It may be slightly later.
+    pub(crate) starts_at: Timestamp,
     pub(crate) seed: [u8; 32],
     pub(crate) cancellation: Option<Cancellation>,
     /// What the host can give, which may be less than the agent's budget.

@@ -71,7 +71,7 @@ pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), 
         step,
         machine,
         fuel,
-        clock: AgentClock::new(step.time_of_day, step.resident.last_reading),
+        clock: AgentClock::new(step.starts_at, step.resident.last_reading),
         is_inline,
         first_depth: effects.resident.boundaries.len(),
         effects,
@@ -306,7 +306,15 @@ impl Run<'_> {
                     until: self.step.clock.after_seconds(seconds),
                 }));
             }
-            Request::Receive { timeout_seconds } => return self.receive(timeout_seconds),
+            Request::Receive { timeout_seconds } => {
+                // The agent's clock may be slightly ahead, and by that too the timeout must not be early.
+                let reading = self.effects.resident.last_reading.unwrap_or_default();
+                let lead = reading.0.saturating_sub(self.step.time_of_day.0);
+                let lead =
+                    if lead <= super::STEPS_LEAD_MAX_MICROS { lead as f64 / 1e6 } else { 0.0 };
+                return self
+                    .receive(timeout_seconds.map(|it| if it > 0.0 { it + lead } else { it }));
+            }
             Request::Join { agent } => return self.join(AgentId::from_handle(&agent)),
             Request::Call { server, call } => {
                 return self

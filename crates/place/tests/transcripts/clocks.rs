@@ -142,3 +142,15 @@ def main():
     let readings = numbers(&mut world);
     assert!(readings[0] < 1.0 && readings.is_sorted(), "{readings:?}");
 }
+
+#[test]
+fn the_steps_of_one_turn_read_different_times() {
+    let source = "
+def main():
+    children = [spawn(now) for _ in range(50)]
+    return [len({child.join() for child in children})]
+";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    assert_eq!(numbers(&mut world), [50.0]);
+}

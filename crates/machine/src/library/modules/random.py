@@ -6,18 +6,20 @@ _randbytes = _native("waypoint.randbytes")
 
 
 class Random:
-    # The 624 words and the position in them.
-    __slots__ = ("_state__",)
+    # The 624 words and the position in them; and whether it has those only because `getstate` needed them.
+    __slots__ = ("_state__", "_is_by_chance__")
 
     def __new__(cls, /, *args, **keywords):
         self = object.__new__(cls)
         object.__setattr__(self, "_state__", None)
+        object.__setattr__(self, "_is_by_chance__", False)
         return self
 
     def __init__(self, seed=None, /):
         Random.seed(self, seed)
 
     def seed(self, seed=None, /):
+        self._is_by_chance__ = False
         if seed is None:
             self._state__ = None
             return
@@ -42,6 +44,7 @@ class Random:
     def getstate(self):
         if self._state__ is None:
             Random.seed(self, int.from_bytes(_randbytes(32)))
+            self._is_by_chance__ = True
         return tuple([int.from_bytes(self._state__[at:at + 4], "little") for at in range(0, 2500, 4)])
 
     def setstate(self, state, /):
@@ -49,4 +52,12 @@ class Random:
             raise TypeError("state vector must be a tuple")
         if len(state) != 625 or not 0 <= range(state[-1]).stop <= 624:
             raise ValueError("state vector is the wrong size" if len(state) != 625 else "invalid state")
+        self._is_by_chance__ = False
         self._state__ = bytearray(b"".join([int.to_bytes(word, 8, "little")[:4] for word in state]))
+
+
+def after_fork(is_child):
+    """Keeps two agents from drawing the same numbers from their copies of the generator behind `random.random`."""
+    shared = getattr(_modules.get("random"), "_inst", None)
+    if shared is not None and shared._state__ is not None and (is_child or shared._is_by_chance__):
+        shared.seed()
