@@ -10,7 +10,7 @@ not by whether the sender had changed it. It kept the stored hashes of a dict, a
 
 1. The receiver imports any late module whose code is in the message.
 2. Its own classes and top-level functions replace the copies that have their names.
-3. Members of enums, `ZoneInfo`s and loggers are looked up by value, key or name.
+3. Members of enums, `ZoneInfo`s, the zones of `dateutil` and loggers are looked up by value, key or name.
 4. Its own instances replace the copies that have their names and the same contents.
 5. If the message holds an object that had an id, its tables hash their custom keys again.
 
@@ -23,5 +23,4 @@ instance where the sender had changed it, which is Y8, and now expects the sende
 **What it cost.** Images, parcels and modules have new versions. A message's objects are looked at once more on arrival. A class that an agent made
 takes about 12 more bytes in its image, and is still copied into each message. A node keeps an index of a program's frozen data once a message has held a top-level instance.
 
-**What is left.** A late module's instance arrives as a copy if the receiver has changed its own. A zone that two agents each load through a package's own cache, such as
-`dateutil.tz.gettz`, is two objects, as it is after `pickle`.
+**What is left.** A late module's instance arrives as a copy if the receiver has changed its own.
