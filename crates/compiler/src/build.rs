@@ -429,7 +429,9 @@ impl Builder {
     fn note_installed(&mut self, loader: &mut Loader) -> Result<(), BuildError> {
         let packages = self.added.iter().filter(|it| it.defines.contains("__path__"));
         let mut packages = Vec::from_iter(packages.map(|it| it.unit.name.clone()));
-        packages.extend(self.own_modules().any(computes_imports).then(String::new));
+        let looks_for_modules =
+            |it: &Compiled| computes_imports(it) || it.words().any(|it| it == "find_spec");
+        packages.extend(self.own_modules().any(looks_for_modules).then(String::new));
         for package in packages {
             let mut missing = loader.children(&package);
             missing.retain(|child| !self.has(format!("{package}.{child}").trim_start_matches('.')));

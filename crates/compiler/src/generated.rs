@@ -39,6 +39,13 @@ pub fn compile(module: &str, sources: &Sources) -> Result<Option<Compiled>, Buil
         };
         return source.map(compile).transpose();
     }
+    if let Some(question) = module.strip_prefix("<is ").and_then(|it| it.strip_suffix('>')) {
+        // The answer is whether this module exists.
+        let found =
+            question.split_once(" in ").filter(|(name, path)| sources.is_also_in(path, name));
+        let empty = File { origin: Origin::Library, ..file(module, module, "") };
+        return found.map(|_| unit::compile(&empty)).transpose();
+    }
     let (mode, source) = match module.split_at_checked("<eval>".len()) {
         Some(("<eval>", source)) => (Mode::Eval, source),
         Some(("<exec>", source)) => (Mode::Exec, source),
@@ -87,7 +94,8 @@ fn with_files(module: &str, files: BTreeMap<String, Vec<u8>>) -> Result<Compiled
     Ok(compiled)
 }
 
-/// Python files are listed, but are empty. Tests and hidden files are left out.
+/// Python files are listed, but are empty. Tests and hidden files are left out, and only their names are
+/// kept, as `<file>PATH` or `<directory>PATH`.
 fn data_files(package: &str, sources: &Sources) -> Result<BTreeMap<String, Vec<u8>>, BuildError> {
     let mut waiting: Vec<Location> =
         sources.locate(package).map_or(Vec::new(), Located::into_directories);
@@ -95,12 +103,17 @@ fn data_files(package: &str, sources: &Sources) -> Result<BTreeMap<String, Vec<u
     for _ in 0..DATA_FILES_MAX {
         let Some(at) = waiting.pop() else { return Ok(files) };
         if !sources.is_file(&at) {
-            let is_left_out = |it: &str| {
-                it.starts_with('.') || it.ends_with(".so") || matches!(it, "__pycache__" | "tests")
-            };
-            waiting.extend(
-                sources.list(&at).iter().filter(|it| !is_left_out(it)).map(|it| at.join(it)),
-            );
+            let is_left_out =
+                |it: &str| it.starts_with('.') || it.ends_with(".so") || it == "tests";
+            for name in sources.list(&at).iter().filter(|it| *it != "__pycache__") {
+                let inner = at.join(name);
+                if is_left_out(name) {
+                    let kind = if sources.is_file(&inner) { "file" } else { "directory" };
+                    files.insert(format!("<{kind}>{}", inner.path), Vec::new());
+                } else {
+                    waiting.push(inner);
+                }
+            }
             continue;
         }
         let limit = if at.path.ends_with(".py") { 0 } else { DATA_BYTES_MAX + 1 };

@@ -129,7 +129,7 @@ pub fn postpones_annotations(body: &[Stmt]) -> bool {
 }
 
 /// The `b` of `b` and of `a.b`.
-fn last_name(expression: &Expr) -> Option<&str> {
+pub fn last_name(expression: &Expr) -> Option<&str> {
     match expression {
         Expr::Name(name) => Some(name.id.as_str()),
         Expr::Attribute(attribute) => Some(attribute.attr.as_str()),

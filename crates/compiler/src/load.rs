@@ -27,6 +27,7 @@ pub static COMPILED_PRELUDE: LazyLock<Compiled> = LazyLock::new(|| {
         name,
         source,
         origin,
+        is_own: false,
         is_package,
         mode: Mode::Module,
         prelude,
@@ -62,7 +63,11 @@ impl<'a> Loader<'a> {
         let module =
             if standard::owns(own_name) || own_name.contains('.') { "__main__" } else { own_name };
         let source = sources.read(&at)?;
-        let main = Arc::new(unit::compile(&File { own_name, ..file(module, &at.path, &source) })?);
+        let main = Arc::new(unit::compile(&File {
+            own_name,
+            is_own: true,
+            ..file(module, &at.path, &source)
+        })?);
         let loader = Loader {
             sources,
             main,
@@ -121,7 +126,11 @@ impl<'a> Loader<'a> {
         }
         let from_file = |at: Location, is_package| {
             let source = self.sources.read(&at)?;
-            unit::compile(&File { is_package, ..file(module, &at.path, &source) })
+            unit::compile(&File {
+                is_package,
+                is_own: at.is_own(),
+                ..file(module, &at.path, &source)
+            })
         };
         Ok(Some(match self.sources.locate(module) {
             None => return Ok(None),
@@ -188,6 +197,7 @@ pub fn file<'a>(module: &'a str, name: &'a str, source: &'a str) -> File<'a> {
         name,
         source,
         origin,
+        is_own: false,
         is_package: false,
         mode: Mode::Module,
         prelude,

@@ -155,6 +155,19 @@ impl Sources {
         self.locate_in(&directories, last)
     }
 
+    /// Whether a directory that a program has put in `sys.path` has this module, and is not searched anyway.
+    pub(crate) fn is_also_in(&self, directory: &str, module: &str) -> bool {
+        let real = |root: &Root, path: &str| match root {
+            Root::Directory(root) => root.join(path).canonicalize().ok(),
+            Root::Memory(_) => None,
+        };
+        let path = directory.trim_start_matches("./").trim_end_matches('/');
+        let meant = real(&self.roots[0], path);
+        let is_searched = meant.is_some() && self.roots.iter().any(|root| real(root, "") == meant);
+        !is_searched
+            && self.locate_in(&[Location { root: 0, path: path.to_owned() }], module).is_some()
+    }
+
     fn top(&self) -> Vec<Location> {
         (0..self.roots.len()).map(|root| Location { root, path: String::new() }).collect()
     }

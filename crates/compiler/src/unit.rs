@@ -25,6 +25,7 @@ pub struct File<'a> {
     pub name: &'a str,
     pub source: &'a str,
     pub origin: Origin,
+    pub is_own: bool,
     pub is_package: bool,
     pub mode: Mode,
     /// The prelude's globals, or `None` for the prelude itself.

@@ -246,3 +246,38 @@ fn two_builds_of_one_source_give_the_same_modules() {
     };
     assert!(bytes() == bytes());
 }
+
+#[test]
+fn a_question_about_the_host_gets_the_true_answer_or_none() {
+    let result = |main: &str| {
+        let main = format!("import gettext, importlib.resources, importlib.util, sys, pkg\n{main}");
+        let program = built(&[
+            ("main.py", &main),
+            ("tariff.py", "RATE = 3"),
+            ("next_year/tariff.py", "RATE = 4"),
+            ("pkg/__init__.py", "import os\ndef home(): return os.environ.get('HOME')"),
+            ("pkg/.hidden", "a"),
+            ("pkg/tests/rows.csv", "b"),
+        ]);
+        program.map_or_else(|error| error.to_string(), |program| result_of(&program))
+    };
+    let files = "def main(): return (importlib.resources.files('pkg')";
+    for (main, expected) in [
+        (
+            "def main(): return [not importlib.util.find_spec(it) for it in ('nothing', 'tariff')]",
+            "[true,false]",
+        ),
+        ("sys.path.insert(0, 'next_year')\nimport tariff", "added to `sys.path`"),
+        ("def main():\n sys.path.insert(0, 'next_year')\n import tariff", "added to `sys.path`"),
+        ("sys.path.append('next_year')\nimport tariff\ndef main(): return [tariff.RATE]", "[3]"),
+        ("sys.path[:0] = '', 'none'\nimport tariff\ndef main(): return [tariff.RATE]", "[3]"),
+        ("sys.path.insert(0, 'none')\ndef main():\n import tariff\n return [tariff.RATE]", "[3]"),
+        ("pkg.home()", "`os.environ`"),
+        ("gettext.translation('a', 'locale', ['de'], fallback=True)", "catalogue"),
+        (&format!("{files} / '.hidden').read_text()"), "does not ship"),
+        (&format!("{files} / 'tests' / 'rows.csv').exists()"), "does not ship"),
+        (&format!("{files} / '.hidden').is_file(), 1"), "[true,1]"),
+    ] {
+        assert!(result(main).contains(expected), "{main}: {}", result(main));
+    }
+}

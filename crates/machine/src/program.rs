@@ -21,7 +21,7 @@ impl ModuleId {
     pub const PRELUDE: ModuleId = ModuleId(0);
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RoutineId(pub u32);
 
 // Every step on every thread changes the counts of the `Arc` that holds a program. The alignment keeps
@@ -43,6 +43,8 @@ pub struct Program {
     pub(crate) ids: HashMap<Id, u64>,
     /// Each frozen object that other frozen data holds, with that holder, in order. A message makes it when it needs it.
     pub(crate) holders: OnceLock<Box<[(Id, Id)]>>,
+    /// Whether any generator of the program's has [`Code::cleanups`].
+    pub(crate) has_cleanups: bool,
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
     pub(crate) provenance: Provenance,
@@ -67,6 +69,7 @@ pub struct LinkedModule {
     pub file: String,
     pub source: String,
     pub origin: Origin,
+    pub is_own: bool,
     pub shadows_builtins: bool,
     /// Indices into the program's globals.
     pub slots: Range<u32>,
@@ -177,6 +180,7 @@ impl Program {
             }
             let constants = self.add_constants(&code.constants)?;
             let depths = depths.before;
+            self.has_cleanups |= !code.cleanups.is_empty();
             let (fused, plain_arity) = (fuse(&code.ops), plain_arity(&code));
             let is_builtin = match module {
                 ModuleId::PRELUDE => !code.qualified_name.contains(['_', '.', '<']),
@@ -201,6 +205,7 @@ impl Program {
             file: unit.file,
             source: unit.source,
             origin: unit.origin,
+            is_own: unit.is_own,
             shadows_builtins: unit.shadows_builtins,
             slots: first_global..first_global + unit.globals.len() as u32,
             globals: unit.globals.iter().cloned().zip(first_global..).collect(),

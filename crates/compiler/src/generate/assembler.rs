@@ -35,6 +35,7 @@ pub struct Assembler {
     is_unreachable: bool,
     /// Until the end, a jump's operand is a label.
     ops: Vec<Op>,
+    cleanups: Vec<u32>,
     lines: Vec<u32>,
     guards: Vec<Guard>,
     targets: Vec<Target>,
@@ -56,6 +57,13 @@ impl Assembler {
         self.lines.push(self.line);
         self.guards.push(self.guard);
         self.is_unreachable = !op.falls_through();
+    }
+
+    /// Lists the next op among the [`Code::cleanups`].
+    pub fn note_cleanup(&mut self) {
+        if !self.is_unreachable {
+            self.cleanups.push(self.ops.len() as u32);
+        }
     }
 
     pub fn label(&mut self) -> Label {
@@ -123,6 +131,7 @@ impl Assembler {
             handling: handling
                 .map(|(start, end, operand)| Handling { start, end, operand })
                 .collect(),
+            cleanups: self.cleanups,
             constants: self.constants,
             ops: self.ops,
             lines: self.lines,

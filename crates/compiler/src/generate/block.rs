@@ -24,7 +24,9 @@ pub struct Block<'a> {
 pub enum BlockKind<'a> {
     Loop(Loop),
     /// The body of a `try` that has `except` clauses.
-    Try,
+    Try {
+        may_catch_exit: bool,
+    },
     /// All that this `finally` body protects.
     Finally(&'a [Stmt]),
     /// The body of the `with` on this line, above its `__exit__`.
@@ -44,6 +46,8 @@ pub struct Loop {
     pub next: Label,
     pub done: Label,
     pub has_iterator: bool,
+    /// Whether its iterator may be the last holder of a generator.
+    pub drops: bool,
 }
 
 impl<'a> Generator<'a, '_> {
@@ -72,6 +76,13 @@ impl<'a> Generator<'a, '_> {
         self.frame.code.guard = outer_guard;
     }
 
+    /// Whether a `GeneratorExit` that was raised here would run any of this frame's code.
+    pub fn has_cleanup(&self) -> bool {
+        use BlockKind::{Finally, Try, With};
+        let mut kinds = self.frame.blocks.iter().map(|block| block.kind);
+        kinds.any(|kind| matches!(kind, Finally(_) | With { .. } | Try { may_catch_exit: true }))
+    }
+
     pub fn try_statement(&mut self, attempt: &'a ast::StmtTry) {
         if attempt.finalbody.is_empty() {
             return self.try_except(attempt);
@@ -92,7 +103,10 @@ impl<'a> Generator<'a, '_> {
             return self.body(&attempt.body);
         }
         let (raised, done) = (self.frame.code.handler(self.depth()), self.label());
-        self.block(BlockKind::Try, Some(raised), |this| this.body(&attempt.body));
+        let may_catch_exit = attempt.handlers.iter().any(super::dropping::may_catch_exit);
+        self.block(BlockKind::Try { may_catch_exit }, Some(raised), |this| {
+            this.body(&attempt.body)
+        });
         self.body(&attempt.orelse);
         self.jump(Op::Jump, done);
         self.bind(raised);
@@ -190,7 +204,7 @@ impl<'a> Generator<'a, '_> {
             self.reporter.syntax_error(exit, "'return' outside function", "move it into a `def`");
         }
         self.expression_or_none(exit.value.as_deref());
-        self.leave_blocks(0, true, |this| this.emit(Op::Return));
+        self.leave_blocks(0, true, Self::emit_return);
     }
 
     pub fn break_or_continue(&mut self, statement: &Stmt) {
@@ -234,7 +248,11 @@ impl<'a> Generator<'a, '_> {
             }
         };
         match kind {
-            BlockKind::Try | BlockKind::Loop(Loop { has_iterator: false, .. }) => {}
+            BlockKind::Try { .. } | BlockKind::Loop(Loop { has_iterator: false, .. }) => {}
+            BlockKind::Loop(Loop { drops: true, .. }) => {
+                raise_own_operand(self);
+                self.drop_iterator();
+            }
             BlockKind::Loop(_) | BlockKind::Handling | BlockKind::Returning => {
                 raise_own_operand(self);
                 self.emit(Op::Pop);

@@ -27,6 +27,7 @@ impl<'a> Generator<'a, '_> {
                 let pushed = self.super_arguments();
                 self.arguments(pushed, &[], keywords);
             }
+            _ if self.call_that_drops(call) => {}
             (callee, _) => {
                 self.expression(callee);
                 self.arguments(0, args, keywords);

@@ -84,7 +84,7 @@ impl<'a> Generator<'a, '_> {
                 self.iterator(clause);
             }
             let exhausted = std::mem::replace(&mut next, self.frame.code.here());
-            self.jump(Op::ForIter, exhausted);
+            self.next_item(&clause.iter, exhausted);
             self.assign(&clause.target);
             clause.ifs.iter().for_each(|test| self.branch(test, false, next));
         }

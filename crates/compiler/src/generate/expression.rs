@@ -66,7 +66,7 @@ impl<'a> Generator<'a, '_> {
             Expr::Generator(generator) => self.generator_expression(generator),
             Expr::Yield(yielded) => {
                 self.expression_or_none(yielded.value.as_deref());
-                self.emit(Op::Yield);
+                self.emit_yield();
             }
             Expr::YieldFrom(source) => self.yield_from(&source.value),
             Expr::Starred(starred) => {
@@ -111,7 +111,7 @@ impl<'a> Generator<'a, '_> {
         let send = self.frame.code.here();
         self.jump(Op::Send, done);
         let pass_on = self.frame.code.here();
-        self.guarded(thrown, |this| this.emit(Op::Yield));
+        self.guarded(thrown, Self::emit_yield);
         self.jump(Op::Jump, send);
         self.bind(thrown);
         self.jump(Op::Throw, done);

@@ -13,6 +13,7 @@ mod comprehension;
 mod condition;
 mod definition;
 mod display;
+mod dropping;
 mod expression;
 mod import;
 mod literal;
@@ -49,6 +50,7 @@ pub fn unit<'a>(
         file: file.name.to_owned(),
         source: if file.origin == Origin::Program { reporter.source } else { "" }.to_owned(),
         origin: file.origin,
+        is_own: file.is_own,
         shadows_builtins: scopes.shadows_builtins,
         codes: vec![Code::default()],
         ..Unit::default()
@@ -102,6 +104,8 @@ struct Frame<'a> {
     slots: HashMap<Variable, u32>,
     has_positional_parameter: bool,
     blocks: Vec<Block<'a>>,
+    /// Whether one of its variables may hold an iterator that it has left half way.
+    may_abandon: bool,
 }
 
 impl Frame<'_> {
@@ -109,7 +113,14 @@ impl Frame<'_> {
         let mut code = Assembler::default();
         code.line = line;
         let slots = scopes.slots(scope).into_iter().zip(0..).collect();
-        Frame { code, scope, slots, has_positional_parameter: false, blocks: Vec::new() }
+        Frame {
+            code,
+            scope,
+            slots,
+            has_positional_parameter: false,
+            blocks: Vec::new(),
+            may_abandon: false,
+        }
     }
 
     fn finish(self, scopes: &Scopes) -> Code {
@@ -216,7 +227,7 @@ impl<'a> Generator<'a, '_> {
 
     fn return_none(&mut self) {
         self.push(Constant::None);
-        self.emit(Op::Return);
+        self.emit_return();
     }
 
     /// Credits the ops that `generate` emits to the line on which `node` starts.

@@ -5,6 +5,7 @@ use ruff_text_size::Ranged;
 use waypoint_machine::bytecode::{Op, Origin};
 
 use super::block::{BlockKind, Loop};
+use super::dropping::may_leave;
 use super::{Generator, OPS_MAX};
 use crate::scope::Holds;
 
@@ -97,7 +98,7 @@ impl<'a> Generator<'a, '_> {
         let (next, exhausted, done) = (self.label(), self.label(), self.label());
         self.branch(&repeat.test, false, exhausted);
         let top = self.frame.code.here();
-        let kind = BlockKind::Loop(Loop { next, done, has_iterator: false });
+        let kind = BlockKind::Loop(Loop { next, done, has_iterator: false, drops: false });
         self.block(kind, None, |this| this.body(&repeat.body));
         self.bind(next);
         self.branch(&repeat.test, true, top);
@@ -111,11 +112,25 @@ impl<'a> Generator<'a, '_> {
         self.iterable(&repeat.iter);
         self.emit(Op::GetIter);
         let next = self.frame.code.here();
-        self.jump(Op::ForIter, exhausted);
-        self.assign(&repeat.target);
-        let kind = BlockKind::Loop(Loop { next, done, has_iterator: true });
-        self.block(kind, None, |this| this.body(&repeat.body));
+        let drops = self.may_hold_generator(&repeat.iter);
+        let raised = drops.then(|| self.frame.code.handler(self.depth()));
+        self.next_item(&repeat.iter, exhausted);
+        self.frame.may_abandon |= drops && repeat.iter.is_name_expr() && may_leave(&repeat.body);
+        self.block(
+            BlockKind::Loop(Loop { next, done, has_iterator: true, drops }),
+            raised,
+            |this| {
+                this.assign(&repeat.target);
+                this.body(&repeat.body);
+            },
+        );
         self.jump(Op::Jump, next);
+        if let Some(raised) = raised {
+            self.bind(raised);
+            self.emit(Op::Swap(1));
+            self.drop_iterator();
+            self.emit(Op::Reraise);
+        }
         self.bind(exhausted);
         self.body(&repeat.orelse);
         self.bind(done);

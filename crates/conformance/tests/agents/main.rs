@@ -130,3 +130,60 @@ def changed():
         assert_eq!(kinds, ["Unsupported"], "{expression}");
     }
 }
+
+#[test]
+fn a_generator_that_was_dropped_unclosed_fails_its_agent_at_the_end() {
+    let top_level = "from waypoint import agent, sleep, spawn, travel
+def rows():
+    try: yield 1
+    finally: print('closed')
+def plain():
+    try: yield 1
+    except ValueError: pass
+def started(generator):
+    held = [generator]
+    held[0].send(None)
+    return held
+";
+    for (body, kinds) in [
+        ("started(rows())", &["Unsupported"][..]),
+        ("started(rows()); travel('depot-1'); sleep(1)", &["Unsupported"]),
+        ("started(rows()); [bytes(1 << 20) and 0 for _ in range(9)]", &["Unsupported"]),
+        ("held = started(rows()); sleep(1); del held; sleep(1)", &["Unsupported"]),
+        ("started(plain()); rows()", &[]),
+        ("held = started(rows()); agent(travel, 'depot-1'); travel('depot-2'); list(held[0])", &[]),
+        ("spawn(started, rows()).join()[0].close()", &[]),
+    ] {
+        let source = Sources::single("test.py", &format!("{top_level}def main(): {body}"));
+        for mode in Mode::ALL {
+            let world = run(&source, mode);
+            assert_eq!(Vec::from_iter(world.failures.iter().map(|it| &it.kind)), kinds, "{body}");
+        }
+    }
+}
+
+#[test]
+fn what_needs_counted_references_or_deeper_recursion_is_unsupported() {
+    let top_level = "import json, sys, weakref
+class Lease: pass
+def depth(count): return count and 1 + depth(count - 1)
+";
+    for (body, is_refused) in [
+        ("sys.setrecursionlimit(50_000); depth(20_000)", true),
+        ("sys.setrecursionlimit(5000); json.loads('[' * 1500 + ']' * 1500)", true),
+        ("sys.setrecursionlimit(5000); depth(20_000)", false),
+        ("len(weakref.WeakSet([Lease()]))", true),
+        ("table = weakref.WeakValueDictionary(); table[1] = Lease(); list(table)", true),
+        ("table = weakref.WeakKeyDictionary(); table[Lease()] = 1; len(table)", true),
+        ("weakref.ref(Lease())()", true),
+        ("weakref.ref(Lease, print)", true),
+        ("weakref.finalize(Lease(), print)", true),
+        ("kept = Lease(); both = weakref.WeakSet([kept, Lease]); len(both), list(both)", false),
+        ("kept = [Lease()]; weakref.ref(kept[0])(), weakref.proxy(kept[0]).__dict__", false),
+    ] {
+        let main = format!("def main():\n try: {body}\n except RecursionError: pass\n");
+        let failures = run_text(&format!("{top_level}{main}")).failures;
+        let kinds = Vec::from_iter(failures.iter().map(|it| it.kind.as_str()));
+        assert_eq!(kinds, ["Unsupported"][..is_refused.into()], "{body}: {failures:?}");
+    }
+}

@@ -63,6 +63,11 @@ const ADVICE: &[(&str, &str, &str)] = &[
     ),
     (
         "Unsupported",
+        "dropping the generator",
+        "call its `close()` when you are done with it, or use `with contextlib.closing(...)`",
+    ),
+    (
+        "Unsupported",
         "the clock or chance",
         "a top level runs when the program is built, once for all launches: do this in `main`, \
          which Waypoint calls itself, or in a function that it calls",

@@ -321,10 +321,12 @@ fn from_json(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn end(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [value] = args.exactly()?;
+    machine.check_no_generator_was_dropped()?;
     Err(Cause::Stop(Stop::Ended(Ending::Parcel(machine.pack(value)?))).into())
 }
 
 fn end_with_json(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [value] = args.exactly()?;
+    machine.check_no_generator_was_dropped()?;
     Err(Cause::Stop(Stop::Ended(Ending::Json(json::encode(machine, value)?))).into())
 }

@@ -20,6 +20,8 @@ pub struct Unit {
     /// Empty unless its origin is [`Origin::Program`].
     pub source: String,
     pub origin: Origin,
+    /// Whether it is in the main file's directory, rather than installed or part of the library.
+    pub is_own: bool,
     /// Whether its code looks for a global before it takes any name for a builtin, as it must if it has
     /// `import *`.
     pub shadows_builtins: bool,
@@ -66,6 +68,8 @@ pub struct Code {
     pub handlers: Vec<Handler>,
     /// Inner ones come first.
     pub handling: Vec<Handling>,
+    /// The `Yield`s, in order, at which closing the generator would run some of its code, such as a `finally` block.
+    pub cleanups: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

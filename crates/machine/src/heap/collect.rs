@@ -67,6 +67,13 @@ impl Marks {
         }
     }
 
+    fn is_live(&self, id: &Id) -> bool {
+        match id.region() {
+            Region::Young => self.young.get(id.index()) == Some(&true),
+            _ => self.restored.get(id.index()) != Some(&false),
+        }
+    }
+
     fn live_bytes(&self) -> usize {
         self.young_bytes.saturating_add(self.restored_bytes)
     }
@@ -98,8 +105,10 @@ impl Heap {
         let mut marks = self.mark_minor(roots)?;
         if self.check_live(marks.live_bytes() + roots_bytes).is_err() && self.has_restored() {
             marks = self.mark_major(roots)?;
+            self.note_dropped_generators(&marks);
             self.restored.sweep(&marks.restored, marks.restored_bytes);
         }
+        self.note_dropped_generators(&marks);
         self.sweep(&mut marks);
         self.class_cache.forget();
         self.restored.release_spare_room();
@@ -113,6 +122,14 @@ impl Heap {
     pub(super) fn plan_collection(&mut self) {
         self.threshold_bytes = threshold_bytes(self.used_bytes, self.young.len(), self.limit_bytes);
         self.ceiling_bytes = ceiling_bytes(self.threshold_bytes, self.limit_bytes);
+    }
+
+    /// It must come before the sweep of any region.
+    fn note_dropped_generators(&mut self, marks: &Marks) {
+        let first = self.first_dropped_generator(|id| marks.is_live(id));
+        let identities = self.identities.get_mut();
+        identities.dropped_generator = first;
+        identities.generators.retain(|id, _| marks.is_live(id));
     }
 
     fn has_restored(&self) -> bool {
@@ -165,10 +182,7 @@ impl Heap {
                 *chars = used_chars;
             }
         }
-        let is_live = |id: &Id| match id.region() {
-            Region::Young => marks.young.get(id.index()) == Some(&true),
-            _ => marks.restored.get(id.index()) != Some(&false),
-        };
+        let is_live = |id: &Id| marks.is_live(id);
         self.marked_to_move.retain(is_live);
         self.identities.get_mut().of_objects.retain(|id, _| is_live(id));
         self.identities.get_mut().names.retain(|id, _| is_live(id));

@@ -20,6 +20,7 @@ mod make;
 mod module_state;
 mod names;
 mod object;
+mod reach;
 mod restored;
 mod view;
 

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use foldhash::{HashMap, HashSet};
 use twox_hash::XxHash3_64;
 
-use super::{Heap, Id, Object, Region, Stored};
+use super::{Heap, Id, Object, Region};
 use crate::error::Result;
 use crate::program::ModuleId;
 use crate::value::Value;
@@ -132,20 +132,11 @@ impl Heap {
             }
         }
         // An agent must not be able to tell whether garbage has been collected, so only a live object counts.
-        let mut missing = HashSet::from_iter(perhaps_garbage.values().copied());
-        let (mut waiting, mut seen) = (VecDeque::new(), HashSet::default());
-        if !missing.is_empty() {
-            waiting.extend(stack.iter().rev().copied().chain(self.module_state.roots()));
-        }
-        while let Some(value) = waiting.pop_front().filter(|_| !missing.is_empty()) {
-            let id = value.as_object().filter(|id| id.region() != Region::Frozen);
-            let Some(id) = id.filter(|id| seen.insert(*id)) else { continue };
-            if let Some(name) = perhaps_garbage.get(&id).filter(|name| missing.remove(*name)) {
-                found.insert(*name, id);
-            }
-            if let Stored::Object(object) = self.stored(id)? {
-                object.for_each_value(|part| waiting.extend(part.as_object().map(|_| part)));
-            }
+        if !perhaps_garbage.is_empty() {
+            let mut garbage = perhaps_garbage.keys().copied().collect();
+            self.remove_reached(&mut garbage, stack, false)?;
+            let live = perhaps_garbage.into_iter().filter(|(id, _)| !garbage.contains(id));
+            found.extend(live.map(|(id, name)| (name, id)));
         }
         found.retain(|_, id| self.get(*id).is_ok());
         Ok(found)

@@ -223,7 +223,7 @@ pub struct Exception {
 }
 
 /// One instruction of a program.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
     pub routine: RoutineId,
     pub pc: u32,

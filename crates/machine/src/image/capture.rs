@@ -143,6 +143,9 @@ impl Machine {
         let own = self.heap.identities.get_mut();
         own.of_objects.extend(identities.of_objects);
         own.names.extend(identities.names);
+        // A copy may be of module state, or of a class that is about to be replaced. Only what has moved is watched.
+        let is_moved = |(id, _): &(Id, bool)| !own.names.contains_key(id) && changes.is_empty();
+        own.generators.extend(Vec::from_iter(identities.generators.into_iter().filter(is_moved)));
         own.last_id = own.last_id.max(identities.last_id);
         self.heap.marked_to_move.extend(marks);
         Ok((value, changes, ids))

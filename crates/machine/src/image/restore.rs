@@ -9,7 +9,7 @@ use super::codec::Decoder;
 use super::header::{self, Magic};
 use super::{History, ImageError, frames};
 use crate::error;
-use crate::heap::{Id, Identities, Identity, Maker, Name, Named};
+use crate::heap::{Id, Identities, Identity, Maker, Name, Named, Position};
 use crate::machine::{Budget, Machine};
 
 use crate::program::Program;
@@ -76,6 +76,16 @@ pub(crate) fn read_identities(roots: &mut Decoder) -> error::Result<Identities> 
         let id = identities.last_id.wrapping_sub(roots.input.unsigned()?);
         let hash = roots.input.unsigned()? ^ Identity::with_id(id).hash;
         identities.of_objects.insert(object, Identity { id, hash });
+    }
+    if roots.input.rest.is_empty() {
+        return Ok(identities);
+    }
+    for _ in 0..roots.input.count()? {
+        identities.generators.insert(roots.local()?, roots.input.flag()?);
+    }
+    if roots.input.flag()? {
+        let (routine, pc) = (roots.routine()?, roots.input.index()?);
+        identities.dropped_generator = Some(Position { routine, pc });
     }
     while !roots.input.rest.is_empty() {
         let object = roots.local()?;

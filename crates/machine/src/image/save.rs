@@ -115,6 +115,10 @@ impl Machine {
         let history = history.unwrap_or(History { traced_bytes: encoder.size_bytes(), credit: 0 });
         encoder.output.count(history.traced_bytes);
         encoder.output.count(history.credit);
+        if roots.stack_start == 0 {
+            let is_kept = |id: &Id| encoder.numbering.get(*id).is_some();
+            encoder.dropped_generator = self.heap.first_dropped_generator(is_kept);
+        }
         self.write_identities(encoder);
         Ok(reached)
     }
@@ -139,7 +143,9 @@ impl Machine {
         // Neither a message nor a module hands on the counter.
         let last_id = if is_message || encoder.share.is_some() { 0 } else { identities.last_id };
         let names = self.names_written_by(encoder);
-        if written.is_empty() && last_id == 0 && names.is_empty() {
+        let generators = self.generators_written_by(encoder);
+        let has_generators = !generators.is_empty() || encoder.dropped_generator.is_some();
+        if written.is_empty() && last_id == 0 && names.is_empty() && !has_generators {
             return;
         }
         written.sort_unstable_by_key(|(number, _)| *number);
@@ -152,6 +158,19 @@ impl Machine {
             encoder.output.unsigned(last_id.wrapping_sub(id));
             encoder.output.unsigned(hash ^ Identity::with_id(id).hash);
         }
+        if names.is_empty() && !has_generators {
+            return;
+        }
+        encoder.output.count(generators.len());
+        for (number, is_for_loop) in generators {
+            encoder.output.unsigned(number.into());
+            encoder.output.byte(is_for_loop.into());
+        }
+        encoder.output.byte(encoder.dropped_generator.is_some().into());
+        if let Some(position) = encoder.dropped_generator {
+            encoder.routine(position.routine);
+            encoder.output.unsigned(position.pc.into());
+        }
         for (number, Named { name, is_own, is_data }) in names {
             let maker = match name.maker {
                 Maker::Agent => 0,
@@ -163,6 +182,19 @@ impl Machine {
             }
             encoder.output.slice(&[(is_own && !is_message).into(), is_data.into()]);
         }
+    }
+
+    /// The generators with cleanups that were written, by number. A module's stay open for good.
+    fn generators_written_by(&self, encoder: &Encoder) -> Vec<(u32, bool)> {
+        let watched = &self.heap.identities.borrow().generators;
+        let numbered = |id: Id| Some((encoder.numbering.get(id)?, *watched.get(&id)?));
+        let mut written: Vec<_> = match encoder.numbering.all_if_fewer(watched.capacity()) {
+            _ if encoder.share.is_some() => Vec::new(),
+            Some(all) => all.filter_map(numbered).collect(),
+            None => watched.keys().copied().filter_map(numbered).collect(),
+        };
+        written.sort_unstable();
+        written
     }
 
     /// The lasting names of the objects that were written, with the objects' numbers.

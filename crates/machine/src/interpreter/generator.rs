@@ -53,7 +53,9 @@ impl Machine {
         let Frame { routine, pc, base, .. } = self.frame();
         let slots = self.stack[base as usize..].to_vec();
         let generator = Generator { routine, state: GeneratorState::Created, pc, slots };
-        self.heap.allocate(Object::Generator(Box::new(generator)))
+        let generator = self.heap.allocate(Object::Generator(Box::new(generator)))?;
+        self.watch_generator(generator, routine);
+        Ok(generator)
     }
 
     /// The resuming instruction has popped its operands, unless one is the generator it iterates.

@@ -20,6 +20,8 @@ def _load(name):
         if (path := getattr(package, "__path__", None)) is None:
             raise _import_error(ModuleNotFoundError, f"No module named {name!r}; {package_name!r} is not a package", name)
     module = _find_or_request(name)
+    if not package_name and (module is None or not _is_standard(module) and module is not _main_module()):
+        _check_search_path(name, module is not None)
     if module is None:
         module = _load_by_finders(name, path)
     elif module is _main_module() or name == "builtins":
@@ -40,6 +42,18 @@ def _find_or_request(name):
         if _find_module(name) is None:
             _absent_modules.add(name)
     return _find_module(name)
+
+
+def _check_search_path(name, is_found):
+    """Only the build can look for a module, and it does not follow `sys.path`. It can tell whether that matters."""
+    if name.startswith(("<", "_")) and not is_found or "sys" not in _modules:
+        return
+    for entry in _modules["sys"].path:
+        if entry in ("", "."):
+            if is_found:
+                return
+        elif isinstance(entry, str) and (_find_or_request(question := f"<is {name} in {entry}>") or question not in _absent_modules):
+            _unsupported(f"looking for `{name}` in {entry!r}, which was added to `sys.path`,")
 
 
 def _is_absent(name):

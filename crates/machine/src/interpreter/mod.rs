@@ -12,6 +12,7 @@ mod callback;
 mod class;
 mod descriptor;
 mod dispatch;
+mod dropping;
 mod exception;
 mod fast;
 mod frames;
@@ -39,6 +40,7 @@ use crate::library::Native;
 use crate::machine::{Machine, Stop};
 use crate::program::Program;
 use crate::stack::{Frame, Role};
+use crate::types::Type;
 use crate::value::Value;
 
 pub const NATIVES: &[&[Native]] = &[
@@ -46,6 +48,7 @@ pub const NATIVES: &[&[Native]] = &[
     attribute::NATIVES,
     class::NATIVES,
     descriptor::NATIVES,
+    dropping::NATIVES,
     exception::NATIVES,
     frames::NATIVES,
     generator::NATIVES,
@@ -135,6 +138,9 @@ impl Machine {
     fn handle(&mut self, interrupt: Interrupt) -> Result<Flow> {
         match *interrupt.0 {
             Cause::Raise(class, message) => {
+                if class == Type::RecursionError {
+                    self.check_recursion_limit()?;
+                }
                 let message = self.heap.new_str(message)?;
                 Err(Cause::RaiseWith(class, vec![message]).into())
             }

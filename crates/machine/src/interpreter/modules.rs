@@ -11,6 +11,7 @@ use crate::heap::{Function, Object};
 use crate::library::{Args, Native};
 use crate::machine::{Machine, Stop};
 use crate::program::{ModuleId, RoutineId};
+use crate::stack::FRAMES_MAX;
 use crate::value::{Unpacked, Value};
 
 pub const NATIVES: &[Native] = &[
@@ -38,6 +39,24 @@ pub const NATIVES: &[Native] = &[
         let module = module(args, args.exactly::<1>()?[0])?;
         Ok(Value::bool(machine.program().module(module).origin != Origin::Program))
     }),
+    Native::function("_is_own", |machine, args| {
+        let module = module(args, args.exactly::<1>()?[0])?;
+        Ok(Value::bool(machine.program().module(module).is_own))
+    }),
+    Native::function("_is_called_by_own_code", |machine, _| {
+        let program = machine.program();
+        let modules = machine
+            .frames
+            .iter()
+            .rev()
+            .take(WEAK_FRAMES_MAX)
+            .map(|it| program.module_of(it.routine));
+        let mut callers = modules.skip_while(|it| WEAK_MODULES.contains(&it.name.as_str()));
+        Ok(Value::bool(callers.next().is_some_and(|it| it.is_own)))
+    }),
+    Native::function("_check_recursion_limit", |machine, _| {
+        machine.check_recursion_limit().map(|()| Value::NONE)
+    }),
     Native::function("_module_name", |machine, args| {
         let module = module(args, args.exactly::<1>()?[0])?;
         machine.heap.new_str(machine.program().module(module).name.clone())
@@ -56,6 +75,14 @@ pub const NATIVES: &[Native] = &[
     }),
     Native::function("_module_names", module_names),
 ];
+
+/// How deeply data can be nested in `repr`, comparison and JSON.
+const DATA_DEPTH_MAX: usize = 1000;
+
+/// These stand between a program and a weak reference that it uses, with no more than so many frames.
+const WEAK_MODULES: [&str; 5] =
+    ["builtins", "_weakref", "weakref", "_weakrefset", "_collections_abc"];
+const WEAK_FRAMES_MAX: usize = 12;
 
 /// CPython gives these to every module.
 const LOADER_ATTRIBUTES: [&str; 3] = ["__loader__", "__cached__", "__builtins__"];
@@ -184,6 +211,19 @@ impl Machine {
         constants.any(|it| {
             self.heap.charge(1).is_err() || matches!(it, Constant::Builtin(it) if it == name)
         })
+    }
+
+    /// For when a `RecursionError` is due. CPython would not raise it yet if the program has asked for more depth.
+    pub(super) fn check_recursion_limit(&self) -> Result<()> {
+        let Some(sys) = self.program().module_named("sys") else { return Ok(()) };
+        let asked = self.global_by_name(sys, "_recursion_limit")?.and_then(Value::as_int);
+        let reached = if self.frames.len() + 1 >= FRAMES_MAX { FRAMES_MAX } else { DATA_DEPTH_MAX };
+        match asked {
+            Some(asked) if asked as usize > reached => Err(unsupported(format!(
+                "recursion as deep as `sys.setrecursionlimit({asked})` allows"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// `sys.stdout`, if the program has replaced it.

@@ -236,6 +236,15 @@ def _close(generator):
     raise RuntimeError("generator ignored GeneratorExit")
 
 
+def _close_dropped(generators):
+    for generator in generators:
+        # CPython only reports what goes wrong here on its standard error.
+        try:
+            _close(generator)
+        except BaseException:
+            pass
+
+
 def _send_onward(iterator, value):
     try:
         if value is None:

@@ -5,7 +5,7 @@
 
 use super::Flow;
 use super::price::{FRAMES_PER_FUEL, HANDLERS_PER_FUEL};
-use crate::bytecode::{Handling, Op, Origin};
+use crate::bytecode::{Handler, Handling, Op, Origin};
 use crate::error::{Result, fault, raise, type_error};
 use crate::heap::{Exception, Object, Position, VALUE_BYTES};
 use crate::machine::Machine;
@@ -175,14 +175,22 @@ impl Machine {
 
     /// Goes to the top frame's handler, if it has one.
     fn catch(&mut self, exception: Value) -> Result<bool> {
-        let Frame { routine, pc, base, .. } = self.frame();
+        let Frame { routine, mut pc, base, .. } = self.frame();
         let code = &self.heap.program().routine(routine).code;
-        self.heap.charge(1 + code.handlers.len() / HANDLERS_PER_FUEL)?;
-        let Some(&handler) = code.handlers.iter().find(|each| (each.start..each.end).contains(&pc))
-        else {
-            return Ok(false);
+        let (handler, height) = loop {
+            self.heap.charge(1 + code.handlers.len() / HANDLERS_PER_FUEL)?;
+            let covers = |each: &&Handler| (each.start..each.end).contains(&pc);
+            let Some(&handler) = code.handlers.iter().find(covers) else { return Ok(false) };
+            let height = base as usize + code.locals.len() + handler.depth as usize;
+            // Only a `for` loop's handler starts so. If it has nothing to close, a report can still show the iterator.
+            let is_loops = code.ops[handler.target as usize] == Op::Swap(1);
+            if !is_loops
+                || self.stack.get(height - 1).is_some_and(|it| self.holds_open_generator(*it))
+            {
+                break (handler, height);
+            }
+            pc = handler.target;
         };
-        let height = base as usize + code.locals.len() + handler.depth as usize;
         let operands = &mut self.unwound.latest.operands;
         let room = OPERANDS_KEPT - operands.len();
         operands.extend(self.stack.iter().skip(height).take(room));

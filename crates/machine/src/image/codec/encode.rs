@@ -16,7 +16,7 @@ use super::shapes::ShapeTable;
 use super::wire::Writer;
 use super::{Externals, Names, Numbering, tag};
 use crate::error::{Cause, Resource, Result};
-use crate::heap::{GeneratorState, Heap, Id, Region, Stored};
+use crate::heap::{GeneratorState, Heap, Id, Position, Region, Stored};
 use crate::program::RoutineId;
 use crate::value::{Unpacked, Value};
 
@@ -39,6 +39,8 @@ pub struct Encoder<'a> {
     pub copies_frozen_data: bool,
     /// Only for a message that reaches a frozen instance: the frozen data that the sender has changed.
     pub changed: OnceCell<HashSet<Id>>,
+    /// Only for a whole machine: see [`crate::heap::Identities::dropped_generator`].
+    pub dropped_generator: Option<Position>,
     pub(super) heap: &'a Heap,
     pub(super) shapes: ShapeTable,
     /// The caller's header, then the objects.
@@ -64,6 +66,7 @@ impl<'a> Encoder<'a> {
             generators: Vec::new(),
             copies_frozen_data: false,
             changed: OnceCell::new(),
+            dropped_generator: None,
             heap,
             shapes: ShapeTable::default(),
             header_bytes: header.len(),

@@ -120,7 +120,8 @@ class islice(_Iterator):
                 raise ValueError("Indices for islice() must be None or an integer: 0 <= x <= sys.maxsize.")
         if span.step == 0:
             raise ValueError("Step for islice() must be a positive integer or None.")
-        self._source = iter(iterable)
+        # A generator is closed when this is dropped, so it must still be found here after the end.
+        self._source = self._given = iter(iterable)
         self._taken, self._wanted, self._stop, self._step = 0, span.start or 0, span.stop, span.step or 1
         state = [0, int(self._wanted), None if span.stop is None else int(span.stop), int(self._step)]
         self._inner = _native_iterator(_SLICE, state, (self._source,))

@@ -16,20 +16,30 @@ class _Resource:
     __truediv__ = joinpath
 
     def is_file(self):
-        return self._path in self._files
+        self._check_shipped(self._path.rpartition("/")[0])
+        return self._path in self._files or f"<file>{self._path}" in self._files
+
+    def _check_shipped(self, path):
+        while path:
+            if f"<file>{path}" in self._files or f"<directory>{path}" in self._files:
+                _unsupported(f"reading `{path}`, which as a hidden file or a test does not ship,")
+            path = path.rpartition("/")[0]
 
     def is_dir(self):
-        return any(self.iterdir())
+        return f"<directory>{self._path}" in self._files or not self.is_file() and any(self.iterdir())
 
     def exists(self):
         return self.is_file() or self.is_dir()
 
     def iterdir(self):
+        self._check_shipped(self._path)
         prefix = self._path + "/"
-        names = {path[len(prefix):].partition("/")[0] for path in self._files if path.startswith(prefix)}
+        paths = [path.removeprefix("<file>").removeprefix("<directory>") for path in self._files]
+        names = {path[len(prefix):].partition("/")[0] for path in paths if path.startswith(prefix)}
         return map(self.joinpath, sorted(names))
 
     def read_bytes(self):
+        self._check_shipped(self._path)
         if not self.is_file():
             raise OSError(*((21, "Is a directory") if self.is_dir() else (2, "No such file or directory")))
         if self._path.endswith(".py"):

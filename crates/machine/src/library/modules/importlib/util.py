@@ -13,8 +13,12 @@ def find_spec(name, package=None):
     """It tells whether a module is installed."""
     if name.startswith("."):
         _unsupported("`find_spec` with a relative name")
-    if "." in name:
-        _import(name.rpartition(".")[0])
-    if name in _modules or _find_or_request(name) is not None or not _is_absent(name):
-        return _ModuleSpec(name, None)
-    return None
+    package_name = name.rpartition(".")[0]
+    if package_name and not hasattr(_import(package_name), "__path__") and name not in _modules:
+        raise _import_error(ModuleNotFoundError, f"__path__ attribute not found on {package_name!r} while trying to find {name!r}", name)
+    if name not in _modules and _find_or_request(name) is None:
+        if _is_absent(name):
+            return None if package_name else _check_search_path(name, False)
+        if package_name not in _installed_modules:
+            _unsupported(f"looking for `{name}`, which did not ship with the program,")
+    return _ModuleSpec(name, None)

@@ -50,6 +50,7 @@ class _Walk:
                 if outer is value:
                     raise ValueError("Circular reference detected")
         if len(self.open) >= _NESTING_MAX:
+            _check_recursion_limit()
             raise RecursionError("maximum recursion depth exceeded in JSON")
         self.open.append(value)
         if isinstance(value, (list, tuple)):

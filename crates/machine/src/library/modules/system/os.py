@@ -32,8 +32,8 @@ class PathLike(_ABC):
 
 
 def getenv(key, default=None):
-    """Many packages look for a setting when they are imported. For them the environment is empty."""
-    if not _Globals(_frames()[-1][0]).get("__package__"):
+    """Many installed packages look for a setting when they are imported. For them the environment is empty."""
+    if _is_own(module := _frames()[-1][0]) or not _Globals(module).get("__package__"):
         _unsupported("`os.environ`, which needs the host,")
     return default
 

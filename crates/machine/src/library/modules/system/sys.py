@@ -16,7 +16,8 @@ warnoptions = []
 # An agent has no command line, and no files.
 executable = prefix = base_prefix = exec_prefix = base_exec_prefix = ""
 argv = [_module_name(_main_module()) + ".py"]
-path = []
+# The empty entry stands for the directories in which the build looks.
+path = [""]
 
 modules["builtins"] = _find_module("builtins")
 modules["__main__"] = modules[_module_name(_main_module())] = _main_module()

@@ -1,6 +1,30 @@
-"""`_weakref`, as it is in a process that never collects garbage: a weak reference keeps its object alive."""
+"""`_weakref`, as it is in a process that never collects garbage: a weak reference keeps its object alive.
+
+Where the program's own code could notice that, it is `Unsupported`. The machine knows a tuple that starts with "<weak>".
+"""
 
 __name__ = "weakref"
+# Each check searches the agent's memory, which a program that follows references in a loop could not afford.
+_CHECKED_USES_MAX = 200
+_checked_uses = 0
+
+
+def check_held(references):
+    if _is_called_by_own_code() and not _are_held(list(references)):
+        _unsupported("a weak reference to an object that nothing else holds")
+
+
+def refuse_callback():
+    if _is_called_by_own_code():
+        _unsupported("a callback for the end of an object, as in `weakref.finalize`,")
+
+
+def _follow(reference):
+    global _checked_uses
+    if _checked_uses < _CHECKED_USES_MAX and _is_called_by_own_code():
+        _checked_uses += 1
+        check_held([reference])
+    return object.__getattribute__(reference, "_box")[1]
 
 
 def _check(value):
@@ -17,19 +41,22 @@ def _check(value):
 
 
 class ReferenceType:
-    __slots__ = ("_referent", "__callback__")
+    __slots__ = ("_box", "__callback__")
+    _referent = property(lambda self: self._box[1])
     __class_getitem__ = classmethod(_GenericAlias)
 
     def __new__(cls, value, callback=None, /, **_):
         self = object.__new__(cls)
-        self._referent, self.__callback__ = _check(value), callback
+        if callback is not None and getattr(callback, "__module__", None) not in ("weakref", "_weakrefset"):
+            refuse_callback()
+        self._box, self.__callback__ = ("<weak>", _check(value)), callback
         return self
 
     def __init__(self, value, callback=None, /):
         pass
 
     def __call__(self):
-        return self._referent
+        return _follow(self)
 
     def __hash__(self):
         return hash(self._referent)
@@ -42,14 +69,14 @@ class ReferenceType:
 
 
 def _target(proxy):
-    return object.__getattribute__(proxy, "_referent") if issubclass(_class_of(proxy), ProxyType) else proxy
+    return _follow(proxy) if issubclass(_class_of(proxy), ProxyType) else proxy
 
 
 class ProxyType:
     __hash__ = None
 
     def __init__(self, value):
-        object.__setattr__(self, "_referent", _check(value))
+        object.__setattr__(self, "_box", ("<weak>", _check(value)))
 
     def __getattribute__(self, name):
         return getattr(_target(self), name)
@@ -92,6 +119,8 @@ class CallableProxyType(ProxyType):
 
 
 def proxy(value, callback=None, /):
+    if callback is not None:
+        refuse_callback()
     return CallableProxyType(value) if callable(value) else ProxyType(value)
 
 
