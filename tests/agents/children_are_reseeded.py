@@ -4,11 +4,13 @@ from waypoint import agent, spawn, travel
 
 
 def main():
-    # This host's random bytes are all 0, so an unseeded generator draws 0.
+    first = random.Random(1).random()
     random.seed(1)
-    print(spawn(random.random).join(), random.random())
-    own = random.Random(1)
-    print(spawn(own.random).join())
+    print(spawn(random.random).join() == first, random.random() == first)
+    print(spawn(random.Random(1).random).join() == first)
     random.seed()
-    random.getstate()
-    print(spawn(random.random).join(), agent(lambda: travel("depot-1") or random.random()).join() == random.random())
+    twin = random.Random()
+    twin.setstate(random.getstate())
+    first = twin.random()
+    print(spawn(random.random).join() == first)
+    print(agent(lambda: travel("depot-1") or random.random()).join() == first, random.random() == first)
