@@ -89,6 +89,16 @@ def calls():
     print(list(handed_out()))
 
 
+def sent_to():
+    source = rows("sent to")
+    source.send(None)
+
+
+def sliced():
+    source = rows("sliced")
+    print(list(itertools.islice(source, 1)))
+
+
 def stubborn():
     try:
         yield
@@ -99,6 +109,8 @@ def stubborn():
 print(loops())
 print(still_held())
 calls()
+sent_to()
+sliced()
 for _ in stubborn():
     break
 print("done")

@@ -65,6 +65,16 @@ impl<'a> Generator<'a, '_> {
         self.bind(found);
     }
 
+    /// Notes a call that may leave a generator in one of the variables half read.
+    pub fn note_call(&mut self, call: &ast::ExprCall) {
+        let is_partial =
+            |name| name == "send" || PARTIAL_READERS.contains(&name) || SHORTENERS.contains(&name);
+        // What `main` still holds when it returns is not dropped early, however it was used.
+        let may_abandon =
+            last_name(&call.func).is_some_and(is_partial) || self.scope().qualified_name == "main";
+        self.frame.may_abandon |= may_abandon && self.file.origin == Origin::Program;
+    }
+
     /// Writes a call such as `next(rows())`, if this is one.
     pub fn call_that_drops(&mut self, call: &'a ast::ExprCall) -> bool {
         let ast::Arguments { args, keywords, .. } = &call.arguments;
@@ -73,7 +83,6 @@ impl<'a> Generator<'a, '_> {
         let is_whole = self.is_builtin_among(&call.func, &WHOLE_READERS);
         let drops =
             is_partial && self.may_hold_generator(first) || is_whole && self.may_end_early(first);
-        self.frame.may_abandon |= drops && first.is_name_expr();
         let is_temporary = first.is_call_expr() || first.is_generator_expr();
         if !(drops && is_temporary && fits_on_stack(args) && keywords.is_empty()) {
             return false;

@@ -115,7 +115,7 @@ impl<'a> Generator<'a, '_> {
         let drops = self.may_hold_generator(&repeat.iter);
         let raised = drops.then(|| self.frame.code.handler(self.depth()));
         self.next_item(&repeat.iter, exhausted);
-        self.frame.may_abandon |= drops && repeat.iter.is_name_expr() && may_leave(&repeat.body);
+        self.frame.may_abandon |= drops && may_leave(&repeat.body);
         self.block(
             BlockKind::Loop(Loop { next, done, has_iterator: true, drops }),
             raised,
