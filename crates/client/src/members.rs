@@ -141,7 +141,22 @@ impl Client {
             self.report_waiting(&format!(
                 "the recovery from a lost place to end, so that {node} can report what it knows"
             ));
+        } else if let Some(moves) = self.describe_moves_from(node) {
+            self.report_waiting(&format!("{moves} ({left})"));
         }
+    }
+
+    /// Names a few of the node's replicas that are being copied, and their new nodes.
+    fn describe_moves_from(&self, node: &str) -> Option<String> {
+        let map = &self.nodes.map_cache().map;
+        let node = map.find_node(node)?;
+        let moves = map.arrivals().filter(|(_, arrival)| arrival.from == Some(node)).take(3);
+        let moves = moves.map(|(place, arrival)| {
+            let name =
+                map.places.get(place.0 as usize).map_or("the cluster map", |it| &it.listing.name);
+            format!("{name} to be copied to {}", arrival.node)
+        });
+        Some(moves.collect::<Vec<_>>().join(", ")).filter(|text| !text.is_empty())
     }
 
     /// Nobody is going to bring such nodes back, so there is no point in waiting for them.

@@ -47,13 +47,11 @@ pub enum Event {
     /// A listing ended by saying that some launches may have been lost with a place.
     ListingIncomplete(String),
     Fault(String),
-    /// This node is dead for good. No healing brings it back, and the operator removes it.
-    Destroyed(usize),
     /// A disk is full from now until the next healing, so any place may refuse arrivals.
     DiskFilled,
     /// Some kinds of fault were left out, because this machine does not permit them.
     Skipped(String),
-    /// Every node that has not been destroyed is running again, and the network is whole.
+    /// Every node is running again, and the network is whole.
     Healed,
     /// In a calm, this place's first replica gave up its lead.
     Shed(String),

@@ -24,7 +24,8 @@ use super::{
     SlotAssignment, Stage,
 };
 
-/// The most slots that move at once, not counting moves that wait for a node that is down.
+/// The most slots that move at once, not counting moves that wait for a node that is down. Repairs have a
+/// limit of their own, so that no other moves can hold them up.
 const ARRIVALS_MAX: usize = 64;
 
 /// No node is marked as down while several are silent and they make up one part in this many of the
@@ -45,6 +46,10 @@ pub struct Report {
     pub unsettled: BTreeSet<PlaceId>,
     /// The groups that the node leads, and in which it has committed the barrier of the current epoch.
     pub barriers: BTreeMap<PlaceId, Barrier>,
+    /// The groups whose newcomers are cut off, as their leaders or the newcomers themselves see it.
+    pub unheard: BTreeSet<PlaceId>,
+    /// The groups in which that has lasted for long, or whose newcomers have long made no progress.
+    pub stalled: BTreeSet<PlaceId>,
     /// The node's neighbours that have been down for long enough to be replaced.
     pub long_down: BTreeSet<NodeId>,
     /// Whether it has yet to report launches of a lost place, of which it may hold the only trace.
@@ -72,6 +77,8 @@ pub struct Survey {
     pub silent: BTreeSet<NodeId>,
     /// Those of them that have been silent for too long to be merely paused or slow.
     pub long_silent: BTreeSet<NodeId>,
+    /// The newcomers whose moves have lately stalled. Other nodes are preferred to them.
+    pub avoided: BTreeSet<(PlaceId, NodeId)>,
 }
 
 /// How many of the places' slots a node has, and for how many places it is the preferred leader.
@@ -108,12 +115,21 @@ impl ClusterMap {
             let mut needed = self.members(*place).filter(|node| !self.must_give_up_slots(*node));
             needed.all(|node| survey.reports.contains_key(&node))
         };
-        for _ in self.arrivals().filter(is_going).count()..ARRIVALS_MAX {
-            let Some((place, first)) = self.next_move(survey, &removed, &loads) else { break };
+        let is_repair = |(_, it): &(PlaceId, Arrival)| {
+            it.from.is_some_and(|it| removed.contains(&it) || self.is_to_be_replaced(survey, it))
+        };
+        let mut going = self.arrivals().filter(is_going).count();
+        for _ in self.arrivals().filter(is_going).filter(is_repair).count()..ARRIVALS_MAX {
+            let Some((place, first)) = self.next_repair(survey, &removed, &loads) else { break };
+            self.configure(place, first);
+            (loads, going) = (self.loads(), going + 1);
+        }
+        for _ in going..ARRIVALS_MAX {
+            let Some((place, first)) = self.next_move(survey, &loads) else { break };
             self.configure(place, first);
             loads = self.loads();
         }
-        self.conclude_joins(&loads);
+        self.conclude_joins(survey, &loads);
     }
 
     /// Returns a map with a new metadata group, which has one slot and then grows. `self` must be the
@@ -222,6 +238,14 @@ impl ClusterMap {
         })
     }
 
+    fn reports_on<'a>(
+        &self,
+        survey: &'a Survey,
+        place: PlaceId,
+    ) -> impl Iterator<Item = &'a Report> {
+        self.members(place).filter_map(move |node| self.report_on(survey, place, node))
+    }
+
     fn is_sound(&self, survey: &Survey, place: PlaceId, node: NodeId) -> bool {
         self.report_on(survey, place, node).is_some_and(|it| !it.unsettled.contains(&place))
     }
@@ -261,6 +285,7 @@ impl ClusterMap {
             }
             Stage::Recovering => return,
             _ if current.members().any(is_removed) || self.must_give_up_slots(node) => cancelled,
+            _ if self.reports_on(survey, place).any(|it| it.stalled.contains(&place)) => cancelled,
             Stage::Learning if self.may_advance(survey, place, arrival) => {
                 current.at_stage(epoch, Stage::Joint)
             }
@@ -273,8 +298,11 @@ impl ClusterMap {
             Stage::Joint if !is_newcomer_sound && others.any(|it| survey.silent.contains(&it)) => {
                 cancelled
             }
-            // A restarted voter would wait for the learner's answer.
-            _ if survey.silent.contains(&node) && !self.are_others_sound(survey, place, None) => {
+            // A restarted voter would wait for the learner's answer. In the metadata group it would then be
+            // too late to cancel.
+            _ if survey.silent.contains(&node)
+                && (place == METADATA_GROUP || !self.are_others_sound(survey, place, None)) =>
+            {
                 cancelled
             }
             _ => return,
@@ -295,6 +323,12 @@ impl ClusterMap {
             arrival.from.is_some_and(|it| self.is_to_be_replaced(survey, it) && is_gone(it))
                 && self.are_others_sound(survey, place, arrival.from)
                 && survey.reports.contains_key(&arrival.node);
+        // A newcomer that is cut off gets the slot only as a last resort, after it has stalled once.
+        if self.reports_on(survey, place).any(|it| it.unheard.contains(&place))
+            && !(is_old_replica_out && survey.avoided.contains(&(place, arrival.node)))
+        {
+            return false;
+        }
         let barrier_at = |node| self.report_on(survey, place, node)?.barriers.get(&place);
         self.members(place).filter_map(barrier_at).any(|barrier| {
             is_old_replica_out
@@ -306,13 +340,20 @@ impl ClusterMap {
         self.slot_assignment(place).arrival.is_none() && self.are_others_sound(survey, place, None)
     }
 
-    /// Chooses the next move, and returns its first configuration.
-    fn next_move(
+    /// Chooses the next move away from a node that is gone, and returns its first configuration.
+    fn next_repair(
         &self,
         survey: &Survey,
         removed: &BTreeSet<NodeId>,
         loads: &[Load],
     ) -> Option<(PlaceId, Configuration)> {
+        (self.groups().find_map(|it| Some((it, self.refill(survey, it, removed, loads)?)))).or_else(
+            || self.groups().find_map(|it| Some((it, self.replace_silent(survey, it, loads)?))),
+        )
+    }
+
+    /// Chooses the next of the other moves.
+    fn next_move(&self, survey: &Survey, loads: &[Load]) -> Option<(PlaceId, Configuration)> {
         let wanted = self.slots_wanted();
         let grow_or_hand_on = |place| {
             let replicas = self.replicas(place);
@@ -324,18 +365,14 @@ impl ClusterMap {
         let mut joining = self.node_ids().filter(|node| {
             self.membership(*node) == Membership::Joining && survey.reports.contains_key(node)
         });
-        (self.groups().find_map(|it| Some((it, self.refill(survey, it, removed, loads)?))))
-            .or_else(|| {
-                self.groups().find_map(|it| Some((it, self.replace_silent(survey, it, loads)?)))
+        sound().find_map(grow_or_hand_on).or_else(|| {
+            joining.find_map(|node| {
+                let known = sound().filter(|it| self.can_take_replica(survey, *it, node));
+                let known = known.filter(|it| !survey.avoided.contains(&(*it, node)));
+                let (place, from) = self.slot_to_take(node, known, loads)?;
+                Some((place, self.with_learner(place, node, Some(from))))
             })
-            .or_else(|| sound().find_map(grow_or_hand_on))
-            .or_else(|| {
-                joining.find_map(|node| {
-                    let known = sound().filter(|it| self.can_take_replica(survey, *it, node));
-                    let (place, from) = self.slot_to_take(node, known, loads)?;
-                    Some((place, self.with_learner(place, node, Some(from))))
-                })
-            })
+        })
     }
 
     /// The first slot whose node passes the test, unless another slot of the group is moving. A newcomer
@@ -400,8 +437,16 @@ impl ClusterMap {
     ) -> Option<Configuration> {
         let mut others = self.replicas(place).to_vec();
         let from = (slot < others.len()).then(|| others.remove(slot));
-        let up = self.staying().filter(|it| self.can_take_replica(survey, place, *it));
-        let node = self.best_node(up, self.region_of_place(place), &others, slot, loads)?;
+        let troubled: BTreeSet<NodeId> = survey.avoided.iter().map(|(_, node)| *node).collect();
+        let trouble = |node| {
+            u8::from(troubled.contains(&node)) + u8::from(survey.avoided.contains(&(place, node)))
+        };
+        let best_with = |level| {
+            let up = self.staying().filter(|it| self.can_take_replica(survey, place, *it));
+            let up = up.filter(|it| trouble(*it) == level);
+            self.best_node(up, self.region_of_place(place), &others, slot, loads)
+        };
+        let node = (0..=2).find_map(best_with)?;
         Some(self.with_learner(place, node, from))
     }
 
@@ -495,13 +540,17 @@ impl ClusterMap {
         self.node_ids().filter(|node| is_known && may_exit(node)).collect()
     }
 
-    fn conclude_joins(&mut self, loads: &[Load]) {
+    /// A node that has some replicas does without the slots to which its moves have stalled.
+    fn conclude_joins(&mut self, survey: &Survey, loads: &[Load]) {
         let is_growing = self.groups().any(|it| self.replicas(it).len() < self.slots_wanted());
         for node in self.node_ids() {
+            let is_open = |place: &PlaceId| {
+                !survey.avoided.contains(&(*place, node)) || self.groups_at(node).next().is_none()
+            };
             if self.membership(node) == Membership::Joining
                 && !is_growing
                 && self.is_still(node)
-                && self.slot_to_take(node, self.groups(), loads).is_none()
+                && self.slot_to_take(node, self.groups().filter(is_open), loads).is_none()
             {
                 self.nodes[node.0 as usize].membership = Membership::Member;
             }

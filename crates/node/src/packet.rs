@@ -121,6 +121,8 @@ pub struct Envelope {
     pub sender: Incarnation,
     /// The receiver's incarnation, as far as the sender knows.
     pub receiver: Option<Incarnation>,
+    /// Whether the packet is in the control lane.
+    pub is_control: bool,
     /// Whether the sender has lately heard from the receiver.
     pub is_hearing: bool,
     /// Whether the sender is short of disk space, and so should not be given leadership.
@@ -207,6 +209,11 @@ pub enum Item {
         incarnation: Incarnation,
     },
 
+    Notice {
+        group: GroupId,
+        notice: Notice,
+    },
+
     /// The sender leads `message.from` in this term.
     Place {
         term: u64,
@@ -220,6 +227,17 @@ pub enum Item {
     Reply {
         call: Call,
         reply: Reply,
+    },
+    /// Is sent again in place of a large command, in the same lane.
+    CommandProbe {
+        call: Call,
+        at: PlaceId,
+        attempt: u32,
+    },
+    /// The leader did not have the command when that probe came.
+    WantCommand {
+        call: Call,
+        attempt: u32,
     },
     Hint(Hint),
     WhoLeads(PlaceId),
@@ -261,6 +279,14 @@ pub enum Item {
     },
     Metrics(Call, Box<NodeMetrics>),
 
+    /// A packet from the receiver is slow to arrive, but its bytes still come. See `net/flows.rs`.
+    Receiving,
+    Mark {
+        sent_at: Moment,
+        lane: Lane,
+        is_echo: bool,
+    },
+
     /// A relay cannot reach this node, so items that it was given for the node may have been lost.
     CannotReach(NodeId),
 
@@ -268,10 +294,12 @@ pub enum Item {
     PathPing {
         sent_at: Moment,
         lane: Option<Lane>,
+        padding: Bytes,
     },
     PathPong {
         sent_at: Moment,
         lane: Option<Lane>,
+        padding: Bytes,
     },
 }
 
@@ -312,6 +340,24 @@ pub enum RaftMessage {
     },
     /// The leader tells the transferee to campaign at once.
     TimeoutNow,
+}
+
+/// What replicas tell each other about their progress. See `replica/progress.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Notice {
+    /// The follower has yet to decode or sync what it was sent, or to fetch its code.
+    Working,
+    /// The leader cannot fill some follower.
+    HandingOver,
+    /// The leader of this term could commit nothing, and has stepped down.
+    Resigned {
+        term: u64,
+    },
+    /// This member seems dead to the sender.
+    Misses(NodeId),
+    Hears(NodeId),
+    /// The sender no longer misses any member.
+    HearsAll,
 }
 
 /// A message about a silent member of the group. See `exclusion.rs`.
@@ -436,6 +482,17 @@ impl Item {
         }
     }
 
+    /// The programs that a Raft message refers to.
+    pub fn raft_programs(&self) -> Vec<ProgramHash> {
+        match self {
+            Item::Raft { message: RaftMessage::Snapshot(it), .. } => it.programs.clone(),
+            Item::Raft { message: RaftMessage::Append { entries, .. }, .. } => {
+                entries.iter().flat_map(|entry| &entry.programs).copied().collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     pub fn is_append(&self) -> bool {
         matches!(self, Item::Raft { message: RaftMessage::Append { .. }, .. })
     }
@@ -456,7 +513,8 @@ impl Item {
             // Appends of all sizes share a lane, because one that overtook another would be rejected.
             Item::Raft { message: RaftMessage::Append { .. }, .. } => Lane::Normal,
             Item::Raft { message: RaftMessage::Snapshot(_), .. } => Lane::Bulk,
-            Item::WantReceipt { .. } => Lane::Bulk,
+            Item::WantReceipt { .. } | Item::CommandProbe { .. } => Lane::Bulk,
+            Item::Mark { lane, .. } => *lane,
             Item::Place { message, .. } => match message.body {
                 Body::Offer { .. } | Body::Probe { .. } => by_size(message.cargo_bytes()),
                 Body::Want { .. } | Body::Verdict { .. } => Lane::Control,

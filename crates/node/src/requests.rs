@@ -1,5 +1,8 @@
 //! Clients' requests that wait for another node. Each is sent again until it is answered or
 //! cancelled, which is safe because every command can be repeated without harm.
+//!
+//! Nothing is repeated while it, or its answer, may still be crossing a slow link. A large command is
+//! followed by probes, and is sent again only if the leader asks for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +28,11 @@ struct Pending {
     target: Target,
     body: RequestBody,
     retries: u32,
+    /// When the request, or a probe for it, was last sent. It is `None` if the request itself is due.
+    sent_at: Option<Moment>,
+    probes: u32,
+    /// How many probes had been sent when the command was last sent.
+    probes_before_command: u32,
 }
 
 #[derive(Clone)]
@@ -50,7 +58,9 @@ impl Requests {
 
     /// Adds a request, which the next call of [`Requests::advance`] sends.
     pub fn start(&mut self, id: RequestId, target: Target, body: RequestBody) {
-        self.pending.insert(id, Pending { target, body, retries: 0 });
+        let (retries, sent_at, probes, probes_before_command) = Default::default();
+        self.pending
+            .insert(id, Pending { target, body, retries, sent_at, probes, probes_before_command });
         self.by_target.insert((target, id));
         self.unsent.push(id);
     }
@@ -92,8 +102,19 @@ impl Requests {
             RequestBody::Status => Item::WantStatus(call),
             RequestBody::Metrics { since } => Item::WantMetrics { call, since },
         };
-        if let Some(to) = to {
-            peers.send(to, item);
+        let earlier = to.zip(pending.sent_at).filter(|_| is_retry);
+        let is_moving = earlier.is_some_and(|(to, at)| peers.is_still_moving(now, to, at));
+        if let Some(to) = to.filter(|_| !is_moving) {
+            let is_repeat = pending.sent_at.replace(now).is_some();
+            match item {
+                Item::Command { at, .. }
+                    if is_repeat && item.size_bytes() >= settings.bulk_bytes_min =>
+                {
+                    pending.probes += 1;
+                    peers.send(to, Item::CommandProbe { call, at, attempt: pending.probes });
+                }
+                _ => peers.send(to, item),
+            }
             if is_retry {
                 peers.suspect(to);
             }
@@ -101,6 +122,21 @@ impl Requests {
         // The pause doubles only once. After a longer one, the router would stop searching for the
         // leader.
         self.retries.set(id, now + backoff(first_pause, pending.retries.min(1)));
+    }
+
+    /// An answer to a probe from before the command was last sent does not mean that it was lost.
+    pub fn handle_want_command(&mut self, id: RequestId, attempt: u32) {
+        if let Some(pending) = self.pending.get_mut(&id)
+            && attempt > pending.probes_before_command
+        {
+            (pending.sent_at, pending.probes_before_command) = (None, pending.probes);
+            self.unsent.push(id);
+        }
+    }
+
+    /// Shortens the pauses that were chosen while the node was short of CPU.
+    pub fn handle_sped_up(&mut self, now: Moment, settings: &Settings) {
+        self.retries.limit(now + settings.request_retry);
     }
 
     /// Stops retrying the request, and returns whether it was pending.

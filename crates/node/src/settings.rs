@@ -36,6 +36,9 @@ pub struct Settings {
     pub presumed_dead_after: Duration,
     /// How long a peer must be dead before a group's other replicas exclude it. See `exclusion.rs`.
     pub exclude_after: Duration,
+    /// How long a leader may commit nothing, with no sign of progress, before it steps down. See
+    /// `replica/progress.rs`.
+    pub stall_after: Duration,
     /// How long a node may be down before its replicas are rebuilt on other nodes.
     pub replace_after: Duration,
     /// How often a silent neighbour is sent the cluster map, and the coordinator is told of a long outage.
@@ -132,6 +135,7 @@ impl Settings {
             &mut settings.election_retry_max,
             &mut settings.heartbeat_interval,
             &mut settings.transfer_timeout,
+            &mut settings.stall_after,
             &mut settings.ask_again_after,
             &mut settings.introduction_interval,
             &mut settings.search_interval,
@@ -182,6 +186,7 @@ impl Default for Settings {
             ask_again_after: Duration::from_millis(300),
             presumed_dead_after: Duration::from_secs(10),
             exclude_after: Duration::from_millis(1500),
+            stall_after: Duration::from_secs(5),
             replace_after: Duration::from_secs(600),
             introduction_interval: Duration::from_secs(3),
             search_interval: Duration::from_millis(100),

@@ -46,6 +46,13 @@ impl<Key: Copy + Ord> Timers<Key> {
         }
     }
 
+    /// Brings forward the timers that are set for later than this.
+    pub fn limit(&mut self, latest: Moment) {
+        while let Some(&(_, key)) = self.by_time.last().filter(|(due, _)| *due > latest) {
+            self.set(key, latest);
+        }
+    }
+
     pub fn pop_due(&mut self, now: Moment) -> Option<Key> {
         let (_, key) = *self.by_time.first().filter(|(due, _)| *due <= now)?;
         self.cancel(key);

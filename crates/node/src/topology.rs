@@ -33,6 +33,8 @@ pub struct NodeState {
     pub is_short_of_disk: bool,
     pub is_disk_hung: bool,
     pub account: crate::account::Account,
+    /// When it last said that a large packet from this node was still arriving.
+    pub receiving_at: Option<Moment>,
 }
 
 impl Topology {

@@ -219,6 +219,7 @@ impl Driver {
             }
             Input::RepeatedPing(event, _) => self.handle(now, Input::Transport(event)),
             Input::Transport(Event::Unreachable(peer)) => self.node.handle_unreachable(now, peer),
+            Input::Transport(Event::Arriving(peer)) => self.node.handle_arriving(now, peer),
             Input::Synced(number) => self.node.handle_synced(now, number),
             Input::BatchDone(batch) => self.node.handle_batch_done(now, batch),
             Input::JobDone(done) => {

@@ -117,3 +117,19 @@ fn a_node_that_can_reach_the_metadata_group_only_through_relays_can_edit_the_map
         Ok(())
     });
 }
+
+/// Every path through only one other node has a link that loses large packets.
+#[test]
+fn a_large_command_takes_a_detour_that_carries_large_packets() {
+    run(async |sim| {
+        let map = sim.map();
+        for end in [ASKER, NodeId(FAR_PLACE.0)] {
+            let far = map.node_ids().filter(|it| !map.neighbours_of(end).contains(it));
+            sim.world().network.narrow.extend(far.flat_map(|it| [(end, it), (it, end)]));
+        }
+        let command = Command::CreateTable("x".repeat(5000).into());
+        let response = sim.ask(ASKER, Request::Command { place: FAR_PLACE, command }, 10 * SECOND);
+        require!(response.await.is_some(), "no detour was found");
+        Ok(())
+    });
+}

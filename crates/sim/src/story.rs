@@ -28,7 +28,10 @@ pub async fn tell(sim: &Sim) -> Checked {
 
     let ledger = Ledger::new(sim);
     let storm = try_join_all((0..scenario.saboteurs).map(|_| faults::sabotage(sim)));
-    let mut work = pin!(work(sim, &ledger));
+    let mut work = pin!(async {
+        let (work, mending) = (pin!(work(sim, &ledger)), pin!(faults::keep_cuts_bearable(sim)));
+        select(work, mending).await.factor_first().0
+    });
     let storm = pin!(async {
         try_join3(storm, faults::stop_nodes_on_purpose(sim), faults::cut_links_for_good(sim))
             .await?;

@@ -129,7 +129,7 @@ pub fn check(history: &[Entry]) -> Result<Report> {
         launch.check(id, &changes, &mut accesses, &mut hops, &mut report);
     }
     cells::check(&accesses, &mut report);
-    doubt::check(history, &runs, &hops, &mut report);
+    doubt::check(history, &hops, &mut report);
     changes.check(&runs, &mut report);
     batches::check(&runs, &changes, &mut report);
     dumps::check(&runs, &changes, &mut report);
@@ -166,7 +166,6 @@ fn gather<'a>(history: &'a [Entry], changes: &Changes, report: &mut Report) -> E
                 );
             }
             Event::Skipped(why) => report.skipped.push(why.clone()),
-            Event::Destroyed(_) => report.count("nodes_destroyed", 1),
             Event::DiskFilled => report.count("disks_filled", 1),
             Event::Fault(_) => report.count("faults", 1),
             Event::Shed(_) => report.count("leads_shed", 1),

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 
 use super::{Focus, Kind, Rig};
 use crate::command::Command;
-use crate::history::{Event, Reply, Request};
+use crate::history::{Reply, Request};
 use crate::run::Stage;
 use crate::script::Scripts;
 
@@ -95,7 +95,6 @@ impl Operator {
             Kind::LoseNode => match self.choose_node(focus, rig, rng) {
                 Some(node) => {
                     rig.destroy(node)?;
-                    self.stage.recorder.note(Event::Destroyed(node));
                     let force = rng.bool();
                     self.remove_node(node, force, rig);
                     if !force {
@@ -211,7 +210,12 @@ impl Operator {
                 if status.nodes.iter().all(|it| it.name != name) {
                     return Finished::Other;
                 }
-                if status.nodes.iter().all(|it| it.recovering.is_none_or(|count| count == 0)) {
+                // A replica that had excluded a third may wait for the dead node without having restarted.
+                let mut shared = status.places.iter().filter(|it| it.replicas.contains(&name));
+                if status.nodes.iter().all(|it| it.recovering.is_none_or(|count| count == 0))
+                    && shared.all(|it| it.leader.is_some())
+                    && status.map_leader.is_some()
+                {
                     calm_at = Instant::now();
                 }
             }

@@ -2,7 +2,7 @@
 //!
 //! An item that refers to a program which this node lacks is *parked*: it waits in memory while the
 //! node fetches the program's manifest and then its missing modules. However many items are parked,
-//! each module is requested once, and again only if it does not arrive.
+//! each module is requested once, and again only if it is no longer on its way (`net/flows.rs`).
 
 use std::collections::BTreeMap;
 
@@ -19,6 +19,8 @@ use crate::packet::Item;
 use crate::timers::{Timers, backoff};
 use crate::writer::Writer;
 
+/// How many of the programs that one item names are fetched at a time.
+const FETCHES_PER_ITEM_MAX: usize = 64;
 const FETCHES_MAX: usize = 1024;
 /// How many of the nodes that named a program are remembered as sources of it.
 const SOURCES_MAX: usize = 8;
@@ -47,6 +49,8 @@ struct Fetch {
     retries: u32,
     is_linking: bool,
     wanted_at: Moment,
+    /// The node that was last asked, and when.
+    asked: (NodeId, Moment),
     parked: Vec<Parked>,
 }
 
@@ -59,6 +63,12 @@ impl Fetches {
             self.asked.clear();
         }
         fetch.parked
+    }
+
+    /// The programs that parked items name. Those that have arrived must be kept until the rest have.
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
+        let parked = self.by_program.values().flat_map(|fetch| &fetch.parked);
+        parked.flat_map(|parked| parked.item.raft_programs())
     }
 
     /// The modules that the programs being fetched are known to need.
@@ -89,6 +99,11 @@ impl Code {
         item: Item,
     ) {
         self.fetch(now, peers, hash, from);
+        let mut missing = item.raft_programs();
+        missing.retain(|hash| !self.touch(now, *hash));
+        for hash in missing.into_iter().take(FETCHES_PER_ITEM_MAX) {
+            self.fetch(now, peers, hash, from);
+        }
         let fetches = &mut self.fetches;
         if let Some(fetch) = fetches.by_program.get_mut(&hash)
             && fetches.parked_bytes < self.settings.parked_bytes_max
@@ -134,8 +149,11 @@ impl Code {
     /// Asks the source for what the program still lacks.
     fn pursue(&mut self, now: Moment, peers: &mut Peers, hash: ProgramHash, source: NodeId) {
         let fetches = &mut self.fetches;
-        let Some(fetch) = fetches.by_program.get(&hash) else { return };
-        let due = now + backoff(self.settings.ask_again_after, fetch.retries);
+        let Some(fetch) = fetches.by_program.get_mut(&hash) else { return };
+        // It takes a moment longer to learn that a module is slow to arrive.
+        let doublings = fetch.retries.max(fetch.manifest.is_some().into());
+        let due = now + backoff(self.settings.ask_again_after, doublings);
+        fetch.asked = (source, now);
         fetches.retries.set(hash, due);
         let Some(manifest) = &fetch.manifest else {
             return peers.send(source, Item::WantManifest(hash));
@@ -168,6 +186,15 @@ impl Code {
     pub fn retry_fetches(&mut self, now: Moment, peers: &mut Peers) {
         while let Some(hash) = self.fetches.retries.pop_due(now) {
             let Some(fetch) = self.fetches.by_program.get_mut(&hash) else { continue };
+            if peers.is_still_moving(now, fetch.asked.0, fetch.asked.1) {
+                let due = now + self.settings.ask_again_after;
+                for module in fetch.manifest.iter().flat_map(|manifest| &manifest.modules) {
+                    self.fetches.asked.entry(*module).and_modify(|until| *until = due.max(*until));
+                }
+                fetch.wanted_at = now;
+                self.fetches.retries.set(hash, due);
+                continue;
+            }
             if now.since(fetch.wanted_at) > self.settings.code_kept_for {
                 self.fetches.finish(hash);
                 continue;
@@ -189,6 +216,13 @@ impl Code {
         }
     }
 
+    /// Shortens the pauses that were chosen while the node was short of CPU.
+    pub fn handle_sped_up(&mut self, now: Moment) {
+        let latest = now + self.settings.ask_again_after;
+        self.fetches.retries.limit(latest);
+        self.fetches.asked.values_mut().for_each(|until| *until = latest.min(*until));
+    }
+
     pub fn next_fetch_retry(&self) -> Option<Moment> {
         self.fetches.retries.next_deadline()
     }
@@ -204,7 +238,7 @@ impl Code {
         if let Some(fetch) = self.fetches.by_program.get_mut(&hash)
             && fetch.manifest.is_none()
         {
-            fetch.manifest = Some(manifest);
+            (fetch.manifest, fetch.retries) = (Some(manifest), 0);
             self.pursue(now, peers, hash, from);
         }
     }

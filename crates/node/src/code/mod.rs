@@ -242,6 +242,9 @@ impl Code {
     /// only they needed.
     pub fn sweep(&mut self, now: Moment, writer: &mut Writer, named: &BTreeSet<ProgramHash>) {
         self.swept_at = now;
+        for hash in self.fetches.programs() {
+            self.used_at.entry(hash).and_modify(|used_at| *used_at = now);
+        }
         let mut needed: BTreeSet<ModuleHash> = self.fetches.modules().collect();
         self.used_at.retain(|hash, used_at| {
             if named.contains(hash) {

@@ -38,6 +38,8 @@ pub struct NodeMetrics {
     pub is_short_of_disk: bool,
     pub is_disk_full: bool,
     pub is_disk_hung: bool,
+    /// Whether it has lately given up a place because its entries did not reach the other replicas.
+    pub is_stalled: bool,
     pub is_stopping: bool,
     pub counters: Counters,
     /// The time from an agent's first offer to the verdict that accepted it, for all hops since the
@@ -70,6 +72,7 @@ impl NodeMetrics {
             (self.is_disk_full, "its disk is full"),
             (self.is_stopping, "it is stopping"),
             (is_cut_off, "it reaches none of its peers"),
+            (self.is_stalled, "its writes have lately not reached its peers"),
             (self.recovering > 0, "its replicas are recovering"),
         ];
         reasons.into_iter().find_map(|(is_so, reason)| is_so.then_some(reason))

@@ -8,6 +8,7 @@
 //! | `overlay` | which nodes an item passes through, if it does not go directly |
 //! | `router` | which node leads each place |
 
+mod flows;
 mod outbox;
 mod overlay;
 mod peers;

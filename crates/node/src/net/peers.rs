@@ -4,7 +4,7 @@
 //! series of pings serves all the groups that two nodes share. A neighbour counts as alive if it has
 //! recently said that it hears us, so when a link works in one direction only, each end considers the
 //! other dead. A neighbour that reports a hung disk also counts as dead, unless our own disk has hung
-//! too.
+//! too. So does one whose control lane has long been silent, because votes and acknowledgements need it.
 //!
 //! Pings leave at each *tick*. The time by which a tick is late does not count as silence, so a node
 //! that is itself paused does not blame its neighbours. If either of two neighbours is short of CPU
@@ -22,6 +22,7 @@ use std::time::Duration;
 use waypoint_map::{ClusterMap, NodeId};
 use waypoint_place::{Moment, SteadyClock, Timestamp};
 
+use super::flows::Flows;
 use super::outbox::{Contents, Outbox};
 use super::overlay::Overlay;
 use super::table::NodeTable;
@@ -39,6 +40,8 @@ use crate::topology::{NodeState, Topology};
 /// Answers move from the control lane to the normal lane only if at most this many bytes are in flight
 /// there.
 const PIGGYBACK_FLIGHT_BYTES_MAX: u64 = 512 << 10;
+/// The other lanes show that a neighbour is alive for this many failure timeouts after the control lane.
+const CONTROL_SILENCE_MAX: u32 = 3;
 /// A longer pause always counts as one, whatever the failure timeout is. This must be well below the
 /// 2 s for which `place add` waits for a place that does not answer.
 const PAUSE_UNNOTICED_MAX: Duration = Duration::from_secs(1);
@@ -72,6 +75,9 @@ pub struct Peers {
     /// Items that the node has sent to itself.
     local: VecDeque<Item>,
     overlay: Overlay,
+    pub flows: Flows,
+    /// When the last round ended.
+    flushed_at: Moment,
 }
 
 #[derive(Default)]
@@ -82,6 +88,7 @@ struct Neighbour {
     incarnation: Option<Incarnation>,
     /// When its last packet came, while we tell this neighbour that we hear it.
     heard_at: Option<Moment>,
+    control_heard_at: Option<Moment>,
     /// When it last said that it hears us, while it counts as alive.
     confirmed_at: Option<Moment>,
     slowdown: u8,
@@ -146,6 +153,8 @@ impl Peers {
             next_expiry: next_tick,
             slowdown: 1,
             outbox,
+            flows: Flows::default(),
+            flushed_at: now,
             local,
         }
     }
@@ -156,6 +165,7 @@ impl Peers {
         self.removed = topology.unmapped_removals.clone();
         self.neighbours.grow_to(map.nodes.len());
         self.outbox.grow_to(map.nodes.len());
+        self.flows.grow_to(map.nodes.len());
         self.overlay.adopt(map, removed);
         let neighbours = &map.neighbours_of(self.me) - removed;
         let former = self.neighbour_ids.iter().filter(|id| !neighbours.contains(id));
@@ -185,17 +195,19 @@ impl Peers {
             is_short_of_disk: self.room != Room::Plenty,
             account: self.account,
             is_disk_hung: self.is_disk_hung,
+            receiving_at: None,
         };
-        let state_of = |neighbour: &Neighbour| NodeState {
+        let state_of = |id, neighbour: &Neighbour| NodeState {
             incarnation: neighbour.incarnation,
             alive_since: neighbour.confirmed_at.is_some().then_some(neighbour.alive_since),
             is_stopping: neighbour.is_stopping,
             is_short_of_disk: neighbour.is_short_of_disk,
             account: neighbour.account,
             is_disk_hung: neighbour.is_disk_hung,
+            receiving_at: self.flows.receiving_at(id),
         };
         let neighbours =
-            self.neighbours().filter_map(|id| Some((id, state_of(self.neighbours.get(id)?))));
+            self.neighbours().filter_map(|id| Some((id, state_of(id, self.neighbours.get(id)?))));
         let mut states: Vec<_> = neighbours.chain([(self.me, own)]).collect();
         states.sort_by_key(|(id, _)| *id);
         states
@@ -260,7 +272,6 @@ impl Peers {
     pub fn handle_envelope(&mut self, now: Moment, from: NodeId, envelope: Envelope) -> News {
         let Some(neighbour) = self.neighbours.get_mut(from) else { return News::default() };
         let has_restarted = neighbour.incarnation != Some(envelope.sender);
-        let is_new_to_us = has_restarted || neighbour.heard_at.is_none();
         if has_restarted {
             let (incarnation, window) = (Some(envelope.sender), neighbour.window.after_restart());
             let Neighbour { age_seen, has_met_us, .. } = *neighbour;
@@ -269,8 +280,17 @@ impl Peers {
             self.outbox.drop_raft_messages(from);
         }
         neighbour.age_seen = neighbour.age_seen.max(envelope.age);
-        neighbour.heard_at = Some(now);
         neighbour.slowdown = envelope.slowdown.min(SLOWDOWN_MAX);
+        if envelope.is_control {
+            neighbour.control_heard_at = Some(now);
+        }
+        let allowed = self.settings.dead_after * self.slowdown.max(neighbour.slowdown).into();
+        let is_heard = (neighbour.control_heard_at)
+            .is_some_and(|at| now.since(at) < allowed * CONTROL_SILENCE_MAX);
+        let is_new_to_us = has_restarted || (is_heard && neighbour.heard_at.is_none());
+        if is_heard {
+            neighbour.heard_at = Some(now);
+        }
         neighbour.load_report = envelope.load_report;
         neighbour.is_short_of_disk = envelope.is_short_of_disk;
         neighbour.account = envelope.account;
@@ -282,7 +302,7 @@ impl Peers {
         neighbour.has_met_us |= is_for_me;
         // Disks that hang together usually respond again together, and that should cost no election.
         let is_worse_off = envelope.is_disk_hung && !self.is_disk_hung;
-        let is_well = is_for_me && envelope.is_hearing && !is_worse_off;
+        let is_well = is_heard && is_for_me && envelope.is_hearing && !is_worse_off;
         let has_revived = is_well && neighbour.confirmed_at.is_none();
         if has_revived {
             neighbour.alive_since = now;
@@ -378,7 +398,7 @@ impl Peers {
         // Neighbours must hear of a greater slowdown before the first ping is left out.
         let has_grown = replace(&mut self.slowdown, slowdown) < slowdown;
         let ping_after = interval * slowdown.into() - interval * 7 / 8;
-        self.overlay.slowdown = slowdown.into();
+        self.overlay.set_slowdown(now, slowdown.into());
         for &id in &self.neighbour_ids {
             let Some(neighbour) = self.neighbours.get_mut(id) else { continue };
             for at in [&mut neighbour.heard_at, &mut neighbour.confirmed_at].into_iter().flatten() {
@@ -426,7 +446,13 @@ impl Peers {
             return self.local.push_back(item);
         }
         let (bytes, bytes_max) = (item.estimated_bytes(), self.settings.peer_flight_bytes_max);
-        if let Some(group) = item.recovering_group().filter(|_| !self.is_alive(to)) {
+        if let Some(group) = item.recovering_group() {
+            if self.is_alive(to) {
+                return self.outbox.push(to, Lane::Control, item, bytes);
+            }
+            if matches!(item, Item::Question { .. }) {
+                self.overlay.suspect(to);
+            }
             let is_alive = |id| self.neighbours.get(id).is_some_and(|it| it.confirmed_at.is_some());
             self.overlay.send_through_group(group, is_alive, to, &item, &mut self.outbox);
         }
@@ -443,7 +469,16 @@ impl Peers {
 
     /// Tests the path to the node, because something that it has not answered is being sent again.
     pub fn suspect(&mut self, node: NodeId) {
-        self.overlay.suspect(node);
+        if !self.flows.is_moving(self.flushed_at, node) {
+            self.overlay.suspect(node);
+        }
+    }
+
+    /// Whether an item that was sent at that time, or its answer, may still be crossing a slow link.
+    pub fn is_still_moving(&mut self, now: Moment, peer: NodeId, sent_at: Moment) -> bool {
+        let Some(marks) = self.flows.check(now, peer, sent_at) else { return false };
+        marks.into_iter().for_each(|mark| self.send(peer, mark));
+        true
     }
 
     /// Whether small items for the node usually go through a relay.
@@ -467,6 +502,7 @@ impl Peers {
     /// Turns everything that may be sent now into packets, and returns how many packets there are.
     pub fn flush(&mut self, clocks: Now, outputs: &mut VecDeque<Output>) -> u64 {
         let now = clocks.moment;
+        self.flushed_at = now;
         self.overlay.route(now, &mut self.outbox);
         let is_alive =
             |id: &NodeId| self.neighbours.get(*id).is_some_and(|it| it.confirmed_at.is_some());
@@ -528,6 +564,7 @@ impl Peers {
         let envelope = self.neighbours.get(to).map(|neighbour| Envelope {
             sender: self.incarnation,
             receiver: neighbour.incarnation,
+            is_control: lane == Lane::Control,
             is_hearing: neighbour.heard_at.is_some(),
             is_short_of_disk: self.room != Room::Plenty,
             account: self.account,

@@ -187,6 +187,12 @@ impl Router {
         }
     }
 
+    /// Shortens the pauses that were chosen while the node was short of CPU.
+    pub fn handle_sped_up(&mut self, now: Moment) {
+        self.routes.iter_mut().for_each(|route| route.next_search_at = now);
+        self.searches.limit(now + self.search_interval);
+    }
+
     pub fn pop_rerouted(&mut self) -> Option<PlaceId> {
         self.rerouted.pop_first()
     }

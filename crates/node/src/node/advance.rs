@@ -98,6 +98,9 @@ impl Node {
                 self.settings = Arc::new(self.configured.slowed_by(slowdown));
                 self.code.settings = self.settings.clone();
             }
+            if slowdown < self.peers.slowdown() {
+                self.handle_sped_up();
+            }
             self.peers.tick(self.now, slowdown);
         }
         for peer in self.peers.take_dead(now) {
@@ -113,6 +116,18 @@ impl Node {
         self.poll_metadata_group();
         self.code.retry_fetches(now, &mut self.peers);
         self.router.advance(now, &self.topology.map, &mut self.peers);
+    }
+
+    /// Timers that were set while the node was shorter of CPU must not run to their ends.
+    fn handle_sped_up(&mut self) {
+        let now = self.now.moment;
+        self.ask_at = now;
+        self.requests.handle_sped_up(now, &self.settings);
+        self.router.handle_sped_up(now);
+        self.code.handle_sped_up(now);
+        for id in self.scheduler.ids().collect::<Vec<_>>() {
+            self.scheduler.post(id, Input::SpedUp);
+        }
     }
 
     fn balance(&mut self) {

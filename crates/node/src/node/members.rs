@@ -21,6 +21,7 @@ use super::Node;
 use crate::disk::{BlobKey, GroupId, Room, Write};
 use crate::interface::{Output, Response};
 use crate::packet::{Item, Packet};
+use crate::replica::{Trouble, UNFIT_FOR};
 
 /// A larger cluster is surveyed less often, so that the coordinator's work does not grow with it.
 const REPORTS_PER_INTERVAL_MAX: usize = 64;
@@ -34,13 +35,16 @@ const SALVAGE_SILENCE_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Members {
-    /// The latest report from each node, and when it arrived.
-    reports: BTreeMap<NodeId, (Moment, Report)>,
-    /// Since when each node has been silent in this survey.
-    silent_since: BTreeMap<NodeId, Moment>,
+    /// The latest report from each node that is not silent.
+    reports: BTreeMap<NodeId, Report>,
+    /// For each node that owes a report: when it was first asked for it, and by when it should answer.
+    unanswered: BTreeMap<NodeId, (Moment, Moment)>,
+    /// The newcomers whose moves have stalled, and when that was last reported.
+    stalled_at: BTreeMap<(PlaceId, NodeId), Moment>,
     survey_at: Moment,
-    ask_for_reports_at: Moment,
-    surveying_since: Moment,
+    /// When all the nodes were last asked, and when those that had not answered were.
+    asked_at: Option<Moment>,
+    asked_again_at: Moment,
     /// Another node has asked for a survey, which runs until this time even if no slot needs to move.
     survey_wanted_until: Moment,
     /// How many nodes this one has contacted in search of a newer map.
@@ -142,7 +146,16 @@ impl Node {
         self.drain_replicas();
         let barrier_of =
             |(place, _)| Some((place, self.scheduler.lock(GroupId::from(place))?.barrier()?));
+        let view = self.view();
+        let moves_that_are = |trouble| {
+            let trouble_of =
+                |place: PlaceId| self.scheduler.lock(place.into())?.trouble_with_move(&view);
+            let moving = self.topology.map.arrivals().map(|(place, _)| place);
+            moving.filter(|place| trouble_of(*place) == Some(trouble)).collect()
+        };
         let report = Report {
+            unheard: moves_that_are(Trouble::Unheard),
+            stalled: moves_that_are(Trouble::Stalled),
             map_version: self.topology.map.version,
             removed: self.topology.removed.clone(),
             unsettled: self.scheduler.recovering().map(GroupId::place).collect(),
@@ -156,7 +169,14 @@ impl Node {
     }
 
     pub(super) fn handle_report(&mut self, from: NodeId, report: Report) {
-        self.members.reports.insert(from, (self.now.moment, report));
+        let map = &self.topology.map;
+        for (place, arrival) in map.arrivals().filter(|(place, _)| report.stalled.contains(place)) {
+            if report.map_version >= map.slot_assignment(place).epoch {
+                self.members.stalled_at.insert((place, arrival.node), self.now.moment);
+            }
+        }
+        self.members.unanswered.remove(&from);
+        self.members.reports.insert(from, report);
     }
 
     /// Whether a node that had a replica of a lost place may still send outcomes to the stand-in.
@@ -167,8 +187,8 @@ impl Node {
                 |it: &Report| it.map_version >= map.directory_version && !it.owes_outcomes;
             let is_long = |since: &Moment| self.now.moment.since(*since) >= SALVAGE_SILENCE_MAX;
             !self.topology.is_member(*node)
-                || members.reports.get(node).is_some_and(|(_, report)| has_sent(report))
-                || members.silent_since.get(node).is_some_and(is_long)
+                || members.reports.get(node).is_some_and(has_sent)
+                || members.unanswered.get(node).is_some_and(|(_, due)| is_long(due))
         };
         map.loss_recovery.as_ref().is_some_and(|recovery| !recovery.holders.iter().all(is_done))
     }
@@ -196,34 +216,31 @@ impl Node {
             let drained = self.topology.members().filter(|it| self.topology.map.is_drained(*it));
             self.learn_removals(&drained.collect::<Vec<_>>());
         }
-        let (now, settings) = (self.now.moment, &self.settings);
-        // After a gap in the survey, the lack of a report says nothing about a node.
-        if now.since(self.members.survey_at) > settings.dead_after {
-            self.members.surveying_since = now;
-        }
-        self.members.survey_at = now + settings.search_interval;
         let remaining: BTreeSet<NodeId> = self.topology.members().collect();
-        let intervals = remaining.len().div_ceil(REPORTS_PER_INTERVAL_MAX) as u32;
-        let lifetime = settings.dead_after + settings.search_interval * intervals.saturating_sub(1);
-        if self.members.ask_for_reports_at <= now {
-            self.members.ask_for_reports_at = now + settings.search_interval * intervals;
-            remaining.iter().for_each(|node| self.peers.send(*node, Item::WantReport));
-        }
-        let reports = &mut self.members.reports;
-        reports.retain(|node, (at, _)| now.since(*at) < lifetime && remaining.contains(node));
-        let have_had_time = now.since(self.members.surveying_since) >= lifetime;
-        let is_silent = |node: &NodeId| have_had_time && !reports.contains_key(node);
-        let earlier = std::mem::take(&mut self.members.silent_since);
-        let since = |node: &NodeId| (*node, earlier.get(node).copied().unwrap_or(now));
-        self.members.silent_since =
-            remaining.iter().filter(|it| is_silent(it)).map(since).collect();
-        let silent = &self.members.silent_since;
-        let is_long = |node: &NodeId| now.since(silent[node]) >= settings.presumed_dead_after;
+        self.ask_for_reports(&remaining);
+        let (now, settings, members) = (self.now.moment, &self.settings, &mut self.members);
+        // A node is silent only if it was asked, and has had time to answer. That time is the longer of
+        // the timeouts then and now, since the coordinator's slowdown may have changed.
+        let silent_for = |time: Duration| -> BTreeSet<NodeId> {
+            let is_late =
+                |(at, due): (Moment, Moment)| due.max(at + settings.dead_after) + time <= now;
+            members
+                .unanswered
+                .iter()
+                .filter(|(_, it)| is_late(**it))
+                .map(|(node, _)| *node)
+                .collect()
+        };
+        let (silent, long_silent) =
+            (silent_for(Duration::ZERO), silent_for(settings.presumed_dead_after));
+        members.reports.retain(|node, _| remaining.contains(node) && !silent.contains(node));
+        members.stalled_at.retain(|_, at| now.since(*at) < settings.stall_after * UNFIT_FOR);
         let survey = Survey {
             removed: self.topology.removed.clone(),
-            silent: silent.keys().copied().collect(),
-            long_silent: silent.keys().copied().filter(is_long).collect(),
-            reports: reports.iter().map(|(node, (_, report))| (*node, report.clone())).collect(),
+            silent,
+            long_silent,
+            reports: members.reports.clone(),
+            avoided: members.stalled_at.keys().copied().collect(),
         };
         if self.topology.is_metadata_group_lost {
             return self.refound_metadata_group(&survey, remaining.len());
@@ -231,6 +248,35 @@ impl Node {
         let edit = Edit::Arrange(survey);
         if !self.tasks.is_arranging() && matches!(self.topology.map.edited(&edit), Ok(Some(_))) {
             self.begin_edit(edit, None);
+        }
+    }
+
+    fn ask_for_reports(&mut self, nodes: &BTreeSet<NodeId>) {
+        let (now, settings, members) = (self.now.moment, &self.settings, &mut self.members);
+        // After a gap in the survey, what a node has or has not said is out of date.
+        if now.since(members.survey_at) > settings.dead_after {
+            (members.reports, members.unanswered, members.asked_at) = Default::default();
+        }
+        members.survey_at = now + settings.search_interval;
+        members.unanswered.retain(|node, _| nodes.contains(node));
+        if members.asked_again_at + settings.ask_again_after <= now {
+            members.asked_again_at = now;
+            let unanswered = members.unanswered.iter();
+            for (node, _) in unanswered.filter(|(_, it)| it.0 + settings.ask_again_after <= now) {
+                self.peers.send(*node, Item::WantReport);
+                self.peers.suspect(*node);
+            }
+        }
+        let intervals = nodes.len().div_ceil(REPORTS_PER_INTERVAL_MAX) as u32;
+        if members.asked_at.is_none_or(|at| at + settings.search_interval * intervals <= now) {
+            members.asked_at = Some(now);
+            // Many reports take a while to read.
+            let due =
+                now + settings.dead_after + settings.search_interval * intervals.saturating_sub(1);
+            for node in nodes {
+                members.unanswered.entry(*node).or_insert((now, due));
+                self.peers.send(*node, Item::WantReport);
+            }
         }
     }
 

@@ -5,6 +5,7 @@ use waypoint_map::METADATA_GROUP;
 use super::Node;
 use crate::disk::Room;
 use crate::metrics::{NodeMetrics, Unreachable};
+use crate::replica::UNFIT_FOR;
 
 impl Node {
     /// Returns the node's metrics, with a page of its history that starts at the step `since`.
@@ -32,6 +33,8 @@ impl Node {
             is_short_of_disk: self.room != Room::Plenty,
             is_disk_full: self.room == Room::Full,
             is_disk_hung: self.is_disk_hung(),
+            is_stalled: (self.resigned_at)
+                .is_some_and(|at| view.now.since(at) < self.settings.stall_after * UNFIT_FOR),
             is_stopping: self.stopping.is_some(),
             counters: self.counters,
             hop_times: self.history.hop_times(),

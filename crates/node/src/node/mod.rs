@@ -107,6 +107,8 @@ pub struct Node {
 
     // Measurements.
     health: Health,
+    /// When a leader here last stepped down because it could commit nothing.
+    resigned_at: Option<Moment>,
     balancer: Balancer,
     counters: Counters,
     history: History,
@@ -179,6 +181,7 @@ impl Node {
             outages: Outages::default(),
             ask_at: now.moment,
             health: Health::default(),
+            resigned_at: None,
             balancer: Balancer::default(),
             counters: Counters::default(),
             history: History::new(now),

@@ -88,6 +88,16 @@ impl Node {
         }
     }
 
+    /// A packet from the peer has been arriving for a while, and bytes of it still come. Call it a few times
+    /// a second for as long as that lasts.
+    pub fn handle_arriving(&mut self, now: Now, peer: NodeId) {
+        self.note_input(now);
+        if peer != self.me && self.topology.is_member(peer) {
+            self.peers.flows.note_arriving(now.moment, peer);
+            self.peers.send(peer, Item::Receiving);
+        }
+    }
+
     /// A connection to the peer broke, or could not be made.
     pub fn handle_unreachable(&mut self, now: Now, peer: NodeId) {
         self.note_input(now);
@@ -147,6 +157,23 @@ impl Node {
             Item::Command { call, at, command } => {
                 self.post_to_place(from, at, Input::Command { from, call, at, command });
             }
+            Item::CommandProbe { call, at, attempt } => {
+                self.post_to_place(from, at, Input::CommandProbe { from, call, attempt });
+            }
+            Item::WantCommand { call, .. } if call.incarnation != self.peers.incarnation() => {}
+            Item::WantCommand { call, attempt } => {
+                self.requests.handle_want_command(call.id, attempt)
+            }
+            Item::Notice { group, notice } => {
+                self.scheduler.post(group, Input::Notice { from, notice })
+            }
+            Item::Receiving => self.peers.flows.note_receiving(now, from),
+            Item::Mark { sent_at, lane, is_echo: false } => {
+                self.peers.send(from, Item::Mark { sent_at, lane, is_echo: true });
+            }
+            Item::Mark { sent_at, lane, .. } => {
+                self.peers.flows.handle_echo(now, from, sent_at, lane)
+            }
             Item::Reply { call, reply } => self.handle_response(call, Response::Reply(reply)),
             Item::Hint(hint) => {
                 self.hints.add(now, hint);
@@ -176,6 +203,7 @@ impl Node {
             Item::Module(bytes) => {
                 let size_bytes = bytes.len() as u64;
                 if self.code.handle_module(&mut self.writer, bytes) {
+                    self.peers.flows.note_arriving(now, from);
                     self.counters.code_fetches += 1;
                     self.counters.code_bytes += size_bytes;
                 }

@@ -215,6 +215,7 @@ impl Node {
 
     fn count(&mut self, event: Event) {
         match event {
+            Event::Resigned => self.resigned_at = Some(self.now.moment),
             Event::Proposed => self.counters.records += 1,
             Event::Applied { cost, counters } => {
                 self.balancer.meter.add(cost);

@@ -7,7 +7,7 @@
 //! - A replica that has a living leader ignores pre-votes, so a replica with a bad link cannot depose a
 //!   leader that has a quorum.
 //! - A leader steps down if it has no quorum, or if its disk has hung and the others can replace it.
-//! - Any other leader gives up leadership only by a `transfer`.
+//! - Any other leader gives up leadership only by a `transfer`, or if it can commit nothing (`progress`).
 //!
 //! These rules affect only availability. Safety comes from Raft itself and from `recovery`.
 
@@ -34,6 +34,8 @@ pub struct Election {
     step_down_at: Option<Moment>,
     /// When another replica's pre-vote was last ignored, because the leader still seemed alive here.
     ignored_at: Option<Moment>,
+    /// Until then the replica lets the others campaign first, because it has resigned.
+    rests_until: Moment,
 }
 
 /// The current leader, if its node is alive. The leader may be this replica.
@@ -43,7 +45,17 @@ pub fn living_leader(view: &View, raft: &Raft) -> Option<NodeId> {
 
 impl Election {
     pub fn new(random: Random) -> Election {
-        Election { random, campaign_at: None, failures: 0, step_down_at: None, ignored_at: None }
+        let (campaign_at, failures, step_down_at, ignored_at, rests_until) = Default::default();
+        Election { random, campaign_at, failures, step_down_at, ignored_at, rests_until }
+    }
+
+    pub fn rest(&mut self, until: Moment) {
+        self.rests_until = until;
+    }
+
+    pub fn handle_sped_up(&mut self, view: &View) {
+        let latest = view.now + view.settings.election_retry_max;
+        self.campaign_at = self.campaign_at.map(|due| due.min(latest));
     }
 
     /// Campaigns or steps down if that is due, and returns when it will next be due.
@@ -87,6 +99,9 @@ impl Election {
     /// The living replicas campaign one after another in the map's order, so that they seldom split the
     /// vote.
     fn first_campaign_at(&mut self, view: &View, raft: &Raft, slots: &Slots) -> Moment {
+        if view.now < self.rests_until {
+            return view.now + view.settings.election_retry_max;
+        }
         // A replica whose pre-vote we have just ignored will not retry for a while, so do not wait for
         // it.
         if self.ignored_at.is_some_and(|at| view.now.since(at) < view.settings.election_retry) {
@@ -135,7 +150,7 @@ impl Election {
             self.ignored_at = Some(view.now);
             return;
         }
-        if last < raft.last_position() && !raft.is_candidate() {
+        if last < raft.last_position() && !raft.is_candidate() && self.rests_until <= view.now {
             // The candidate's log is behind ours, so it will not get our vote. Campaign without waiting
             // for it.
             self.campaign_at = Some(view.now);

@@ -9,11 +9,13 @@
 //! leader's committed state as it is now, not its last checkpoint. Other threads encode and decode it,
 //! and the follower stores the same bytes as its own checkpoint.
 
+use waypoint_machine::ProgramHash;
 use waypoint_map::{METADATA_GROUP, NodeId};
 use waypoint_place::{Moment, Place};
 
 use super::interface::{Event, Output, OutputQueue, Permit};
 use super::lazy_follower::LazyFollower;
+use super::progress::Watch;
 use super::raft::{Flow, Raft};
 use super::view::View;
 use crate::health::{SAMPLE_MAX, Stopwatch};
@@ -28,6 +30,9 @@ const COMMIT_NEWS_FACTOR: u32 = 5;
 /// Another replica of the group, as this one sees it while it leads.
 pub struct Follower {
     pub node: NodeId,
+    pub watch: Watch,
+    /// The programs of the snapshot that is being sent, which the follower may have to fetch from here.
+    pub programs: Vec<ProgramHash>,
     sent_at: Moment,
     /// How many heartbeats have been sent since the follower last made progress.
     stalls: u32,
@@ -50,6 +55,8 @@ impl Follower {
     pub fn new(node: NodeId) -> Follower {
         Follower {
             node,
+            watch: Watch::default(),
+            programs: Vec::new(),
             sent_at: Moment::default(),
             stalls: 0,
             progress: (0, 0),
@@ -71,6 +78,14 @@ impl Follower {
     /// The index of the snapshot that is being sent. The follower will need the entries after it.
     pub fn snapshot_index(&self) -> Option<u64> {
         self.snapshot.map(|sending| sending.index)
+    }
+
+    /// Whether the follower needs a snapshot that this node has yet to make.
+    pub fn awaits_encoding(&self, raft: &mut Raft) -> bool {
+        match self.snapshot {
+            Some(sending) => !sending.is_encoded,
+            None => !self.is_snapshot_in_flight && raft.needs_snapshot(self.node),
+        }
     }
 
     /// Times the follower's acknowledgements, and gives up on its snapshot if it cannot take one now.
@@ -167,6 +182,7 @@ impl Follower {
         let Some(sending) = self.snapshot.as_mut().filter(|_| raft.is_leader()) else { return };
         if sending.index == snapshot.position.index && !sending.is_encoded {
             (sending.is_encoded, self.is_snapshot_in_flight) = (true, true);
+            self.programs.clone_from(&snapshot.programs);
             let (group, message) = (outputs.group, RaftMessage::Snapshot(snapshot));
             let item = Item::Raft {
                 group,
@@ -187,6 +203,7 @@ impl Follower {
 
     pub fn end_snapshot(&mut self, outputs: &mut OutputQueue) {
         if self.snapshot.take().is_some() {
+            self.programs = Vec::new();
             outputs.push(Output::ReturnPermit(Permit::Snapshot));
             outputs.push(Output::CancelSnapshot(self.node));
         }

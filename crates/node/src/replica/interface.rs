@@ -13,7 +13,7 @@ use waypoint_place::{
 use crate::disk::{GroupId, Write};
 use crate::exclusion::Stance;
 use crate::job::{Decoded, Origin, Purpose, Work};
-use crate::packet::{Call, ExclusionMessage, Item, RaftMessage, Snapshot};
+use crate::packet::{Call, ExclusionMessage, Item, Notice, RaftMessage, Snapshot};
 use crate::provenance::{History, Provenance};
 use crate::recovery::Answer;
 
@@ -62,6 +62,15 @@ pub enum Input {
         at: PlaceId,
         command: Command,
     },
+    CommandProbe {
+        from: NodeId,
+        call: Call,
+        attempt: u32,
+    },
+    Notice {
+        from: NodeId,
+        notice: Notice,
+    },
     /// With `is_redirect`, something that the node sent here may have been dropped.
     WhoLeads {
         from: NodeId,
@@ -88,6 +97,8 @@ pub enum Input {
     PeerRevived(NodeId),
     /// Messages to these places may have been lost.
     Rerouted(Arc<[PlaceId]>),
+    /// The node is less short of CPU, so its timeouts have become shorter.
+    SpedUp,
     /// The view has new hints.
     Hinted,
     /// The view has a newer confirmation of the map.
@@ -143,6 +154,8 @@ impl Permit {
 /// Something for the node to count or to average.
 pub enum Event {
     Proposed,
+    /// The leader stepped down because it could commit nothing.
+    Resigned,
     /// Records were applied. `cost` is the balancer's estimate of their work.
     Applied {
         cost: u64,

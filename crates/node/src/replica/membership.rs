@@ -50,6 +50,7 @@ impl Replica {
                 None => followers.push(Follower::new(node)),
             }
         }
+        followers.iter_mut().for_each(|follower| follower.watch = Default::default());
         (outputs.epoch, self.barrier) = (configuration.epoch, None);
         // If the newcomer led, that may have been its earlier replica.
         let leader = raft.leader().filter(|it| configuration.has_member(*it));

@@ -21,6 +21,7 @@ mod interface;
 mod lazy_follower;
 mod log;
 mod membership;
+mod progress;
 mod provenance;
 mod raft;
 mod readmission;
@@ -46,11 +47,13 @@ use self::followers::Follower;
 use self::interface::OutputQueue;
 pub use self::interface::{Event, Input, Output, Permit, RunSummary, Totals};
 use self::lazy_follower::LazyFollower;
+use self::progress::Progress;
+pub use self::progress::{Trouble, UNFIT_FOR};
 use self::raft::{HardState, Outgoing, Raft};
 use self::readmission::Talks;
 use self::slots::Slots;
 use self::tenure::Tenure;
-use self::transfer::{Transfer, fit_to_lead};
+use self::transfer::Transfer;
 pub use self::view::{Pressure, View};
 use crate::balance::{self, Lead};
 use crate::disk::{Entry, GroupId, Room, StoredGroup, Write};
@@ -72,6 +75,7 @@ pub struct Replica {
     election: Election,
     transfer: Transfer,
     followers: Vec<Follower>,
+    progress: Progress,
     lazy_follower: LazyFollower,
     checkpoints: Checkpoints,
     /// Present while the place acts as leader, which begins shortly after Raft's election is won.
@@ -156,6 +160,7 @@ impl Replica {
             random,
             transfer: Transfer::default(),
             followers: peers.map(Follower::new).collect(),
+            progress: Progress::default(),
             lazy_follower: LazyFollower::default(),
             checkpoints,
             tenure: None,
@@ -183,6 +188,7 @@ impl Replica {
     pub fn advance(&mut self, view: &View) -> RunSummary {
         self.recovery.handle_own_position(self.raft.last_position());
         let recovery = self.ask_peers(view);
+        self.give_up_if_stalled(view);
         let standing = (&self.recovery, &self.exclusion);
         let election = self.election.advance(view, &mut self.raft, &self.slots, standing);
         self.end_tenure_if_deposed(view);
@@ -205,6 +211,7 @@ impl Replica {
             self.checkpoints.advance(view, &mut self.outputs, &mut self.place, applied);
         self.trim(self.raft.held_by_all());
         self.announce_leader(view);
+        let progress = self.watch_followers(view);
         let exclusion = self.advance_exclusion(view);
         self.answer_questions(view);
         self.outputs.return_unused_permits();
@@ -214,7 +221,7 @@ impl Replica {
         self.outputs.counted_bytes = self.place.size_bytes();
         let usage = self.place.state().usage();
         RunSummary {
-            deadline: deadlines.into_iter().flatten().chain(exclusion).min(),
+            deadline: deadlines.into_iter().flatten().chain(exclusion).chain(progress).min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),
             has_backlog: turn.is_some_and(|due| due <= view.now),
             leading_term: self.leading_term(),
@@ -479,7 +486,9 @@ impl Replica {
             || view.topology.first_slots.get(&preferred_leader) == Some(&1);
         // A slow node gets little done, so its load can look low. Only an idle place may be transferred
         // to such a node, because an idle place has no way to measure that the node is fast again.
-        let transferees = fit_to_lead(view, &self.raft, &self.slots)
+        let transferees = self
+            .transfer
+            .fit_to_lead(view, &self.raft, &self.slots)
             .filter(|node| load == 0 || !view.followers.is_slow(*node))
             .collect();
         Some(Lead { group, load, transferees, preferred_leader, is_tied })
@@ -493,7 +502,8 @@ impl Replica {
     /// The possible transferees when this node is stopping. There are none just after an attempt has
     /// timed out, because an election costs less than a second timeout.
     pub fn transferees_before_stop(&self, view: &View) -> impl Iterator<Item = NodeId> {
-        fit_to_lead(view, &self.raft, &self.slots)
+        self.transfer
+            .fit_to_lead(view, &self.raft, &self.slots)
             .filter(|_| !self.transfer.has_just_timed_out(view.now))
     }
 
@@ -529,6 +539,7 @@ impl Replica {
 
     /// The code that the node must keep for this replica's sake.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
-        self.checkpoints.programs().chain(self.place.programs_not_proposed())
+        let sent = self.followers.iter().flat_map(|follower| &follower.programs).copied();
+        self.checkpoints.programs().chain(self.place.programs_not_proposed()).chain(sent)
     }
 }

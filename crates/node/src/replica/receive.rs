@@ -50,8 +50,18 @@ impl Replica {
             Input::Command { from, call, at, command } => {
                 self.handle_command(view, from, call, at, command);
             }
+            Input::CommandProbe { from, .. } if self.leading_term().is_none() => {
+                self.tell_leader(view, from, true);
+            }
+            Input::CommandProbe { from, call, attempt } => {
+                if self.tenure.as_ref().is_some_and(|tenure| !tenure.has_call((from, call))) {
+                    self.outputs.push(Output::Send(from, Item::WantCommand { call, attempt }));
+                }
+            }
+            Input::Notice { from, notice } => self.handle_notice(view, from, notice),
             Input::WhoLeads { from, is_redirect } => self.tell_leader(view, from, is_redirect),
             Input::WantReceipt { from, number } => {
+                self.tell_if_working(view, from);
                 self.questions.push((from, Question::Receipt(number)));
             }
 
@@ -83,6 +93,12 @@ impl Replica {
             }
             Input::Rerouted(places) => {
                 places.iter().for_each(|place| self.place.handle_rerouted(view.context(), *place));
+                self.request_turn();
+            }
+            Input::SpedUp => {
+                self.ask_at = view.now;
+                self.talks.ask_now();
+                self.election.handle_sped_up(view);
                 self.request_turn();
             }
             Input::Hinted => {
@@ -166,6 +182,9 @@ impl Replica {
             return;
         }
         self.hear_clock(view, term, &message, clock);
+        if matches!(message, RaftMessage::Heartbeat { .. }) {
+            self.tell_if_working(view, from);
+        }
         if let Some(hash) = self.missing_program(view, &message) {
             self.awaited_program = Some((hash, view.now));
             let (group, epoch) = (self.outputs.group, self.outputs.epoch);

@@ -62,6 +62,10 @@ impl Tenure {
         self.calls.iter().map(|(node, _)| *node).collect()
     }
 
+    pub fn has_call(&self, caller: (NodeId, Call)) -> bool {
+        self.calls.contains(&caller)
+    }
+
     pub fn handle_command(
         &mut self,
         place: &mut Place,

@@ -4,6 +4,8 @@
 //! nothing meanwhile, so a transfer pauses it for about three disk syncs. Offers that arrive in that
 //! time are dropped, and their senders repeat them as soon as the transferee is serving (see `tenure`).
 
+use std::collections::BTreeMap;
+
 use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
@@ -23,6 +25,7 @@ pub struct Transfer {
     /// How many transfers in a row have timed out in this tenure. A transferee with a slow disk never
     /// catches up in time, and each attempt pauses the place, so the pause between attempts doubles.
     timeouts: u32,
+    avoided: BTreeMap<NodeId, Moment>,
 }
 
 impl Transfer {
@@ -69,30 +72,49 @@ impl Transfer {
             self.timeouts = earlier.saturating_add(u32::from(view.now >= ends_at));
         }
         // A transferee can become unfit, or lose its slot, while the transfer waits for a permit.
-        self.chosen
-            .take_if(|node| !is_leading || !fit_to_lead(view, raft, slots).any(|it| it == *node));
+        let is_fit = |node: &NodeId| self.fit_to_lead(view, raft, slots).any(|it| it == *node);
+        self.chosen = self.chosen.filter(|node| is_leading && is_fit(node));
         if let Some(transferee) = self.chosen.take_if(|_| outputs.take_permit(Permit::Transfer)) {
             raft.transfer_leadership(transferee);
             self.ends_at = Some(view.now + view.settings.transfer_timeout);
         }
         self.ends_at
     }
-}
 
-/// The other replicas that could take over now. A node that is short of disk could not, because it
-/// would refuse arrivals.
-pub fn fit_to_lead(view: &View, raft: &Raft, slots: &Slots) -> impl Iterator<Item = NodeId> {
-    slots.configuration.replicas.iter().copied().filter(|node| {
-        let (state, progress) = (view.node(*node), raft.progress(*node));
-        let Some(alive_since) = state.alive_since.filter(|_| *node != view.me) else {
-            return false;
-        };
-        // In a rolling restart, the transferees of a node that stops have only just come back themselves.
-        let is_stable =
-            alive_since + view.settings.stable_after <= view.now || view.node(view.me).is_stopping;
-        let is_keeping_up =
-            progress.flow == Flow::Replicate || progress.matched == raft.last_index();
-        let is_well = !state.is_stopping && !state.is_short_of_disk && !state.is_disk_hung;
-        is_stable && is_keeping_up && is_well
-    })
+    /// The other replicas that could take over now. A node that is short of disk could not, because it
+    /// would refuse arrivals.
+    pub fn fit_to_lead(
+        &self,
+        view: &View,
+        raft: &Raft,
+        slots: &Slots,
+    ) -> impl Iterator<Item = NodeId> {
+        slots.configuration.replicas.iter().copied().filter(|node| {
+            let (state, progress) = (view.node(*node), raft.progress(*node));
+            let Some(alive_since) = state.alive_since.filter(|_| *node != view.me) else {
+                return false;
+            };
+            // In a rolling restart, the transferees of a node that stops have only just come back themselves.
+            let is_stable = alive_since + view.settings.stable_after <= view.now
+                || view.node(view.me).is_stopping;
+            let is_keeping_up =
+                progress.flow == Flow::Replicate || progress.matched == raft.last_index();
+            let is_well = !state.is_stopping && !state.is_short_of_disk && !state.is_disk_hung;
+            is_stable
+                && is_keeping_up
+                && is_well
+                && self.avoided.get(node).is_none_or(|until| *until <= view.now)
+        })
+    }
+
+    /// Ends the avoidance of the node, unless it was to last beyond this time.
+    pub fn stop_avoiding(&mut self, node: NodeId, latest: Moment) {
+        self.avoided.retain(|it, until| *it != node || *until > latest);
+    }
+
+    /// Gives the node no leadership until then, because it has trouble reaching some other replica.
+    pub fn avoid(&mut self, node: NodeId, until: Moment) {
+        let avoided_until = self.avoided.entry(node).or_default();
+        *avoided_until = until.max(*avoided_until);
+    }
 }

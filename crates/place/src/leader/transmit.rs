@@ -46,6 +46,8 @@ pub struct Transmitter {
     destinations: Destinations,
     /// The places whose last verdict on an agent was that they are full.
     full: BTreeSet<PlaceId>,
+    /// The greatest slowdown by which any timer has been stretched.
+    slowdown: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -135,6 +137,7 @@ impl Transmitter {
         to: PlaceId,
         sequence: Sequence,
     ) -> Option<Output> {
+        self.slowdown = self.slowdown.max(context.slowdown);
         let key = (to, sequence);
         let cargo = cargo(committed, key)?;
         if let Cargo::Agent(traveller) = &cargo {
@@ -190,6 +193,9 @@ impl Transmitter {
         outputs: &mut VecDeque<Output>,
     ) {
         let now = context.now;
+        if std::mem::replace(&mut self.slowdown, context.slowdown) > context.slowdown {
+            self.hasten(context);
+        }
         if self.untimed_due.take_if(|due| *due <= now).is_some() {
             self.timers.extend(self.unsettled.iter().map(|(key, attempts)| (attempts.due, *key)));
         }
@@ -215,6 +221,16 @@ impl Transmitter {
                 message: probe(committed, key, &cargo, probes),
                 is_retry: true,
             });
+        }
+    }
+
+    /// Shortens the pauses that were chosen while the node was shorter of CPU.
+    fn hasten(&mut self, context: Context<'_>) {
+        let latest = context.now + retry_after(context, 1);
+        let late = self.unsettled.iter().filter(|(_, attempts)| attempts.due > latest);
+        for key in late.map(|(key, _)| *key).collect::<Vec<Key>>() {
+            let attempts = self.untrack(key).expect("it was just seen");
+            self.track(key, Attempts { due: latest, ..attempts });
         }
     }
 

@@ -220,3 +220,15 @@ def main():
     world.set_capacity(B, 1);
     assert_eq!(result(&world.finish()), json!(158_000));
 }
+
+#[test]
+fn a_retry_that_was_put_off_for_lack_of_cpu_is_brought_forward_when_that_ends() {
+    let mut world = World::new();
+    world.set_slowdown(16);
+    world.launch(Limits::default(), ONE_TRY);
+    (0..4).for_each(|_| drop(world.intercept(A, B)));
+    world.set_slowdown(1);
+    world.take_turn(A);
+    world.pass(2.0);
+    assert_eq!(world.row(B, "visits"), Some(json!(1)));
+}

@@ -57,6 +57,7 @@ struct Surroundings {
     now: Moment,
     hints: Hints,
     load_percent: usize,
+    slowdown: u32,
     short_of_room: Option<PlaceId>,
     rooms: [Room; 3],
     /// How far ahead the wall clock of each place is.
@@ -89,7 +90,7 @@ impl Surroundings {
             load_percent: self.load_percent,
             is_impaired: false,
             transit: Duration::ZERO,
-            slowdown: 1,
+            slowdown: self.slowdown,
             backstop: self.backstop,
             is_short_of_room: self.short_of_room == Some(at),
             holds_starts: false,
@@ -124,6 +125,7 @@ impl World {
                 now: Moment(0),
                 hints: Hints::default(),
                 load_percent: 0,
+                slowdown: 1,
                 short_of_room: None,
                 rooms: Default::default(),
                 skews: Default::default(),
@@ -355,6 +357,10 @@ impl World {
 
     pub fn set_short_of_room(&mut self, at: Option<PlaceId>) {
         self.around.short_of_room = at;
+    }
+
+    pub fn set_slowdown(&mut self, slowdown: u32) {
+        self.around.slowdown = slowdown;
     }
 
     pub fn set_load_percent(&mut self, load_percent: usize) {

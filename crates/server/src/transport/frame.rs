@@ -98,6 +98,10 @@ impl<P: Payload> Assembler<P> {
         Ok(())
     }
 
+    pub fn is_within_a_packet(&self) -> bool {
+        !self.header.is_empty() || !self.frames.is_empty()
+    }
+
     /// The packets that have been completed since the last call, if any.
     pub fn take_batch(&mut self) -> Option<Batch<P>> {
         let is_ready = !self.batch.packets.is_empty();

@@ -26,6 +26,8 @@ use super::socket::within;
 use super::{Event, Payload, Receipt, Shared, count};
 
 const READ_BYTES: usize = 256 << 10;
+/// How often the node is told that a slow packet is still arriving.
+const ARRIVING_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause after a failure to accept, whose likeliest cause is a lack of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
 /// The dialling peer closes an idle connection within two idle periods. After this many periods of
@@ -161,6 +163,8 @@ impl<P: Payload> Connection<P> {
         let longest_silence = self.shared.limits.idle_period * SILENT_PERIODS;
         let mut period = pin!(sleep(longest_silence));
         let mut was_used = false;
+        // Since when every read has ended within a packet, and the node has not been told.
+        let mut arriving_since: Option<Instant> = None;
         loop {
             let progress = tokio::select! {
                 biased;
@@ -176,6 +180,13 @@ impl<P: Payload> Connection<P> {
             was_used = true;
             if let Some(batch) = assembler.take_batch() {
                 self.deliver(batch).await;
+            }
+            if !assembler.is_within_a_packet() {
+                arriving_since = None;
+            } else if arriving_since.get_or_insert_with(Instant::now).elapsed() >= ARRIVING_INTERVAL
+            {
+                arriving_since = Some(Instant::now());
+                (self.shared.sink)(Event::Arriving(self.peer.id));
             }
             match progress {
                 Progress::CaughtUp => {}

@@ -71,6 +71,8 @@ impl Payload for Encoded {
 pub enum Event<P = Encoded> {
     /// Keep the receipt until the packets have been handled.
     Packets { from: NodeId, packets: Vec<P>, receipt: Receipt },
+    /// A packet from this peer has been arriving for a while, and bytes of it still come.
+    Arriving(NodeId),
     /// Packets to or from this peer may have been lost.
     Unreachable(NodeId),
 }

@@ -8,13 +8,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use waypoint_node::{ClusterMap, Lane, NodeId};
+use waypoint_node::{Arrival, Lane, Membership, NodeId};
+use waypoint_place::PlaceId;
 
 use crate::check::Checked;
 use crate::random::Random;
 use crate::sim::Sim;
 
-const POLL_EVERY: Duration = Duration::from_millis(20);
+const MEND_EVERY: Duration = Duration::from_millis(500);
 
 /// Two nodes, with the lower id first.
 type Pair = (NodeId, NodeId);
@@ -27,12 +28,6 @@ pub async fn cut_links_for_good(sim: &Sim) -> Checked {
     let Some(seed) = sim.scenario.lasting_cuts_seed else { return Ok(()) };
     let (mut random, map) = (Random::new(seed), sim.map());
     sim.sleep(random.millis(1..=1500)).await;
-    // A replica that starts must hear from both others. So links between replicas are cut only in
-    // runs with no other faults, which could restart one.
-    let may_part_replicas = sim.scenario.saboteurs == 0;
-    while may_part_replicas && is_any_recovering(sim) {
-        sim.sleep(POLL_EVERY).await;
-    }
     let mut broken = BTreeSet::new();
     for _ in 0..random.number(1..=3) {
         let victim = random.pick(&sim.nodes());
@@ -43,10 +38,7 @@ pub async fn cut_links_for_good(sim: &Sim) -> Checked {
         for peer in peers.into_iter().filter(|peer| *peer != victim) {
             let is_neighbour = map.neighbours_of(victim).contains(&peer);
             let with_it = &broken | &BTreeSet::from([pair(victim, peer)]);
-            let is_whole_link = lanes.len() == Lane::ALL.len();
-            if (is_neighbour && !(may_part_replicas && is_whole_link))
-                || !is_bearable(&map, &with_it)
-            {
+            if !is_bearable(sim, &with_it) {
                 continue;
             }
             broken = with_it;
@@ -65,25 +57,64 @@ pub async fn cut_links_for_good(sim: &Sim) -> Checked {
     Ok(())
 }
 
-/// Restores the links between neighbours for the audit, which compares the replicas. Links between
-/// nodes that share no group stay cut.
+/// Restores the links between neighbours for the audit, which compares the replicas, and those of removed
+/// nodes, which must hear that they are to stop. Links between other nodes that share no group stay cut.
 pub fn mend_links_between_replicas(sim: &Sim) {
     let map = sim.map();
-    sim.world().network.lasting_cuts.retain(|(from, to, _)| !map.neighbours_of(*from).contains(to));
+    let is_removed = |node| map.membership(node) == Membership::Removed;
+    sim.world().network.lasting_cuts.retain(|(from, to, _)| {
+        !map.neighbours_of(*from).contains(to) && !is_removed(*from) && !is_removed(*to)
+    });
 }
 
-fn is_any_recovering(sim: &Sim) -> bool {
-    sim.world().hosts.iter().any(|host| host.status().is_none_or(|status| status.recovering > 0))
+/// Operators change the groups, and give nodes up, without regard to the cuts. This mends just the links
+/// that progress comes to need. It never returns.
+pub async fn keep_cuts_bearable(sim: &Sim) -> Checked {
+    while sim.scenario.lasting_cuts_seed.is_some() {
+        sim.sleep(MEND_EVERY).await;
+        let cuts = sim.world().network.lasting_cuts.clone();
+        let pairs: BTreeSet<Pair> = cuts.iter().map(|(from, to, _)| pair(*from, *to)).collect();
+        let mut kept = BTreeSet::new();
+        for link in pairs {
+            kept.insert(link);
+            if !is_bearable(sim, &kept) {
+                kept.remove(&link);
+                sim.tell(format_args!("mended after all: {} and {}", link.0, link.1));
+            }
+        }
+        sim.world().network.lasting_cuts.retain(|(from, to, _)| kept.contains(&pair(*from, *to)));
+    }
+    std::future::pending().await
 }
 
-fn is_bearable(map: &ClusterMap, broken: &BTreeSet<Pair>) -> bool {
-    let can_talk = |a, b| !broken.contains(&pair(a, b));
+fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
+    let map = &sim.map();
+    let is_gone =
+        |node| map.membership(node) == Membership::Removed || sim.world().host(node).is_written_off;
+    let can_talk = |a, b| !broken.contains(&pair(a, b)) && !is_gone(a) && !is_gone(b);
+    // A group of three bears one broken link, or one node that is gone, but not both.
     let has_quorum = |slots: &[NodeId]| {
-        broken.iter().filter(|(a, b)| slots.contains(a) && slots.contains(b)).count() <= 1
+        let left: Vec<NodeId> = slots.iter().copied().filter(|node| !is_gone(*node)).collect();
+        let cut = broken.iter().filter(|(a, b)| left.contains(a) && left.contains(b));
+        cut.count() <= usize::from(left.len() == 3)
+    };
+    // A move needs some node that the group could bear, though not the one that was chosen.
+    let can_move = |(place, arrival): (PlaceId, Arrival)| {
+        let mut stay = map.replicas(place).to_vec();
+        stay.retain(|node| Some(*node) != arrival.from && *node != arrival.node);
+        let mut spare = map.node_ids().filter(|node| map.membership(*node).stays());
+        let is_free = |node| node == arrival.node || !map.replicas(place).contains(&node);
+        let fits = |node| !is_gone(node) && has_quorum(&[&stay[..], &[node]].concat());
+        spare.any(|node| is_free(node) && fits(node)) || fits(arrival.node) || is_gone(arrival.node)
     };
     let circle = |node| {
         map.neighbours_of(node).into_iter().chain([node]).filter(move |it| can_talk(node, *it))
     };
-    let has_way = |(a, b): &Pair| circle(*a).any(|near| circle(*b).any(|far| can_talk(near, far)));
-    map.groups().all(|place| has_quorum(map.replicas(place))) && broken.iter().all(has_way)
+    let has_way = |(a, b): &Pair| {
+        let has_detour = circle(*a).any(|near| circle(*b).any(|far| can_talk(near, far)));
+        has_detour || is_gone(*a) || is_gone(*b)
+    };
+    map.groups().all(|place| has_quorum(map.replicas(place)))
+        && map.arrivals().all(can_move)
+        && broken.iter().all(has_way)
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures_util::future::LocalBoxFuture;
 use waypoint_node::NodeId;
 
-pub use self::lasting::{cut_links_for_good, mend_links_between_replicas};
+pub use self::lasting::{cut_links_for_good, keep_cuts_bearable, mend_links_between_replicas};
 pub use self::planned::stop_nodes_on_purpose;
 pub use self::process::restart;
 use crate::check::Checked;

@@ -1,6 +1,6 @@
 //! Faults that are tolerated, and that once stalled a place or a repair for good.
 
-use waypoint_node::{METADATA_GROUP, Settings};
+use waypoint_node::{METADATA_GROUP, Membership, Request, Settings};
 
 use super::*;
 use crate::world::Stop;
@@ -71,6 +71,142 @@ fn two_replicas_that_cannot_reach_each_other_recover_through_the_third() {
             cut(sim, N1, N2);
             restart(sim, &[N1, N2])?;
             write(sim, PLACE).await;
+            Ok(())
+        },
+    );
+}
+
+fn with_default_settings(nodes: u32, places: u32) -> Scenario {
+    with_settings(cluster(nodes, places), Settings::default())
+}
+
+/// A command whose record is about this large.
+fn large_command(bytes: usize) -> Command {
+    Command::CreateTable("x".repeat(bytes).into())
+}
+
+fn coordinator(sim: &Sim) -> NodeId {
+    let is_coordinator = |node: &NodeId| leads(sim, *node, METADATA_GROUP);
+    sim.map().members(METADATA_GROUP).find(is_coordinator).expect("the metadata group is led")
+}
+
+#[test]
+fn a_leader_that_loses_large_packets_gives_up_its_place_and_does_not_take_it_back() {
+    run(
+        || with_default_settings(3, 1),
+        async |sim| {
+            sim.world().network.narrow.extend([(N0, N1), (N0, N2)]);
+            let request = Request::Command { place: PLACE, command: large_command(4000) };
+            let response = sim.ask(N1, request, 8 * SECOND).await;
+            require!(response.is_some(), "the write was not confirmed");
+            sim.sleep(30 * SECOND).await;
+            require!(!leads(sim, N0, PLACE), "the leadership has returned to the broken node");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_large_command_crosses_a_slow_link_once_and_unseats_no_leader() {
+    const BYTES: usize = 2_000_000;
+    run(
+        || with_default_settings(3, 1),
+        async |sim| {
+            sim.world().network.bytes_per_second = 200_000;
+            let request = Request::Command { place: PLACE, command: large_command(BYTES) };
+            require!(sim.ask(N1, request, 30 * SECOND).await.is_some(), "there was no answer");
+            let sent = sim.world().host(N1).sent.bytes as usize;
+            require!(sent < BYTES * 3 / 2 && leads(sim, N0, PLACE), "{sent} bytes were sent");
+            Ok(())
+        },
+    );
+}
+
+async fn remove(sim: &Sim, node: NodeId) -> Checked {
+    edit(sim, Edit::DrainNode(node)).await?;
+    let is_removed = || sim.map().membership(node) == Membership::Removed;
+    wait_until(sim, "the node is removed", is_removed).await
+}
+
+#[test]
+fn a_replica_moves_to_a_node_that_its_leader_cannot_reach() {
+    run(
+        || with_default_settings(4, 1),
+        async |sim| {
+            cut(sim, N0, N3);
+            remove(sim, N2).await
+        },
+    );
+}
+
+/// The leader is the only replica that reaches both others, and the only one that misses the newcomer.
+#[test]
+fn a_replica_moves_although_every_possible_leader_misses_some_member() {
+    run(
+        || with_default_settings(4, 1),
+        async |sim| {
+            cut(sim, N1, N2);
+            cut(sim, N0, N3);
+            sim.sleep(5 * SECOND).await;
+            remove(sim, N0).await
+        },
+    );
+}
+
+#[test]
+fn a_move_to_a_node_that_no_replica_can_reach_is_tried_elsewhere() {
+    run(
+        || with_default_settings(9, 1),
+        async |sim| {
+            edit(sim, Edit::DrainNode(N2)).await?;
+            let arrival = || sim.map().slot_assignment(PLACE).arrival;
+            wait_until(sim, "the move has begun", || arrival().is_some()).await?;
+            let newcomer = arrival().expect("it has begun").node;
+            [N0, N1, N2].into_iter().for_each(|node| cut(sim, node, newcomer));
+            remove(sim, N2).await?;
+            require!(!sim.map().replicas(PLACE).contains(&newcomer), "the slot went to it anyway");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_dead_node_is_replaced_although_the_coordinator_cannot_reach_a_neighbour_of_it() {
+    run(
+        || with_settings(cluster(16, 16), replacing_after(5)),
+        async |sim| {
+            let (unheard, dead) = (NodeId(7), NodeId(8));
+            cut(sim, coordinator(sim), unheard);
+            sim.world().stop(dead, Stop::PowerLost)?;
+            wait_until(sim, "it is replaced", || sim.map().groups_at(dead).next().is_none()).await
+        },
+    );
+}
+
+/// Three short pauses make a node take itself to be short of CPU for a few seconds.
+async fn hiccup(sim: &Sim, node: NodeId, times: u32) {
+    for _ in 0..times {
+        sim.world().pause(node, SECOND * 45 / 100);
+        sim.sleep(SECOND * 6 / 10).await;
+    }
+}
+
+#[test]
+fn the_end_of_the_coordinators_slowdown_cancels_no_move() {
+    run(
+        || with_default_settings(130, 1),
+        async |sim| {
+            Client::new(sim).command(PLACE, large_command(2_000_000)).await;
+            sim.sleep(25 * SECOND).await;
+            sim.world().network.bytes_per_second = 100_000;
+            let coordinator = coordinator(sim);
+            edit(sim, Edit::DrainNode(N2)).await?;
+            sim.sleep(SECOND).await;
+            let before = sim.map().slot_assignment(PLACE);
+            require!(before.arrival.is_some(), "no move is under way");
+            hiccup(sim, coordinator, 4).await;
+            sim.sleep(10 * SECOND).await;
+            require!(sim.map().slot_assignment(PLACE) == before, "the move was cancelled");
             Ok(())
         },
     );

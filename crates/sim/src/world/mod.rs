@@ -87,6 +87,7 @@ enum Local {
 /// What waits for a node's next turn.
 enum Input {
     Packet(NodeId, Bytes),
+    Arriving(NodeId),
     Unreachable(NodeId),
     Synced(WriteNumber),
     Batch(ReplicaBatch),

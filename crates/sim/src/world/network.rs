@@ -9,12 +9,15 @@ use waypoint_place::{Body, Cargo, Era, Message, PlaceId};
 use crate::random::Random;
 
 const BYTES_PER_SECOND: u64 = 100_000_000;
+const SMALL_BYTES_MAX: usize = 1400;
 
 pub struct Network {
     /// Each is a direction in which nothing passes. Faults overlap, so one may be listed twice.
     pub cuts: Vec<(NodeId, NodeId)>,
     /// The same for single lanes, which the end of the storm does not mend.
     pub lasting_cuts: BTreeSet<(NodeId, NodeId, Lane)>,
+    /// Directions in which only small packets pass, as with a wrong MTU.
+    pub narrow: Vec<(NodeId, NodeId)>,
     /// Places whose replicas' messages reach no other node.
     pub cut_off_places: Vec<PlaceId>,
     /// Places whose letters are dropped, although agents can still leave them.
@@ -69,6 +72,7 @@ impl Network {
             distances: BTreeMap::new(),
             bytes_per_second: BYTES_PER_SECOND,
             cuts,
+            narrow: Vec::new(),
             lasting_cuts: BTreeSet::new(),
             cut_off_places,
             gagged_places,
@@ -94,6 +98,10 @@ impl Network {
         packet.retain(|place| !self.cut_off_places.contains(&place), is_heard);
     }
 
+    pub(super) fn time_to_send(&self, size_bytes: usize) -> Duration {
+        Duration::from_micros(size_bytes as u64 * 1_000_000 / self.bytes_per_second)
+    }
+
     /// How long each copy of a packet takes to arrive. There are none if it is lost.
     pub(super) fn carry(
         &mut self,
@@ -104,11 +112,13 @@ impl Network {
         if self.cuts.contains(&(from, to)) || self.lasting_cuts.contains(&(from, to, lane)) {
             return Vec::new();
         }
-        let random = &mut self.random;
+        if size_bytes > SMALL_BYTES_MAX && self.narrow.contains(&(from, to)) {
+            return Vec::new();
+        }
+        let (sending, random) = (self.time_to_send(size_bytes), &mut self.random);
         let last = self.lanes.entry((from, to, lane)).or_default();
         let latency = random.micros(self.latency_max_us / 8..=self.latency_max_us);
         let latency = latency + self.distances.get(&(from, to)).copied().unwrap_or_default();
-        let sending = Duration::from_micros(size_bytes as u64 * 1_000_000 / self.bytes_per_second);
         *last = (*last).max(now + latency) + sending;
         let mut copies = vec![*last - now];
         for weather in &self.weather {

@@ -12,6 +12,8 @@ use crate::check::{Checked, require};
 
 /// A turn takes some time, however little it does.
 const TURN_TIME_MIN: Duration = Duration::from_micros(20);
+/// How often a node is told that a slow packet is still arriving.
+const ARRIVING_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that asks for more turns than this in a row and does nothing with them is spinning.
 const IDLE_TURNS_MAX: u64 = 1000;
 
@@ -81,6 +83,7 @@ impl World {
                     self.log.note(Everything, format_args!("{id} <- {request_id:?} {request:?}"));
                     node.handle_request(now, request_id, request);
                 }
+                Input::Arriving(peer) => node.handle_arriving(now, peer),
                 Input::Unreachable(peer) => node.handle_unreachable(now, peer),
                 Input::Synced(number) => node.handle_synced(now, number),
                 Input::Batch(batch) => {
@@ -224,6 +227,13 @@ impl World {
         let copies = self.network.carry(self.event_queue.now, (from, to, lane), bytes.len());
         if copies.is_empty() {
             self.log.note(Everything, format_args!("lost: {to} <- {from} {packet:?}"));
+        }
+        let sending = self.network.time_to_send(bytes.len());
+        for step in 1..=sending.as_millis() / ARRIVING_INTERVAL.as_millis() {
+            if let Some(delay) = copies.first() {
+                let after = *delay - sending + ARRIVING_INTERVAL * step as u32;
+                self.schedule_at(to, after, Local::Input(Input::Arriving(from)));
+            }
         }
         for delay in copies {
             self.event_queue.schedule(delay, Event::Packet { from, to, bytes: bytes.clone() });

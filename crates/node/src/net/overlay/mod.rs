@@ -15,7 +15,7 @@
 //!
 //! An answer returns along the path that its question took, because that path is known to work. The
 //! traffic between a group's replicas never uses the overlay, except that a recovery question and its
-//! answer go through the group's other members if the two ends do not hear each other.
+//! answer go through the group's other members, and by any detour, if the two ends do not hear each other.
 
 mod grid;
 mod relays;
@@ -74,6 +74,8 @@ struct Destination {
     watch: Watch,
     /// A search that succeeded is not repeated before this time, unless an answer is late.
     next_search_at: Moment,
+    /// When a search last began because something was being sent again.
+    suspected_at: Option<Moment>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -92,7 +94,9 @@ fn role(item: &Item) -> Option<Role> {
             Body::Offer { .. } | Body::Probe { .. } => Role::Question,
             Body::Want { .. } | Body::Verdict { .. } => Role::Answer,
         },
-        Item::Command { .. } => Role::Request,
+        Item::Command { .. } | Item::CommandProbe { .. } => Role::Request,
+        Item::Question { .. } => Role::Request,
+        Item::WantCommand { .. } | Item::Answer { .. } => Role::Answer,
         Item::WhoLeads(_) | Item::WantStatus(_) | Item::WantMetrics { .. } => Role::Question,
         Item::WantReport | Item::WantManifest(_) | Item::WantModules(_) => Role::Question,
         Item::Reply { .. } | Item::Leader { .. } | Item::Status(..) => Role::Answer,
@@ -188,7 +192,7 @@ impl Overlay {
         }
         self.unrouted = unrouted;
         while let Some(relay) = self.relays.pop_to_ping() {
-            self.ping(Path::direct(self.me, relay), now, None, outbox);
+            self.ping(Path::direct(self.me, relay), now, None, false, outbox);
         }
     }
 
@@ -267,14 +271,17 @@ impl Overlay {
             return None;
         }
         match routed.item {
-            Item::PathPing { sent_at, lane } => self.handle_ping(now, path, sent_at, lane, outbox),
-            Item::PathPong { sent_at, lane } => self.handle_pong(now, path, sent_at, lane),
+            Item::PathPing { sent_at, lane, padding } => {
+                self.handle_ping(now, path, (sent_at, lane), padding, outbox);
+            }
+            Item::PathPong { sent_at, lane, padding } => {
+                self.handle_pong(now, path, (sent_at, lane), !padding.is_empty(), outbox);
+            }
             Item::CannotReach(node) if node != self.me && self.relays.grid.has(node) => {
                 // Dialling the node fails at once if it is dead, which ends any requests to it.
                 outbox.open(node, Lane::Normal);
                 return Some(routed);
             }
-            Item::Question { .. } | Item::Answer { .. } => return Some(routed),
             _ => {
                 self.hear(now, path.from, role(&routed.item)?, Some(path));
                 return Some(routed);

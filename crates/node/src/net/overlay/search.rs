@@ -9,6 +9,10 @@
 //! 3. Ping through neighbours of either end. The first path to answer becomes the detour. This finds
 //!    any leader that has a quorum, because such a leader can talk to one of its neighbours.
 //!
+//! A link may lose only large packets, as one with a wrong MTU does. So a detour that answers is pinged
+//! again with *padding*, and the first that carries the padding both ways is preferred. The usual path must
+//! carry padding too, if it is to replace a detour, or if retries go on although it has just answered.
+//!
 //! A slow destination thus gets no second copy of anything, a dead one costs a few small items every
 //! few seconds, and nothing large is sent along an untested path.
 
@@ -16,6 +20,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::time::Duration;
 
+use bytes::Bytes;
 use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
@@ -45,6 +50,8 @@ const NEIGHBOURS_MAX: usize = 6;
 const BULK_IN_USE_FOR: Duration = Duration::from_secs(30);
 /// The most times longer that timeouts become when the node is short of CPU.
 const STRETCH_MAX: u32 = 64;
+/// More than any link's MTU.
+static PADDING: [u8; 10_000] = [0; _];
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -77,6 +84,10 @@ pub struct Search {
     usual_path: Path,
     /// The lanes that have not yet returned a pong, other than by a detour.
     silent_lanes: Vec<Lane>,
+    /// Whether the pings of the usual paths have padding.
+    is_padded: bool,
+    /// Whether any detour has answered, and whether one has with padding.
+    has_small_detour: bool,
     has_detour: bool,
     next_step: Step,
 }
@@ -106,6 +117,14 @@ impl Overlay {
     pub fn suspect(&mut self, node: NodeId) {
         if node != self.me && self.searches.suspects.last() != Some(&node) {
             self.searches.suspects.push(node);
+        }
+    }
+
+    /// If the slowdown has fallen, the waits that were chosen under the old one are shortened.
+    pub fn set_slowdown(&mut self, now: Moment, slowdown: u32) {
+        if std::mem::replace(&mut self.slowdown, slowdown) > slowdown {
+            self.searches.timers.limit(now + self.stretched(DETOUR_TIMEOUT).max(PAUSE));
+            self.destinations.iter_mut().for_each(|(_, it)| it.next_search_at = now);
         }
     }
 
@@ -155,7 +174,7 @@ impl Overlay {
             match self.destinations.get_mut(node).map(|it| take(&mut it.watch)) {
                 Some(Watch::Answers(_, path)) => {
                     self.searches.late_after = self.late_after() + self.late_after() / GROWTH_PARTS;
-                    self.begin_search(now, path, outbox);
+                    self.begin_search(now, path, false, outbox);
                 }
                 Some(Watch::Pongs(search)) => self.continue_search(now, search, &living, outbox),
                 _ => {}
@@ -169,12 +188,17 @@ impl Overlay {
                 Watch::Answers(_, path) => path,
                 Watch::Nothing => self.usual_path(now, node),
             };
-            self.begin_search(now, path, outbox);
+            let earlier =
+                self.destinations.get_mut(node).and_then(|it| it.suspected_at.replace(now));
+            let is_again = earlier.is_some_and(|at| now.since(at) < PREFERENCE_LASTS);
+            self.begin_search(now, path, is_again, outbox);
         }
     }
 
-    fn begin_search(&mut self, now: Moment, usual_path: Path, outbox: &mut Outbox) {
+    fn begin_search(&mut self, now: Moment, usual_path: Path, is_again: bool, outbox: &mut Outbox) {
         let node = usual_path.to;
+        let detour = self.destinations.get(node).and_then(|it| it.detour);
+        let is_padded = is_again || detour.is_some();
         let is_in_use = |lane: &Lane| match lane {
             Lane::Control => !self.is_relayed(node),
             Lane::Normal => true,
@@ -183,14 +207,22 @@ impl Overlay {
         let silent_lanes: Vec<Lane> = Lane::ALL.into_iter().filter(is_in_use).collect();
         for &lane in &silent_lanes {
             let path = if lane == Lane::Normal { usual_path } else { Path::direct(self.me, node) };
-            self.ping(path, now, Some(lane), outbox);
+            // Padding that is lost would hold up the pings of the failure detector.
+            self.ping(path, now, Some(lane), is_padded && lane != Lane::Control, outbox);
         }
-        if let Some(detour) = self.destinations.get(node).and_then(|it| it.detour) {
-            self.ping(detour, now, None, outbox);
+        if let Some(detour) = detour {
+            self.ping(detour, now, None, true, outbox);
         }
         let next_step = Step::TryOtherRelay;
-        let search =
-            Search { began_at: now, usual_path, silent_lanes, has_detour: false, next_step };
+        let search = Search {
+            began_at: now,
+            usual_path,
+            silent_lanes,
+            is_padded,
+            has_small_detour: false,
+            has_detour: false,
+            next_step,
+        };
         self.schedule(search, now + self.stretched(self.late_after()));
     }
 
@@ -222,7 +254,7 @@ impl Overlay {
             Step::TryOtherRelay => {
                 let others = self.relayed_paths(usual_path.to).filter(|path| *path != usual_path);
                 for path in others.filter(|_| search.silent_lanes.contains(&Lane::Normal)) {
-                    self.ping(path, began_at, Some(Lane::Normal), outbox);
+                    self.ping(path, began_at, Some(Lane::Normal), search.is_padded, outbox);
                 }
                 (Step::TryDetours, detours_at)
             }
@@ -233,9 +265,13 @@ impl Overlay {
             }
             Step::TryDetours => {
                 for path in self.detours_to(usual_path.to, living()) {
-                    self.ping(path, began_at, None, outbox);
+                    self.ping(path, began_at, None, false, outbox);
                 }
                 (Step::Conclude, now + self.stretched(DETOUR_TIMEOUT))
+            }
+            Step::Conclude if search.has_small_detour => {
+                self.searches.detoured.insert(usual_path.to);
+                (Step::End, now + PAUSE)
             }
             Step::Conclude => {
                 self.destinations.get_mut(usual_path.to).map(|it| it.detour.take());
@@ -282,10 +318,12 @@ impl Overlay {
         path: Path,
         sent_at: Moment,
         lane: Option<Lane>,
+        is_padded: bool,
         outbox: &mut Outbox,
     ) {
         if path.nodes().all(|node| self.relays.grid.has(node)) {
-            let ping = Item::PathPing { sent_at, lane };
+            let padding = Bytes::from_static(if is_padded { &PADDING } else { &[] });
+            let ping = Item::PathPing { sent_at, lane, padding };
             self.send_along(path, lane.unwrap_or(Lane::Normal), ping, 0, outbox);
         }
     }
@@ -294,8 +332,8 @@ impl Overlay {
         &mut self,
         now: Moment,
         path: Path,
-        sent_at: Moment,
-        lane: Option<Lane>,
+        (sent_at, lane): (Moment, Option<Lane>),
+        padding: Bytes,
         outbox: &mut Outbox,
     ) {
         // A pong returns as the answer to a real item would. The answer to a large item is small.
@@ -306,7 +344,8 @@ impl Overlay {
             Some(Lane::Bulk | Lane::Control) => (path.reversed(), Lane::Control),
             Some(Lane::Normal) | None => (path.reversed(), Lane::Normal),
         };
-        self.send_along(back, back_lane, Item::PathPong { sent_at, lane }, 0, outbox);
+        let padding = if lane == Some(Lane::Bulk) { Bytes::new() } else { padding };
+        self.send_along(back, back_lane, Item::PathPong { sent_at, lane, padding }, 0, outbox);
         // The sender may be missing a large answer, and only we can test the bulk lane in that
         // direction.
         if lane.is_some() && self.is_bulk_in_use(now, path.from) {
@@ -318,8 +357,9 @@ impl Overlay {
         &mut self,
         now: Moment,
         by: Path,
-        sent_at: Moment,
-        lane: Option<Lane>,
+        (sent_at, lane): (Moment, Option<Lane>),
+        is_padded: bool,
+        outbox: &mut Outbox,
     ) {
         let (path, node) = (by.reversed(), by.from);
         let Some(destination) = self.destinations.get_mut(node) else { return };
@@ -328,9 +368,13 @@ impl Overlay {
             return;
         }
         if path.is_detour && !search.has_detour {
-            search.has_detour = true;
-            if destination.detour.replace(path) != Some(path) {
+            let is_best = is_padded || !search.has_small_detour;
+            (search.has_small_detour, search.has_detour) = (true, is_padded);
+            if is_best && destination.detour.replace(path) != Some(path) {
                 self.rerouted.push(node);
+            }
+            if !is_padded && lane.is_none() {
+                return self.ping(path, sent_at, None, true, outbox);
             }
         }
         let is_first = search.silent_lanes.extract_if(.., |it| Some(*it) == lane).count() > 0;

@@ -17,7 +17,7 @@ use waypoint_place::{Command, Moment, PlaceId};
 
 use crate::disk::{Entry, Stored, Write};
 use crate::job::{Done, Job};
-use crate::packet::{Call, ExclusionMessage, Item, RaftMessage};
+use crate::packet::{Call, ExclusionMessage, Item, Notice, RaftMessage};
 use crate::replica::{Input, Output, Replica, RunSummary, View};
 use crate::request_id::RequestId;
 use crate::settings::Settings;
@@ -332,6 +332,9 @@ impl Group {
             }
             Item::OtherHistory { epoch, history, .. } => {
                 ("other history".to_owned(), Input::OtherHistory { from, epoch, history })
+            }
+            Item::Notice { notice, .. } if notice != Notice::Working => {
+                (format!("{notice:?}"), Input::Notice { from, notice })
             }
             Item::Receipt(_) => ("receipt".to_owned(), Input::SnapshotSettled(from)),
             Item::Reply { call, .. } => {

@@ -42,6 +42,7 @@ fn leading(places: &[u32]) -> Option<NodeMetrics> {
         halted: Vec::new(),
         replicas: 2,
         recovering: 0,
+        is_stalled: false,
         leaderless: Vec::new(),
         led: places.iter().map(lead).collect(),
         neighbours: 2,

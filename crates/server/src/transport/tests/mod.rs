@@ -74,7 +74,11 @@ impl Rig {
 
     fn start_with(&self, node: NodeId, limits: Limits) -> Endpoint {
         let (sender, events) = mpsc::unbounded_channel();
-        let sink = move |event| drop(sender.send(event));
+        // Whether a packet is slow to arrive depends on how busy the machine is.
+        let sink = move |event| match event {
+            Event::Arriving(_) => {}
+            event => drop(sender.send(event)),
+        };
         let transport = Transport::start_with_limits(&self.cluster, node, limits, sink).unwrap();
         Endpoint { transport, events }
     }

@@ -1,0 +1,79 @@
+//! Tells a transfer that is slow from one that was lost, so that nothing is sent again while it is moving.
+//!
+//! The host reports when a packet has been arriving for a while and bytes of it still come. The receiver
+//! passes that on to the sender, so both know that the link between them is *moving*. That does not prove
+//! that a given item is on it. So whoever waits for the item sends a *mark* through each lane for large
+//! items, and the peer echoes it in the same lane. Once the marks are back, all that either node had sent
+//! before them has arrived or is lost.
+
+use std::time::Duration;
+
+use waypoint_map::NodeId;
+use waypoint_place::Moment;
+
+use super::table::NodeTable;
+use crate::packet::{Item, Lane};
+
+/// A link counts as moving for this long after the last sign of it.
+const MOVING_FOR: Duration = Duration::from_secs(2);
+const MARK_INTERVAL: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Flows(NodeTable<Flow>);
+
+#[derive(Default)]
+struct Flow {
+    /// When bytes were last known to be moving in either direction, and towards the peer.
+    moved_at: Option<Moment>,
+    receiving_at: Option<Moment>,
+    mark_at: Moment,
+    /// By lane: when the newest mark that has come back was sent.
+    flushed: [Moment; Lane::ALL.len()],
+}
+
+impl Flows {
+    pub fn grow_to(&mut self, nodes: usize) {
+        self.0.grow_to(nodes);
+    }
+
+    pub fn note_arriving(&mut self, now: Moment, from: NodeId) {
+        self.0.get_or_default(from).into_iter().for_each(|flow| flow.moved_at = Some(now));
+    }
+
+    pub fn note_receiving(&mut self, now: Moment, peer: NodeId) {
+        if let Some(flow) = self.0.get_or_default(peer) {
+            (flow.moved_at, flow.receiving_at) = (Some(now), Some(now));
+        }
+    }
+
+    /// When the peer last said that bytes from this node were still arriving.
+    pub fn receiving_at(&self, peer: NodeId) -> Option<Moment> {
+        self.0.get(peer)?.receiving_at
+    }
+
+    pub fn handle_echo(&mut self, now: Moment, from: NodeId, sent_at: Moment, lane: Lane) {
+        if let Some(flow) = self.0.get_mut(from).filter(|_| sent_at <= now) {
+            flow.flushed[lane as usize] = flow.flushed[lane as usize].max(sent_at);
+        }
+    }
+
+    pub fn is_moving(&self, now: Moment, peer: NodeId) -> bool {
+        let moved_at = self.0.get(peer).and_then(|flow| flow.moved_at);
+        moved_at.is_some_and(|at| now.since(at) < MOVING_FOR)
+    }
+
+    /// `None` unless an item that was sent at that time, or the answer to it, may still be on its way.
+    /// Otherwise returns the marks that must now be sent to find out.
+    pub fn check(&mut self, now: Moment, peer: NodeId, sent_at: Moment) -> Option<Vec<Item>> {
+        let (is_moving, lanes) = (self.is_moving(now, peer), [Lane::Normal, Lane::Bulk]);
+        let flow = self.0.get_mut(peer).filter(|_| is_moving)?;
+        if lanes.iter().all(|lane| flow.flushed[*lane as usize] > sent_at) {
+            return None;
+        }
+        if now < flow.mark_at {
+            return Some(Vec::new());
+        }
+        flow.mark_at = now + MARK_INTERVAL;
+        Some(lanes.map(|lane| Item::Mark { sent_at: now, lane, is_echo: false }).into())
+    }
+}

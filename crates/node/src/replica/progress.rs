@@ -1,0 +1,208 @@
+//! What a leader does when its followers make no progress, although their nodes answer pings.
+//!
+//! A link may be cut between two replicas only, or may lose only large packets. So the leader times how
+//! long each follower has been behind with no sign of progress. An acknowledgement is such a sign, and so
+//! is the follower's word that bytes are still arriving (`net/flows.rs`), or that it is busy with them.
+//!
+//! - A leader that can commit nothing *resigns*, if the others are a quorum without it.
+//! - A leader that cannot reach or fill one member hands the leadership to a replica that may do better.
+//! - If a newcomer stays out of reach, the coordinator is told, and cancels the move.
+//!
+//! The other replicas do not give the leadership back for a while. All this affects only availability.
+
+use std::time::Duration;
+
+use waypoint_map::NodeId;
+use waypoint_place::Moment;
+
+use super::Replica;
+use super::interface::{Event, Output};
+use super::view::View;
+use crate::packet::{Item, Notice};
+use crate::timers::backoff;
+
+/// These are multiples of `Settings::stall_after`, which is how long a leader waits before it resigns.
+const HAND_OVER_AFTER: u32 = 2;
+const NEWCOMER_UNHEARD_AFTER: u32 = 2;
+const NEWCOMER_STALLED_AFTER: u32 = 3;
+pub const UNFIT_FOR: u32 = 12;
+/// How many times in each such period the leader looks at a follower that is behind.
+const CHECKS: u32 = 10;
+
+#[derive(Default)]
+pub struct Progress {
+    checked_at: Moment,
+    /// When to next tell the other replicas of a member that seems dead.
+    tell_at: Moment,
+    has_told: bool,
+    /// How often this replica has given up the leadership. It waits longer each time, so that work which
+    /// is only very slow is finished in the end.
+    times_given_up: u32,
+}
+
+/// What this replica has seen of one other member, in this epoch.
+#[derive(Default)]
+pub struct Watch {
+    dead_since: Option<Moment>,
+    /// For how long it has been alive and behind, with no sign of progress.
+    stalled_for: Duration,
+    was_awaited: bool,
+    /// Its match index, and when it last said that bytes were arriving.
+    signs: (u64, Option<Moment>),
+}
+
+/// What is wrong with a move, as its leader or its newcomer sees it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Trouble {
+    Unheard,
+    Stalled,
+}
+
+impl Replica {
+    /// Looks for signs of progress, and returns when to call it again.
+    pub(super) fn watch_followers(&mut self, view: &View) -> Option<Moment> {
+        let period = view.settings.stall_after;
+        let checked_at = std::mem::replace(&mut self.progress.checked_at, view.now);
+        // A pause of this node is not the followers' fault.
+        let elapsed = view.now.since(checked_at).min(period / CHECKS * 2);
+        for index in 0..self.followers.len() {
+            let node = self.followers[index].node;
+            let (is_alive, is_heard) = (view.is_alive(node), self.listens_to(node));
+            let (follower, matched) =
+                (&mut self.followers[index], self.raft.progress(node).matched);
+            let is_behind = self.raft.is_leader() && matched < self.raft.last_index();
+            let is_held_up_here = is_behind && follower.awaits_encoding(&mut self.raft);
+            let (watch, signs) = (&mut follower.watch, (matched, view.node(node).receiving_at));
+            watch.dead_since = watch.dead_since.or(Some(view.now)).filter(|_| !is_alive);
+            if std::mem::replace(&mut watch.signs, signs) != signs || !is_behind {
+                watch.stalled_for = Duration::ZERO;
+            } else if watch.was_awaited {
+                watch.stalled_for += elapsed;
+            }
+            watch.was_awaited = is_behind && is_alive && is_heard && !is_held_up_here;
+        }
+        let is_waiting = self.followers.iter().any(|it| it.watch.was_awaited);
+        let check_at = is_waiting.then(|| view.now + period / CHECKS);
+        check_at.into_iter().chain(self.tell_of_the_missing(view)).min()
+    }
+
+    fn stalled_for(&self, node: NodeId) -> Duration {
+        let follower = self.followers.iter().find(|it| it.node == node);
+        follower.map_or(Duration::ZERO, |it| it.watch.stalled_for)
+    }
+
+    pub(super) fn give_up_if_stalled(&mut self, view: &View) {
+        let limit = backoff(view.settings.stall_after, self.progress.times_given_up);
+        let awaited = self.followers.iter().map(|it| &it.watch).filter(|it| it.was_awaited);
+        let longest = awaited.map(|it| it.stalled_for).max().unwrap_or_default();
+        if longest < limit || !self.raft.is_leader() || self.transfer.is_under_way() {
+            return;
+        }
+        let is_well =
+            |node| self.listens_to(node) && view.is_alive(node) && !view.node(node).is_disk_hung;
+        let is_keeping_up = |node| is_well(node) && self.stalled_for(node) < limit;
+        let can_commit = self.slots.has_quorum(|node| node == view.me || is_keeping_up(node));
+        let mut fit = self.transfer.fit_to_lead(view, &self.raft, &self.slots);
+        let transferee = fit.find(|node| is_keeping_up(*node));
+        drop(fit);
+        let notice = if !can_commit && self.slots.has_quorum(is_well) {
+            self.raft.step_down();
+            self.election.rest(view.now + view.settings.stall_after * UNFIT_FOR);
+            self.outputs.note(Event::Resigned);
+            Notice::Resigned { term: self.raft.term() }
+        } else if let Some(node) = transferee.filter(|_| longest >= limit * HAND_OVER_AFTER) {
+            self.transfer.choose(node);
+            Notice::HandingOver
+        } else {
+            return;
+        };
+        self.progress.times_given_up = self.progress.times_given_up.saturating_add(1);
+        self.tell_the_others(view, notice);
+    }
+
+    /// A replica that hears the member answers, which shows that only a link is broken. After an exclusion
+    /// there is no need to ask.
+    fn tell_of_the_missing(&mut self, view: &View) -> Option<Moment> {
+        let interval = view.settings.stall_after / 2;
+        if self.progress.has_told && self.followers.iter().all(|it| view.is_alive(it.node)) {
+            self.progress.has_told = false;
+            self.tell_the_others(view, Notice::HearsAll);
+        }
+        let dead = self.followers.iter().filter(|it| self.listens_to(it.node));
+        let dead = dead.filter_map(|it| Some((it.watch.dead_since?, it.node)));
+        let newcomer = self.slots.configuration.newcomer();
+        let (since, node) = dead.min_by_key(|(since, node)| (Some(*node) != newcomer, *since))?;
+        if !self.slots.has_quorum(|node| view.is_alive(node)) {
+            return None;
+        }
+        if self.progress.tell_at.max(since + interval) <= view.now {
+            (self.progress.tell_at, self.progress.has_told) = (view.now + interval, true);
+            self.tell_the_others(view, Notice::Misses(node));
+        }
+        Some(self.progress.tell_at.max(since + interval))
+    }
+
+    fn tell_the_others(&mut self, view: &View, notice: Notice) {
+        for &node in self.slots.configuration.replicas.iter().filter(|it| **it != view.me) {
+            if view.is_alive(node) {
+                let item = Item::Notice { group: self.outputs.group, notice };
+                self.outputs.push(Output::Send(node, item));
+            }
+        }
+    }
+
+    /// Tells the leader that this follower is not stalled, if it has yet to decode or sync what it was sent.
+    pub(super) fn tell_if_working(&mut self, view: &View, leader: NodeId) {
+        if self.is_decoding || self.awaited_program(view).is_some() || !self.raft.is_synced() {
+            let item = Item::Notice { group: self.outputs.group, notice: Notice::Working };
+            self.outputs.push(Output::Send(leader, item));
+        }
+    }
+
+    pub(super) fn handle_notice(&mut self, view: &View, from: NodeId, notice: Notice) {
+        let period = view.settings.stall_after;
+        let Some(follower) = self.followers.iter_mut().find(|it| it.node == from) else { return };
+        match notice {
+            Notice::Working => follower.watch.stalled_for = Duration::ZERO,
+            Notice::HandingOver => self.transfer.avoid(from, view.now + period * UNFIT_FOR),
+            Notice::Resigned { term } => {
+                self.transfer.avoid(from, view.now + period * UNFIT_FOR);
+                if term == self.raft.term() {
+                    self.raft.forget_leader_if(from);
+                }
+            }
+            Notice::Misses(node) if view.is_alive(node) => {
+                self.transfer.avoid(from, view.now + period * 2);
+                let item = Item::Notice { group: self.outputs.group, notice: Notice::Hears(node) };
+                self.outputs.push(Output::Send(from, item));
+            }
+            Notice::Hears(node) if !view.is_alive(node) && !self.transfer.is_resting(view.now) => {
+                if self.leading_term().is_some() && !self.transfer.is_under_way() {
+                    // A move needs a leader that reaches the newcomer, even if it misses another member.
+                    if self.slots.configuration.newcomer() == Some(node) {
+                        self.transfer.stop_avoiding(from, view.now + period * UNFIT_FOR);
+                    }
+                    self.transfer.choose(from);
+                }
+            }
+            Notice::HearsAll => self.transfer.stop_avoiding(from, view.now + period * 2),
+            Notice::Misses(_) | Notice::Hears(_) => {}
+        }
+    }
+
+    /// A newcomer must be heard by the leader, and must hear at least one of the replicas that stay.
+    pub fn trouble_with_move(&self, view: &View) -> Option<Trouble> {
+        let (arrival, period) = (self.slots.configuration.pending()?, view.settings.stall_after);
+        let is_newcomer = arrival.node == view.me;
+        let is_needed = |node: NodeId| match is_newcomer {
+            true => Some(node) != arrival.from,
+            false => node == arrival.node && self.raft.is_leader(),
+        };
+        let needed = self.followers.iter().filter(|it| is_needed(it.node));
+        let dead_since = needed.map(|it| it.watch.dead_since.unwrap_or(view.now)).max()?;
+        let is_heard = self.followers.iter().any(|it| is_needed(it.node) && view.is_alive(it.node));
+        let is_stalled = view.now.since(dead_since) >= period * NEWCOMER_UNHEARD_AFTER
+            || self.stalled_for(arrival.node) >= period * NEWCOMER_STALLED_AFTER;
+        is_stalled.then_some(Trouble::Stalled).or((!is_heard).then_some(Trouble::Unheard))
+    }
+}

@@ -1,0 +1,14 @@
+# K4. A leader that lost large packets kept its place for ever, and committed nothing.
+
+**How it showed.** After one write of 4 KB, a place whose leader could send only small packets confirmed no write again.
+
+**The cause.** Only pings decided who was alive, and they still got through.
+
+**The fix.** A leader times how long each follower has been behind with no sign of progress (`replica/progress.rs`). The signs are an acknowledgement, the follower's word that it is still decoding or syncing,
+and its word that bytes are still arriving, which the transport now reports. After 5 s without a quorum that makes progress, the leader steps down and tells the others, who give it no leadership for a minute.
+Its node fails `/readyz` meanwhile. The wait doubles each time, up to 40 s. A neighbour whose control lane alone is silent now counts as dead, which the simulator's cuts of a single lane showed to be needed.
+
+**The tests.** `a_leader_that_loses_large_packets_gives_up_its_place_and_does_not_take_it_back` in `sim/src/regressions/stalls.rs`, and the case `known:leader-that-loses-large-packets`.
+The simulator's lasting cuts may now cut a single lane between replicas.
+
+**The cost.** The protocol has new messages, and a flag in each envelope. A broken node that is its place's preferred leader gets the place back after a minute, and the next large write then waits again.
