@@ -8,6 +8,6 @@
 **Fix.** Both clients send no launch until the lease is durable, and try the next node at once after a refused connection. A batch's three lease
 places are now spread over the cluster, because neighbouring places share nodes and a launch now needs one of the three.
 
-**Test.** `a_reader_that_starts_after_an_acknowledgement_waits_although_many_nodes_are_dead` in `crates/cli/tests/cluster/scripts.rs`.
+**Test.** `a_lease_comes_before_the_first_acknowledgement_although_many_nodes_are_dead` in `crates/cli/tests/cluster/scripts.rs`.
 
 **Cost.** The first launch may wait for one more commit. A launcher waits while all three of its batch's lease places are down.

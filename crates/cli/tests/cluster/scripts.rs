@@ -1,6 +1,7 @@
 //! Exit statuses that scripts rely on, and `results --wait` beside a `launch` that is still sending.
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::process::{ChildStdin, Stdio};
 use std::time::Duration;
 
@@ -139,7 +140,7 @@ fn a_paused_launcher_and_a_reader_that_lacks_its_launches_never_both_succeed() {
 }
 
 #[test]
-fn a_reader_that_starts_after_an_acknowledgement_waits_although_many_nodes_are_dead() {
+fn a_lease_comes_before_the_first_acknowledgement_although_many_nodes_are_dead() {
     let mut cluster = Cluster::stopped(24, 1);
     let map = std::fs::read_to_string(cluster.directory().join("cluster.json")).unwrap();
     let map: serde_json::Value = serde_json::from_str(&map).unwrap();
@@ -149,14 +150,17 @@ fn a_reader_that_starts_after_an_acknowledgement_waits_although_many_nodes_are_d
     cluster.start_nodes((0..24).filter(is_needed));
     cluster.wait_until_serving();
     cluster.write("job.py", ECHO);
-    for batch in ["a", "b", "c"] {
-        let mut launcher = Launcher::start(&cluster, batch);
+    let config = waypoint_config::Cluster::open(cluster.directory().as_path()).unwrap();
+    let address = &config.map().nodes[replicas[0].as_u64().unwrap() as usize].http_address;
+    let authorization = format!("Authorization: Bearer {}", config.token().unwrap().expose());
+    for batch in (0..8).map(|number| format!("b{number}")) {
+        let mut launcher = Launcher::start(&cluster, &batch);
         launcher.send("first");
-        let results = wait_for_results(&cluster, batch);
-        wait_until("it has printed the first", || !results.stdout().is_empty());
-        std::thread::sleep(Duration::from_millis(500));
-        launcher.send("second");
+        let (mut socket, mut leases) = (TcpStream::connect(address).unwrap(), String::new());
+        write!(socket, "GET /v1/batches/{batch}/leases HTTP/1.0\r\n{authorization}\r\n\r\n")
+            .unwrap();
+        socket.read_to_string(&mut leases).unwrap();
+        assert!(leases.contains("sending"), "{leases}");
         launcher.finish();
-        assert_eq!(results.finish().succeeds().lines().len(), 2);
     }
 }
