@@ -10,7 +10,7 @@ use waypoint_machine::{Answer, ProgramHash, TableOperation};
 
 use crate::ids::{Era, LaunchKey, Name, PlaceId, SessionId};
 use crate::launch::{KnownLaunch, NewLaunch};
-use crate::report::{Outcome, outcome_bytes};
+use crate::report::{Outcome, Report, outcome_bytes};
 use crate::tables::answer_bytes;
 use crate::trace::Trace;
 use crate::view::{InspectQuery, View};
@@ -81,7 +81,7 @@ pub enum Command {
     Salvage(Vec<KnownLaunch>),
 
     // The rest go to a home.
-    /// `Done`, once the home has a stand-in.
+    /// `Done`, once the home, or its stand-in, knows of the loss.
     SalvageOutcomes(Box<Salvaged>),
     /// `Results`: the outcomes from position `from` on, in the order in which the launches ended.
     /// Without `wait`, the reply is up to date. With `wait`, the reply comes when there are new
@@ -382,10 +382,10 @@ pub struct LossRecoveryOrder {
     pub batches: Vec<Name>,
 }
 
-/// Outcomes of one batch at a lost home, which were found on a surviving replica.
+/// What a surviving replica of a lost place had of one batch, for one home.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Salvaged {
-    /// That of the home's loss. An earlier stand-in, which has been lost too, must not take them.
+    /// That of the latest loss. An earlier stand-in, which has been lost too, must not take it.
     pub era: Era,
     /// That of the replica's last entry.
     pub term: u64,
@@ -393,11 +393,14 @@ pub struct Salvaged {
     /// The one program that the states of their failed agents need, if any.
     pub program: Option<ProgramHash>,
     pub outcomes: Vec<Arc<Outcome>>,
+    /// The reports on the agents that were there, each with the id of its launch.
+    pub agents: Vec<(Name, Report)>,
 }
 
 impl Salvaged {
     pub(crate) fn size_bytes(&self) -> usize {
-        self.outcomes.iter().map(|outcome| outcome.size_bytes()).sum()
+        let agents = self.agents.iter().map(|(_, it)| it.size_bytes() + it.saved_bytes());
+        self.outcomes.iter().map(|outcome| outcome.size_bytes()).chain(agents).sum()
     }
 }
 

@@ -5,8 +5,8 @@
 //! until it has done three things:
 //!
 //! 1. The host has set the rows and the outcomes aside, in files that the operator can read.
-//! 2. The stand-in has the outcomes. Loss recovery waits for this while the node is up, so that no
-//!    outcome turns into a failure.
+//! 2. The stand-in has the outcomes, and each home the images of its agents. Loss recovery waits
+//!    for this while the node is up, so that no outcome turns into a failure.
 //! 3. Each launch's registrar has its name, and so ensures that it gets an outcome. Two replicas that
 //!    are cut off from the rest of the cluster may have acknowledged launches of which no other place
 //!    has any trace. Places that fail together are declared lost one at a time, so this waits until

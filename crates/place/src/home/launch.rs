@@ -452,11 +452,11 @@ impl Launch {
     /// an agent which never began, or which left no copy outside a place that was lost.
     fn complete(&self, agent: AgentId, report: Report) -> Report {
         let mut report = Report { agent, ..report };
-        // An image that its host could not restore has no short form.
+        // An image that its host could not restore, or that was salvaged, has no short form.
         if let Some(saved) = &report.failure.saved
-            && saved.encoding == Encoding::Machine
             && report.failure.frames.is_empty()
-            && agent == AgentId::FIRST
+            && (report.may_be_stale()
+                || (saved.encoding == Encoding::Machine && agent == AgentId::FIRST))
         {
             let saved = report.failure.saved.take();
             report = report.with_arguments(&self.arguments);

@@ -30,6 +30,21 @@ impl Launch {
         }
     }
 
+    /// Takes the copy of an agent from a replica of a lost place, if the agent may have been lost there.
+    /// The agent may never have been born, because the replica's last entries may not have committed.
+    pub fn hear_of_salvaged(&mut self, mut report: Report) {
+        let Some(LossCheck { unseen, seen, stranded, .. }) = self.loss_check.as_deref() else {
+            return;
+        };
+        let has_lost_main = self.is_rebuilt && unseen.contains(&AgentId::FIRST);
+        if unseen.contains(&report.agent) || (has_lost_main && !seen.contains(&report.agent)) {
+            // An older copy has a short form, and this one has none.
+            let older = stranded.get(&report.agent).map(|older| older.failure.frames.clone());
+            report.failure.frames = older.unwrap_or_default();
+            self.hear_of_stranded(report.agent, report);
+        }
+    }
+
     pub fn list_living_agents(&mut self, is_unstarted: bool) {
         self.meet_first_agent();
         let living =

@@ -211,11 +211,9 @@ impl Leader {
                 Change::Salvage { registrar: at, launches }
             }
             Command::SalvageOutcomes(salvaged) => {
-                state
-                    .homes
-                    .get(&at)
-                    .filter(|home| home.era >= salvaged.era)
-                    .ok_or(Rejection::Busy)?;
+                if !state.homes.contains_key(&at) || state.loss_recovery.era() < salvaged.era {
+                    return Err(Rejection::Busy);
+                }
                 Change::SalvageOutcomes { home: at, salvaged }
             }
             Command::Results { batch, from, .. } => {

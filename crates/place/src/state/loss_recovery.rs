@@ -20,6 +20,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
 
 use super::{Event, Item, State};
 use crate::command::{LossRecoveryOrder, Phase};
@@ -28,6 +29,7 @@ use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Sequence};
 use crate::launch::KnownLaunch;
 use crate::letter::Letter;
 use crate::post::{LiveAgent, LiveAgents};
+use crate::report::Report;
 use crate::resident::{Resident, Wait, Wakeup};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -43,6 +45,8 @@ pub struct LossRecovery {
     parting: BTreeSet<(LaunchKey, AgentId)>,
     /// The batches that have taken a step here, or that had a launch record here during a `Report`.
     batches: BTreeSet<Name>,
+    /// The agents that surviving replicas of the lost places had, until `Judge`. See `salvage.rs`.
+    pub(super) salvaged_agents: BTreeMap<LaunchKey, Vec<Report>>,
 }
 
 impl LossRecovery {
@@ -67,6 +71,19 @@ impl LossRecovery {
 
     pub fn has_begun(&self, order: &LossRecoveryOrder) -> bool {
         self.reached >= (order.era, order.phase)
+    }
+
+    pub(super) fn keep_salvaged_agent(&mut self, launch: LaunchKey, report: Report) {
+        if self.reached < (self.era, Phase::Judge) {
+            let reports = self.salvaged_agents.entry(launch).or_default();
+            if !reports.contains(&report) {
+                reports.push(report);
+            }
+        }
+    }
+
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        self.salvaged_agents.values().flatten().filter_map(Report::program)
     }
 
     pub fn batches(&self) -> Vec<Name> {
@@ -251,6 +268,7 @@ impl State {
             let place = if self.loss_recovery.is_lost(home) { home } else { latest };
             self.judge_launch(home, &key, place, events);
         }
+        self.loss_recovery.salvaged_agents.clear();
     }
 }
 

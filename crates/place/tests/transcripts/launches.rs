@@ -528,3 +528,29 @@ fn outcomes_on_a_surviving_replica_do_not_change() {
     assert_eq!(outcomes(&mut world, A), before);
     assert_eq!(saved_text(&mut world, A, "failed", None), "'order 17'");
 }
+
+#[test]
+fn an_agent_on_a_surviving_replica_is_reported_with_its_state_wherever_its_home_is() {
+    let source = "
+def main(order):
+    travel('a')
+    order = stock.add('order', 17)
+    sleep(3600)
+    return order
+";
+    for home in [A, B] {
+        let mut world = World::new();
+        launch(&mut world, home, "a", source);
+        world.pass(1.0);
+        let replica = world.state(A).clone();
+        lose_with(&mut world, &[A], |world, phase| {
+            if phase == Phase::List {
+                for (to, command) in replica.salvage_outcomes(world.directory(), 1, |_| true) {
+                    assert_eq!(world.ask(to, command), Reply::Done);
+                }
+            }
+        });
+        assert_eq!(failures(&outcomes(&mut world, home)[0]), ["PlaceLost"]);
+        assert_eq!(saved_text(&mut world, home, "a", None), "17");
+    }
+}
