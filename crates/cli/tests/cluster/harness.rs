@@ -193,6 +193,12 @@ impl Cluster {
 
     /// Lets whatever has halted go on from the copy that is left, until this place and the map are led.
     pub fn accept_losses_at(&self, place: &str) {
+        // Until then there is nothing to accept, and the old leader may not know that it is alone.
+        wait_until("it has halted", || {
+            let status = self.status();
+            let mut places = status["places"].as_array().unwrap().iter();
+            places.any(|it| it["name"] == place && it["halted"] == true)
+        });
         wait_until("it goes on", || {
             self.run(&["place", "accept-loss", "--force"], "");
             let status = self.status();
