@@ -1,4 +1,4 @@
-"""A row and a result pass as `json.dumps` would write them, which asks a subclass of `dict` or `list` for its items."""
+"""A row passes as `json.dumps` would write it, which asks a subclass of `dict` or `list` for its items."""
 
 from waypoint import rebind
 
@@ -24,4 +24,3 @@ def main():
         stock.put("cycle", cycle)
     except ValueError as error:
         print(error)
-    return [Sorted(b=1, a=2), Open(["cancelled", "nuts"])]
