@@ -1,10 +1,10 @@
 //! What the directory needs when a node is added: an address for it, and its certificate.
 
-use std::fs;
+use std::fs::{self, File};
 
 use waypoint_map::{ClusterMap, Membership, NodeEntry, NodeId};
 
-use crate::{Cluster, Error, address, credentials};
+use crate::{Cluster, Error, address, credentials, files};
 
 /// Every node and client will dial what the map says, so it must be an address on that host.
 pub fn check_node(node: &NodeEntry) -> Result<(), Error> {
@@ -25,7 +25,27 @@ fn port_of(address: &str) -> Option<u16> {
 }
 
 impl Cluster {
-    /// Makes the map entry for a new node, and issues its certificate. By default the node is on
+    /// Makes commands that add nodes take turns, until the file is dropped.
+    pub fn lock_credentials(&self) -> Result<File, Error> {
+        files::lock(&self.layout.credentials())
+    }
+
+    pub fn has_certificate(&self, node: NodeId) -> bool {
+        self.layout.identity(node).exists()
+    }
+
+    /// Issues a node's certificate, in place of any that it has.
+    pub fn issue_certificate(&self, node: NodeId, host: &str) -> Result<(), Error> {
+        self.discard_certificate(node);
+        credentials::issue(&self.layout, self.id(), node, host)
+    }
+
+    pub fn discard_certificate(&self, node: NodeId) {
+        // There may be none.
+        let _ = fs::remove_file(self.layout.identity(node));
+    }
+
+    /// Makes the map entry for a new node. By default the node is on
     /// the last node's host, is in that host's region, and has the ports after the highest in use.
     pub fn prepare_node(
         &self,
@@ -42,9 +62,6 @@ impl Cluster {
         let port = port.or_else(|| highest?.checked_add(1)).filter(|it| (1..u16::MAX).contains(it));
         let port = port.ok_or_else(|| Error::BadOptions("give a --port from 1 to 65534".into()))?;
         let id = NodeId(map.nodes.len() as u32);
-        // A certificate may be left from an interrupted attempt, perhaps for another host.
-        let _ = fs::remove_file(self.layout.identity(id));
-        credentials::issue(&self.layout, self.id(), id, &host)?;
         Ok(NodeEntry {
             name: id.to_string(),
             peer_address: address::join(&host, port),

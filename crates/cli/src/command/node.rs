@@ -6,6 +6,7 @@ use waypoint_client::api::AtRisk;
 use waypoint_client::{Client, Removed};
 use waypoint_config::Cluster;
 use waypoint_local::Detached;
+use waypoint_map::{NodeEntry, NodeId};
 
 use super::cluster::is_this_machine;
 use crate::connection::{self, ClusterOption};
@@ -52,9 +53,7 @@ impl Node {
             let mut cluster = Cluster::open(named.directory().unwrap_or(Path::new("")))?;
             match self {
                 Node::Add { host, region, port, no_start } => {
-                    let map = client.map().await;
-                    let node = cluster.prepare_node(&map, host.as_deref(), region, port)?;
-                    cluster.record_map(client.add_node(&node).await?)?;
+                    let node = add(&client, &mut cluster, host.as_deref(), region, port).await?;
                     if !no_start && is_this_machine(&node.host) {
                         start(&client, &cluster, node.name).await?;
                         // A node that loses its disk must not find itself the only replica here.
@@ -71,6 +70,34 @@ impl Node {
             }
         })
     }
+}
+
+async fn add(
+    client: &Client,
+    cluster: &mut Cluster,
+    host: Option<&str>,
+    region: Option<String>,
+    port: Option<u16>,
+) -> Result<NodeEntry, Error> {
+    let _turn = cluster.lock_credentials()?;
+    // This also reads what the command before this one has recorded.
+    cluster.record_map(client.map().await)?;
+    let node = cluster.prepare_node(cluster.map(), host, region, port)?;
+    let id = NodeId(cluster.map().nodes.len() as u32);
+    // The certificate comes first, in case this command is interrupted. But one that is there already
+    // may belong to a node that this map lacks, so it stays until the name has been won.
+    let had_certificate = cluster.has_certificate(id);
+    if !had_certificate {
+        cluster.issue_certificate(id, &node.host)?;
+    }
+    let added = client.add_node(&node).await;
+    match added {
+        Ok(_) if had_certificate => cluster.issue_certificate(id, &node.host)?,
+        Err(_) if !had_certificate => cluster.discard_certificate(id),
+        _ => {}
+    }
+    cluster.record_map(added?)?;
+    Ok(node)
 }
 
 async fn start(client: &Client, cluster: &Cluster, name: String) -> Result<(), Error> {
