@@ -43,7 +43,8 @@ pub use retire::{Retire, Retirement};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{Answer, Answers, Once, Operation, Row, RowPage, Session, Transaction};
 pub use token::{
-    DEFAULT_CEILINGS, Grant, ListedToken, Spread, Tokens, full_batch_name, owner_of_batch,
+    DEFAULT_CEILINGS, Grant, ListedToken, RevokedToken, Spread, Tokens, full_batch_name,
+    owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
 pub use waypoint_place::{Cause, Tracing};

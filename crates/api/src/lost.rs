@@ -10,7 +10,7 @@ use super::{Code, Page, Problem};
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct DeclareLost {
-    /// Give the place up even if it still serves.
+    /// Give the place up even if it still serves, or is the last that knows the closed batches.
     pub force: bool,
 }
 

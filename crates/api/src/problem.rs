@@ -75,6 +75,8 @@ codes! {
         "let that `waypoint launch` finish or repeat it, or cancel the batch, and then read the results again";
     Superseded, 409, "A later write of the session has applied.",
         "number a session's writes upwards, and send one at a time";
+    WouldReopen, 409, "No other place knows the names of the closed batches, so the place was not declared lost.",
+        "bring the place back, or give up those names too with --force";
     StillServing, 409, "The place still serves, so it was not declared lost.",
         "close it with `waypoint place retire`, which loses nothing, or give it up with --force";
     HoldsRows, 409, "The place cannot retire without dropping rows.",

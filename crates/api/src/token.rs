@@ -43,6 +43,13 @@ pub struct ListedToken {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Tokens {
     pub tokens: Vec<ListedToken>,
+    pub revoked: Vec<RevokedToken>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RevokedToken {
+    pub hash: String,
+    pub owner: String,
 }
 
 /// How far a committed change has spread.

@@ -40,7 +40,7 @@ impl Error {
     pub fn is_bad_input(&self) -> bool {
         use Code::{
             HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired,
-            StillRunning, StillServing, Superseded, Unavailable,
+            StillRunning, StillServing, Superseded, Unavailable, WouldReopen,
         };
         !matches!(
             self.code(),
@@ -52,6 +52,7 @@ impl Error {
                     | PlaceLost
                     | HoldsRows
                     | StillServing
+                    | WouldReopen
                     | HoldsResults
                     | Internal
                     | Unavailable

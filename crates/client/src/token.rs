@@ -4,7 +4,7 @@
 use hyper::Method;
 use waypoint_config::Token;
 
-use crate::api::{Grant, ListedToken, Spread, Tokens};
+use crate::api::{Grant, Spread, Tokens};
 use crate::request::Request;
 use crate::route::Route;
 use crate::{Client, Result};
@@ -22,10 +22,9 @@ impl Client {
         self.call(&mut Route::anywhere(), &request).await
     }
 
-    /// Lists the tokens that are currently valid.
-    pub async fn tokens(&self) -> Result<Vec<ListedToken>> {
-        let request = Request::new(Method::GET, &["tokens"]);
-        Ok(self.call::<Tokens>(&mut Route::anywhere(), &request).await?.tokens)
+    /// Lists the tokens that are currently valid, and those that have been revoked.
+    pub async fn tokens(&self) -> Result<Tokens> {
+        self.call(&mut Route::anywhere(), &Request::new(Method::GET, &["tokens"])).await
     }
 
     /// Returns once every node that can be reached refuses the token.

@@ -33,6 +33,8 @@ pub struct Grant {
     pub hash: TokenHash,
     /// `None` once it has been revoked.
     pub owner: Option<Owner>,
+    /// Whose it is or was, so that a revocation can be repeated by that name.
+    pub holder: Name,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,7 +86,7 @@ impl Access {
         if self.grants.len() >= TOKENS_MAX {
             return Err(AccessError::TooMany);
         }
-        self.grants.push(Grant { hash, owner: Some(owner.clone()) });
+        self.grants.push(Grant { hash, owner: Some(owner.clone()), holder: owner.name.clone() });
         Ok(())
     }
 }
@@ -108,6 +110,6 @@ mod tests {
             access.edit(edit).unwrap();
         }
         assert_eq!(access.edit(&grant), Err(AccessError::Taken));
-        assert_eq!(access.grants, [Grant { hash, owner: None }]);
+        assert_eq!(access.grants, [Grant { hash, owner: None, holder: "ann".into() }]);
     }
 }

@@ -115,6 +115,7 @@ impl ClusterMap {
             Edit::DrainNode(node) => next.drain_node(node)?,
             Edit::PresumeDead(node) => next.presume_dead(node)?,
             Edit::ForceRemoval { node, ref may_lose } => {
+                self.check_removal(node, &self.removed(), true)?;
                 self.check_forced_removal(node, &self.removed(), may_lose)?;
                 next.nodes[node.0 as usize].membership = Membership::Removed;
             }
@@ -156,14 +157,20 @@ impl ClusterMap {
         (remaining >= needed).then_some(()).ok_or(EditError::TooFewNodes { remaining, needed })
     }
 
+    /// Checks that a node remains, and that nothing is lost but what the operator has accepted. For a node
+    /// that is down, that is all: no node can be added until the dead ones that stop the metadata group
+    /// have been removed.
     pub fn check_forced_removal(
         &self,
         node: NodeId,
         removed: &BTreeSet<NodeId>,
         may_lose: &BTreeSet<PlaceId>,
     ) -> Result<(), EditError> {
-        self.check_removal(node, removed, true)?;
+        self.node(node).ok_or(EditError::UnknownNode)?;
         let gone = removed | &BTreeSet::from([node]);
+        if !self.node_ids().any(|it| self.membership(it).stays() && !gone.contains(&it)) {
+            return Err(EditError::TooFewNodes { remaining: 0, needed: 1 });
+        }
         let is_lost = |it| self.is_lost_without(it, &gone) && !self.is_lost_without(it, removed);
         match self.groups().any(|place| is_lost(place) && !may_lose.contains(&place)) {
             true => Err(EditError::UnannouncedLoss),

@@ -407,6 +407,8 @@ impl Salvaged {
 /// The names of the batches in which no more launches may run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClosedBatches {
+    /// False if the sender was added lately, and still waits for these names itself.
+    pub is_complete: bool,
     pub cancelled: Vec<Name>,
     pub forgotten: Vec<Name>,
 }

@@ -52,8 +52,8 @@ mod view;
 
 pub use backstop::{Backstop, Fault, unmetered_time};
 pub use command::{
-    Command, Document, Lease, LeaseState, LossRecoveryOrder, Occupancy, Once, Phase, Read,
-    Rejection, Reply, Results, RowCursor, Ticket,
+    ClosedBatches, Command, Document, Lease, LeaseState, LossRecoveryOrder, Occupancy, Once, Phase,
+    Read, Rejection, Reply, Results, RowCursor, Ticket,
 };
 pub use delta::{common_prefix, common_suffix};
 pub use directory::{Directory, Listing, Standing};

@@ -136,12 +136,12 @@ class Client:
         """The names of the places that take arrivals, in the order in which they were made.
 
         Scripts call this before they launch, and a launch must not wait for the metadata group. So
-        if no node can confirm the list within a few seconds, it gives one node's, which may be old.
+        if that is silent for a few seconds, any one place confirms that the list lacks none.
         """
         try:
             refresh_map(self._nodes, deadline_after(CONFIRM_SECONDS_MAX))
         except (TimeoutError, Unavailable):
-            self._nodes.adopt(self._call("GET", "/v1/map"))
+            self._nodes.adopt(self._call("GET", "/v1/map?complete=true"))
         return list(self._nodes.map_cache.open_places)
 
     def status(self) -> dict[str, Any]:

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use waypoint_client::Client;
-use waypoint_client::api::Grant;
+use waypoint_client::api::{Grant, Tokens};
 
 use crate::budget::Ceilings;
 use crate::connection::ClusterOption;
@@ -42,7 +42,7 @@ impl Token {
                 create(&client, Grant { owner, tables, ceilings: ceilings.limits() }, out).await
             }
             Token::List => {
-                let tokens = client.tokens().await?;
+                let tokens = client.tokens().await?.tokens;
                 tokens.iter().try_for_each(|token| output::write(&output::json_line(token)?))
             }
             Token::Revoke { which } => revoke(&client, which).await,
@@ -68,8 +68,12 @@ async fn revoke(client: &Client, which: String) -> Result<(), Error> {
     let hashes = if is_hash {
         vec![which]
     } else {
-        let tokens = client.tokens().await?.into_iter();
-        tokens.filter(|token| token.owner == which).map(|token| token.hash).collect()
+        let Tokens { tokens, revoked } = client.tokens().await?;
+        let valid = tokens.into_iter().filter(|token| token.owner == which);
+        let valid: Vec<String> = valid.map(|token| token.hash).collect();
+        // With none left, this is a repeat, which finds out how far the revocation has spread.
+        let revoked = revoked.into_iter().filter(|token| token.owner == which);
+        if valid.is_empty() { revoked.map(|token| token.hash).collect() } else { valid }
     };
     if hashes.is_empty() {
         let message = "no token has that hash or owner: `waypoint token list` shows them";

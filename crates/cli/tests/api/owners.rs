@@ -79,7 +79,7 @@ async fn revoking_a_token_ends_its_open_streams() {
     socket.read_exact(&mut status).unwrap();
     assert!(status.ends_with(b"200"));
 
-    operator.revoke_token(&operator.tokens().await.unwrap()[0].hash).await.unwrap();
+    operator.revoke_token(&operator.tokens().await.unwrap().tokens[0].hash).await.unwrap();
     assert!(std::io::read_to_string(socket).unwrap().contains("revoked"));
     assert_eq!(ann.refused("GET", "health", ""), "401 unauthorized");
 }

@@ -348,3 +348,26 @@ fn adding_a_place_waits_for_the_loss_recovery_of_a_lost_one() {
     cluster.start_nodes([2, 3]);
     adding.finish().succeeds();
 }
+
+#[test]
+fn nodes_that_are_added_at_once_take_turns() {
+    let cluster = Cluster::start(3, 1);
+    let add = |number| {
+        let host = format!("host{number}.invalid");
+        Running::start(&mut cluster.command(&["node", "add", "--no-start", "--host", &host]))
+    };
+    [0, 1, 2, 3].map(add).into_iter().for_each(|adding| drop(adding.finish().succeeds()));
+    assert_eq!(waypoint_config::Cluster::open(&cluster.directory()).unwrap().map().nodes.len(), 7);
+}
+
+#[test]
+fn the_map_can_be_edited_again_after_two_nodes_of_three_are_destroyed() {
+    let mut cluster = Cluster::start(3, 1);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    cluster.kill_nodes([0, 1]);
+    let remove = |node| Running::start(&mut cluster.command(&["node", "remove", node, "--force"]));
+    for removing in ["n0", "n1"].map(remove) {
+        removing.finish().fails(1, "cannot be rebuilt: depot-0");
+    }
+    cluster.run(&["token", "create", "ann"], "").succeeds();
+}

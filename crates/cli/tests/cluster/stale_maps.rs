@@ -101,7 +101,11 @@ fn nodes_that_were_paused_while_a_place_was_added_include_it_in_their_first_answ
     let (mut cluster, paused) = (start(9, 9), [4, 5, 6]);
     cluster.launch(SETTLER, "settlers", &launches(20, "depot-0"));
     paused.into_iter().for_each(|node| cluster.nodes.pause(node).unwrap());
-    cluster.run(&["place", "add", "annex"], "").succeeds();
+    let mut adding = Running::start(&mut cluster.command(&["place", "add", "annex"]));
+    wait_until("it waits for the paused place", || {
+        assert!(adding.child.try_wait().unwrap().is_none(), "{}", adding.stderr());
+        adding.stderr().contains("not every place has heard of annex")
+    });
     wait_until("some have settled", || cluster.stock("annex", "at the end").is_u64());
 
     let scan = send(&cluster, 4, "GET /v1/places/annex/tables/inventory", 60);
@@ -111,6 +115,7 @@ fn nodes_that_were_paused_while_a_place_was_added_include_it_in_their_first_answ
     assert!(expect_status(scan, "200").contains("at the end"));
     assert!(expect_status(map, "200").contains("annex"));
     expect_status(cancel, "200");
+    adding.finish().succeeds();
     let outcomes = cluster.outcomes("settlers");
     assert_eq!(outcomes.iter().filter(|it| it["error"]["type"] == "Cancelled").count(), 20);
 }
@@ -137,4 +142,18 @@ fn a_node_that_has_just_started_admits_no_owner_before_its_map_is_confirmed() {
     cluster.run(&["token", "revoke", "ann"], "").succeeds();
     restart_cut_off(&mut cluster, 3, copy.path());
     expect_status(send_as(&token, &cluster, 3, "GET /v1/health", 1), "503");
+}
+
+/// `depot-0` is on n0 to n2, and the map is kept by n0, n3 and n6.
+#[test]
+fn the_last_place_that_knows_the_closed_batches_is_given_up_only_by_force() {
+    let mut cluster = start(9, 1);
+    cluster.kill_nodes(0..3);
+    let adding = Running::start(&mut cluster.command(&["place", "add", "annex"]));
+    wait_until("it waits for depot-0", || adding.stderr().contains("not every place has heard"));
+    cluster.run(&["place", "declare-lost", "depot-0"], "").fails(1, "forgotten or cancelled");
+    cluster.run(&["place", "declare-lost", "depot-0", "--force"], "").succeeds();
+    adding.finish().succeeds();
+    cluster.launch("def main(number): pass", "new", &launches(1, "annex"));
+    assert_eq!(cluster.outcomes("new")[0]["status"], "done");
 }

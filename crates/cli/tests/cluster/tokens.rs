@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, Run, launches, run, text, wait_until};
+use crate::harness::{Cluster, Run, Running, launches, run, text, wait_until};
 
 /// It has only what an owner is given.
 pub struct Owner<'a> {
@@ -133,4 +133,32 @@ fn a_secret_is_in_no_file_or_message_but_its_own() {
     }
     assert!(!seen.contains(ann.token.split('.').nth(1).unwrap()));
     assert!(!seen.contains(operators.unwrap().trim()));
+}
+
+#[test]
+fn a_revocation_can_be_repeated_and_does_not_wait_for_a_removed_node() {
+    let mut cluster = Cluster::start(4, 2);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    cluster.run(&["token", "create", "ann"], "").succeeds();
+    cluster.kill_nodes([3]);
+    assert!(cluster.run(&["token", "revoke", "ann"], "").succeeds().stderr.contains("n3"));
+    cluster.run(&["node", "remove", "n3", "--force"], "").succeeds();
+    let again = cluster.run(&["token", "revoke", "ann"], "").succeeds();
+    assert!(again.stderr.contains("every node knows"), "{again:?}");
+}
+
+/// The map is kept by n0, n1 and n3.
+#[test]
+fn a_revocation_is_not_confirmed_while_only_a_part_of_the_metadata_group_has_it() {
+    let mut cluster = Cluster::start(5, 1);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    cluster.run(&["token", "create", "ann"], "").succeeds();
+    cluster.kill_nodes([1, 2, 4]);
+    let mut revoking = Running::start(&mut cluster.command(&["token", "revoke", "ann"]));
+    wait_until("it says that it waits", || {
+        assert!(revoking.child.try_wait().unwrap().is_none(), "{}", revoking.stderr());
+        revoking.stderr().contains("too few nodes have confirmed")
+    });
+    cluster.start_nodes([4]);
+    revoking.finish().succeeds();
 }

@@ -42,8 +42,7 @@ use crate::topology::{NodeState, Topology};
 const PIGGYBACK_FLIGHT_BYTES_MAX: u64 = 512 << 10;
 /// The other lanes show that a neighbour is alive for this many failure timeouts after the control lane.
 const CONTROL_SILENCE_MAX: u32 = 3;
-/// A longer pause always counts as one, whatever the failure timeout is. This must be well below the
-/// 2 s for which `place add` waits for a place that does not answer.
+/// A longer pause always counts as one, whatever the failure timeout is.
 const PAUSE_UNNOTICED_MAX: Duration = Duration::from_secs(1);
 
 /// A node that starts makes itself this much older than its neighbours remember it. That covers what an

@@ -228,6 +228,7 @@ impl Node {
         if !old.is_placeholder() && outgrown_groups(old, &map, self.me).next().is_some() {
             self.writer.hold(number, Held::StartFrom(map.clone()));
         }
+        let earlier_version = self.topology.map.version;
         let (earlier, removed_earlier) =
             (self.topology.directory.clone(), self.topology.removed.clone());
         self.adopt(map, removed_earlier.clone());
@@ -238,6 +239,10 @@ impl Node {
         {
             self.requests.retarget(place, successor);
             self.router.reroute(successor);
+        }
+        // Even an idle place must tell a new one of the closed batches.
+        if self.topology.map.directory_version > earlier_version {
+            self.scheduler.post_to_leaders(|| Input::MapConfirmed);
         }
         self.spread_map();
         self.handle_removals(&self.topology.removed - &removed_earlier);

@@ -101,7 +101,7 @@ pub enum Input {
     SpedUp,
     /// The view has new hints.
     Hinted,
-    /// The view has a newer confirmation of the map.
+    /// The view has a newer list of places, or a newer confirmation of the map.
     MapConfirmed,
     /// The replica's old entries keep the node's log from freeing space.
     CheckpointWanted,

@@ -121,7 +121,12 @@ impl Replica {
     ) -> Result<State, String> {
         match &stored.checkpoint {
             Some(checkpoint) => State::decode(&checkpoint.data).map_err(|error| error.to_string()),
-            None => Ok(State::new(id.place(), map.initial_capacity, &map.first_tables(id.place()))),
+            None => {
+                let state =
+                    State::new(id.place(), map.initial_capacity, &map.first_tables(id.place()));
+                let is_place = id.place() != waypoint_map::METADATA_GROUP;
+                Ok(if is_place { state.in_cluster_of(map.registrars) } else { state })
+            }
         }
     }
 

@@ -11,9 +11,11 @@ use std::time::Duration;
 use super::Leader;
 use super::draft::Draft;
 use crate::cancellation::{Cancellation, Target};
+use crate::command::ClosedBatches;
 use crate::hints::{HINTS_MAX, Hint, Hints};
 use crate::host::{Context, Output};
 use crate::ids::Moment;
+use crate::ids::PlaceId;
 use crate::letter::Letter;
 use crate::record::Change;
 use crate::resident::Wait;
@@ -63,8 +65,8 @@ impl Announcer {
         }
         if self.announced_places != context.directory.places().len() {
             (self.announced_places, self.announced_version) = (context.directory.places().len(), 0);
-            tell_added_places(draft, context);
         }
+        tell_added_places(draft, context);
         // What a frozen place has not sent, its successor will.
         let is_frozen = draft.state().lifecycle.is_frozen();
         if self.letters_due.take_if(|due| *due <= context.now).is_some() && !is_frozen {
@@ -100,8 +102,17 @@ impl Announcer {
 /// oldest few places send them too, whenever they first hear of it.
 fn tell_added_places(draft: &mut Draft, context: Context<'_>) {
     let (state, directory) = (draft.state(), context.directory);
-    let added = directory.places().skip(directory.registrars().len());
-    let untold: Vec<_> = added.filter(|place| *place >= state.places_told).collect();
+    if state.is_newcomer {
+        // If every older place has been lost, the operator has accepted the loss of the names.
+        if directory.living().next() == Some(state.id) && !state.lifecycle.is_frozen() {
+            let closed = ClosedBatches { is_complete: true, ..state.closed_batches() };
+            let letter = Box::new(Letter::ClosedBatches(closed));
+            draft.change(Change::Read { at: state.id, from: state.id, letter });
+        }
+        return;
+    }
+    let first = state.places_told.0.max(directory.registrars().len() as u32);
+    let untold: Vec<_> = (first..directory.places().len() as u32).map(PlaceId).collect();
     let is_among_oldest = || directory.living().take(TELLERS_MAX).any(|place| place == state.id);
     if !untold.is_empty() && !state.lifecycle.is_frozen() && is_among_oldest() {
         draft.change(Change::TellAddedPlaces(untold));

@@ -191,6 +191,10 @@ impl Leader {
                 self.draft.change(Change::OpenSession);
                 return Ok(Reply::Session(self.draft.state().sessions.newest()));
             }
+            // A node that asks every place that it knows must not miss a place that has rows.
+            Command::Table { once: Some(_), .. } if state.is_newcomer => {
+                return Err(Rejection::Busy);
+            }
             Command::Table { name, operations, once } => {
                 own(state, at)?;
                 return self.use_table(context, name, &operations, once);

@@ -172,6 +172,7 @@ impl Leader {
         if state.forgotten.contains(&key.batch) {
             Verdict::Refused(RefusalReason::Retired)
         } else if is_held
+            || state.is_newcomer
             || check_room(state, context, launch).is_err()
             || (is_queue_full && !is_minor && at == state.id)
         {

@@ -190,6 +190,7 @@ impl State {
 
     pub(crate) fn closed_batches(&self) -> ClosedBatches {
         ClosedBatches {
+            is_complete: !self.is_newcomer,
             cancelled: self.cancellations.cancelled_batches.iter().cloned().collect(),
             forgotten: self.forgotten.iter().cloned().collect(),
         }
@@ -198,6 +199,7 @@ impl State {
     /// Learns the names of the batches that another place had closed, before answering on that place's
     /// behalf.
     pub(super) fn close_batches(&mut self, closed: ClosedBatches, events: &mut Vec<Event>) {
+        self.is_newcomer &= !closed.is_complete;
         for batch in closed.cancelled {
             if !self.is_closed(&batch) {
                 self.cancel_batch(batch, events);
@@ -221,7 +223,7 @@ impl State {
         let closed = self.closed_batches();
         for place in places {
             self.places_told = PlaceId(place.0 + 1);
-            if !(closed.cancelled.is_empty() && closed.forgotten.is_empty()) {
+            if *place != self.id {
                 self.outbox.push(
                     *place,
                     Item::letter(Letter::ClosedBatches(closed.clone())),

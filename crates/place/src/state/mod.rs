@@ -79,6 +79,9 @@ pub struct State {
     /// By batch and holder: until when no new launch is accepted, because the batch may be about to be
     /// forgotten.
     pub(crate) launch_holds: BTreeMap<(Name, u64), Timestamp>,
+    /// The place was added, and no other has yet sent it the names of closed batches, which also shows
+    /// that another knows of it. Until then it takes no launches, and no writes from clients.
+    pub(crate) is_newcomer: bool,
     /// The added places below this number have been sent the names of closed batches from here.
     pub(crate) places_told: PlaceId,
     pub(crate) sessions: Sessions,
@@ -145,6 +148,7 @@ impl State {
             is_halted: false,
             forgotten: imbl::OrdSet::new(),
             launch_holds: BTreeMap::new(),
+            is_newcomer: false,
             places_told: PlaceId(0),
             sessions: Sessions::default(),
             leases: Leases::default(),
@@ -152,6 +156,12 @@ impl State {
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
         state
+    }
+
+    /// Completes the initial state of a place in a cluster that began with this many places.
+    pub fn in_cluster_of(self, first_places: u32) -> State {
+        let places_told = PlaceId(first_places);
+        State { is_newcomer: self.id >= places_told, places_told, ..self }
     }
 
     pub fn encode(&self) -> Vec<u8> {

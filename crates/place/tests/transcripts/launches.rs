@@ -291,7 +291,7 @@ fn cancelling_one_launch_commits_nothing_at_other_places_unless_the_hints_are_lo
 
 #[test]
 fn a_place_learns_the_closed_names_though_the_command_that_added_it_was_interrupted() {
-    let mut world = World::new();
+    let mut world = World::beginning_with(2);
     world.set_home_ignorant_of_b(true);
     assert_eq!(world.ask(REGISTRAR, Command::Forget("batch".into())), Reply::Done);
     world.set_home_ignorant_of_b(false);

@@ -106,9 +106,16 @@ pub fn the_launch() -> LaunchKey {
 
 impl World {
     pub fn new() -> World {
+        World::beginning_with(3)
+    }
+
+    /// The places after this many count as added later.
+    pub fn beginning_with(first_places: u32) -> World {
         let listing = |name: &str| Listing { name: name.to_owned(), standing: Standing::Open };
         let directory = Arc::new(Directory::new(["home", "a", "b"].map(listing).into(), 1));
-        let place = |id| Place::new(State::new(id, CAPACITY, &["stock".into()]));
+        let place = |id| {
+            Place::new(State::new(id, CAPACITY, &["stock".into()]).in_cluster_of(first_places))
+        };
         let mut world = World {
             places: [HOME, A, B].map(place).into(),
             followers: [HOME, A, B].map(place).into(),
@@ -273,7 +280,8 @@ impl World {
     /// A replica that has applied only these takes the lead, and is the place from now on.
     pub fn replace_by_replica_of(&mut self, at: PlaceId, records: &[Bytes]) {
         for replicas in [&mut self.places, &mut self.followers] {
-            let mut replica = Place::new(State::new(at, CAPACITY, &["stock".into()]));
+            let mut replica =
+                Place::new(State::new(at, CAPACITY, &["stock".into()]).in_cluster_of(3));
             for record in records {
                 replica.handle_committed(self.around.context(at), record).unwrap();
             }

@@ -6,26 +6,38 @@
 //! node's `early.rs`).
 //!
 //! - A reply from the metadata group brings the current map.
-//! - Replies from *all* places do so too, because `place add` returns only after some older place
-//!   has committed a record while it had the new map. This works even if the metadata group is
-//!   down.
+//! - Replies from *all* places do so too, because a new place takes no writes or launches until
+//!   another has committed a record while it had the new map. This works even if the metadata
+//!   group is down.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::select_ok;
+use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
-use waypoint_api::{Code, Problem};
+use waypoint_api::Problem;
 use waypoint_node::METADATA_GROUP;
-use waypoint_place::{Command, Directory, PlaceId, Reply};
+use waypoint_place::{ClosedBatches, Command, Directory, PlaceId, Reply};
 
 use super::gateway::Call;
 
 /// How long the metadata group has to answer before all places are asked as well.
 const METADATA_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long `place add` waits for a place that does not answer.
+/// How long `place add` waits before it names the places that do not answer, and tries again.
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many places are asked at a time for the names of closed batches, which may be many.
+const ASKED_AT_ONCE: usize = 32;
+
+/// What a search for the names of closed batches has found.
+pub enum Names {
+    Known(ClosedBatches),
+    /// Some of the places did not answer.
+    Unanswered,
+    /// Every place still waits for them.
+    Nowhere,
+}
 
 impl Call {
     /// Returns a directory that shows every change to the places that was complete before this
@@ -97,22 +109,44 @@ impl Call {
         (first < homes.len()).then(|| homes.skip(first))
     }
 
-    /// Brings the map that lists a new place to a quorum of every other place that answers in time.
-    ///
-    /// At least one older place must answer. Otherwise a node that asks all the places that it
-    /// knows might not learn of the new one. Returns the oldest place that answered, or `None` if
-    /// there is no older place.
-    pub async fn announce_place(&self, added: PlaceId) -> Result<Option<PlaceId>, Problem> {
-        let directory = self.directory();
-        let others: Vec<PlaceId> = directory.living().filter(|place| *place != added).collect();
-        let brief = Call { timeout: ANNOUNCE_TIMEOUT, ..self.clone() };
-        let replies = join_all(others.iter().map(|place| brief.ask(*place, Command::Ping))).await;
-        let older = others.iter().zip(replies).filter(|(place, _)| **place < added);
-        let oldest = older.filter(|(_, reply)| reply.is_ok()).map(|(place, _)| *place).next();
-        if oldest.is_some() || others.iter().all(|place| *place > added) {
-            return Ok(oldest);
+    /// Brings the map that lists a new place to a quorum of every other place, and the names of closed
+    /// batches to the new one.
+    pub async fn announce_place(&self, added: PlaceId) -> Result<(), Problem> {
+        let brief = Call { timeout: self.timeout.min(ANNOUNCE_TIMEOUT), ..self.clone() };
+        // The place that answers knows of the new one, so a later `cancel` or `forget` reaches both.
+        if let Names::Known(closed) = brief.find_closed_batches(added).await {
+            self.ask(added, Command::CloseBatches(closed)).await?;
         }
-        let message = format!("no other place has heard of {} yet", directory.name(added));
-        Err(Problem::new(Code::Unavailable, message))
+        brief.tell_everywhere(Command::Ping).await.map_err(|problem| {
+            let name = self.directory().name(added).to_owned();
+            let message = format!("not every place has heard of {name} yet: {}", problem.message);
+            Problem { message, ..problem }
+        })
+    }
+
+    /// Asks the places but one, oldest first, for the names of the forgotten and cancelled batches.
+    pub async fn find_closed_batches(&self, except: PlaceId) -> Names {
+        let others: Vec<PlaceId> = self.directory().living().filter(|it| *it != except).collect();
+        let ask = |place| self.ask(place, Command::ListClosedBatches);
+        let (mut replies, mut names) =
+            (stream::iter(others).map(ask).buffer_unordered(ASKED_AT_ONCE), Names::Nowhere);
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Ok(Reply::ClosedBatches(closed)) if closed.is_complete => {
+                    return Names::Known(closed);
+                }
+                Ok(_) => {}
+                Err(_) => names = Names::Unanswered,
+            }
+        }
+        names
+    }
+
+    /// Returns once this node lists every place whose `place add` had returned before this call. Any one
+    /// place can show that.
+    pub async fn hear_from_any_place(&self) -> Result<(), Problem> {
+        let places: Vec<PlaceId> = self.directory().living().collect();
+        let pings = places.iter().map(|place| Box::pin(self.ask(*place, Command::Ping)));
+        select_ok(pings).await.map(drop)
     }
 }

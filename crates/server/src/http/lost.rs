@@ -12,6 +12,7 @@ use waypoint_node::Edit;
 use waypoint_place::{Command, Occupancy, PlaceId, Reply};
 
 use super::body::{Payload, json};
+use super::current::Names;
 use super::gateway::Call;
 use super::guard::Answered;
 
@@ -28,6 +29,7 @@ pub async fn declare(call: Call, Path(name): Path<String>, mut body: Payload) ->
     let place = call.place(&name).await?;
     if !force && call.directory().resolve(place) == place {
         check_does_not_serve(&call, place, &name).await?;
+        check_closed_names_survive(&call, place, &name).await?;
     }
     let map = call.edit_map(Edit::DeclareLost(place)).await?;
     if map.loss_recovery.is_none() {
@@ -55,4 +57,25 @@ async fn check_does_not_serve(call: &Call, place: PlaceId, name: &str) -> Result
          and the agents that are there ({agents})"
     );
     Err(Problem::new(Code::StillServing, message))
+}
+
+/// Every place that the cluster began with knows the names of the closed batches, but one that was added
+/// may still wait for them.
+async fn check_closed_names_survive(call: &Call, lost: PlaceId, name: &str) -> Result<(), Problem> {
+    let directory = call.directory();
+    let oldest = directory.living().find(|place| *place != lost);
+    if oldest.is_none_or(|oldest| directory.registrars().any(|first| first == oldest)) {
+        return Ok(());
+    }
+    let call = Call { timeout: SERVING_TIMEOUT, ..call.clone() };
+    let (code, is) = match call.find_closed_batches(lost).await {
+        Names::Known(_) => return Ok(()),
+        Names::Unanswered => (Code::Unavailable, "may be"),
+        Names::Nowhere => (Code::WouldReopen, "is"),
+    };
+    let message = format!(
+        "{name} {is} the last place that knows which batches were forgotten or cancelled, and \
+         without it they could run again; only --force gives it up"
+    );
+    Err(Problem::new(code, message))
 }

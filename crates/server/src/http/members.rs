@@ -12,10 +12,10 @@ use waypoint_node::{
     ClusterMap, Edit, EditError, Halt, METADATA_GROUP, Membership, NodeEntry, NodeId, Request,
     Response, Status,
 };
-use waypoint_place::{Command, PlaceId, Reply};
+use waypoint_place::{Command, PlaceId};
 
 use super::body::{Done, Payload, done, json};
-use super::gateway::{Call, unexpected};
+use super::gateway::Call;
 use super::guard::Answered;
 use super::halts::{accept, halts};
 use super::openapi::{Map, Node};
@@ -46,14 +46,7 @@ pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) 
     call.edit_map(Edit::AddPlace { name: name.clone(), region, up }).await?;
     let place = call.place(&name).await?;
     call.ask(place, Command::Ping).await?;
-    // The older place knows of the new one by now, so a later `cancel` or `forget` reaches both.
-    if let Some(older) = call.announce_place(place).await? {
-        let Reply::ClosedBatches(closed) = call.ask(older, Command::ListClosedBatches).await?
-        else {
-            return Err(unexpected().into());
-        };
-        call.ask(place, Command::CloseBatches(closed)).await?;
-    }
+    call.announce_place(place).await?;
     Ok(done())
 }
 
@@ -81,7 +74,10 @@ pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload
     let would_lose = Removal::WouldLose { lose: named, down: others_down(&map, &views, node) };
     if force {
         if !is_accepted {
-            let checked = map.check_removal(node, &BTreeSet::new(), true);
+            let checked = match is_up {
+                true => map.check_removal(node, &BTreeSet::new(), true),
+                false => map.check_forced_removal(node, &BTreeSet::new(), &map.groups().collect()),
+            };
             checked.map_err(|error| Problem::new(Code::Invalid, error.to_string()))?;
             return Ok(json(&would_lose));
         }

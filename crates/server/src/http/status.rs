@@ -47,6 +47,9 @@ pub struct MapOptions {
     /// Wait until the node has confirmed that its list of places is current.
     #[serde(default)]
     current: bool,
+    /// Wait only until it lists every place whose addition has been confirmed, which any one place can show.
+    #[serde(default)]
+    complete: bool,
 }
 
 /// Read this node's copy of the cluster map.
@@ -57,6 +60,8 @@ pub struct MapOptions {
 pub async fn map(call: Call, options: Query<MapOptions>) -> Answered {
     if options.current {
         call.current_directory().await?;
+    } else if options.complete {
+        call.hear_from_any_place().await?;
     }
     let map = call.gateway.node.map();
     Ok(json(&ClusterMap { access: Default::default(), ..ClusterMap::clone(&map) }))

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use axum::extract::Path;
 use tokio::time::{Instant, sleep};
-use waypoint_api::{Code, Grant, ListedToken, Problem, Spread, Tokens};
-use waypoint_node::{AccessEdit, Edit, Owner, TokenHash};
+use waypoint_api::{Code, Grant, ListedToken, Problem, RevokedToken, Spread, Tokens};
+use waypoint_node::{
+    AccessEdit, ClusterMap, Edit, METADATA_GROUP, Membership, NodeId, Owner, TokenHash,
+};
 use waypoint_place::Name;
 
 use super::body::{Payload, json};
@@ -20,7 +22,7 @@ use super::status::views;
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// List the owners' tokens that are good now.
+/// List the owners' tokens that are good now, and those that have been revoked.
 #[utoipa::path(get, path = "/v1/tokens", operation_id = "list_tokens",
     tag = "tokens", responses((status = OK, body = Tokens)))]
 pub async fn list(call: Call) -> Answered {
@@ -34,7 +36,12 @@ pub async fn list(call: Call) -> Answered {
             tables: tables.as_ref().map(|tables| tables.iter().map(Name::to_string).collect()),
         })
     });
-    Ok(json(&Tokens { tokens: listed.collect() }))
+    let revoked = map.access.grants.iter().filter(|grant| grant.owner.is_none());
+    let revoked = revoked.map(|grant| RevokedToken {
+        hash: blake3::Hash::from(grant.hash.0).to_string(),
+        owner: grant.holder.to_string(),
+    });
+    Ok(json(&Tokens { tokens: listed.collect(), revoked: revoked.collect() }))
 }
 
 /// Grant to an owner the token that has this hash.
@@ -67,13 +74,30 @@ async fn spread(call: &Call, edit: AccessEdit) -> Result<Spread, Problem> {
         let views = views(&call.gateway, &map).await;
         let is_behind = |view: &waypoint_node::Status| view.map_version < map.version;
         if !views.iter().flatten().any(is_behind) || Instant::now() >= deadline {
-            let nodes = map.nodes.iter().zip(&views);
-            let unconfirmed = nodes.filter(|(_, view)| view.as_ref().is_none_or(is_behind));
-            let unconfirmed = unconfirmed.map(|(node, _)| node.name.clone()).collect();
-            return Ok(Spread { unconfirmed });
+            let is_unconfirmed = |node: &NodeId| {
+                map.membership(*node) != Membership::Removed
+                    && views[node.0 as usize].as_ref().is_none_or(is_behind)
+            };
+            let unconfirmed: Vec<NodeId> = map.node_ids().filter(is_unconfirmed).collect();
+            check_survives_refounding(&map, &unconfirmed)?;
+            return Ok(Spread { unconfirmed: unconfirmed.iter().map(NodeId::to_string).collect() });
         }
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// If most of the metadata group's nodes are destroyed, the other nodes found it again from their own maps.
+/// So a change is confirmed only once one of those has it, unless the whole group has, or is the cluster.
+fn check_survives_refounding(map: &ClusterMap, unconfirmed: &[NodeId]) -> Result<(), Problem> {
+    let (group, removed) = (map.replicas(METADATA_GROUP), map.removed());
+    let others = || map.node_ids().filter(|it| !group.contains(it) && !removed.contains(it));
+    let has_it = |node: NodeId| !unconfirmed.contains(&node);
+    if others().next().is_none() || others().any(has_it) || group.iter().copied().all(has_it) {
+        return Ok(());
+    }
+    let message =
+        "the change is made, but too few nodes have confirmed it to be sure that it lasts";
+    Err(Problem::new(Code::Unavailable, message))
 }
 
 /// The error does not include the text, because the caller may have given the token itself by

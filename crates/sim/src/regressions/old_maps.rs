@@ -1,6 +1,9 @@
 //! A node misses changes to the cluster map, or cannot ask for them directly.
 
+use waypoint_machine::TableOperation;
+use waypoint_node::Response;
 use waypoint_node::{AccessEdit, METADATA_GROUP, Owner, Request, Stored, TokenHash};
+use waypoint_place::{Once, Rejection};
 
 use super::*;
 use crate::check::replicas::Replicas;
@@ -184,6 +187,37 @@ fn a_disk_from_before_any_edit_brings_no_replica_into_a_metadata_group_that_was_
             let sessions = write(sim, METADATA_GROUP).await;
             let last = sim.world().host(N1).disk.last_index(METADATA_GROUP.into());
             require!(sessions < 50 && last < 50, "the old group's log has come back");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_new_place_takes_no_write_until_an_older_one_knows_of_it() {
+    run(
+        || cluster(9, 1),
+        async |sim| {
+            isolate(sim, &[N1, N2]);
+            let up = (3..9).map(|it| (NodeId(it), status(sim, NodeId(it)).incarnation)).collect();
+            edit(sim, Edit::AddPlace { name: "annex".into(), region: None, up }).await?;
+            sim.sleep(SECOND).await;
+            let place = PlaceId(1);
+            let open = Request::Command { place, command: Command::OpenSession };
+            let Some(Response::Reply(Reply::Session(session))) =
+                sim.ask(N3, open, 5 * SECOND).await
+            else {
+                return Err("the new place does not serve".to_owned());
+            };
+            let once = Some(Once { session, number: 1 });
+            let operations = vec![TableOperation::Delete { key: "k".into() }];
+            let command = Command::Table { name: "inventory".into(), operations, once };
+            let request = Request::Command { place, command: command.clone() };
+            let response = sim.ask(N3, request, 5 * SECOND).await;
+            let busy = Some(Response::Reply(Reply::Rejected(Rejection::Busy)));
+            require!(response == busy, "the write got {response:?}");
+            heal(sim);
+            let reply = Client::new(sim).command(place, command).await;
+            require!(matches!(reply, Reply::Answers(_)), "the write got {reply:?}");
             Ok(())
         },
     );

@@ -53,7 +53,7 @@ fn no_two_types_share_a_name() {
 fn codes_keep_their_names_and_statuses() {
     let pinned = "invalid=400 unauthorized=401 forbidden=403 no_such_route=404 no_such_place=404 \
         no_such_table=404 no_such_row=404 no_such_launch=404 unknown_program=409 still_running=409 \
-        superseded=409 still_serving=409 holds_rows=409 holds_results=409 forgotten=410 session_expired=410 \
+        superseded=409 would_reopen=409 still_serving=409 holds_rows=409 holds_results=409 forgotten=410 session_expired=410 \
         place_lost=410 place_retired=410 too_large=413 wrong_cluster=421 busy=429 internal=500 \
         unavailable=503 no_such_batch=404 lease_expired=409";
     let pin = |code: &Code| format!("{}={}", errors::name(*code), code.http_status());
