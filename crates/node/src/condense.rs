@@ -17,7 +17,6 @@ const GROUP_KEPT_BYTES_MIN: usize = 256 << 10;
 pub struct Condenser {
     kept_bytes_max: usize,
     kept_bytes: usize,
-    state: Option<State>,
     is_stuck: bool,
 }
 
@@ -25,7 +24,7 @@ impl Condenser {
     /// `groups` is how many groups the disk holds.
     pub fn new(groups: usize) -> Condenser {
         let kept_bytes_max = (KEPT_BYTES_MAX / groups.max(1)).max(GROUP_KEPT_BYTES_MIN);
-        Condenser { kept_bytes_max, kept_bytes: 0, state: None, is_stuck: false }
+        Condenser { kept_bytes_max, kept_bytes: 0, is_stuck: false }
     }
 
     /// Adds the next entry. The group must have its checkpoint and its commit index already.
@@ -39,7 +38,8 @@ impl Condenser {
 
     /// Returns `None` if no more entries can be applied.
     fn condense(&mut self, group: &mut StoredGroup) -> Option<()> {
-        let checkpoint = group.checkpoint.as_mut()?;
+        decode(group);
+        let (checkpoint, condensed) = group.checkpoint.as_mut().zip(group.condensed.as_mut())?;
         let mut applied = 0;
         let mut can_go_on = Some(());
         for entry in &group.entries {
@@ -53,13 +53,10 @@ impl Condenser {
                 can_go_on = None;
                 break;
             }
-            let state = match self.state.take() {
-                Some(state) => state,
-                None => take_state(checkpoint, &mut group.condensed)?,
-            };
-            self.state = Some(state.with_records([&entry.data].into_iter()));
+            if !entry.data.is_empty() {
+                condensed.state.apply_record(&entry.data).expect("the record can be read");
+            }
             (checkpoint.index, checkpoint.term) = (entry.index, entry.term);
-            let condensed = group.condensed.get_or_insert_default();
             condensed.entry_bytes += entry.size_bytes();
             condensed.programs.extend(&entry.programs);
             self.kept_bytes -= entry.size_bytes();
@@ -69,21 +66,23 @@ impl Condenser {
         can_go_on
     }
 
-    /// Call this after the group's last entry.
+    /// Call this after the group's last entry, so that no two groups' checkpoints are in memory at once.
     pub fn finish(self, group: &mut StoredGroup) {
-        if let Some((state, checkpoint)) = self.state.zip(group.checkpoint.as_mut()) {
-            checkpoint.data = state.encode().into();
-        }
+        decode(group);
     }
 }
 
-fn take_state(checkpoint: &mut Checkpoint, condensed: &mut Option<Condensed>) -> Option<State> {
-    let state = State::decode(&checkpoint.data).ok()?;
-    *condensed = Some(Condensed {
-        checkpoint_index: checkpoint.index,
-        checkpoint_bytes: std::mem::take(&mut checkpoint.data).len(),
-        entry_bytes: 0,
-        programs: state.programs(),
-    });
-    Some(state)
+fn decode(group: &mut StoredGroup) {
+    if group.condensed.is_none()
+        && let Some(Checkpoint { index, data, .. }) = &mut group.checkpoint
+        && let Ok(state) = State::decode(data)
+    {
+        group.condensed = Some(Box::new(Condensed {
+            checkpoint_index: *index,
+            checkpoint_bytes: std::mem::take(data).len(),
+            entry_bytes: 0,
+            programs: state.programs(),
+            state,
+        }));
+    }
 }

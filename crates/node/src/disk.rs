@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ModuleHash, ProgramHash};
 use waypoint_map::{ClusterMap, NodeId, Position};
-use waypoint_place::{Place, PlaceId};
+use waypoint_place::{Place, PlaceId, State};
 
 pub use self::watermark::Watermark;
 use crate::exclusion::Promises;
@@ -125,19 +125,23 @@ pub struct StoredGroup {
     pub checkpoint: Option<Checkpoint>,
     /// Consecutive entries, starting just after the checkpoint.
     pub entries: Vec<Entry>,
-    /// Present if `checkpoint` is newer than the one on the disk. See [`Condenser`](crate::Condenser).
+    /// Present if `checkpoint` has been decoded. It then has no data, and may be newer than the one on
+    /// the disk. See [`Condenser`](crate::Condenser).
     #[serde(skip)]
-    pub condensed: Option<Condensed>,
+    pub condensed: Option<Box<Condensed>>,
 }
 
-/// What the disk really holds in place of a group's condensed checkpoint.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// A group's state as of its checkpoint's index, and what the disk really holds in place of that.
+#[derive(Clone, Debug, PartialEq)]
 pub struct Condensed {
+    pub state: State,
     pub checkpoint_index: u64,
     pub checkpoint_bytes: usize,
     pub entry_bytes: usize,
     pub programs: BTreeSet<ProgramHash>,
 }
+
+impl Eq for Condensed {}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {

@@ -119,6 +119,9 @@ impl Replica {
         id: GroupId,
         stored: &StoredGroup,
     ) -> Result<State, String> {
+        if let Some(condensed) = &stored.condensed {
+            return Ok(condensed.state.clone());
+        }
         match &stored.checkpoint {
             Some(checkpoint) => State::decode(&checkpoint.data).map_err(|error| error.to_string()),
             None => {

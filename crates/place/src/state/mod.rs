@@ -181,7 +181,7 @@ impl State {
         self
     }
 
-    pub(crate) fn apply_record(&mut self, record: &Bytes) -> Result<(), Malformed> {
+    pub fn apply_record(&mut self, record: &Bytes) -> Result<(), Malformed> {
         let mut events = Vec::new();
         crate::stored::decode(record, |change| {
             self.apply(change, &mut events);

@@ -79,6 +79,6 @@ fn a_start_applies_committed_entries_as_it_reads_them() {
 
     let stored = open(disk, &mut Model::new(0)).unwrap().1.groups.remove(&group).unwrap();
     assert_eq!((stored.base().index, stored.entries[0].index, stored.entries.len()), (90, 91, 10));
-    assert_eq!(State::decode(&stored.checkpoint.unwrap().data), Ok(state));
-    assert_eq!(stored.condensed.unwrap().checkpoint_index, 0);
+    let condensed = stored.condensed.unwrap();
+    assert_eq!((condensed.checkpoint_index, condensed.state), (0, state));
 }
