@@ -6,6 +6,7 @@
 use super::Failure;
 use crate::library::{is_builtin, native_names};
 use crate::machine::Machine;
+use crate::program::ModuleId;
 
 /// A longer name is not compared with any other.
 const NAME_BYTES_MAX: usize = 40;
@@ -103,7 +104,10 @@ const RESULT_IS_JSON: &str = "what `main` returns leaves as JSON: return only di
 impl Machine {
     pub(super) fn help_with(&self, failure: &Failure) -> Option<String> {
         let Failure { kind, message, frames, .. } = failure;
-        let at_boundary = if frames.is_empty() { ADVICE_AT_BOUNDARY } else { &[] };
+        // The prelude's frame is shown if it holds a result that could not leave.
+        let prelude = &self.heap.program().module(ModuleId::PRELUDE).file;
+        let is_outside = frames.iter().all(|frame| frame.file == *prelude);
+        let at_boundary = if is_outside { ADVICE_AT_BOUNDARY } else { &[] };
         let mut advice = ADVICE.iter().chain(at_boundary);
         if let Some((_, _, help)) =
             advice.find(|(of, part, _)| of == kind && message.contains(part))
