@@ -18,6 +18,7 @@ class Open(list):
 def main():
     stock.put("lines", Sorted(b=Open(["bolts", "cancelled"]), a=2))
     print(stock.get("lines"))
+    stock.delete("lines")
     cycle = Open()
     cycle.append(cycle)
     try:
