@@ -5,7 +5,7 @@ use std::sync::Arc;
 use waypoint_node::{Edit, Request};
 
 use super::*;
-use crate::programs::{release, source};
+use crate::programs::{Source, release, source};
 use crate::world::{Stop, Weather};
 
 fn freeing_code_soon(nodes: u32) -> Scenario {
@@ -121,16 +121,18 @@ fn a_node_refuses_a_program_that_does_not_fit_beside_the_others_until_those_are_
 #[test]
 fn an_emptied_replica_fetches_each_of_many_programs_once_over_a_long_link() {
     const PROGRAMS: u64 = 80;
+    const EDITION: &str =
+        "import release, waypoint\ndef main():\n    waypoint.sleep(1000 + release.VERSION)\n";
     run(
         || freeing_code_soon(3),
         async |sim| {
             for version in 0..PROGRAMS {
-                let code = release(source!("sleeper"), version);
+                let code = release(Source { name: "edition", text: EDITION }, version);
                 let launch = LaunchKey { batch: "batch".into(), id: version.to_string().into() };
                 let (program, limits, tracing) =
                     (code.manifest.hash(), Limits::default(), Default::default());
                 let terms = Terms { launch, home: PLACE, program, limits, tables: None, tracing };
-                let arguments = r#"["sleep", 1000]"#.into();
+                let arguments = "[]".into();
                 let launch = Command::Launch(NewLaunch { terms: Arc::new(terms), arguments });
                 Client::new(sim).command_with_code(PLACE, launch, Some(&code)).await;
             }
@@ -140,7 +142,9 @@ fn an_emptied_replica_fetches_each_of_many_programs_once_over_a_long_link() {
             sim.world().host(N2).disk.is_bad = true;
             sim.world().network.distances.extend([N0, N1].map(|it| ((it, N2), SECOND / 10)));
             sim.world().start(N2)?;
-            wait_until(sim, "it has recovered", || status(sim, N2).recovering == 0).await?;
+            sim.sleep(8 * SECOND).await;
+            let Status { recovering, programs, .. } = status(sim, N2);
+            require!(recovering == 0 && programs == PROGRAMS, "it has only {programs} programs");
             let (fetches, modules) = (status(sim, N2).counters.code_fetches, PROGRAMS * 3);
             require!(fetches < modules, "it has fetched {fetches} modules");
             Ok(())

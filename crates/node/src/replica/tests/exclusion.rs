@@ -87,11 +87,10 @@ fn a_disk_from_an_exclusion_that_has_ended_does_not_make_two_replicas_enough() {
 /// Otherwise node 0 could commit with node 2, lose its disk, and recover from node 1 alone.
 #[test]
 fn an_excluded_replica_is_not_readmitted_while_the_one_that_vouches_is_down() {
-    let mut group = without_the_third();
-    group.start(2);
+    let mut group = Group::led_by_first();
     group.cut(0, 2);
     group.cut(1, 2);
-    group.run_for(1000);
+    group.run_for(2000);
     group.kill(1);
     group.heal();
     group.run_for(5000);
