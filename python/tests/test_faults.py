@@ -259,15 +259,16 @@ def test_one_lost_place_hides_no_result(cluster):
     assert len({outcome.id for outcome in cluster.client.results("b")}) == 50
 
 
-@pytest.mark.waypoint(timeout=120)
+@pytest.mark.waypoint(places=7, timeout=120)
 def test_two_lost_homes_are_reported_after_the_results_that_survive(cluster):
     source = "def main(number): pass"
     stream = [Launch(str(number), "depot-0", [number]) for number in range(50)]
     cluster.client.launch(Program.from_source(source), "b", stream)
     assert len(list(cluster.client.results("b"))) == 50
-    for place in ["depot-1", "depot-2"]:
+    # Neither shares its node with the metadata group.
+    for place in ["depot-1", "depot-3"]:
         cluster.make_unreachable(place)
-    for place in ["depot-1", "depot-2"]:
+    for place in ["depot-1", "depot-3"]:
         command(cluster, "place", "declare-lost", place, "--force")
     survivors = []
     with pytest.raises(PlaceLost, match="depot-1"):

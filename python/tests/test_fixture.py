@@ -124,8 +124,9 @@ def test_an_unreachable_place_holds_up_only_those_who_go_there(cluster, lost):
     assert cluster.client.table(lost, "inventory").get("visits") == 2
 
 
-def test_all_but_one_place_can_be_unreachable(cluster):
-    for place in cluster.places[1:]:
+def test_all_but_two_places_can_be_unreachable(cluster):
+    """A launch is acknowledged only once two places know of it, and any second place will do."""
+    for place in cluster.places[1:-1]:
         cluster.make_unreachable(place)
     assert cluster.run(TOUR, "depot-0") == "depot-0"
 
