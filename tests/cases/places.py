@@ -233,7 +233,7 @@ def children_outlive_their_home():
     with Stage(3, 4) as stage:
         start(stage, "b", "collect_in_children")
         wait_until(lambda: stage.attempt("inspect", "b", "a").stdout.count("asleep") == 2, "both children sleep")
-        stage.command("place", "declare-lost", "depot-0", timeout_s=30)
+        stage.command("place", "declare-lost", "depot-0", "--force", timeout_s=30)
         outcome = outcome_of(stage, "b", 40)
         time.sleep(3)
         living = sum(place["agents"] for place in stage.place_status().values())
