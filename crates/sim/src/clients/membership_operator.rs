@@ -84,7 +84,8 @@ async fn add_place(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let name = format!("annex-{}", place.0);
     client.edit_map(Edit::AddTable(name.as_str().into())).await?;
     let region = sim.map().places[place.0 as usize % sim.places().len()].region.clone();
-    client.edit_map(Edit::AddPlace { name: name.clone(), region, up: Default::default() }).await?;
+    let edit = Edit::AddPlace { name: name.clone(), region, up: Default::default() };
+    sim.adding_place(client.edit_map(edit)).await?;
     sim.tell(format_args!("place {} is added", place.0));
     sim.reach("members: place added");
     check_table(client, place, name).await

@@ -42,6 +42,7 @@ pub struct World {
     /// Whether replicas are checked against each other after every turn.
     pub is_observed: bool,
     pub newest_map: Arc<ClusterMap>,
+    pub places_being_added: usize,
     /// By version.
     pub maps: BTreeMap<u64, Arc<ClusterMap>>,
     settings: Settings,
@@ -122,6 +123,7 @@ impl World {
             elision: Elision::default(),
             newest_map: scenario.map.clone(),
             maps: BTreeMap::new(),
+            places_being_added: 0,
             settings: scenario.settings.clone(),
             pace: scenario.pace,
             random,
