@@ -159,12 +159,14 @@ fn a_dead_node_of_the_metadata_group_is_removed_by_force_although_another_has_re
 }
 
 #[test]
-fn a_node_whose_disk_has_hung_is_removed_by_force_although_another_has_restarted() {
+fn a_node_whose_disk_has_hung_is_removed_without_force_although_another_has_restarted() {
     run(4, async |sim, client| {
         sim.world().hang_disk(N0);
         sim.sleep(5 * SECOND).await;
         restart(sim, N1, Stop::Killed, SECOND).await?;
-        force_out_n0(sim, client).await
+        client.edit_map(Edit::PresumeDead(N0)).await?;
+        wait_until_removed(sim, client, &[N0]).await;
+        Ok(())
     });
 }
 
