@@ -8,4 +8,5 @@
 
 **The test.** `the_only_node_does_not_start_without_its_log_until_it_is_told_to` in `crates/cli/tests/cluster/disks.rs`.
 
-**The cost.** Restoring the only node from a backup needs that one step more. After a crash under load the watermark can be a second behind, and more after a power cut, so a loss within that time is not noticed.
+**The cost.** Restoring the only node from a backup needs that one step more. The only node writes its watermark after every sync, which is one more small write for each commit
+(`the_only_node_notices_the_loss_of_its_very_last_write` in `crates/server/src/watermark.rs`). It does not sync it, so after a power cut the watermark can be too far behind to show a loss.

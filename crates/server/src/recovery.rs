@@ -68,11 +68,11 @@ fn start_from_log(
     }
     // A log that has been set aside shows that the node has run, as well as the watermark does.
     stored.watermark = watermark.read().or(data.has_set_a_log_aside().then(Watermark::default));
-    watermark.begin(Watermark::of(&stored));
+    watermark.begin(stored.watermark.clone(), Watermark::of(&stored));
     match Node::new(settings.clone(), id, Arc::clone(map), stored, seed, clock.now()) {
         Err(StartError::OnlyCopyLost) => Err(ServeError::OnlyCopyLost {
             path: data.path().to_owned(),
-            watermark: watermark.path.clone(),
+            watermark: watermark.path().to_owned(),
         }),
         node => Ok((log, node?)),
     }
@@ -130,7 +130,7 @@ mod tests {
                 &self.map,
                 NodeId(0),
                 &self.data,
-                &mut WatermarkFile::new(&self.cluster, "n0"),
+                &mut WatermarkFile::new(&self.cluster, "n0", self.data.path()),
                 &Clock::start(),
                 release,
             )

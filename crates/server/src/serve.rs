@@ -114,7 +114,7 @@ fn assemble(
     release: &str,
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
-    let mut watermark = WatermarkFile::new(cluster, &cluster.node(id)?.name);
+    let mut watermark = WatermarkFile::new(cluster, &cluster.node(id)?.name, data.path());
     let (log, node) = recover(
         settings,
         &Arc::new(cluster.map().clone()),

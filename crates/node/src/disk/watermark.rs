@@ -44,15 +44,26 @@ impl Watermark {
         }
     }
 
+    /// Notes a write that is about to shorten or drop a log, and returns whether it is one. The host must then
+    /// sync the watermark before the write, or a crash would leave a sound disk behind its watermark.
+    pub fn lower(&mut self, write: &Write) -> bool {
+        if let Write::DropGroup { group } = write {
+            return self.logs.remove(group).is_some();
+        }
+        let Some((group, end)) = end_of_log(write) else { return false };
+        let mark = self.logs.get_mut(&group).filter(|mark| end < mark.position);
+        mark.map(|mark| mark.position = end).is_some()
+    }
+
+    /// What still holds of a watermark that may not have been kept up: that the node has run.
+    pub fn without_logs(self) -> Watermark {
+        Watermark { has_peers: self.has_peers, ..Watermark::default() }
+    }
+
     /// Notes a write that has been synced, and returns whether that has changed anything.
     pub fn note(&mut self, write: &Write) -> bool {
         match *write {
-            Write::Entries { group, ref entries } if let Some(last) = entries.last() => {
-                self.mark(group).position = Position { term: last.term, index: last.index };
-            }
-            Write::Checkpoint { group, index, term, discards_log: true, .. } => {
-                self.mark(group).position = Position { term, index };
-            }
+            _ if let Some((group, end)) = end_of_log(write) => self.mark(group).position = end,
             Write::Provenance { group, provenance } => {
                 self.mark(group).is_refilling = provenance.lost.is_some();
             }
@@ -85,6 +96,19 @@ impl Watermark {
             None if *stored == StoredGroup::default() => Some(ANY_POSITION),
             None => (stored.last_position() < self.logs.get(&id)?.position).then_some(ANY_POSITION),
         }
+    }
+}
+
+/// Where the write leaves the end of a log, if it moves one.
+fn end_of_log(write: &Write) -> Option<(GroupId, Position)> {
+    match *write {
+        Write::Entries { group, ref entries } => {
+            entries.last().map(|last| (group, Position { term: last.term, index: last.index }))
+        }
+        Write::Checkpoint { group, index, term, discards_log: true, .. } => {
+            Some((group, Position { term, index }))
+        }
+        _ => None,
     }
 }
 

@@ -213,7 +213,7 @@ impl<F: Files> Writer<F> {
             batches.push(next);
         }
         self.postponed.sift(&mut self.log, &mut batches)?;
-        match self.log.commit(&batches) {
+        match self.write_to_log(&batches) {
             Err(LogError::Full) => return self.commit_when_there_is_room(batches),
             outcome => outcome?,
         }
@@ -227,7 +227,7 @@ impl<F: Files> Writer<F> {
         loop {
             unless_full(self.log.make_room())?;
             self.postponed.sift(&mut self.log, &mut batches)?;
-            match self.log.commit(&batches) {
+            match self.write_to_log(&batches) {
                 Err(LogError::Full) => self.report_room(Room::Full),
                 outcome => break outcome?,
             }
@@ -244,6 +244,13 @@ impl<F: Files> Writer<F> {
         }
         self.report_synced(&batches);
         self.measure_room()
+    }
+
+    fn write_to_log(&mut self, batches: &[Arc<Batch>]) -> Result<(), LogError> {
+        if let Some(watermark) = &mut self.watermark {
+            watermark.lower(batches.iter().flat_map(|batch| &batch.writes));
+        }
+        self.log.commit(batches)
     }
 
     fn report_synced(&mut self, batches: &[Arc<Batch>]) {
