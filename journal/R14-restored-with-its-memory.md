@@ -9,4 +9,4 @@ it has not reached restarts itself before it acts on that packet. In case no nei
 
 **The test.** `crates/sim/src/regressions/live_snapshots.rs`.
 
-**The cost, and what is left.** Up to 20 bytes in each envelope. If a node dies just as a neighbour is paused for over 5 s, their places now wait, as after a restart. A restore goes unnoticed if the node's clock shows no gap, and no neighbour in reach has heard it since the snapshot. A restored leader may also send appends before it has heard from anybody.
+**The cost, and what is left.** Up to 20 bytes in each envelope. A pause of over 5 s that breaks the node's connections counts as a restart ([R14b](R14b-a-pause-is-no-restore.md)). A restore goes unnoticed if the node's clock shows no gap, and no neighbour in reach has heard it since the snapshot. A restored leader may also send appends before it has heard from anybody.

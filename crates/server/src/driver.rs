@@ -8,7 +8,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use foldhash::HashMap;
 use tokio::sync::{Notify, oneshot, watch};
@@ -185,10 +185,13 @@ impl Driver {
             if batch.iter().any(|input| matches!(input, Input::Stop)) {
                 return self.finish();
             }
+            if let Some(due) = due {
+                let was_paused = || self.transport.has_stayed_connected_since(due);
+                self.node.handle_suspended(began, due.elapsed(), was_paused);
+            }
             self.keepalive.begin_round(|| self.node.pings());
             self.pace.begin_round(Instant::now(), self.node.commit_time());
             let now = self.clock.now();
-            self.node.handle_suspended(began, due.map_or(Duration::ZERO, |due| due.elapsed()));
             let mut moment = began.moment;
             for input in batch.drain(..) {
                 // The node's clock must never go back.

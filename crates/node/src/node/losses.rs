@@ -50,8 +50,14 @@ pub(super) fn has_forked(
 impl Node {
     /// Reports that the process did not run for this long, before any input that came meanwhile. It may have
     /// been restored from a snapshot that no neighbour within reach can tell it of, so its replicas recover.
-    pub fn handle_suspended(&mut self, now: Now, length: Duration) {
-        if length >= SUSPENSION_MIN {
+    /// That needs every peer, so the host is first asked whether it can tell that this was a mere pause.
+    pub fn handle_suspended(
+        &mut self,
+        now: Now,
+        length: Duration,
+        was_paused: impl FnOnce() -> bool,
+    ) {
+        if length >= SUSPENSION_MIN && !was_paused() {
             self.note_input(now);
             for id in self.scheduler.ids().collect::<Vec<_>>() {
                 self.scheduler.post(id, Input::Suspended);

@@ -162,7 +162,9 @@ impl<P: Payload> Connection<P> {
         let mut assembler = Assembler::new(self.shared.limits.packet_bytes);
         let longest_silence = self.shared.limits.idle_period * SILENT_PERIODS;
         let mut period = pin!(sleep(longest_silence));
-        let mut was_used = false;
+        let (opened_at, mut was_used) = (Instant::now(), false);
+        // What is read first during a vigil may have been in the socket's buffer when a snapshot was taken.
+        let mut is_drained = false;
         // Since when every read has ended within a packet, and the node has not been told.
         let mut arriving_since: Option<Instant> = None;
         loop {
@@ -178,6 +180,13 @@ impl<P: Payload> Connection<P> {
                 }
             };
             was_used = true;
+            // Only the lane of the pings is never idle, and so is sure to time out.
+            let is_watched = self.shared.vigil.is_kept()
+                && self.lane == Lane::Control
+                && matches!(progress, Progress::CaughtUp);
+            if std::mem::replace(&mut is_drained, is_watched) && is_watched {
+                self.shared.vigil.hear(opened_at.into_std());
+            }
             if let Some(batch) = assembler.take_batch() {
                 self.deliver(batch).await;
             }

@@ -27,11 +27,13 @@ mod roster;
 pub(crate) mod socket;
 #[cfg(test)]
 mod tests;
+mod vigil;
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
@@ -43,6 +45,7 @@ use waypoint_node::{ClusterMap, Encoded, Lane, NodeId};
 use limits::Limits;
 use peers::Peers;
 use roster::Roster;
+use vigil::Vigil;
 
 /// What the transport needs of a packet. The tests use plain bytes, of any size they like.
 pub trait Payload: Sized + Send + Sync + 'static {
@@ -132,6 +135,7 @@ struct Shared<P> {
     /// By lane: how many more bytes may be handed to the sink.
     allowances: [Arc<Semaphore>; Lane::ALL.len()],
     counters: Counters,
+    vigil: Vigil,
 }
 
 #[derive(Default)]
@@ -179,6 +183,7 @@ impl<P: Payload> Transport<P> {
             dial_slots: Semaphore::new(limits.dials),
             allowances: limits.unhandled_bytes.map(|bytes| Arc::new(Semaphore::new(bytes))),
             counters: Counters::default(),
+            vigil: Vigil::default(),
             limits,
         });
         shared.peers.replace(addresses_in(cluster.map()));
@@ -203,6 +208,12 @@ impl<P: Payload> Transport<P> {
     /// address are closed.
     pub fn set_peers(&self, peers: impl IntoIterator<Item = (NodeId, String)>) {
         self.shared.peers.replace(peers);
+    }
+
+    /// Whether a peer still sends on a connection that it opened before this moment. It blocks until it
+    /// can tell. See `vigil.rs`.
+    pub fn has_stayed_connected_since(&self, moment: Instant) -> bool {
+        self.shared.vigil.wait_for_connection_older_than(moment)
     }
 
     pub fn traffic(&self) -> Traffic {

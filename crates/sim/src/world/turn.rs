@@ -71,7 +71,8 @@ impl World {
         let process = host.process.as_mut().expect("only a running node has turns");
         let (node, now) = (&mut process.node, host.clock.read(self.event_queue.now));
         let had_inputs = !process.inbox.is_empty();
-        node.handle_suspended(now, std::mem::take(&mut process.paused_for));
+        // A real host can usually tell a mere pause, but not if its connections have broken.
+        node.handle_suspended(now, std::mem::take(&mut process.paused_for), || false);
         for input in process.inbox.drain(..) {
             match input {
                 Input::Packet(from, bytes) => {

@@ -108,3 +108,21 @@ async fn connections_that_are_cut_again_and_again_never_reorder_repeat_or_damage
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_an_old_connection_that_still_brings_packets_shows_that_a_gap_was_a_mere_pause() {
+    let rig = Rig::new();
+    let (a, mut b) = (rig.start(N0), rig.start(N1));
+    let before_it_was_opened = std::time::Instant::now();
+    a.send(N1, Lane::Control, "ping");
+    b.receive(N0, 1).await;
+    let while_it_was_open = std::time::Instant::now();
+    tokio::spawn(async move {
+        loop {
+            a.send(N1, Lane::Control, "ping");
+            sleep(Duration::from_millis(20)).await;
+        }
+    });
+    assert!(b.transport.has_stayed_connected_since(while_it_was_open));
+    assert!(!b.transport.has_stayed_connected_since(before_it_was_opened));
+}
