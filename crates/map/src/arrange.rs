@@ -63,7 +63,8 @@ pub struct Report {
 /// A barrier that is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Barrier {
-    /// Whether the newcomer has stored it, and so has a full copy.
+    /// Whether the newcomer has stored it, and so has a full copy. It is also set in the joint stage if the
+    /// old replica is excluded, because the leader then hears the newcomer only once that has its slot.
     pub is_at_newcomer: bool,
 }
 
@@ -270,6 +271,15 @@ impl ClusterMap {
         self.must_give_up_slots(node) && survey.silent.contains(&node)
     }
 
+    /// Whether the slot is to move without its node's help. That includes a newcomer that has the slot, and
+    /// is cut off from the replicas from which it should recover.
+    fn is_slot_to_be_replaced(&self, survey: &Survey, place: PlaceId, node: NodeId) -> bool {
+        let is_stranded = self.configuration(place).newcomer() == Some(node)
+            && self.report_on(survey, place, node).is_some_and(|it| it.stalled.contains(&place))
+            && self.are_others_sound(survey, place, Some(node));
+        is_stranded || self.is_to_be_replaced(survey, node)
+    }
+
     /// Takes a move to its next stage, or ends or cancels it, if the reports call for
     /// that.
     fn advance_move(&mut self, survey: &Survey, place: PlaceId, arrival: Arrival) {
@@ -393,7 +403,7 @@ impl ClusterMap {
         loads: &[Load],
     ) -> Option<Configuration> {
         let is_second_try = |node| {
-            self.is_to_be_replaced(survey, node)
+            self.is_slot_to_be_replaced(survey, place, node)
                 && self.configuration(place).lacks_a_removed_disk(node, removed)
         };
         let slot = self.free_slot(place, |node| removed.contains(&node) || is_second_try(node))?;
@@ -415,7 +425,8 @@ impl ClusterMap {
         loads: &[Load],
     ) -> Option<Configuration> {
         let replicas = self.replicas(place);
-        let slot = self.free_slot(place, |node| self.is_to_be_replaced(survey, node))?;
+        let slot =
+            self.free_slot(place, |node| self.is_slot_to_be_replaced(survey, place, node))?;
         if replicas.len() == 1 || !self.are_others_sound(survey, place, Some(replicas[slot])) {
             return None;
         }
@@ -443,7 +454,7 @@ impl ClusterMap {
         };
         let best_with = |level| {
             let up = self.staying().filter(|it| self.can_take_replica(survey, place, *it));
-            let up = up.filter(|it| trouble(*it) == level);
+            let up = up.filter(|it| Some(*it) != from && trouble(*it) == level);
             self.best_node(up, self.region_of_place(place), &others, slot, loads)
         };
         let node = (0..=2).find_map(best_with)?;

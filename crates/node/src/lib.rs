@@ -87,5 +87,5 @@ pub use settings::Settings;
 pub use waypoint_map::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
 pub use waypoint_map::{
     Arrival, ClusterMap, Edit, EditError, Handover, LossRecovery, METADATA_GROUP, Membership,
-    NodeEntry, NodeId, PlaceEntry, SlotAssignment,
+    NodeEntry, NodeId, PlaceEntry, SlotAssignment, Stage,
 };

@@ -474,10 +474,12 @@ impl Item {
         matches!(self, Item::Raft { .. })
     }
 
-    /// The group, if this is a recovery question or its answer.
+    /// The group, if this is a recovery question or its answer, or concerns an exclusion.
     pub fn recovering_group(&self) -> Option<GroupId> {
         match self {
-            Item::Question { group, .. } | Item::Answer { group, .. } => Some(*group),
+            Item::Question { group, .. }
+            | Item::Answer { group, .. }
+            | Item::Exclusion { group, .. } => Some(*group),
             _ => None,
         }
     }

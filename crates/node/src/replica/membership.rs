@@ -84,9 +84,11 @@ impl Replica {
     /// The barrier of the current epoch, if this replica leads and has committed it.
     pub fn barrier(&self) -> Option<Barrier> {
         let barrier = self.barrier.filter(|barrier| Some(barrier.term) == self.leading_term())?;
-        let newcomer = self.raft.progress(self.slots.configuration.pending()?.node);
-        (barrier.index <= self.raft.commit())
-            .then_some(Barrier { is_at_newcomer: newcomer.matched >= barrier.index })
+        let newcomer = self.slots.configuration.pending()?.node;
+        // While the old replica is excluded, a newcomer that votes is ignored too, so it cannot be waited for.
+        let is_at_newcomer = self.raft.progress(newcomer).matched >= barrier.index
+            || self.exclusion.ignores(newcomer, &self.slots.configuration);
+        (barrier.index <= self.raft.commit()).then_some(Barrier { is_at_newcomer })
     }
 
     /// The committed state, and the entries that come after it.

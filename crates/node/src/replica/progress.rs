@@ -190,13 +190,15 @@ impl Replica {
         }
     }
 
-    /// A newcomer must be heard by the leader, and must hear at least one of the replicas that stay.
+    /// A newcomer must be heard by the leader, and must hear at least one of the replicas that stay. Once it has
+    /// its slot only its own word counts, because a newcomer that is down is then waited for like any replica.
     pub fn trouble_with_move(&self, view: &View) -> Option<Trouble> {
-        let (arrival, period) = (self.slots.configuration.pending()?, view.settings.stall_after);
+        let (arrival, period) = (self.slots.configuration.arrival?, view.settings.stall_after);
         let is_newcomer = arrival.node == view.me;
+        let is_pending = self.slots.configuration.pending().is_some();
         let is_needed = |node: NodeId| match is_newcomer {
             true => Some(node) != arrival.from,
-            false => node == arrival.node && self.raft.is_leader(),
+            false => node == arrival.node && is_pending && self.raft.is_leader(),
         };
         let needed = self.followers.iter().filter(|it| is_needed(it.node));
         let dead_since = needed.map(|it| it.watch.dead_since.unwrap_or(view.now)).max()?;

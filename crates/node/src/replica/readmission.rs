@@ -3,7 +3,7 @@
 //!
 //! A replica proposes to exclude a peer that has been dead for a moment, if the other one is alive. That one
 //! agrees only if it misses the same peer, so one broken link excludes nobody. The exclusion ends as soon as
-//! either of them hears the peer again, or the peer leaves the group.
+//! either of them hears the peer again, the peer leaves the group, or the two are no longer a quorum.
 
 use waypoint_map::NodeId;
 use waypoint_place::Moment;
@@ -89,6 +89,9 @@ impl Replica {
             true => self.exclusion.pact().filter(|it| pact_without(it.excluded) == Some(*it)),
             false => missing.filter(is_due),
         };
+        // In the joint stage of a move, two replicas may be no quorum without the newcomer.
+        let wish =
+            wish.filter(|it| configuration.is_quorum(|node| [view.me, it.ally].contains(&node)));
         if std::mem::replace(&mut talks.wish, wish) != wish {
             talks.ask_now();
         }
@@ -164,10 +167,12 @@ impl Replica {
     fn propose_exclusion(&mut self, view: &View) -> Option<Moment> {
         let (talks, exclusion) = (&mut self.talks, &self.exclusion);
         let wish = talks.wish;
+        // A request to be released can go through another member, in case only a link to the ally is cut.
+        let hears_any = self.slots.trusted_peers.iter().any(|peer| view.is_alive(*peer));
         let is_wanted = |peer: &&NodeId| match wish {
-            _ if !view.is_alive(**peer) || !self.recovery.may_acknowledge() => false,
-            Some(pact) => pact.ally == **peer && !exclusion.has_pledge(),
-            None => exclusion.awaits_refusal_from(**peer, &self.slots.trusted_peers),
+            _ if !self.recovery.may_acknowledge() => false,
+            Some(pact) => pact.ally == **peer && view.is_alive(**peer) && !exclusion.has_pledge(),
+            None => hears_any && exclusion.awaits_refusal_from(**peer, &self.slots.trusted_peers),
         };
         let mut peers = self.slots.trusted_peers.iter().filter(is_wanted).peekable();
         peers.peek()?;

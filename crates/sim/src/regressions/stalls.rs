@@ -1,6 +1,6 @@
 //! Faults that are tolerated, and that once stalled a place or a repair for good.
 
-use waypoint_node::{METADATA_GROUP, Membership, Request, Settings};
+use waypoint_node::{METADATA_GROUP, Membership, Request, Settings, Stage};
 
 use super::*;
 use crate::world::Stop;
@@ -208,6 +208,89 @@ fn the_end_of_the_coordinators_slowdown_cancels_no_move() {
             sim.sleep(10 * SECOND).await;
             require!(sim.map().slot_assignment(PLACE) == before, "the move was cancelled");
             Ok(())
+        },
+    );
+}
+
+/// Moves the group's last replica so slowly that the fault has led to an exclusion before the joint stage.
+/// The fault is given the group's three nodes.
+fn move_despite(place: PlaceId, fault: impl Fn(&Sim, [NodeId; 3]) -> Checked) {
+    run(
+        || with_default_settings(4, 1),
+        async |sim| {
+            let [first, second, leaving] = sim.map().replicas(place)[..] else { unreachable!() };
+            sim.world().network.narrow.extend([first, second, leaving].map(|node| (node, N3)));
+            Client::new(sim).command(place, large_command(4000)).await;
+            edit(sim, Edit::DrainNode(leaving)).await?;
+            let arrival = || sim.map().slot_assignment(place).arrival;
+            wait_until(sim, "the move has begun", || arrival().is_some()).await?;
+            sim.sleep(SECOND).await;
+            fault(sim, [first, second, leaving])?;
+            sim.sleep(4 * SECOND).await;
+            require!(arrival().is_some_and(|it| it.stage == Stage::Learning), "it was too quick");
+            sim.world().network.narrow.clear();
+            wait_until(sim, "the move has ended", || arrival().is_none()).await?;
+            sim.sleep(3 * SECOND).await;
+            restart(sim, &[first])?;
+            write(sim, place).await;
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn the_metadata_group_serves_on_when_a_replica_that_stays_dies_during_a_move() {
+    move_despite(METADATA_GROUP, |sim, [_, second, _]| sim.world().stop(second, Stop::PowerLost));
+}
+
+#[test]
+fn a_place_serves_on_when_a_replica_that_stays_is_cut_off_during_a_move() {
+    move_despite(PLACE, |sim, [first, second, leaving]| {
+        [first, leaving].into_iter().for_each(|node| cut(sim, node, second));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_replica_that_is_cut_off_from_both_others_can_be_moved() {
+    move_despite(PLACE, |sim, [first, second, leaving]| {
+        [first, second].into_iter().for_each(|node| cut(sim, node, leaving));
+        Ok(())
+    });
+}
+
+#[test]
+fn an_exclusion_ends_although_the_link_between_the_allies_has_been_cut() {
+    run(
+        || with_default_settings(3, 1),
+        async |sim| {
+            sim.world().stop(N2, Stop::PowerLost)?;
+            sim.sleep(5 * SECOND).await;
+            cut(sim, N0, N1);
+            sim.sleep(2 * SECOND).await;
+            sim.world().start(N2)?;
+            write(sim, PLACE).await;
+            Ok(())
+        },
+    );
+}
+
+/// The replica that it replaces is dead, so it gets the slot before it has a copy.
+#[test]
+fn a_newcomer_that_is_cut_off_once_it_has_its_slot_is_replaced() {
+    run(
+        || with_settings(cluster(9, 1), replacing_after(5)),
+        async |sim| {
+            Client::new(sim).command(PLACE, large_command(200_000)).await;
+            sim.world().network.bytes_per_second = 200_000;
+            sim.world().stop(N2, Stop::PowerLost)?;
+            let has_slot = || !sim.map().replicas(PLACE).contains(&N2);
+            wait_until(sim, "a newcomer has the slot", has_slot).await?;
+            let newcomer = sim.map().replicas(PLACE)[2];
+            [N0, N1].into_iter().for_each(|node| cut(sim, node, newcomer));
+            let is_replaced = || !sim.map().replicas(PLACE).contains(&newcomer);
+            wait_until(sim, "the newcomer is replaced", is_replaced).await?;
+            wait_until_arranged(sim).await
         },
     );
 }

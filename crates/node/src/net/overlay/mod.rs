@@ -14,8 +14,8 @@
 //!   size until the usual path works again.
 //!
 //! An answer returns along the path that its question took, because that path is known to work. The
-//! traffic between a group's replicas never uses the overlay, except that a recovery question and its
-//! answer go through the group's other members, and by any detour, if the two ends do not hear each other.
+//! traffic between a group's replicas never uses the overlay, except that the messages of recovery and
+//! exclusion go through the group's other members, and by any detour, if the two ends do not hear each other.
 
 mod grid;
 mod relays;
@@ -282,6 +282,7 @@ impl Overlay {
                 outbox.open(node, Lane::Normal);
                 return Some(routed);
             }
+            Item::Exclusion { .. } => return Some(routed),
             _ => {
                 self.hear(now, path.from, role(&routed.item)?, Some(path));
                 return Some(routed);
