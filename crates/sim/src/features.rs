@@ -106,7 +106,8 @@ impl Features {
         if self.member_changes {
             scenario.member_changes = random.number(2..=8);
             match seed % 8 {
-                0 => scenario.add_retirements(random),
+                // The agents of a run with retirements expect no loss.
+                0 if !self.losses => scenario.add_retirements(random),
                 1 => scenario.faults.extend(faults::FULL_DISKS),
                 _ => {}
             }

@@ -25,6 +25,11 @@ impl Clock {
         }
     }
 
+    /// How long the steady clock takes to count this much.
+    pub fn true_length(&self, counted: Duration) -> Duration {
+        counted * 100 / self.rate_percent as u32
+    }
+
     pub fn make_true(&mut self) {
         (self.rate_percent, self.wall_offset_us) = (100, WALL_CLOCK_AT_START_US);
     }
