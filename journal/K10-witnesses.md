@@ -11,5 +11,5 @@ so each ends only after new copies have been delivered. The doubt now arises onl
 **Tests.** In `transcripts/launches.rs`, `a_launch_is_reported_with_all_its_arguments_whichever_one_place_knew_of_it` and the three after it. The simulator and the harness no longer
 accept a refused launch, a missing one, or exit status 1 from `results` after a single loss.
 
-**Cost.** One launch in N, for N places, waits for three commits and not two, and needs some other open place to be up. So the Python fixture can no longer launch with every other place unreachable, and its test now leaves one. After a loss every place sends its copies again, and after
+**Cost.** One launch in N, for N places, waits for three commits and not two, and needs some other open place to be up. ([K10b](K10b-fixture-without-a-witness.md) spares the Python fixture.) After a loss every place sends its copies again, and after
 a retirement the successor does. The formats of records, packets and the map change.

@@ -124,11 +124,19 @@ def test_an_unreachable_place_holds_up_only_those_who_go_there(cluster, lost):
     assert cluster.client.table(lost, "inventory").get("visits") == 2
 
 
-def test_all_but_two_places_can_be_unreachable(cluster):
-    """A launch is acknowledged only once two places know of it, and any second place will do."""
-    for place in cluster.places[1:-1]:
+def test_all_but_one_place_can_be_unreachable(cluster):
+    for place in cluster.places[1:]:
         cluster.make_unreachable(place)
     assert cluster.run(TOUR, "depot-0") == "depot-0"
+
+
+@pytest.mark.waypoint(places=2)
+def test_a_launch_can_be_cancelled_while_every_other_place_is_unreachable(cluster):
+    source = "from waypoint import sleep\ndef main(): sleep(3600)"
+    with cluster.make_unreachable("depot-1"):
+        cluster.client.launch(Program.from_source(source), "b", [("a", "depot-0", [])])
+        cluster.client.cancel("b", "a")
+    assert [outcome.error.type for outcome in cluster.client.results("b")] == ["Cancelled"]
 
 
 @pytest.mark.waypoint(timeout=2)

@@ -3,7 +3,7 @@
 use futures_util::stream::BoxStream;
 use hyper::Method;
 
-use crate::api::{Progress, check_name};
+use crate::api::{Lines, Progress, check_name};
 use crate::due_queue::produce;
 use crate::request::Request;
 use crate::route::Route;
@@ -15,12 +15,18 @@ impl Client {
         let (client, route) = (self.clone(), self.route_launch(batch, id));
         let request = Request::new(Method::GET, &["batches", batch, "launches", id]);
         produce(|outlet| async move {
-            let (mut route, mut from, mut notes_from) = (route?, 0, 0);
+            let (mut route, mut read, mut notes_from) = (route?, String::new(), 0);
             loop {
+                let from = read.len();
                 let path = format!("{}?from={from}&notes_from={notes_from}", request.path);
                 let request = Request { path, ..request.clone() };
-                let progress: Progress = client.call(&mut route, &request).await?;
-                from += progress.output.len();
+                let mut progress: Progress = client.call(&mut route, &request).await?;
+                if let Some(outcome) = &progress.outcome
+                    && let Some(unread) = unread_after_a_loss(&read, &outcome.output)
+                {
+                    progress.output = unread;
+                }
+                read += &progress.output;
                 if let Some(trace) = &progress.trace {
                     notes_from = trace.from + trace.notes.len() as u64;
                 }
@@ -57,5 +63,35 @@ impl Client {
         check_name("a batch's name", batch)?;
         check_name("a launch's id", id)?;
         Ok(Route::to(self.registrar_of(batch, id)))
+    }
+}
+
+/// If the launch's home was lost, the output that survives may lack lines that have been read, and a
+/// position in the old output then means nothing. In that case, returns the lines that are new.
+fn unread_after_a_loss(read: &str, whole: &Lines) -> Option<String> {
+    let (mut lines, mut earlier) = (whole.iter(), read.split_terminator('\n'));
+    let continues = |piece: &str| {
+        let line = piece.strip_suffix('\n');
+        lines.next().is_some_and(|it| line.map_or(it.starts_with(piece), |line| it == line))
+    };
+    if read.split_inclusive('\n').all(continues) {
+        return None;
+    }
+    let unread = whole.iter().skip_while(|line| earlier.any(|it| it == *line));
+    Some(unread.flat_map(|line| [line, "\n"]).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn output_that_survives_a_lost_home_is_neither_skipped_nor_torn() {
+        let unread = |read, whole| unread_after_a_loss(read, &Lines::of(whole));
+        assert_eq!(unread("one\ntw", "one\ntwo\nthree"), None);
+        assert_eq!(unread("", "one\n"), None);
+        assert_eq!(unread("one\n", "second\n").unwrap(), "second\n");
+        assert_eq!(unread("one\ntwo\n", "two\nthree\n").unwrap(), "three\n");
+        assert_eq!(unread("one\ntwo\n", "").unwrap(), "");
     }
 }

@@ -214,6 +214,13 @@ impl ClusterMap {
         self.places.get(place.0 as usize).map(|place| place.listing.standing)
     }
 
+    /// Whether a launch or a cancellation must wait for a second place, however long that takes. It need
+    /// not if the only registrar has a single replica, as in a cluster for tests. Such a cluster keeps
+    /// nothing through the loss of that disk, and after it says that launches may be missing.
+    pub fn needs_witnesses(&self) -> bool {
+        self.registrars > 1 || self.replicas(PlaceId(0)).len() != 1
+    }
+
     /// Whether the loss recovery that is under way may fail to find some launches.
     pub fn may_have_hidden_launches(&self) -> bool {
         let mut lost = self.loss_recovery.iter().flat_map(|recovery| &recovery.lost);

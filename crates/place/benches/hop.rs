@@ -130,6 +130,7 @@ fn main() {
         map_freshness: MapFreshness::default(),
         programs: &[(program.hash(), program.clone())].into_iter().collect(),
         hints: &Hints::default(),
+        needs_witnesses: true,
         load_percent: 0,
         is_short_of_room: false,
         holds_starts: false,

@@ -25,6 +25,8 @@ pub struct Context<'a> {
     pub wall_clocks_heard: Option<[Timestamp; 2]>,
     pub directory: &'a Arc<Directory>,
     pub map_freshness: MapFreshness,
+    /// Whether a launch waits for a witness even while none answers.
+    pub needs_witnesses: bool,
     /// Must contain every program that the place's state refers to, and the programs of every message
     /// and command that is passed in.
     pub programs: &'a HashMap<ProgramHash, Arc<Program>>,

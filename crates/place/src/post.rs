@@ -69,6 +69,9 @@ pub enum Post {
     OutOfRoom,
     /// A trace note, which is sent only if the launch is traced.
     Note(Box<Note>),
+    /// Takes the place of an `Await` whose home was lost before it gave a verdict on the letter. That home
+    /// may have acted on the letter, so its stand-in counts it as lost, and only saves what it reports.
+    Interrupted,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -91,8 +91,8 @@ impl Replica {
         (barrier.index <= self.raft.commit()).then_some(Barrier { is_at_newcomer })
     }
 
-    /// The committed state, and the entries that come after it.
+    /// The committed state, and the entries after it that may well be committed too.
     pub fn contents(&self) -> (State, Vec<Entry>) {
-        (self.place.state().clone(), self.raft.log().entries_after(self.raft.applied().index))
+        (self.place.state().clone(), self.raft.credible_entries())
     }
 }

@@ -40,6 +40,8 @@ pub struct Raft {
     synced: u64,
     applied: Position,
     held_by_all: u64,
+    /// The last term in which this replica has led since it was opened.
+    led_term: Option<u64>,
 }
 
 /// What a leader knows of one follower's log.
@@ -136,6 +138,7 @@ impl Raft {
             synced: 0,
             applied: base,
             held_by_all: 0,
+            led_term: None,
         })
     }
 
@@ -168,6 +171,18 @@ impl Raft {
     /// needs to keep those in memory for another.
     pub fn held_by_all(&self) -> u64 {
         self.held_by_all
+    }
+
+    /// The entries that have not been applied, but for those that this replica proposed and never saw
+    /// committed. Nobody has seen their effects, unless a later leader took over, and that leader may as
+    /// well have replaced them.
+    pub fn credible_entries(&self) -> Vec<Entry> {
+        let mut entries = self.log().entries_after(self.applied.index);
+        if let Some(term) = entries.last().map(|it| it.term).filter(|it| self.led_term == Some(*it))
+        {
+            entries.retain(|entry| entry.index <= self.commit() || entry.term < term);
+        }
+        entries
     }
 
     pub fn update_held_by_all(&mut self) {
@@ -454,6 +469,9 @@ impl Raft {
         });
         let entries: Vec<Entry> = ready.take_entries().into_iter().map(entry_from_raft).collect();
         self.log_mut().append(&entries);
+        if self.is_leader() {
+            self.led_term = Some(self.term());
+        }
         // A new commit index alone is not worth a write, because the leader repeats it after a restart.
         // But a start holds all the entries after the stored one in memory, so it is written now and then.
         let eraftpb::HardState { term, vote, commit, .. } = self.raw.raft.hard_state();

@@ -108,6 +108,7 @@ impl View {
             wall_clocks_heard: self.wall_clocks_heard,
             directory: &self.topology.directory,
             map_freshness: self.map_freshness,
+            needs_witnesses: self.topology.map.needs_witnesses(),
             programs: &self.programs,
             backstop: self.backstop,
             hints: &self.hints,

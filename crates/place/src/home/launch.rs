@@ -294,11 +294,7 @@ impl Launch {
         self.meet_first_agent();
         if self.has_lost_letters {
             // The launch must wait for an agent that was born after the loss recovery had counted them.
-            for post in &letter.posts {
-                if let Post::Born { agent, .. } = post {
-                    self.admit_if_unknown(*agent, effects);
-                }
-            }
+            births(&letter.posts).for_each(|agent| self.admit_if_unknown(agent, effects));
             return self.read_after_gap(letter.address, letter.posts, effects);
         }
         self.mail_bytes += posts_bytes(&letter.posts);
@@ -337,6 +333,15 @@ impl Launch {
         self.machines.get(&machine).is_some_and(|each| !each.early.is_empty())
     }
 
+    /// The agents whose births are in unread letters, other than each machine's first `counted` ones.
+    pub(super) fn unread_births(&self, counted: &BTreeMap<AgentId, u64>) -> Vec<AgentId> {
+        let letters = self
+            .machines
+            .iter()
+            .flat_map(|(id, machine)| machine.early.range(counted.get(id).copied().unwrap_or(0)..));
+        letters.flat_map(|(_, (_, posts))| births(posts)).collect()
+    }
+
     /// Takes the letters that wait behind one that will never come.
     pub(super) fn take_unread(&mut self) -> Vec<(Address, Vec<Post>)> {
         let unread = self.machines.values_mut().map(|machine| std::mem::take(&mut machine.early));
@@ -345,6 +350,10 @@ impl Launch {
 
     fn next_letter(&mut self, machine: AgentId) -> Option<(Address, Vec<Post>)> {
         let correspondent = self.machines.get_mut(&machine).filter(|each| each.is_announced)?;
+        let (_, posts) = correspondent.early.get(&correspondent.letters_read)?;
+        if posts.last() == Some(&Post::Interrupted) {
+            return None;
+        }
         let letter = correspondent.early.remove(&correspondent.letters_read)?;
         correspondent.letters_read += 1;
         self.mail_bytes = self.mail_bytes.saturating_sub(posts_bytes(&letter.1));
@@ -362,6 +371,7 @@ impl Launch {
     ) -> Option<AgentId> {
         match post {
             Post::Output(text) => self.print(&text, effects),
+            Post::Interrupted => {}
             Post::Note(note) => self.note(*note, address, effects),
             Post::Cancelled => self.cancel(Cancellation::Requested, effects),
             Post::OutOfRoom => self.cancel(Cancellation::OutOfRoom, effects),
@@ -517,6 +527,13 @@ impl Launch {
             effects.cancellations.push((None, cancellation));
         }
     }
+}
+
+fn births(posts: &[Post]) -> impl Iterator<Item = AgentId> {
+    posts.iter().filter_map(|post| match post {
+        Post::Born { agent, .. } => Some(*agent),
+        _ => None,
+    })
 }
 
 fn posts_bytes(posts: &[Post]) -> usize {

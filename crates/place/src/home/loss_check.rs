@@ -90,7 +90,11 @@ impl Launch {
 
     pub fn judge(&mut self, lost_place: PlaceId, effects: &mut Effects) {
         let Some(loss_check) = &self.loss_check else { return };
-        let (has_gap, seen) = (self.has_gap(loss_check), loss_check.seen.clone());
+        let (has_gap, mut seen) = (self.has_gap(loss_check), loss_check.seen.clone());
+        // An agent that was born after the fence cannot have been lost, but may have come too late to be seen.
+        if has_gap {
+            seen.extend(self.unread_births(&loss_check.letters_sent));
+        }
         // If an agent's birth was lost, the copy that it left behind may be the only sign of it.
         let is_unknown = |it: &&AgentId| !self.members.contains_key(it) && !seen.contains(it);
         let unknown = loss_check.stranded.keys().filter(is_unknown);

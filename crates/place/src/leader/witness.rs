@@ -31,7 +31,8 @@ impl Leader {
         };
         let current = state.witness.place.filter(|it| directory.standing(*it) == Standing::Open);
         let candidates = || current.into_iter().chain(directory.open_after(state.id));
-        let chosen = candidates().find(answers).or_else(|| candidates().next());
+        let silent = || candidates().next().filter(|_| context.needs_witnesses);
+        let chosen = candidates().find(answers).or_else(silent);
         if chosen != state.witness.place || (chosen.is_some() && state.witness.has_unsent_copies())
         {
             self.draft.change(Change::ChooseWitness(chosen));

@@ -34,8 +34,16 @@ impl State {
                 // about it.
                 Item::Launch(claimed) => self.settle_claim(&claimed, Verdict::Accepted),
                 // The stand-in has read no letters yet, so sending this one again may save the launch's
-                // result.
-                Item::Letter(letter) if is_news_for_home(&letter) => {
+                // result, or at least its output.
+                Item::Letter(mut letter)
+                    if matches!(*letter, Letter::Posts(_) | Letter::Stranded { .. }) =>
+                {
+                    // An agent that waits for an answer from the lost home is stopped below.
+                    if let Letter::Posts(letter) = &mut *letter
+                        && let Some(last @ Post::Await { .. }) = letter.posts.last_mut()
+                    {
+                        *last = Post::Interrupted;
+                    }
                     self.outbox.push(lost, Item::Letter(letter), events)
                 }
                 Item::Letter(_) => {}
@@ -54,15 +62,5 @@ impl State {
         for (id, wakeup) in orphaned.collect::<Vec<_>>() {
             self.wake(id, wakeup, events);
         }
-    }
-}
-
-/// Whether the letter only informs a home, and needs no answer. Agents that wait for an answer from a
-/// lost home are stopped instead.
-fn is_news_for_home(letter: &Letter) -> bool {
-    match letter {
-        Letter::Posts(letter) => !matches!(letter.posts.last(), Some(Post::Await { .. })),
-        Letter::Stranded { .. } => true,
-        _ => false,
     }
 }

@@ -554,3 +554,64 @@ def main(order):
         assert_eq!(saved_text(&mut world, home, "a", None), "17");
     }
 }
+
+#[test]
+fn what_an_agent_printed_before_it_waited_for_a_lost_home_is_kept() {
+    let source = "
+def main(_):
+    travel('b')
+    sleep(2)
+    print('kept')
+    receive()
+";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    world.unreachable = Some(A);
+    world.pass(5.0);
+    lose(&mut world, &[A]);
+    let outcome = &outcomes(&mut world, A)[0];
+    assert_eq!((failures(outcome), &*outcome.output), (vec!["PlaceLost"], "kept\n"));
+}
+
+#[test]
+fn a_child_that_is_born_after_the_loss_recovery_has_counted_is_reported() {
+    let source = "
+def child():
+    travel('home')
+    sleep(3600)
+
+def main(_):
+    print('lost')
+    travel('b')
+    while not stock.get('go'):
+        sleep(0.1)
+    spawn(child)
+    sleep(3600)
+";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    lose_with(&mut world, &[A], |world, phase| {
+        if phase == Phase::Judge {
+            launch(world, B, "signal", "def main(_): stock.put('go', True)");
+            world.pass(1.0);
+            assert_eq!(world.summary(REGISTRAR).agents, 1);
+        }
+    });
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"; 2]);
+}
+
+#[test]
+fn an_unreplicated_registrar_does_without_a_witness_until_one_answers() {
+    let mut world = World::beginning_with(1);
+    world.set_needs_witnesses(false);
+    world.set_standing(B, Standing::Retiring);
+    world.unreachable = Some(A);
+    let own = starting_at(&mut world, REGISTRAR, "a", COUNT_A_RUN);
+    world.tell(REGISTRAR, Command::Launch(own));
+    assert_eq!(result(&outcomes(&mut world, REGISTRAR)[0]), json!(1));
+    world.unreachable = None;
+    world.pass(30.0);
+    assert_eq!(world.state(A).known_launches().count(), 1);
+}

@@ -57,6 +57,7 @@ struct Surroundings {
     now: Moment,
     hints: Hints,
     load_percent: usize,
+    does_without_witnesses: bool,
     slowdown: u32,
     short_of_room: Option<PlaceId>,
     rooms: [Room; 3],
@@ -86,6 +87,7 @@ impl Surroundings {
                 ..MapFreshness::default()
             }),
             programs: &self.programs,
+            needs_witnesses: !self.does_without_witnesses,
             hints: &self.hints,
             load_percent: self.load_percent,
             is_impaired: false,
@@ -132,6 +134,7 @@ impl World {
                 now: Moment(0),
                 hints: Hints::default(),
                 load_percent: 0,
+                does_without_witnesses: false,
                 slowdown: 1,
                 short_of_room: None,
                 rooms: Default::default(),
@@ -365,6 +368,10 @@ impl World {
 
     pub fn set_short_of_room(&mut self, at: Option<PlaceId>) {
         self.around.short_of_room = at;
+    }
+
+    pub fn set_needs_witnesses(&mut self, needs_witnesses: bool) {
+        self.around.does_without_witnesses = !needs_witnesses;
     }
 
     pub fn set_slowdown(&mut self, slowdown: u32) {

@@ -19,6 +19,8 @@ use super::gateway::{Call, rejected, unexpected};
 const REGISTRAR_TIMEOUT: Duration = Duration::from_millis(700);
 /// How long one place has to store a cancellation before the next is asked as well.
 const WITNESS_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a cancellation waits for a second place, in a cluster that can do without.
+const OPTIONAL_WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Call {
     /// Sends a launch to its registrar. A `busy` error is returned instead of retried, so that the
@@ -65,8 +67,14 @@ impl Call {
             };
             let telling: Vec<_> = others.map(|other| Box::pin(tell(other))).collect();
             if !telling.is_empty() {
-                let told = timeout(self.timeout, select_ok(telling)).await;
-                told.map_err(|_| self.unavailable(&Vec::from_iter(directory.open_after(home))))??;
+                let is_needed = self.gateway.node.map().needs_witnesses();
+                let patience = if is_needed { self.timeout } else { OPTIONAL_WITNESS_TIMEOUT };
+                let told = timeout(patience, select_ok(telling)).await;
+                if is_needed {
+                    told.map_err(|_| {
+                        self.unavailable(&Vec::from_iter(directory.open_after(home)))
+                    })??;
+                }
             }
             // If a place has retired or been lost meanwhile, the two may now be one.
             if self.directory().living().eq(directory.living()) {

@@ -25,6 +25,22 @@ pub fn has_lost_its_home(outcome: &Outcome) -> bool {
     reports(outcome).any(|report| says_so(&report.failure.message))
 }
 
+/// Checks the output that has survived a home against what was read there, and returns its new lines.
+/// It may have gaps. But no line is repeated or torn, and the lines that were read come once each and,
+/// for `main`, in the same order and before any new one.
+pub fn unread_lines<'a>(read: &str, survived: &'a str) -> Result<Vec<&'a str>, String> {
+    let (mut seen, mut new, mut last_of_main) = (Vec::new(), Vec::new(), 0);
+    for line in survived.lines() {
+        let position = read.lines().position(|earlier| earlier == line).unwrap_or(usize::MAX);
+        let is_of_main = Mark::parse(line)?.actor == "main";
+        let is_in_order = !is_of_main || std::mem::replace(&mut last_of_main, position) <= position;
+        require!(is_in_order && !seen.contains(&line), "it printed\n{read}and then\n{survived}");
+        seen.push(line);
+        new.extend((position == usize::MAX).then_some(line));
+    }
+    Ok(new)
+}
+
 pub fn reports(outcome: &Outcome) -> impl Iterator<Item = &Report> {
     outcome.result.as_ref().err().map(|report| &**report).into_iter().chain(&outcome.failures)
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures_util::future::try_join3;
 use serde_json::Value;
 use waypoint_place::{
-    Command, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection, Reply, Report, Terms,
-    Tracing,
+    Command, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection, Reply, Report,
+    Standing, Terms, Tracing,
 };
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
@@ -226,21 +226,26 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
             return Err(format!("it was acknowledged, and now the answer is {reply:?}"));
         };
         // If the home was lost, the output that survives need not continue what has been read.
-        let is_lost =
-            |it: &&Arc<Outcome>| sim.scenario.may_lose(order.home) && losses::is_written_off(it);
-        if let Some(outcome) = outcome.as_ref().filter(is_lost) {
-            ledger.note_outcome(outcome)?;
-            return Ok(outcome.clone());
-        }
-        for line in output.lines() {
+        let is_home_lost = matches!(sim.map().standing(order.home), Some(Standing::Lost { .. }));
+        let salvaged = outcome.as_ref().filter(|it| is_home_lost && losses::is_written_off(it));
+        let new_lines = match salvaged {
+            Some(outcome) => losses::unread_lines(&read, &outcome.output)?,
+            None => output.lines().collect(),
+        };
+        for line in new_lines {
             let mark = Mark::parse(line)?;
             let place = sim.scenario.place_names.iter().position(|name| name == mark.place);
             let place = PlaceId(place.ok_or(format!("`{line}` names no place"))? as u32);
             ledger.tickets(place).taken(mark.ticket, 0, &format!("{} {line}", order.key.id))?;
         }
+        let has_gaps = salvaged.is_some();
         read += &output;
         if let Some(outcome) = outcome {
-            require!(read == outcome.output, "it printed\n{read}and then\n{}", outcome.output);
+            require!(
+                has_gaps || read == outcome.output,
+                "it printed\n{read}and then\n{}",
+                outcome.output
+            );
             ledger.note_outcome(&outcome)?;
             return Ok(outcome);
         }
