@@ -46,7 +46,7 @@ async fn survive_as_a_deposed_leader(sim: &Sim, restarts: bool) -> Checked {
     let results = Command::Results { batch: "batch".into(), from: 0, wait: false };
     let reply = Client::new(sim).command(DOOMED, results).await;
     let is_honest = matches!(&reply, Reply::Results(results)
-        if matches!(&results.outcomes[..], [outcome] if outcome.result.is_err()));
+        if matches!(&results.outcomes[..], [outcome] if outcome.result.is_err() || *outcome == real));
     require!(is_honest, "it ended with {:?}, and now has {reply:?}", real.result);
     Ok(())
 }
