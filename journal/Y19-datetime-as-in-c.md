@@ -11,3 +11,6 @@ subtraction no longer call a subclass's constructor or operators. Week 53 in `st
 **Test.** `tests/oracle/dates.py` makes random programs of this kind, and 150 of them, with 30,000 expressions, gave CPython's output.
 
 **Cost.** None was measured.
+
+**A gap that was found later.** The Python module still asked a subclass for `toordinal`, `utcoffset`, `replace` and the fields, so a subclass of `date` with its own `toordinal` was 737,424 days out in a subtraction.
+Its `str` ignored an overridden `isoformat`, and `!=` followed an overridden `__eq__`. A patch can now list the names that a C class reads without asking (`!`). The test is `tests/language/standard/dates_with_overrides.py`.

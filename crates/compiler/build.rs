@@ -76,6 +76,12 @@ fn patch(name: &str, source: &mut String, patch: &str) {
         let end = rest + 1 + last.len() + end.unwrap_or_else(|| panic!("`{name}` lacks:\n{last}"));
         source.replace_range(start..end, &new);
     }
+    for name in patch.lines().filter_map(|it| it.strip_prefix('!')).flat_map(str::split_whitespace)
+    {
+        for owner in ["self", "other"] {
+            *source = bypass(source, owner, name);
+        }
+    }
     let hidden = patch.lines().filter_map(|line| line.strip_prefix('~'));
     hide(source, &hidden.flat_map(str::split_whitespace).collect::<Vec<_>>());
 }
@@ -88,4 +94,18 @@ fn hide(source: &mut String, names: &[&str]) {
         _ => piece.to_owned(),
     };
     *source = source.split_inclusive(ends_word).map(rename).collect();
+}
+
+/// Turns each `owner.name` into `owner._name__`, which no subclass overrides.
+fn bypass(source: &str, owner: &str, name: &str) -> String {
+    let public = format!("{owner}.{name}");
+    let mut pieces = source.split(&public);
+    let first = pieces.next().unwrap_or_default().to_owned();
+    pieces.fold(first, |done, rest| {
+        if rest.starts_with(|it: char| it.is_alphanumeric() || it == '_') {
+            done + &public + rest
+        } else {
+            done + &format!("{owner}._{name}__{rest}")
+        }
+    })
 }

@@ -31,6 +31,8 @@ const LIBRARY_BUDGET: Budget = Budget { fuel: 5_000_000, memory_bytes: 1 << 20 }
 const RUNAWAYS_MAX: usize = 8;
 /// Besides `import`, these are the ways in which a module can reach something outside itself.
 const WAYS_OUT: [&str; 6] = ["__import__", "__builtins__", "print", "compile", "eval", "exec"];
+/// No program can change these modules, and they keep no state.
+const STATELESS: [&str; 4] = ["__future__", "math", "cmath", "itertools"];
 /// The library's functions import these in too many places to tell whether the program will get there.
 const ALWAYS_IMPORTED_EARLY: [&str; 3] = ["warnings", "linecache", "copyreg"];
 /// A module that mentions one of these may compute the names that it imports.
@@ -418,6 +420,7 @@ impl Builder {
 
     fn finish(&mut self, loader: &mut Loader) -> Result<(), BuildError> {
         self.machine.extend_budget(LIBRARY_BUDGET);
+        self.must_call(loader, "_end_top_levels", &[])?;
         if !self.own_modules().flat_map(Compiled::words).any(|it| USES_OF_SUBCLASSES.contains(&it))
         {
             self.must_call(loader, "_forget_classes", &[])?;
@@ -449,7 +452,7 @@ fn is_library(module: &str) -> bool {
 
 /// Whether its top level does the same whenever it runs, and leaves no trace outside the module.
 fn is_self_contained(compiled: &Compiled) -> bool {
-    compiled.imports.iter().all(|it| package_of(&it.module) == "__future__")
+    compiled.imports.iter().all(|it| STATELESS.contains(&package_of(&it.module)))
         && !compiled.words().any(|it| WAYS_OUT.contains(&it))
 }
 

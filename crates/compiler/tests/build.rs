@@ -87,6 +87,10 @@ fn what_would_differ_from_cpython_is_unsupported() {
         ("import uses_len\nuses_len.len = 1", "adding the global `uses_len.len`"),
         ("import time\ntry: time.time()\nexcept BaseException: pass", "the clock or chance"),
         ("import uuid\ntry: uuid.uuid4()\nexcept BaseException: pass", "the clock or chance"),
+        (
+            "def f():\n try: yield\n finally: pass\ng = f()\nnext(g)\ng = 0",
+            "dropping the generator",
+        ),
         ("import socket\nsocket.socket()", "`socket.socket`, which needs the host"),
         ("async def f(): pass\nf().send(None)", "running an `async def`"),
         ("StopIteration(1).args = ()", "an exception that has fields"),
@@ -188,6 +192,16 @@ fn a_self_contained_late_module_costs_an_agent_nothing_and_is_unseen_until_it_is
         matches!(&stop, Stop::Ended(Ending::Json(it)) if it == "[false,true,100000]"),
         "{stop:?}"
     );
+}
+
+#[test]
+fn a_late_table_that_imports_only_math_costs_an_agent_nothing() {
+    let main = "def main():\n import table\n return len(table.ROWS)";
+    let table = "import math\nROWS = [math.isqrt(n) for n in range(100_000)]";
+    let program = Program::link(&built(&[("main.py", main), ("table.py", table)]).unwrap().modules);
+    let budget = Budget { fuel: 10_000, memory_bytes: 100_000 };
+    let stop = Machine::launch(program.unwrap().into(), "[]", b"it", budget).unwrap().run();
+    assert!(matches!(&stop, Stop::Ended(Ending::Json(it)) if it == "100000"), "{stop:?}");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::error::Result;
 use crate::heap::{Fuel, Heap};
 use crate::interpreter::Unwound;
 use crate::program::Program;
-use crate::stack::{Frame, Stack};
+use crate::stack::{FRAMES_MAX, Frame, Stack};
 use crate::value::Value;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +27,8 @@ pub struct Machine {
     pub(crate) heap: Heap,
     pub(crate) frames: Vec<Frame>,
     pub(crate) stack: Stack,
+    /// How many frames the program may have. It follows from `sys`, so it is not saved.
+    pub(crate) frames_max: usize,
     /// Whether the top frame's instruction has popped its operands, and awaits the host's answer.
     pub(crate) is_waiting: bool,
     /// The answers of the instruction that is running, and how many it has used. Empty between
@@ -72,6 +74,7 @@ impl Machine {
             heap,
             frames: Vec::new(),
             stack: Stack::default(),
+            frames_max: FRAMES_MAX,
             is_waiting: false,
             answers: Vec::new(),
             answers_used: 0,

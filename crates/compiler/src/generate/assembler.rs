@@ -36,6 +36,7 @@ pub struct Assembler {
     /// Until the end, a jump's operand is a label.
     ops: Vec<Op>,
     cleanups: Vec<u32>,
+    temporaries: Vec<u32>,
     lines: Vec<u32>,
     guards: Vec<Guard>,
     targets: Vec<Target>,
@@ -63,6 +64,13 @@ impl Assembler {
     pub fn note_cleanup(&mut self) {
         if !self.is_unreachable {
             self.cleanups.push(self.ops.len() as u32);
+        }
+    }
+
+    /// Lists the last op among the [`Code::temporaries`].
+    pub fn note_temporary(&mut self) {
+        if !self.is_unreachable {
+            self.temporaries.push(self.ops.len() as u32 - 1);
         }
     }
 
@@ -132,6 +140,7 @@ impl Assembler {
                 .map(|(start, end, operand)| Handling { start, end, operand })
                 .collect(),
             cleanups: self.cleanups,
+            temporaries: self.temporaries,
             constants: self.constants,
             ops: self.ops,
             lines: self.lines,

@@ -34,6 +34,7 @@ impl<'a> Generator<'a, '_> {
                 self.arguments(0, args, keywords);
             }
         }
+        self.note_if_temporary(call);
     }
 
     /// Calls what lies below the `pushed` first arguments.

@@ -46,6 +46,7 @@ impl<'a> Generator<'a, '_> {
         });
         self.iterator(&generator.generators[0]);
         self.emit(Op::Call(1));
+        self.note_if_temporary(generator);
     }
 
     /// The variables are unbound however the comprehension ends: its next run needs cells of its

@@ -85,6 +85,7 @@ impl<'a> Generator<'a, '_> {
 
     /// What a `for` iterates over.
     pub fn iterable(&mut self, source: &'a Expr) {
+        self.expect_temporary(source);
         match source {
             Expr::Set(set) if are_constant_numbers(&set.elts) => self.constant_frozenset(&set.elts),
             _ => self.expression(source),

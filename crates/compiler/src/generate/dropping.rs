@@ -5,6 +5,7 @@
 
 use ruff_python_ast::statement_visitor::{self, StatementVisitor};
 use ruff_python_ast::{self as ast, ExceptHandler, Expr, Stmt};
+use ruff_text_size::Ranged;
 use waypoint_machine::bytecode::{Op, Origin};
 
 use super::display::fits_on_stack;
@@ -18,6 +19,8 @@ const PARTIAL_READERS: [&str; 3] = ["next", "any", "all"];
 const WHOLE_READERS: [&str; 8] = ["list", "tuple", "set", "dict", "sorted", "sum", "min", "max"];
 /// These iterators may end before their sources do.
 const SHORTENERS: [&str; 3] = ["islice", "takewhile", "zip"];
+/// These builtins, like the shorteners, give their arguments to nothing but the iterator that they return.
+const WRAPPERS: [&str; 5] = ["iter", "enumerate", "zip", "map", "filter"];
 
 impl<'a> Generator<'a, '_> {
     pub fn may_hold_generator(&self, iterable: &Expr) -> bool {
@@ -41,6 +44,30 @@ impl<'a> Generator<'a, '_> {
                 && call.arguments.args.iter().any(|it| it.is_call_expr() || it.is_generator_expr())
         };
         self.file.origin == Origin::Program && iterable.as_call_expr().is_some_and(is_shortener)
+    }
+
+    /// Says that only its reader will hold the value of this expression, which is about to be written.
+    pub fn expect_temporary(&mut self, value: &Expr) {
+        if self.file.origin != Origin::Program
+            || !(value.is_call_expr() || value.is_generator_expr())
+        {
+            return;
+        }
+        self.frame.temporaries.push(value.range());
+        if let Expr::Call(call) = value
+            && (self.is_builtin_among(&call.func, &WRAPPERS)
+                || matches!(last_name(&call.func), Some("islice" | "takewhile")))
+        {
+            call.arguments.args.iter().for_each(|it| self.expect_temporary(it));
+        }
+    }
+
+    /// For when this call or generator expression has just been written.
+    pub fn note_if_temporary(&mut self, value: &impl Ranged) {
+        if let Some(at) = self.frame.temporaries.iter().position(|it| *it == value.range()) {
+            self.frame.temporaries.swap_remove(at);
+            self.frame.code.note_temporary();
+        }
     }
 
     /// Consumes the iterator on top.
@@ -87,6 +114,7 @@ impl<'a> Generator<'a, '_> {
         if !(drops && is_temporary && fits_on_stack(args) && keywords.is_empty()) {
             return false;
         }
+        self.expect_temporary(first);
         self.expression(first);
         self.expression(&call.func);
         self.emit(Op::Copy(1));

@@ -104,6 +104,7 @@ impl<'a> Generator<'a, '_> {
 
     /// What is thrown in at the `Yield` is passed on to the iterator, by a handler for that one op.
     fn yield_from(&mut self, source: &'a Expr) {
+        self.expect_temporary(source);
         self.expression(source);
         self.emit(Op::GetIter);
         let (thrown, done) = (self.frame.code.handler(self.depth()), self.label());

@@ -106,6 +106,8 @@ struct Frame<'a> {
     blocks: Vec<Block<'a>>,
     /// Whether one of its variables may hold an iterator that it has left half way.
     may_abandon: bool,
+    /// The calls still to be written whose values only the loop or call that reads them will hold.
+    temporaries: Vec<ruff_text_size::TextRange>,
 }
 
 impl Frame<'_> {
@@ -120,6 +122,7 @@ impl Frame<'_> {
             has_positional_parameter: false,
             blocks: Vec::new(),
             may_abandon: false,
+            temporaries: Vec::new(),
         }
     }
 

@@ -176,6 +176,10 @@ def depth(count): return count and 1 + depth(count - 1)
         ("table = weakref.WeakValueDictionary(); table[1] = Lease(); list(table)", true),
         ("table = weakref.WeakKeyDictionary(); table[Lease()] = 1; len(table)", true),
         ("weakref.ref(Lease())()", true),
+        (
+            "kept = Lease(); it = weakref.ref(kept); [*map(lambda _: 0 * id(it()), range(300))]; del kept; it()",
+            true,
+        ),
         ("weakref.ref(Lease, print)", true),
         ("weakref.finalize(Lease(), print)", true),
         ("kept = Lease(); both = weakref.WeakSet([kept, Lease]); len(both), list(both)", false),
@@ -185,5 +189,30 @@ def depth(count): return count and 1 + depth(count - 1)
         let failures = run_text(&format!("{top_level}{main}")).failures;
         let kinds = Vec::from_iter(failures.iter().map(|it| it.kind.as_str()));
         assert_eq!(kinds, ["Unsupported"][..is_refused.into()], "{body}: {failures:?}");
+    }
+}
+
+#[test]
+fn what_looks_for_generators_and_weak_references_lets_ordinary_programs_run() {
+    let top_level = "import weakref
+class Lease: pass
+def rows():
+    try:
+        while True: yield 1
+    finally: pass
+class Reader:
+    def __init__(self): self.source = rows()
+    def read(self): return next(self.source)
+def main():
+    large, reader = [[n] for n in range(50_000)], Reader()
+";
+    for body in [
+        "for _ in range(5000): next(rows()), any(row for row in rows()), reader.read()",
+        "for _ in range(5000): next(enumerate(rows()))",
+        "many = [rows() for _ in range(100)]; [next(each) for each in many]",
+        "cache = weakref.WeakValueDictionary(); cache[1] = Lease(); assert cache.get(1) is None and not cache",
+    ] {
+        let failures = run_text(&format!("{top_level}    {body}\n")).failures;
+        assert!(failures.is_empty(), "{body}: {failures:?}");
     }
 }

@@ -70,6 +70,8 @@ pub struct Code {
     pub handling: Vec<Handling>,
     /// The `Yield`s, in order, at which closing the generator would run some of its code, such as a `finally` block.
     pub cleanups: Vec<u32>,
+    /// The calls, in order, whose values are held by nothing but the loop or call that reads them.
+    pub temporaries: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ pub struct Identities {
     pub of_objects: HashMap<Id, Identity>,
     /// The lasting names of the few objects that have one.
     pub names: HashMap<Id, Named>,
-    /// The generators that have cleanups, each with whether it was made for a `for` loop that alone holds it.
+    /// The generators that have cleanups or are temporaries, each with whether it is one: whether only its reader holds it.
     pub generators: HashMap<Id, bool>,
     /// Where one of them waited when it was dropped without being closed.
     pub dropped_generator: Option<Position>,

@@ -1,5 +1,6 @@
 //! Whether a few objects are still live, for the rare operations whose meaning depends on that.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use foldhash::HashSet;
@@ -7,6 +8,9 @@ use foldhash::HashSet;
 use super::{GeneratorState, Heap, Id, Object, Position, Region, Stored};
 use crate::error::Result;
 use crate::value::Value;
+
+/// A search opens a larger object only when it has nothing else left.
+const SMALL_BYTES_MAX: usize = 2048;
 
 impl Heap {
     /// Removes from `sought` the objects that the stack or the module state reaches. The search is breadth-first from
@@ -20,21 +24,34 @@ impl Heap {
         let changed = self.changes().into_iter().map(|(_, value)| value);
         let mut waiting = VecDeque::from_iter(stack.iter().rev().copied().chain(changed));
         let (mut seen, mut work) = (HashSet::default(), waiting.len());
-        while let Some(value) = waiting.pop_front().filter(|_| !sought.is_empty()) {
-            let id = value.as_object().filter(|id| id.region() != Region::Frozen);
-            let Some(id) = id.filter(|id| seen.insert(*id)) else { continue };
-            sought.remove(&id);
-            if let Stored::Object(object) = self.stored(id)?
-                && !matches!(*object, Object::StrPrefix { .. })
-                && !(skips_weak && weak_target(&object).is_some())
-            {
-                object.for_each_value(|part| {
-                    if part.as_object().is_some() {
-                        waiting.push_back(part);
-                        work += 1;
-                    }
-                });
-            }
+        let mut large = VecDeque::new();
+        while !sought.is_empty() {
+            let object = if let Some(value) = waiting.pop_front() {
+                let id = value.as_object().filter(|id| id.region() != Region::Frozen);
+                let Some(id) = id.filter(|id| seen.insert(*id)) else { continue };
+                sought.remove(&id);
+                let Stored::Object(object) = self.stored(id)? else { continue };
+                if matches!(*object, Object::Str { .. } | Object::StrPrefix { .. })
+                    || skips_weak && weak_target(&object).is_some()
+                {
+                    continue;
+                }
+                if object.size_bytes() > SMALL_BYTES_MAX {
+                    // This keeps it decoded, so that the next search passes it at no cost.
+                    large.push_back(self.get_or_tombstone(id)?);
+                    continue;
+                }
+                object
+            } else {
+                let Some(object) = large.pop_front() else { break };
+                Cow::Borrowed(object)
+            };
+            object.for_each_value(|part| {
+                if part.as_object().is_some() {
+                    waiting.push_back(part);
+                    work += 1;
+                }
+            });
         }
         Ok(work)
     }

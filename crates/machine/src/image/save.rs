@@ -162,9 +162,9 @@ impl Machine {
             return;
         }
         encoder.output.count(generators.len());
-        for (number, is_for_loop) in generators {
+        for (number, is_temporary) in generators {
             encoder.output.unsigned(number.into());
-            encoder.output.byte(is_for_loop.into());
+            encoder.output.byte(is_temporary.into());
         }
         encoder.output.byte(encoder.dropped_generator.is_some().into());
         if let Some(position) = encoder.dropped_generator {
@@ -184,7 +184,7 @@ impl Machine {
         }
     }
 
-    /// The generators with cleanups that were written, by number. A module's stay open for good.
+    /// The watched generators that were written, by number. A module's stay open for good.
     fn generators_written_by(&self, encoder: &Encoder) -> Vec<(u32, bool)> {
         let watched = &self.heap.identities.borrow().generators;
         let numbered = |id: Id| Some((encoder.numbering.get(id)?, *watched.get(&id)?));

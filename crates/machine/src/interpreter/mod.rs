@@ -76,6 +76,7 @@ type Flow = Option<Stop>;
 impl Machine {
     /// Runs until the machine needs its host.
     pub fn run(&mut self) -> Stop {
+        self.read_recursion_limit();
         let program = Arc::clone(self.heap.program());
         loop {
             self.heap.fuel.top_up();
@@ -88,6 +89,7 @@ impl Machine {
 
     /// Runs one instruction, and returns [`Stop::Paused`] unless it stops for another reason.
     pub fn step(&mut self) -> Stop {
+        self.read_recursion_limit();
         let program = Arc::clone(self.heap.program());
         let outcome = self.try_advance(&program);
         self.settle(outcome).unwrap_or(Stop::Paused)

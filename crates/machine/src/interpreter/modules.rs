@@ -54,6 +54,10 @@ pub const NATIVES: &[Native] = &[
         let mut callers = modules.skip_while(|it| WEAK_MODULES.contains(&it.name.as_str()));
         Ok(Value::bool(callers.next().is_some_and(|it| it.is_own)))
     }),
+    Native::function("_read_recursion_limit", |machine, _| {
+        machine.read_recursion_limit();
+        Ok(Value::NONE)
+    }),
     Native::function("_check_recursion_limit", |machine, _| {
         machine.check_recursion_limit().map(|()| Value::NONE)
     }),
@@ -213,13 +217,33 @@ impl Machine {
         })
     }
 
+    fn recursion_limit(&self) -> Option<usize> {
+        let sys = self.program().module(self.program().module_named("sys")?);
+        Some(self.heap.global(*sys.globals.get("_recursion_limit")?).as_int()? as usize)
+    }
+
+    /// A limit below CPython's default is one that the program means to reach.
+    pub(super) fn read_recursion_limit(&mut self) {
+        let lowered = self.recursion_limit().filter(|it| *it < DATA_DEPTH_MAX);
+        self.frames_max = lowered.unwrap_or(FRAMES_MAX);
+    }
+
+    /// For a stack that has `frames_max` frames. Those of the library, which CPython may not have, do not count.
+    #[cold]
+    pub(super) fn is_too_deep(&self) -> Result<bool> {
+        if self.frames.len() >= FRAMES_MAX {
+            return Ok(true);
+        }
+        self.heap.charge(self.frames.len() / super::price::FRAMES_PER_FUEL)?;
+        let origins = self.frames.iter().map(|it| self.program().module_of(it.routine).origin);
+        Ok(origins.filter(|it| *it == Origin::Program).count() >= self.frames_max)
+    }
+
     /// For when a `RecursionError` is due. CPython would not raise it yet if the program has asked for more depth.
     pub(super) fn check_recursion_limit(&self) -> Result<()> {
-        let Some(sys) = self.program().module_named("sys") else { return Ok(()) };
-        let asked = self.global_by_name(sys, "_recursion_limit")?.and_then(Value::as_int);
         let reached = if self.frames.len() + 1 >= FRAMES_MAX { FRAMES_MAX } else { DATA_DEPTH_MAX };
-        match asked {
-            Some(asked) if asked as usize > reached => Err(unsupported(format!(
+        match self.recursion_limit() {
+            Some(asked) if asked > reached => Err(unsupported(format!(
                 "recursion as deep as `sys.setrecursionlimit({asked})` allows"
             ))),
             _ => Ok(()),

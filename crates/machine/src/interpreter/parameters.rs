@@ -6,7 +6,7 @@ use crate::bytecode::Code;
 use crate::error::{Interrupt, Result, fault, raise, type_error};
 use crate::heap::{Heap, Object, VALUE_BYTES};
 use crate::machine::Machine;
-use crate::stack::{FRAMES_MAX, Frame, Role, SLOTS_PER_FUEL};
+use crate::stack::{Frame, Role, SLOTS_PER_FUEL};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -43,7 +43,7 @@ impl Machine {
     }
 
     pub(crate) fn check_room_for_frame(&self, slots: usize) -> Result<()> {
-        if self.frames.len() >= FRAMES_MAX {
+        if self.frames.len() >= self.frames_max && self.is_too_deep()? {
             return Err(raise(Type::RecursionError, "maximum recursion depth exceeded"));
         }
         self.heap.charge(slots / SLOTS_PER_FUEL)?;

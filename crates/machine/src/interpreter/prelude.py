@@ -245,6 +245,10 @@ def _close_dropped(generators):
             pass
 
 
+def _end_top_levels():
+    _check_dropped_generators()
+
+
 def _send_onward(iterator, value):
     try:
         if value is None:

@@ -4,7 +4,7 @@ use super::{FUEL_MARGIN, Fused, Sprint, require};
 use crate::bytecode::{Code, Op};
 use crate::heap::{Function, GeneratorState, Heap, OBJECT_BYTES, Object, VALUE_BYTES};
 use crate::program::{Routine, RoutineId};
-use crate::stack::{FRAMES_MAX, Frame, Role, SLOTS_PER_FUEL};
+use crate::stack::{Frame, Role, SLOTS_PER_FUEL};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -132,7 +132,7 @@ impl<'a> Sprint<'a> {
     fn cost_of_frame(&self, below: usize, slots: usize) -> Option<u64> {
         let cost = 1 + (slots / SLOTS_PER_FUEL) as u64;
         let has_memory = self.heap.has_room((below + slots) * VALUE_BYTES);
-        (self.frames.len() < FRAMES_MAX && cost <= FUEL_MARGIN && has_memory).then_some(cost)
+        (self.frames.len() < self.frames_max && cost <= FUEL_MARGIN && has_memory).then_some(cost)
     }
 
     #[inline(always)]

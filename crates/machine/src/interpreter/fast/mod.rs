@@ -47,6 +47,7 @@ struct Sprint<'a> {
     program: &'a Program,
     /// The top one's `pc` is stale.
     frames: &'a mut Vec<Frame>,
+    frames_max: usize,
     stack: &'a mut [Value],
     top: usize,
     base: usize,
@@ -88,6 +89,7 @@ impl Machine {
             heap: &mut self.heap,
             program,
             frames: &mut self.frames,
+            frames_max: self.frames_max,
             stack,
             top: *len,
             base: frame.base as usize,

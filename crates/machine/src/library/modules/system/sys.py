@@ -115,11 +115,12 @@ def getrecursionlimit():
 
 
 def setrecursionlimit(limit, /):
-    """The machine's own limit stays as it is."""
+    """It can lower the machine's own limit, but not raise it."""
     global _recursion_limit
     if range(limit).stop < 1:
         raise ValueError("recursion limit must be greater or equal than 1")
     _recursion_limit = limit
+    _read_recursion_limit()
 
 
 def get_int_max_str_digits():

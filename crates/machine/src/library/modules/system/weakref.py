@@ -4,13 +4,12 @@ Where the program's own code could notice that, it is `Unsupported`. The machine
 """
 
 __name__ = "weakref"
-# Each check searches the agent's memory, which a program that follows references in a loop could not afford.
-_CHECKED_USES_MAX = 200
-_checked_uses = 0
+# Each check searches the agent's memory. A program that follows references in a loop can afford only so much of that.
+_work_left = 10_000_000
 
 
 def check_held(references):
-    if _is_called_by_own_code() and not _are_held(list(references)):
+    if _is_called_by_own_code() and not _are_held(list(references))[0]:
         _unsupported("a weak reference to an object that nothing else holds")
 
 
@@ -20,11 +19,30 @@ def refuse_callback():
 
 
 def _follow(reference):
-    global _checked_uses
-    if _checked_uses < _CHECKED_USES_MAX and _is_called_by_own_code():
-        _checked_uses += 1
-        check_held([reference])
+    global _work_left
+    if _work_left > 0 and _is_called_by_own_code():
+        is_held, work = _are_held([reference])
+        _work_left -= work + 100
+        if not is_held:
+            _expire(reference)
     return object.__getattribute__(reference, "_box")[1]
+
+
+def _expire(reference):
+    """An entry of a `WeakValueDictionary` is gone, unless its object's holder may have stayed behind with another agent."""
+    if _class_of(reference).__name__ != "KeyedRef" or reference._maker__ != _current_agent():
+        _unsupported("a weak reference to an object that nothing else holds")
+    reference._box = ("<weak>", None)
+    reference.__callback__(reference)
+
+
+def _current_agent():
+    return None if _is_building() else _native("agent.me")()
+
+
+def _remove_dead_weakref(table, key, /):
+    if key in table and table[key]._referent is None:
+        del table[key]
 
 
 def _check(value):
@@ -41,7 +59,7 @@ def _check(value):
 
 
 class ReferenceType:
-    __slots__ = ("_box", "__callback__")
+    __slots__ = ("_box", "_maker__", "__callback__")
     _referent = property(lambda self: self._box[1])
     __class_getitem__ = classmethod(_GenericAlias)
 
@@ -50,6 +68,8 @@ class ReferenceType:
         if callback is not None and getattr(callback, "__module__", None) not in ("weakref", "_weakrefset"):
             refuse_callback()
         self._box, self.__callback__ = ("<weak>", _check(value)), callback
+        if cls.__name__ == "KeyedRef":
+            self._maker__ = _current_agent()
         return self
 
     def __init__(self, value, callback=None, /):
@@ -129,4 +149,4 @@ def getweakrefs(*_):
 
 
 ref = ReferenceType
-getweakrefcount = _remove_dead_weakref = getweakrefs
+getweakrefcount = getweakrefs

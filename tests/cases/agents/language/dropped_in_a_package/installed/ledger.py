@@ -1,0 +1,8 @@
+EVENTS = []
+
+
+def rows():
+    try:
+        yield 1
+    finally:
+        EVENTS.append("closed")

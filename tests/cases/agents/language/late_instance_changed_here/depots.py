@@ -1,0 +1,8 @@
+import decimal
+
+
+class Depot:
+    visits = decimal.Decimal(0)
+
+
+NORTH = Depot()
