@@ -252,8 +252,16 @@ impl Sources {
         if bytes.len() > FILE_BYTES_MAX {
             return Ok(String::from_utf8_lossy(&bytes).into_owned());
         }
-        let error = io::Error::new(io::ErrorKind::InvalidData, "it is not UTF-8 text");
-        String::from_utf8(bytes).map_err(|_| self.unreadable(file, error))
+        let refuse = |why| self.unreadable(file, io::Error::new(io::ErrorKind::InvalidData, why));
+        let mut code =
+            bytes.split(|it| *it == b'\n').filter(|it| !it.trim_ascii().starts_with(b"#"));
+        match declared_encoding(&bytes).as_deref() {
+            Some("latin1" | "iso88591") => Ok(bytes.into_iter().map(char::from).collect()),
+            Some(name) if !name.starts_with("utf8") && !code.all(<[u8]>::is_ascii) => {
+                Err(refuse("its `coding` line names an encoding other than UTF-8 and Latin-1"))
+            }
+            _ => String::from_utf8(bytes).map_err(|_| refuse("it is not UTF-8 text")),
+        }
     }
 
     pub(crate) fn read_bytes(&self, file: &Location, limit: usize) -> Result<Vec<u8>, BuildError> {
@@ -289,4 +297,16 @@ impl Located {
 
 fn stem(file: &str) -> &str {
     file.split('.').next().unwrap_or(file)
+}
+
+/// What a comment in a file's first two lines gives as its `coding`, in lower case and without punctuation.
+fn declared_encoding(source: &[u8]) -> Option<String> {
+    let lines = source.split(|it| *it == b'\n').take(2).map(<[u8]>::trim_ascii);
+    lines.take_while(|it| it.is_empty() || it.starts_with(b"#")).find_map(|line| {
+        let line = String::from_utf8_lossy(line);
+        let (_, rest) = line.split_once("coding:").or(line.split_once("coding="))?;
+        let ends = |it: char| !it.is_ascii_alphanumeric() && !"-_.".contains(it);
+        let name = rest.trim_start().split(ends).next().filter(|it| !it.is_empty())?;
+        Some(name.to_ascii_lowercase().replace(['-', '_'], ""))
+    })
 }

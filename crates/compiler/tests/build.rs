@@ -295,3 +295,24 @@ fn a_question_about_the_host_gets_the_true_answer_or_none() {
         assert!(result(main).contains(expected), "{main}: {}", result(main));
     }
 }
+
+#[test]
+fn a_module_whose_import_failed_starts_again_without_its_globals() {
+    let main = "ready = False\ndef main():\n global ready\n try: import flaky\n \
+        except KeyError: ready = True\n import flaky\n return hasattr(flaky, 'first'), flaky.__name__";
+    let flaky = "import main\nif not main.ready:\n first = 1\n raise KeyError";
+    let program = built(&[("main.py", main), ("flaky.py", flaky)]).unwrap();
+    assert_eq!(result_of(&program), r#"[false,"flaky"]"#);
+}
+
+#[test]
+fn a_coding_line_is_followed_or_refused() {
+    let result = |first: &str, text: &str| {
+        let main = format!("{first}\n# é\ndef main(): return len('{text}')");
+        built(&[("main.py", &main)]).map(|program| result_of(&program)).ok()
+    };
+    assert_eq!(result("# -*- coding: latin-1 -*-", "é").as_deref(), Some("2"));
+    assert_eq!(result("# coding=UTF_8", "é").as_deref(), Some("1"));
+    assert_eq!(result("# coding: cp1252", "e").as_deref(), Some("1"));
+    assert_eq!(result("# coding: cp1252", "é"), None);
+}

@@ -149,7 +149,8 @@ def started(generator):
         ("started(rows())", &["Unsupported"][..]),
         ("started(rows()); travel('depot-1'); sleep(1)", &["Unsupported"]),
         ("started(rows()); [bytes(1 << 20) and 0 for _ in range(9)]", &["Unsupported"]),
-        ("held = started(rows()); sleep(1); del held; sleep(1)", &["Unsupported"]),
+        ("held = started(rows()); sleep(1); held = None; sleep(1)", &["Unsupported"]),
+        ("held = started(rows()); sleep(1); del held; sleep(1)", &[]),
         ("started(plain()); rows()", &[]),
         ("held = started(rows()); agent(travel, 'depot-1'); travel('depot-2'); list(held[0])", &[]),
         ("spawn(started, rows()).join()[0].close()", &[]),
@@ -215,4 +216,16 @@ def main():
         let failures = run_text(&format!("{top_level}    {body}\n")).failures;
         assert!(failures.is_empty(), "{body}: {failures:?}");
     }
+}
+
+#[test]
+fn a_top_level_user_string_arrives_with_the_senders_change() {
+    let source = "import collections, waypoint
+TEXT = collections.UserString('built')
+def change():
+    TEXT.data = 'changed'
+    return TEXT
+def main(): assert waypoint.spawn(change).join() == 'changed'
+";
+    assert!(run_text(source).failures.is_empty());
 }

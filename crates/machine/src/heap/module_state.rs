@@ -247,7 +247,9 @@ impl Heap {
         let attribute = |name| self.class_attribute(instance.class, name).ok().flatten();
         let is_library = |name: Value| {
             let module = self.str(&name).ok().and_then(|name| self.program.module_named(name));
-            module.is_some_and(|it| self.program.module(it).origin != Origin::Program)
+            let module = module.map(|it| self.program.module(it));
+            // A `UserString` can be hashed, and yet it can change.
+            module.is_some_and(|it| it.origin != Origin::Program && it.name != "collections")
         };
         self.has_canonical_form(value)
             || attribute("__hash__").is_some_and(|method| method.as_object().is_some())

@@ -69,6 +69,11 @@ def _run_top_level(name, module):
         return module
     if _has_started(module) and name not in _failed_modules:
         _unsupported(f"importing `{name}` again after it was removed from `sys.modules`")
+    if name in _failed_modules:
+        # CPython starts again with a new module.
+        for left in _module_names(module):
+            if not left.startswith("__"):
+                delattr(module, left)
     _modules[name] = module
     try:
         _top_level(module)()
