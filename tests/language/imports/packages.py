@@ -32,3 +32,4 @@ globals()["len"] = lambda value: "shadowed"
 print(vars(sea)["extra"], "extra" in dir(sea), len([]))
 del sea.extra, globals()["len"]
 print(hasattr(sea, "extra"), len([]))
+print([data.joinpath(path).read_text() for path in ("./vat.csv", "../data//vat.csv")])

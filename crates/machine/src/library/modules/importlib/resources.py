@@ -11,7 +11,16 @@ class _Resource:
         self.name = path.rpartition("/")[2]
 
     def joinpath(self, *parts):
-        return _Resource(self._files, "/".join([self._path, *map(str, parts)]))
+        names = self._path.split("/")
+        for part in map(str, parts):
+            for name in part.split("/"):
+                if part.startswith("/") or name == ".." and len(names) == 1:
+                    _unsupported("a resource outside its package, which needs the host,")
+                if name == "..":
+                    names.pop()
+                elif name not in ("", "."):
+                    names.append(name)
+        return _Resource(self._files, "/".join(names))
 
     __truediv__ = joinpath
 
