@@ -3,7 +3,9 @@
 import itertools
 import json
 import logging
+import os
 import random
+import resource
 import select
 import shutil
 import socket
@@ -12,7 +14,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 from support import command
@@ -297,3 +299,20 @@ def test_a_reader_gives_each_launch_one_outcome_when_its_home_is_lost_meanwhile(
     command(cluster, "place", "declare-lost", "depot-1", "--force")
     ids.extend(outcome.id for outcome in outcomes)
     assert len(ids) == len(set(ids)) == 40
+
+
+@pytest.mark.waypoint(places=1, nodes=1)
+def test_strangers_at_both_ports_leave_a_node_some_files(cluster):
+    pid, limit = cluster.nodes[0]._process.pid, 256
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (limit, limit))
+    [node] = json.loads((cluster.directory / "cluster.json").read_text())["map"]["nodes"]
+    with ExitStack() as strangers:
+        for address in [node["http_address"], node["peer_address"]] * limit:
+            host, _, port = address.rpartition(":")
+            stranger = strangers.enter_context(socket.socket())
+            stranger.setblocking(False)
+            stranger.connect_ex((host, int(port)))
+        for _ in range(20):
+            time.sleep(0.05)
+            assert len(os.listdir(f"/proc/{pid}/fd")) < limit - 8
+        cluster.client.table("depot-0", "inventory").put("k", 1)

@@ -31,6 +31,11 @@ pub fn raise_open_file_limit() {
     }
 }
 
+/// An operator can change the limit while the node runs.
+pub fn open_files_max() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
 /// Keeps other users from the files and directories that this process creates from now on.
 pub fn keep_files_private() {
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);

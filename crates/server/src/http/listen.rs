@@ -12,7 +12,6 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -27,6 +26,7 @@ use super::connection::{Connection, Watched};
 use super::gateway::Gateway;
 use crate::ServeError;
 use crate::handle::NodeHandle;
+use crate::process::open_files_max;
 use crate::transport::socket::listen;
 
 /// Clients also get no more than half of the files that the node may open.
@@ -130,8 +130,7 @@ impl Clients {
 
     /// Returns whether there is room for one more, after displacing another if necessary.
     fn make_room(&mut self) -> bool {
-        let files_max = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
-        let connections_max = CONNECTIONS_MAX.min(files_max / 2);
+        let connections_max = CONNECTIONS_MAX.min(open_files_max() / 2);
         if self.0.len() < connections_max.min(STRANGERS_MAX) {
             return true;
         }

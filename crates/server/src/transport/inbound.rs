@@ -24,6 +24,7 @@ use super::greeting::{Greeting, refusal};
 use super::peers::Peer;
 use super::socket::within;
 use super::{Event, Payload, Receipt, Shared, count};
+use crate::process::open_files_max;
 
 const READ_BYTES: usize = 256 << 10;
 /// How often the node is told that a slow packet is still arriving.
@@ -70,10 +71,13 @@ pub(super) async fn accept_all<P: Payload>(shared: Arc<Shared<P>>, listener: Tcp
     let crowded = Arc::new(Notify::new());
     for number in 1.. {
         let tcp = accept(&listener).await;
-        if slots.available_permits() == 0 {
+        // Anybody can begin a handshake, so they get at most a quarter of the files that may be open.
+        let unusable = shared.limits.accepts.saturating_sub((open_files_max() / 4).max(1));
+        if slots.available_permits() <= unusable {
             crowded.notify_one();
         }
-        let slot = slots.clone().acquire_owned().await.expect("it is never closed");
+        let free = slots.clone().acquire_many_owned(unusable as u32 + 1).await;
+        let slot = free.expect("it is never closed").split(1).expect("there is at least one");
         tokio::spawn(serve(shared.clone(), tcp, number, slot, crowded.clone()));
     }
 }
