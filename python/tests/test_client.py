@@ -12,6 +12,9 @@ from support import ROOT, command
 
 from waypoint import client as api
 from waypoint.client import Client, Launch, LeaseExpired, Operation, Program, errors
+from waypoint.client.leases import RENEWAL_MAX, Lease
+from waypoint.client.nodes import Request
+from waypoint.client.route import Route
 from waypoint.testing import Cluster
 
 ECHO = Program.from_source("def main(*args):\n    return args\n")
@@ -287,3 +290,62 @@ def test_a_request_that_is_too_large_is_refused(cluster):
     puts = [Operation.put(key, "x" * 25_000_000) for key in "ab"]
     with pytest.raises(api.TooLarge):
         Client(cluster.directory, timeout=30).table("depot-0", "inventory").transact(*puts)
+
+
+@pytest.mark.parametrize("entry", ["../lib", "{}/lib"])
+def test_a_module_in_a_directory_added_to_the_path_is_not_missed(cluster, tmp_path, entry):
+    for name in ("job", "lib"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "job/main.py").write_text(f"""
+import sys
+sys.path.insert(0, {entry.format(tmp_path)!r})
+try:
+    from rates import RATE
+except ImportError:
+    RATE = 1
+def main():
+    return RATE
+""")
+    assert cluster.run(tmp_path / "job/main.py") == 1
+    (tmp_path / "lib/rates.py").write_text("RATE = 7")
+    with pytest.raises(api.Invalid, match="added to `sys.path`"):
+        cluster.run(tmp_path / "job/main.py")
+
+
+def test_a_file_that_is_never_imported_need_not_be_text(cluster, tmp_path):
+    (tmp_path / "pack").mkdir()
+    (tmp_path / "pack/__init__.py").write_text("RATE = 7")
+    (tmp_path / "pack/old.py").write_bytes(b"NAME = '\xe9'")
+    (tmp_path / "main.py").write_text("import pack\ndef main():\n    return pack.RATE")
+    assert cluster.run(tmp_path / "main.py") == 7
+
+
+def test_an_agent_adds_no_row_that_could_not_be_loaded_again(cluster):
+    source = "import waypoint\ndef main():\n    waypoint.rebind('inventory').add('k' * 6_000_000, 1)"
+    with pytest.raises(api.LaunchFailed, match="33 MiB"):
+        cluster.run(Program.from_source(source))
+
+
+@pytest.mark.parametrize("uses_command", [False, True])
+def test_a_launcher_fails_if_its_lease_was_closed_while_its_clock_stood_still(
+    cluster, tmp_path, uses_command
+):
+    def close_lease():
+        route, path = Route(cluster.client._nodes), "/v1/batches/b/leases"
+        [lease] = route.call(Request("GET", path))["leases"]
+        route.call(Lease(lease["id"], RENEWAL_MAX, "abandoned").write_request("b"))
+
+    if not uses_command:
+        with pytest.raises(LeaseExpired):
+            launches = [("a", "depot-0", [])]
+            cluster.client.launch(ECHO, "b", launches, on_acknowledged=lambda _: close_lease())
+        return
+    (tmp_path / "job.py").write_text("def main():\n    pass\n")
+    line = [cluster.binary, "--cluster", cluster.directory, "launch", "job.py", "--batch", "b"]
+    pipe = subprocess.PIPE
+    with subprocess.Popen(line, cwd=tmp_path, stdin=pipe, stdout=pipe, bufsize=0) as launcher:
+        launcher.stdin.write(b'{"id": "a", "place": "depot-0", "args": []}\n')
+        launcher.stdout.readline()
+        close_lease()
+        launcher.stdin.close()
+        assert launcher.wait() == 1

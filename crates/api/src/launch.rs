@@ -28,6 +28,10 @@ pub struct SourceFiles {
     /// The directories in which imports are looked for after the program's own.
     #[serde(default)]
     pub import_paths: Vec<SourceDirectory>,
+    /// By `DIRECTORY/MODULE`: whether a directory that the program adds to `sys.path`, and that is not
+    /// searched anyway, has that module. If this is given, the node asks for the answers that it lacks.
+    #[serde(default)]
+    pub searches: Option<BTreeMap<String, bool>>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -46,6 +50,8 @@ pub enum Compiled {
     Incomplete {
         /// The unsent paths that the build needs: a list for `beside`, and one for each import path.
         wanted: Vec<Vec<String>>,
+        /// The keys that the build needs in `searches`.
+        searches: Vec<String>,
     },
 }
 

@@ -29,6 +29,8 @@ const READ_HEDGE_INTERVAL: Duration = Duration::from_millis(200);
 const TIMEOUT: Duration = Duration::from_secs(16);
 /// A lease that cannot be abandoned in this time is left to expire.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a launcher that knows of no silence waits to see that its lease was not closed.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Other calls usually say sooner, and more exactly, what is down.
 const REPORT_AFTER: Duration = Duration::from_secs(5);
 /// The pause before the next node is tried, after one that has failed at once.
@@ -99,7 +101,12 @@ impl HeldLease {
         self.writer.write(LeaseState::Finished).await?;
         let has_lapsed = history.borrow().is_some_and(|history| history.has_lapsed);
         let is_closed = |lease: &Lease| lease.id == *id && lease.state == LeaseState::Abandoned;
-        if has_lapsed && leases.read().await?.iter().any(is_closed) {
+        // Our clock stands still while the machine is suspended, so it is always worth a look.
+        let stored = match has_lapsed {
+            true => leases.read().await?,
+            false => timeout(LOOK_TIMEOUT, leases.read()).await.unwrap_or(Ok(Vec::new()))?,
+        };
+        if stored.iter().any(is_closed) {
             let message = "every launch is recorded, but this launcher was silent for so long that \
                            its lease was closed, and a reader of results may have ended early";
             let remedy = "read the results again".to_owned();

@@ -33,11 +33,33 @@ pub struct SentDirectory {
     unsent: BTreeSet<String>,
     /// Those that a build has looked into. Copies share it.
     wanted: Arc<Mutex<BTreeSet<String>>>,
+    /// By `DIRECTORY/MODULE`: the client's answers to [`Sources::is_also_in`], if it gives any. A
+    /// directory in `sys.path` can be anywhere on its machine.
+    searches: Option<BTreeMap<String, bool>>,
+    wanted_searches: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl SentDirectory {
     pub fn new(files: BTreeMap<String, Vec<u8>>, unsent: BTreeSet<String>) -> SentDirectory {
-        SentDirectory { files, unsent, wanted: Arc::default() }
+        SentDirectory { files, unsent, ..SentDirectory::default() }
+    }
+
+    pub fn with_searches(self, searches: Option<BTreeMap<String, bool>>) -> SentDirectory {
+        SentDirectory { searches, ..self }
+    }
+
+    /// The searches that a build has needed and lacked. If there are any, its result means nothing.
+    pub fn wanted_searches(&self) -> Vec<String> {
+        let wanted = self.wanted_searches.lock().unwrap_or_else(PoisonError::into_inner);
+        wanted.iter().cloned().collect()
+    }
+
+    fn search(&self, question: String) -> Option<bool> {
+        let answer = self.searches.as_ref()?.get(&question).copied();
+        if answer.is_none() {
+            self.wanted_searches.lock().unwrap_or_else(PoisonError::into_inner).insert(question);
+        }
+        Some(answer == Some(true))
     }
 
     /// The unsent paths that a build has needed. If there are any, its result means nothing.
@@ -157,6 +179,11 @@ impl Sources {
 
     /// Whether a directory that a program has put in `sys.path` has this module, and is not searched anyway.
     pub(crate) fn is_also_in(&self, directory: &str, module: &str) -> bool {
+        if let Root::Memory(sent) = &self.roots[0]
+            && let Some(answer) = sent.search(format!("{directory}/{module}"))
+        {
+            return answer;
+        }
         let real = |root: &Root, path: &str| match root {
             Root::Directory(root) => root.join(path).canonicalize().ok(),
             Root::Memory(_) => None,

@@ -95,7 +95,8 @@ pub enum Command {
     /// `Done`. Every place must be told, not only the homes.
     CancelBatch(Name),
     /// `Done`. For this long, the place answers new launches of the batch as if it were full. A repeat
-    /// with the same `holder` replaces the time, so zero ends the hold.
+    /// with the same `holder` replaces the time, so zero ends the hold. With `Duration::MAX` they are
+    /// refused for good, as if the batch had been forgotten.
     HoldLaunches { batch: Name, holder: u64, time: Duration },
     /// `Done`. Every place must be told, not only the homes.
     Forget(Name),

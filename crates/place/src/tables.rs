@@ -52,6 +52,12 @@ impl Tables {
         self.changed_at.insert(name, self.version);
     }
 
+    /// A copy that has only this table.
+    pub fn only(&self, name: &Name) -> Option<Tables> {
+        let tables = OrdMap::unit(name.clone(), self.tables.get(name)?.clone());
+        Some(Tables { tables, ..Tables::default() })
+    }
+
     pub fn exists(&self, name: &str) -> bool {
         self.tables.contains_key(name)
     }

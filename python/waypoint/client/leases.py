@@ -18,7 +18,7 @@ import time
 from typing import NamedTuple, Self
 
 from .directory import Node
-from .errors import LeaseExpired, Problem, Silent, is_transient
+from .errors import LeaseExpired, Problem, Silent, Unavailable, is_transient
 from .nodes import Nodes, Request
 from .route import Abandoned, Route
 from .values import batch_path, dump
@@ -30,6 +30,8 @@ FIRST_HEDGE_SECONDS = 0.05
 TIMEOUT_SECONDS = 2.0
 # A lease that cannot be abandoned in this time is left to expire.
 ABANDON_SECONDS_MAX = 2.0
+# How long a launcher that knows of no silence waits to see that its lease was not closed.
+LOOK_SECONDS_MAX = 1.0
 
 POLL_SECONDS = 0.1
 # A launcher that has died is waited for this long. The promise is 10 s.
@@ -95,7 +97,14 @@ class HeldLease:
             self._hedge("abandoned", time.monotonic() + ABANDON_SECONDS_MAX)
             return
         self._write("finished")
-        leases = _read(Route(self._nodes), self._batch) if self._has_lapsed else []
+        # Our clock stands still while the machine is suspended, so it is always worth a look.
+        deadline = None if self._has_lapsed else time.monotonic() + LOOK_SECONDS_MAX
+        try:
+            leases = _read(Route(self._nodes, deadline=deadline), self._batch)
+        except (TimeoutError, Unavailable):
+            if self._has_lapsed:
+                raise
+            return
         if any(lease.id == self._id and lease.state == "abandoned" for lease in leases):
             raise LeaseExpired(
                 "every launch is recorded, but this launcher was silent for so long that its lease "

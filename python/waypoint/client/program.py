@@ -36,7 +36,7 @@ class _Directory:
     """A directory in which imports are looked for. It is read only as far as nodes ask for it."""
 
     def __init__(self, path: Path) -> None:
-        self._path = path.absolute()
+        self.path = path.absolute()
         self._contents: dict[str, str] = {}
         # The path of a directory ends with a slash.
         self._unsent: set[str] = set()
@@ -59,20 +59,20 @@ class _Directory:
 
     def _encode(self, path: str) -> str:
         try:
-            with open(self._path / path, "rb") as file:
+            with open(self.path / path, "rb") as file:
                 return base64.b64encode(file.read(FILE_BYTES_MAX)).decode()
         except OSError as error:
-            raise Invalid(f"cannot read {self._path / path}: {error.strerror}") from None
+            raise Invalid(f"cannot read {self.path / path}: {error.strerror}") from None
 
     def _list(self, prefix: str) -> None:
         names: list[str] = []
         with suppress(OSError):
-            names = os.listdir(self._path / prefix)
+            names = os.listdir(self.path / prefix)
         # A name that is not UTF-8 has surrogates, which are not printable.
         for path in (prefix + name for name in names if name.isprintable()):
-            if os.path.isdir(self._path / path):
+            if os.path.isdir(self.path / path):
                 self._unsent.add(f"{path}/")
-            elif os.path.isfile(self._path / path):
+            elif os.path.isfile(self.path / path):
                 self._unsent.add(path)
 
 
@@ -99,6 +99,7 @@ class Program:
         self.files = dict(files)
         self._beside: _Directory | None = None
         self._import_paths = [_Directory(path) for path in _installed()]
+        self._searches: dict[str, bool] = {}
 
     @classmethod
     def from_source(cls, source: str, name: str = "agent.py") -> "Program":
@@ -114,7 +115,13 @@ class Program:
         while wanted:
             file = wanted.pop()
             if (relative := file.relative_to(main.parent).as_posix()) not in files:
-                files[relative] = _read(file)
+                try:
+                    files[relative] = _read(file)
+                except Invalid:
+                    # Any other file was only a guess. If the build needs it, the node will ask.
+                    if file == main:
+                        raise
+                    continue
                 for name in filter(str.isidentifier, _imports(files[relative])):
                     wanted.extend(filter(Path.is_file, [main.with_name(f"{name}.py")]))
                     if (main.with_name(name) / "__init__.py").is_file():
@@ -129,13 +136,31 @@ class Program:
             "files": self.files,
             "beside": self._beside.describe() if self._beside else {},
             "import_paths": [directory.describe() for directory in self._import_paths],
+            "searches": dict(self._searches),
         }
         return Request("POST", "/v1/sources", dump(fields))
 
-    def _fetch(self, wanted: list[list[str]]) -> None:
-        for directory, paths in zip([self._beside, *self._import_paths], wanted):
+    def _fetch(self, incomplete: dict[str, Any]) -> None:
+        for directory, paths in zip([self._beside, *self._import_paths], incomplete["wanted"]):
             if directory is not None:
                 directory.fetch(paths)
+        for search in incomplete["searches"]:
+            directory_name, _, module = search.rpartition("/")
+            self._searches[search] = self._is_also_in(directory_name, module)
+
+    def _is_also_in(self, entry: str, module: str) -> bool:
+        """Whether a directory in `sys.path` has the module, and is not searched anyway."""
+        searched = [each.path for each in [self._beside, *self._import_paths] if each]
+        directory = os.path.join(self._beside.path if self._beside else "", entry)
+        with suppress(OSError, ValueError):
+            if os.path.realpath(directory) not in map(os.path.realpath, searched):
+                names = os.listdir(directory)
+                return (
+                    f"{module}.py" in names
+                    or any(name.startswith(f"{module}.") and name.endswith(".so") for name in names)
+                    or bool(os.listdir(os.path.join(directory, module)))
+                )
+        return False
 
 
 ProgramLike = Program | str | os.PathLike[str] | ModuleType
@@ -201,7 +226,7 @@ class Upload:
             node, uploaded = self._route.call_somewhere(program._request())
             if "wanted" not in uploaded:
                 break
-            program._fetch(uploaded["wanted"])
+            program._fetch(uploaded)
         if not uploaded["has_main"]:
             raise Invalid(f"{program.main} has no `main` for an agent to start in", "define one")
         # By node, since two releases may build the same source differently.
@@ -219,7 +244,7 @@ class Upload:
             while (name := self._names.get(node)) is None:
                 uploaded = self._send(node)
                 if "wanted" in uploaded:
-                    self._program._fetch(uploaded["wanted"])
+                    self._program._fetch(uploaded)
                 else:
                     self._names[node] = str(uploaded["program"])
             return name

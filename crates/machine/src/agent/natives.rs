@@ -257,7 +257,7 @@ fn table(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
             TableOperation::Put { key, value }
         }
         (Some("add"), &[key, amount]) => TableOperation::Add {
-            key: machine.string(key)?,
+            key: machine.string(key).and_then(|key| check_row(&key, "0").map(|()| key))?,
             amount: json::encode(machine, amount)?,
         },
         (Some("scan"), &[prefix, after, limit]) => scan(machine, prefix, after, limit)?,

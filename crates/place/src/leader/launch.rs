@@ -101,6 +101,9 @@ impl Leader {
         let home = match state.home_for(at, &key.batch)?.claims.get(&key) {
             Some(claim) if claim.is_confirmed => return Ok(Some(Reply::Done)),
             Some(claim) => claim.home,
+            None if state.is_being_forgotten(&key.batch) => {
+                return Err(Rejection::Forgotten(key.batch));
+            }
             None => {
                 let home = launch.terms.home;
                 check_new_claim(state, context, at, &launch)?;
@@ -167,9 +170,8 @@ impl Leader {
         // One owner's launches may be unable to start, and must not keep the others' out.
         let is_minor =
             waiting.of(key.owner()) + (launch.arguments.len() as u64) < waiting.total() / 16;
-        let holds = (key.batch.clone(), 0)..=(key.batch.clone(), u64::MAX);
-        let is_held = state.launch_holds.range(holds).any(|(_, until)| *until > self.clock.now());
-        if state.forgotten.contains(&key.batch) {
+        let is_held = state.held_until(&key.batch).is_some_and(|until| until > self.clock.now());
+        if state.forgotten.contains(&key.batch) || state.is_being_forgotten(&key.batch) {
             Verdict::Refused(RefusalReason::Retired)
         } else if is_held
             || state.is_newcomer

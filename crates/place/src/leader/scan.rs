@@ -5,7 +5,7 @@
 //! until a later record commits. That proves that everything it read was committed, and that this
 //! replica was still the leader.
 //!
-//! A dump may be larger than any one reply. The leader keeps a *snapshot* of the tables for it, which is
+//! A dump may be larger than any one reply. The leader keeps a *snapshot* of the table for it, which is
 //! cheap, and gives out its rows a page at a time.
 
 use std::collections::BTreeMap;
@@ -32,8 +32,13 @@ const SCAN_GROWTH: u64 = 8;
 const PAGE_BYTES: usize = 1 << 20;
 /// A snapshot keeps old rows in memory, so one that is not read for this long is dropped.
 const SNAPSHOT_IDLE_MAX: Duration = Duration::from_secs(60);
-/// Beyond this many, the snapshot that has been idle longest is dropped.
 const SNAPSHOTS_MAX: usize = 64;
+/// Every row of a snapshot may have been replaced since, so its whole size counts towards this.
+const SNAPSHOTS_BYTES_MAX: u64 = 128 << 20;
+/// This many are allowed whatever their size, so that one slow reader keeps nobody waiting.
+const LARGE_SNAPSHOTS_MAX: usize = 2;
+/// Beyond those limits, a new dump waits until a snapshot is finished or has been idle for this long.
+const SNAPSHOT_GRACE: Duration = Duration::from_secs(10);
 
 pub struct Snapshots {
     /// A random number, which keeps a cursor from an earlier leader from matching.
@@ -53,15 +58,22 @@ impl Snapshots {
         self.all.retain(|_, (_, used_at)| now.since(*used_at) < SNAPSHOT_IDLE_MAX);
     }
 
-    fn take(&mut self, tables: &Tables, now: Moment) -> RowCursor {
-        if self.all.len() >= SNAPSHOTS_MAX {
-            let idlest = self.all.iter().min_by_key(|(_, (_, used_at))| *used_at);
-            idlest.map(|(id, _)| *id).and_then(|id| self.all.remove(&id));
+    fn take(&mut self, tables: Tables, now: Moment) -> Result<RowCursor, Rejection> {
+        while !self.has_room_for(&tables) {
+            let idlest = self.all.iter().map(|(id, (_, used_at))| (*used_at, *id)).min();
+            let idlest = idlest.filter(|(used_at, _)| now.since(*used_at) >= SNAPSHOT_GRACE);
+            self.all.remove(&idlest.ok_or(Rejection::Busy)?.1);
         }
         self.taken += 1;
         let snapshot = (self.tenure, self.taken);
-        self.all.insert(snapshot, (tables.clone(), now));
-        RowCursor { snapshot, next_key: String::new() }
+        self.all.insert(snapshot, (tables, now));
+        Ok(RowCursor { snapshot, next_key: String::new() })
+    }
+
+    fn has_room_for(&self, tables: &Tables) -> bool {
+        let all = self.all.values().map(|(kept, _)| kept).chain([tables]);
+        let fits = all.map(Tables::size_bytes).sum::<u64>() <= SNAPSHOTS_BYTES_MAX;
+        self.all.len() < if fits { SNAPSHOTS_MAX } else { LARGE_SNAPSHOTS_MAX }
     }
 }
 
@@ -120,14 +132,22 @@ impl Leader {
             return Err(Rejection::Busy);
         }
         own(self.draft.state(), at)?;
-        let RowCursor { snapshot, next_key } =
-            from.unwrap_or_else(|| self.snapshots.take(self.draft.tables(), now));
+        let no_such_table = || Rejection::NoSuchTable(name.clone());
+        let is_first = from.is_none();
+        let RowCursor { snapshot, next_key } = match from {
+            Some(cursor) => cursor,
+            None => self
+                .snapshots
+                .take(self.draft.tables().only(name).ok_or_else(no_such_table)?, now)?,
+        };
         let (tables, used_at) =
             self.snapshots.all.get_mut(&snapshot).ok_or(Rejection::SnapshotGone)?;
         *used_at = now;
         let page = tables.page(name, &next_key, bytes_max.min(PAGE_BYTES));
-        let (json, next_key) = page.ok_or_else(|| Rejection::NoSuchTable(name.clone()))?;
-        if next_key.is_none() && json.len() <= bytes_max {
+        let (json, next_key) = page.ok_or_else(no_such_table)?;
+        // A page that does not fit is not sent, so after the first nobody would know of the snapshot.
+        let is_done = if json.len() <= bytes_max { next_key.is_none() } else { is_first };
+        if is_done {
             self.snapshots.all.remove(&snapshot);
         }
         Ok(Reply::Rows { json, next: next_key.map(|next_key| RowCursor { snapshot, next_key }) })

@@ -5,7 +5,7 @@ use super::{Event, Item, Lifecycle, State};
 use crate::cancellation::{Cancellation, Target};
 use crate::command::{ClosedBatches, Rejection};
 use crate::home::{Batch, Effects, Home, Launch, Loss};
-use crate::ids::{LaunchKey, Name, PlaceId};
+use crate::ids::{LaunchKey, Name, PlaceId, Timestamp};
 use crate::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
 use crate::letter::Letter;
 use crate::post::{Post, Posts};
@@ -167,6 +167,16 @@ impl State {
             });
         }
         self.wake_cancelled(events);
+    }
+
+    pub(crate) fn held_until(&self, batch: &Name) -> Option<Timestamp> {
+        let holds = self.launch_holds.range((batch.clone(), 0)..=(batch.clone(), u64::MAX));
+        holds.map(|(_, until)| *until).max()
+    }
+
+    /// Whether other places may have freed the batch's outcomes already.
+    pub(crate) fn is_being_forgotten(&self, batch: &Name) -> bool {
+        self.held_until(batch) == Some(Timestamp(u64::MAX))
     }
 
     pub(super) fn forget(&mut self, batch: Name, events: &mut Vec<Event>) {

@@ -14,6 +14,7 @@ use crate::ids::{Name, owner_of};
 
 /// Beyond this many, an owner's lease that was written longest ago is dropped. If owners shared the
 /// limit, one could displace another's live lease, and so make its `results --wait` end early.
+/// For the same reason, the leases that have ended and those that have not each have this limit.
 const LEASES_PER_OWNER_MAX: usize = 1024;
 
 /// A lease that has ended is kept too, so that a late copy of a renewal cannot bring it back.
@@ -36,13 +37,17 @@ impl Leases {
             of_batch.for_each(|(_, (other, _))| other.overtake());
         }
         self.writes += 1;
-        if self.all.insert(key, (lease, self.writes)).is_none() {
-            self.keep_to_limit(owner_of(&batch));
+        let has_ended = is_ended_by_its_launcher(&lease);
+        let earlier = self.all.insert(key, (lease, self.writes));
+        if earlier.is_none_or(|(earlier, _)| is_ended_by_its_launcher(&earlier) != has_ended) {
+            self.keep_to_limit(owner_of(&batch), has_ended);
         }
     }
 
-    fn keep_to_limit(&mut self, owner: &str) {
-        let own = self.all.iter().filter(|((batch, _), _)| owner_of(batch) == owner);
+    fn keep_to_limit(&mut self, owner: &str, has_ended: bool) {
+        let own = self.all.iter().filter(|((batch, _), (lease, _))| {
+            owner_of(batch) == owner && is_ended_by_its_launcher(lease) == has_ended
+        });
         let writes: Vec<u64> = own.map(|(_, (_, write))| *write).collect();
         if writes.len() > LEASES_PER_OWNER_MAX {
             let oldest = writes.into_iter().min();
@@ -58,6 +63,11 @@ impl Leases {
     pub fn forget(&mut self, batch: &Name) {
         self.all.retain(|(name, _), _| name != batch);
     }
+}
+
+/// Any other lease may have a launcher that is only paused.
+fn is_ended_by_its_launcher(lease: &Lease) -> bool {
+    matches!(lease.state, LeaseState::Abandoned | LeaseState::Finished) && lease.renewal < u64::MAX
 }
 
 impl State {

@@ -226,3 +226,50 @@ fn a_dump_is_one_snapshot_in_pages_that_fit() {
     world.fail_over(A);
     assert_eq!(world.ask(A, page(next, 500)), Reply::Rejected(Rejection::SnapshotGone));
 }
+
+#[test]
+fn a_batch_that_is_being_forgotten_takes_no_launch_again() {
+    let mut world = World::new();
+    let batch = the_launch().batch;
+    let launch = world.new_launch(Limits::default(), "def main(): pass", "[]");
+    world.ask(HOME, Command::HoldLaunches { batch: batch.clone(), holder: 1, time: Duration::MAX });
+    world.fail_over(HOME);
+    assert_eq!(world.submit(launch), Reply::Rejected(Rejection::Forgotten(batch)));
+}
+
+#[test]
+fn launchers_that_finish_do_not_displace_one_that_is_paused() {
+    let mut world = World::new();
+    let lease = |state| Lease { id: "a".into(), renewal: 0, state };
+    let mut write = |batch: &str, state| {
+        world.ask(A, Command::WriteLease { batch: batch.into(), lease: lease(state) });
+    };
+    write("paused", LeaseState::Sending);
+    for batch in (0..1100).map(|number| format!("b{number}")) {
+        write(&batch, LeaseState::Sending);
+        write(&batch, LeaseState::Finished);
+    }
+    for (batch, kept) in [("paused", vec![lease(LeaseState::Sending)]), ("b0", Vec::new())] {
+        assert_eq!(world.ask(A, Command::ListLeases(batch.into())), Reply::Leases(kept));
+    }
+}
+
+#[test]
+fn dumps_keep_only_a_few_old_copies_of_a_large_table() {
+    let mut world = World::new();
+    let session = open_session(&mut world);
+    let put = |key: &str, value: String| TableOperation::Put { key: key.into(), value };
+    let rows = vec![put("a", "7".repeat(100)), put("b", format!("\"{}\"", "x".repeat(12 << 20)))];
+    world.ask(A, write(session, 1, rows));
+    let begin = |bytes_max| Command::Read {
+        read: Box::new(Read::Rows { name: "stock".into(), from: None }),
+        bytes_max,
+    };
+    for _ in 0..20 {
+        assert_eq!(world.ask(A, begin(50)), Reply::Rejected(Rejection::NeedsRoom(108)));
+    }
+    let is_begun = |world: &mut World| matches!(world.ask(A, begin(500)), Reply::Rows { .. });
+    assert_eq!((0..20).filter(|_| is_begun(&mut world)).count(), 10);
+    world.pass(11.0);
+    assert!(is_begun(&mut world));
+}

@@ -17,7 +17,7 @@ use super::guard::Answered;
 use super::leases::BatchLeases;
 use super::results::count_command;
 
-/// A hold on a batch's launches lasts for the three rounds of commands that forget the batch, each of
+/// A hold on a batch's launches lasts for the three rounds of commands that close the batch, each of
 /// which has the call's timeout, and for a margin.
 const HOLD_TIMEOUTS: u32 = 3;
 const HOLD_MARGIN: Duration = Duration::from_secs(5);
@@ -59,6 +59,8 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
         tokio::spawn(async move { call.tell_everywhere(release).await });
         return Err(problem.into());
     }
+    // If this call is interrupted, no launch may get into a batch that has lost some of its outcomes.
+    call.tell_everywhere(hold(Duration::MAX)).await?;
     call.tell_everywhere(Command::Forget(batch)).await.map_err(|problem| match problem.code {
         Code::StillRunning => half_forgotten(),
         _ => problem,

@@ -67,7 +67,7 @@ pub async fn compile(call: Call, Path(file): Path<String>, payload: Payload) -> 
     tag = "programs", request_body = SourceFiles, responses((status = OK, body = Compiled)))]
 pub async fn compile_files(call: Call, mut payload: Payload) -> Answered {
     let size = payload.bytes.len();
-    let SourceFiles { main, files, beside, import_paths } = payload.parse().await?;
+    let SourceFiles { main, files, beside, import_paths, searches } = payload.parse().await?;
     check_count("files", files.len())?;
     files.keys().chain([&main]).try_for_each(|file| check_name("a file's name", file))?;
     check_count("import paths", import_paths.len())?;
@@ -76,11 +76,13 @@ pub async fn compile_files(call: Call, mut payload: Payload) -> Answered {
         std::iter::once(receive(files, beside)).chain(others).collect()
     });
     let directories: Vec<SentDirectory> = receiving.await?;
-    let sources = Sources::sent(&main, directories[0].clone(), &directories[1..]);
+    let own = directories[0].clone().with_searches(searches);
+    let sources = Sources::sent(&main, own, &directories[1..]);
     let modules = build(&call, size, move || Ok(sources)).await;
     let wanted: Vec<Vec<String>> = directories.iter().map(SentDirectory::wanted).collect();
-    if wanted.iter().any(|paths| !paths.is_empty()) {
-        return Ok(json(&Compiled::Incomplete { wanted }));
+    let searches = directories[0].wanted_searches();
+    if wanted.iter().chain([&searches]).any(|paths| !paths.is_empty()) {
+        return Ok(json(&Compiled::Incomplete { wanted, searches }));
     }
     store(&call, modules?).await
 }
