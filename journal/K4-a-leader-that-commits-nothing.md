@@ -12,3 +12,4 @@ Its node fails `/readyz` meanwhile. The wait doubles each time, up to 40 s. A ne
 The simulator's lasting cuts may now cut a single lane between replicas.
 
 **The cost.** The protocol has new messages, and a flag in each envelope. A broken node that is its place's preferred leader gets the place back after a minute, and the next large write then waits again.
+A slow transfer in another lane also counts as progress, and so delays the step down until it ends. Both are known issues, with tests in the same file that are expected to fail.

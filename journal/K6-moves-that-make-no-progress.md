@@ -12,5 +12,6 @@ Those operators can make a group that no protocol could serve, such as two live 
 
 **A gap, closed later.** A newcomer that was cut off from both other replicas *after* it had its slot never recovered, and was not replaced, because the coordinator still heard it.
 It now reports that as a stall, and its slot moves on if the other two are sound. The test is `a_newcomer_that_is_cut_off_once_it_has_its_slot_is_replaced`.
+And `node add` now says so if the new node ends up with less than its share, because it did without slots whose moves stalled.
 
 **The cost.** One cut link between replicas now causes a transfer of leadership, and its ends send a small message every 2.5 s for each group. Up to 128 replicas may move at once. Reports have two new fields.

@@ -7,5 +7,6 @@
 **The fix.** A report no longer expires. A node is silent only if it was asked, and has not answered within the longer of the timeouts then and now.
 
 **The tests.** `the_end_of_the_coordinators_slowdown_cancels_no_move` in `sim/src/regressions/stalls.rs`, and the case `scale:move-despite-hiccups`.
+The scenario fails with "the move was cancelled" if the old timing of questions and reports is put back.
 
 **The cost.** In a large cluster the coordinator notices a dead node up to one round of questions later.

@@ -519,6 +519,12 @@ impl ClusterMap {
         ranked.max().map(|(_, place, from)| (place, from))
     }
 
+    /// Whether the node would take more slots if it were joining.
+    pub fn lacks_its_share(&self, node: NodeId) -> bool {
+        let still = self.groups().filter(|place| self.slot_assignment(*place).arrival.is_none());
+        self.slot_to_take(node, still, &self.loads()).is_some()
+    }
+
     /// Whether the node is leaving and has no replicas left. Such a node is never given a slot again.
     pub fn is_drained(&self, node: NodeId) -> bool {
         self.membership(node).is_leaving()
@@ -585,6 +591,13 @@ mod tests {
             region: None,
         };
         ClusterMap::new((0..9).map(entry).collect(), 2, 1)
+    }
+
+    #[test]
+    fn a_node_lacks_its_share_only_if_it_could_take_a_slot() {
+        let nodes = nine_nodes().nodes;
+        assert!(ClusterMap::new(nodes.clone(), 3, 1).lacks_its_share(NodeId(8)));
+        assert!(!ClusterMap::new(nodes, 9, 1).lacks_its_share(NodeId(8)));
     }
 
     #[test]

@@ -106,9 +106,17 @@ async fn start(client: &Client, cluster: &Cluster, name: String) -> Result<(), E
     nodes.start(&binary, std::slice::from_ref(&name))?;
     note(&format!("added and started {name}, which is taking its share of the replicas"));
     tokio::select! {
-        () = client.wait_until_joined(id) => Ok(()),
-        error = connection::watch(|| nodes.check(&binary)) => Err(error),
+        () = client.wait_until_joined(id) => {}
+        error = connection::watch(|| nodes.check(&binary)) => return Err(error),
     }
+    let map = client.map().await;
+    if map.node(id).is_some() && !map.needs_arranging() && map.lacks_its_share(id) {
+        note(&format!(
+            "{name} has less than its share of the replicas; if moves to it stalled, check its links \
+             to the other nodes"
+        ));
+    }
+    Ok(())
 }
 
 async fn remove(

@@ -1,6 +1,7 @@
 //! Faults that are tolerated, and that once stalled a place or a repair for good.
 
-use waypoint_node::{METADATA_GROUP, Membership, Request, Settings, Stage};
+use futures_util::future::join;
+use waypoint_node::{Lane, METADATA_GROUP, Membership, Request, Settings, Stage};
 
 use super::*;
 use crate::world::Stop;
@@ -291,6 +292,77 @@ fn a_newcomer_that_is_cut_off_once_it_has_its_slot_is_replaced() {
             let is_replaced = || !sim.map().replicas(PLACE).contains(&newcomer);
             wait_until(sim, "the newcomer is replaced", is_replaced).await?;
             wait_until_arranged(sim).await
+        },
+    );
+}
+
+#[test]
+fn a_forced_removal_ends_the_wait_for_an_ally_that_died_during_an_exclusion() {
+    run(
+        || with_default_settings(4, 1),
+        async |sim| {
+            isolate(sim, &[N2]);
+            let before = write(sim, PLACE).await;
+            sim.sleep(4 * SECOND).await;
+            sim.world().stop(N1, Stop::PowerLost)?;
+            heal(sim);
+            let request = Request::ForceRemoval { node: N1, may_lose: Default::default() };
+            sim.ask(N0, request, SECOND).await;
+            require!(write(sim, PLACE).await > before, "a write was lost");
+            wait_until_arranged(sim).await
+        },
+    );
+}
+
+// The tests from here on show the README's known issues, and are expected to fail.
+
+/// Requires that a write through the node is confirmed in time.
+async fn write_within(sim: &Sim, node: NodeId, bytes: usize, time: Duration) -> Checked {
+    let request = Request::Command { place: PLACE, command: large_command(bytes) };
+    require!(sim.ask(node, request, time).await.is_some(), "the write was not confirmed");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the write was not confirmed")]
+fn a_place_serves_after_a_restart_just_after_a_death() {
+    run(
+        || with_default_settings(3, 1),
+        async |sim| {
+            sim.world().stop(N0, Stop::PowerLost)?;
+            sim.sleep(SECOND).await;
+            restart(sim, &[N1])?;
+            write_within(sim, N2, 1, 30 * SECOND).await
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "it leads again")]
+fn a_leader_that_loses_large_packets_never_takes_its_place_back() {
+    run(
+        || with_default_settings(3, 1),
+        async |sim| {
+            sim.world().network.narrow.extend([(N0, N1), (N0, N2)]);
+            write_within(sim, N1, 4000, 8 * SECOND).await?;
+            sim.sleep(90 * SECOND).await;
+            require!(!leads(sim, N0, PLACE), "it leads again");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "the write was not confirmed")]
+fn a_slow_transfer_in_one_lane_does_not_hide_that_another_is_cut() {
+    run(
+        || with_default_settings(3, 2),
+        async |sim| {
+            sim.world().network.bytes_per_second = 100_000;
+            sim.world().network.lasting_cuts.extend([N1, N2].map(|to| (N0, to, Lane::Normal)));
+            let slow = Request::Command { place: PlaceId(1), command: large_command(4_000_000) };
+            let writing = write_within(sim, N1, 1, 20 * SECOND);
+            join(sim.ask(N0, slow, 20 * SECOND), writing).await.1
         },
     );
 }
