@@ -53,6 +53,8 @@ pub use waypoint_place::{Cause, Tracing};
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";
 /// How many seconds a node may wait for a place before it answers `unavailable`. Optional.
 pub const TIMEOUT_HEADER: &str = "waypoint-timeout";
+/// How many nodes the client's map lists, removed ones included. Optional.
+pub const NODES_HEADER: &str = "waypoint-nodes";
 /// In a response: the version of the cluster map that its node has.
 pub const MAP_HEADER: &str = "waypoint-map";
 /// In a response, and perhaps in a request: the version of the protocol that its sender speaks.

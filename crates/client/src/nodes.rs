@@ -31,8 +31,8 @@ use waypoint_config::{Cluster, Token, is_loopback};
 use waypoint_map::{ClusterMap, Membership, NodeId, PROTOCOL_VERSION};
 
 use crate::api::{
-    BODY_BYTES_MAX, CLUSTER_HEADER, Code, MAP_HEADER, PROTOCOL_HEADER, Problem, Refusal,
-    TIMEOUT_HEADER,
+    BODY_BYTES_MAX, CLUSTER_HEADER, Code, MAP_HEADER, NODES_HEADER, PROTOCOL_HEADER, Problem,
+    Refusal, TIMEOUT_HEADER,
 };
 use crate::error::Result;
 use crate::map_cache::MapCache;
@@ -272,6 +272,7 @@ impl Nodes {
             .uri(format!("{origin}{}", request.path))
             .header(AUTHORIZATION, &self.authorization)
             .header(CLUSTER_HEADER, &self.cluster)
+            .header(NODES_HEADER, self.map_cache().origins.len())
             .header(PROTOCOL_HEADER, u16::from(PROTOCOL_VERSION))
             .header(TIMEOUT_HEADER, format!("{:.3}", place_timeout.as_secs_f64()))
             .body(Full::new(request.body.clone()))

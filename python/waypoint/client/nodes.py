@@ -234,7 +234,11 @@ class Nodes:
     def _exchange_with_anyone(
         self, node: Node, request: Request, timeout: float, watch: Watch
     ) -> Iterator[Response]:
-        headers = {"Waypoint-Cluster": self._directory.id, "Waypoint-Timeout": f"{timeout:.3f}"}
+        headers = {
+            "Waypoint-Cluster": self._directory.id,
+            "Waypoint-Nodes": str(self.map_cache.nodes_ever),
+            "Waypoint-Timeout": f"{timeout:.3f}",
+        }
         connection = self._pool.take(node) or Connection(
             self._directory, node, self._probe_timeout()
         )

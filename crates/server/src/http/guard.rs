@@ -9,7 +9,9 @@ use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use waypoint_api::{CLUSTER_HEADER, Code, MAP_HEADER, PROTOCOL_HEADER, Problem, Refusal};
+use waypoint_api::{
+    CLUSTER_HEADER, Code, MAP_HEADER, NODES_HEADER, PROTOCOL_HEADER, Problem, Refusal,
+};
 use waypoint_node::PROTOCOL_VERSION;
 
 use super::body::{JSON, json};
@@ -107,6 +109,17 @@ async fn admit(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller, Problem
         let message = format!(
             "it speaks version {PROTOCOL_VERSION} of the protocol and this client does not; run the \
              same release on both"
+        );
+        return Err(Problem::new(Code::Unavailable, message));
+    }
+    // A node that was restored from before its cluster grew has no peer to ask, so only a client can tell.
+    let known_nodes =
+        headers.get(NODES_HEADER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+    if known_nodes > Some(1) && gateway.node.map().nodes.len() == 1 {
+        let message = format!(
+            "{} takes itself for the only node, but this client's cluster.json lists others. If its \
+             machine was restored, let them reach it, or start it with that file",
+            gateway.me
         );
         return Err(Problem::new(Code::Unavailable, message));
     }

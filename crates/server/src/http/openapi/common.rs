@@ -3,8 +3,8 @@
 use serde_json::{Value, json};
 use utoipa::PartialSchema;
 use waypoint_api::{
-    CLUSTER_HEADER, Launch, MAP_HEADER, NAME_BYTES_MAX, PROTOCOL_HEADER, Problem, Refusal,
-    TIMEOUT_HEADER,
+    CLUSTER_HEADER, Launch, MAP_HEADER, NAME_BYTES_MAX, NODES_HEADER, PROTOCOL_HEADER, Problem,
+    Refusal, TIMEOUT_HEADER,
 };
 
 use crate::http::body::JSON;
@@ -57,7 +57,7 @@ pub fn skeleton() -> Value {
 /// The names in the route's path, and then the headers.
 pub fn parameters(route: &str) -> impl Iterator<Item = Value> {
     let names = route.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
-    let headers = [TIMEOUT_HEADER, CLUSTER_HEADER, PROTOCOL_HEADER];
+    let headers = [TIMEOUT_HEADER, CLUSTER_HEADER, PROTOCOL_HEADER, NODES_HEADER];
     let headers = headers.map(|name| json!({"$ref": format!("#/components/parameters/{name}")}));
     names.map(|name| path_parameter(name.trim_start_matches('*'))).chain(headers)
 }
@@ -106,6 +106,12 @@ fn request_headers() -> Value {
         (
             PROTOCOL_HEADER,
             "A node that speaks another version of the protocol answers `unavailable`.",
+            json!({"type": "integer"}),
+        ),
+        (
+            NODES_HEADER,
+            "How many nodes `cluster.json` lists. A node that takes itself for the only one answers \
+             `unavailable` if there are more.",
             json!({"type": "integer"}),
         ),
     ];
