@@ -12,3 +12,5 @@ reaches that far lacks nothing, so the place then goes on by itself, as it did b
 `a_place_goes_on_from_its_last_copy_only_when_the_loss_is_accepted` in `crates/cli/tests/cluster/disks.rs`.
 
 **The cost.** Two emptied disks usually need an operator now, even if the third happens to have everything.
+
+Two tests of the command waited for such a halt, and hung when their nodes happened to have been idle. They now blank the watermarks, as a power cut may, so the place always halts.

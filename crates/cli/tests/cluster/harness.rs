@@ -186,6 +186,15 @@ impl Cluster {
         nodes.into_iter().for_each(|node| self.nodes.kill(node).unwrap());
     }
 
+    /// Empties the disks of stopped nodes. Their watermarks then say only that they have run, as after a power
+    /// cut. Otherwise it would depend on how long they had been idle whether a place with one copy left halts.
+    pub fn empty_disks(&self, nodes: impl IntoIterator<Item = usize>) {
+        for node in nodes {
+            std::fs::remove_dir_all(self.directory().join(format!("n{node}"))).unwrap();
+            std::fs::write(self.directory().join(format!("n{node}.started")), "").unwrap();
+        }
+    }
+
     pub fn cut_power(&mut self) {
         self.nodes.kill_all().unwrap();
         self.start_nodes(0..self.nodes.node_count());

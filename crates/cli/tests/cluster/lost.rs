@@ -185,9 +185,7 @@ fn a_place_whose_disks_are_all_wiped_halts_until_it_is_declared_lost() {
 
     // That is two of the three disks of depot-0 as well, which goes on from the third.
     cluster.kill_nodes([1, 2, 3]);
-    for node in [1, 2, 3] {
-        std::fs::remove_dir_all(cluster.directory().join(format!("n{node}"))).unwrap();
-    }
+    cluster.empty_disks([1, 2, 3]);
     cluster.start_nodes([1, 2, 3]);
     cluster.accept_losses_at("depot-0");
     cluster.open_gate("depot-0", "leave");

@@ -31,9 +31,7 @@ fn hops_that_wait_and_a_place_that_has_halted_are_told_of() {
     cluster.open_gate("depot-0", "again");
     wait_until("it says so", || has_logged(&cluster, "hops_waiting", "towards=\"depot-3\""));
 
-    for node in 3..6 {
-        fs::remove_dir_all(cluster.directory().join(format!("n{node}"))).unwrap();
-    }
+    cluster.empty_disks(3..6);
     cluster.start_nodes(3..6);
     // That is two of the three disks of depot-2 as well, which goes on from the third.
     cluster.accept_losses_at("depot-2");
