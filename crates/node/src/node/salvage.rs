@@ -11,8 +11,13 @@
 //!    are cut off from the rest of the cluster may have acknowledged launches of which no other place
 //!    has any trace. Places that fail together are declared lost one at a time, so this waits until
 //!    loss recovery is over.
+//!
+//! Meanwhile the replica stays on the disk as it is. To copy a large state would silence the node for
+//! seconds, just when loss recovery must hear from it. But a closed replica keeps the log from being
+//! reclaimed, so if the work lasts long, its state is moved into a blob after all.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
@@ -23,6 +28,9 @@ use super::remap::Task;
 use crate::disk::{BlobKey, Entry, GroupId, Write};
 use crate::interface::Output;
 use crate::now::Now;
+
+/// How long a lost place's replica may stay in the log.
+const MOVE_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Salvage {
@@ -44,6 +52,8 @@ struct Remains {
     /// That of its last entry, or the highest if all its entries are known to be committed.
     term: u64,
     is_set_aside: bool,
+    /// When to move it into a blob, unless it is in one.
+    move_at: Option<Moment>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -58,7 +68,7 @@ impl Salvage {
             let BlobKey::Salvage(place) = *key else { return None };
             let (term, state) = data.split_first_chunk()?;
             let (term, state) = (u64::from_le_bytes(*term), State::decode(state).ok()?);
-            Some((place, Remains { state, term, is_set_aside: false }))
+            Some((place, Remains { state, term, is_set_aside: false, move_at: None }))
         };
         Salvage { remains: blobs.iter().filter_map(decode).collect(), ..Salvage::default() }
     }
@@ -89,10 +99,12 @@ impl Node {
 
     pub(super) fn salvage_deadline(&self) -> Option<Moment> {
         let Salvage { remains, stage, commands, awaited, due, .. } = &self.salvage;
-        (awaited.len() < commands.len() || (stage.is_none() && !remains.is_empty())).then_some(*due)
+        let has_work = awaited.len() < commands.len() || (stage.is_none() && !remains.is_empty());
+        remains.values().filter_map(|it| it.move_at).chain(has_work.then_some(*due)).min()
     }
 
-    /// Deletes a replica from the disk. The entries are those that `state` does not include.
+    /// Deletes a replica from the disk, or begins to salvage it. The entries are those that `state` does
+    /// not include.
     pub(super) fn drop_group(&mut self, group: GroupId, state: Option<State>, entries: &[Entry]) {
         let place = group.place();
         let is_lost = matches!(self.topology.directory.standing(place), Standing::Lost { .. });
@@ -100,17 +112,27 @@ impl Node {
             // This replica may not know that an entry was committed, so all of them count.
             let state = state.with_records(entries.iter().map(|entry| &entry.data));
             let term = entries.last().map_or(u64::MAX, |entry| entry.term);
-            let data = [&term.to_le_bytes()[..], &state.encode()].concat().into();
-            self.writer.write(Write::PutBlob { key: BlobKey::Salvage(place), data });
-            self.salvage.remains.insert(place, Remains { state, term, is_set_aside: false });
+            let move_at = Some(self.now.moment + MOVE_AFTER);
+            self.salvage
+                .remains
+                .insert(place, Remains { state, term, is_set_aside: false, move_at });
             self.salvage.stage = None;
+        } else {
+            self.writer.write(Write::DropGroup { group });
         }
-        self.writer.write(Write::DropGroup { group });
     }
 
     pub(super) fn advance_salvage(&mut self) {
         if self.salvage.is_empty() {
             return;
+        }
+        for (place, remains) in &mut self.salvage.remains {
+            if remains.move_at.take_if(|due| *due <= self.now.moment).is_some() {
+                let data =
+                    [&remains.term.to_le_bytes()[..], &remains.state.encode()].concat().into();
+                self.writer.write(Write::PutBlob { key: BlobKey::Salvage(*place), data });
+                self.writer.write(Write::DropGroup { group: (*place).into() });
+            }
         }
         if self.salvage.stage.is_none_or(|(_, era)| era != self.topology.directory.era()) {
             self.begin_salvage_stage(Stage::Outcomes);
@@ -120,8 +142,11 @@ impl Node {
                 self.begin_salvage_stage(Stage::Names);
             }
             let Salvage { remains, commands, .. } = &mut self.salvage;
-            for (place, _) in remains.extract_if(.., |_, it| it.is_set_aside && commands.is_empty())
-            {
+            let is_saved = |_: &PlaceId, it: &mut Remains| it.is_set_aside && commands.is_empty();
+            for (place, saved) in remains.extract_if(.., is_saved) {
+                if saved.move_at.is_some() {
+                    self.writer.write(Write::DropGroup { group: place.into() });
+                }
                 self.writer.write(Write::DropBlob { key: BlobKey::Salvage(place) });
             }
         }
@@ -139,7 +164,7 @@ impl Node {
         let is_first = salvage.stage.replace((stage, directory.era())).is_none();
         (salvage.round, salvage.commands, salvage.awaited) =
             (salvage.round + 1, [].into(), [].into());
-        for (place, Remains { state, term, is_set_aside }) in &salvage.remains {
+        for (place, Remains { state, term, is_set_aside, .. }) in &salvage.remains {
             if is_first && !is_set_aside {
                 self.outputs
                     .push(Output::SetAside { place: *place, state: Box::new(state.clone()) });

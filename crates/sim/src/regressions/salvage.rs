@@ -1,6 +1,7 @@
-//! The only surviving replica of a lost place has entries that were never committed.
+//! A replica of a lost place survives.
 
 use futures_util::future::join;
+use waypoint_node::BlobKey;
 
 use super::*;
 use crate::programs::{release, source};
@@ -61,4 +62,40 @@ fn a_step_that_a_deposed_leader_never_committed_gives_no_outcome() {
 #[should_panic(expected = "it ended with")]
 fn a_step_that_a_deposed_leader_never_committed_gives_no_outcome_after_a_restart() {
     run(|| cluster(9, 5), async |sim| survive_as_a_deposed_leader(sim, true).await);
+}
+
+fn has_copied_its_replica(sim: &Sim, node: NodeId) -> bool {
+    sim.world().host(node).disk.durable.blobs.contains_key(&BlobKey::Salvage(DOOMED))
+}
+
+/// Copying a large state takes so long that loss recovery would give the node up as silent.
+#[test]
+fn a_replica_is_copied_only_if_its_salvage_lasts_and_its_outcomes_survive_restarts() {
+    run(
+        || cluster(9, 5),
+        async |sim| {
+            let real = run_agent(sim, DOOMED, &release(source!("lottery"), 0), "[0]").await;
+            sim.sleep(SECOND).await;
+            // The stand-in is at n0, n1 and n2.
+            let holders = [LEADER, NodeId(5), NodeId(6)];
+            [N1, N2].into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
+            edit(sim, Edit::DeclareLost(DOOMED)).await?;
+            for (seconds, is_copied) in [(5, false), (60, true)] {
+                sim.sleep(seconds * SECOND).await;
+                for node in holders {
+                    let has_copied = has_copied_its_replica(sim, node);
+                    require!(has_copied == is_copied, "after {seconds} s, copied: {has_copied}");
+                    sim.world().stop(node, Stop::PowerLost)?;
+                    sim.world().start(node)?;
+                }
+            }
+            [N1, N2].into_iter().try_for_each(|node| sim.world().start(node))?;
+            lose(sim, DOOMED).await?;
+            let results = Command::Results { batch: "batch".into(), from: 0, wait: false };
+            let reply = Client::new(sim).command(DOOMED, results).await;
+            let is_kept = matches!(&reply, Reply::Results(it) if it.outcomes == [real]);
+            require!(is_kept, "its results are {reply:?}");
+            wait_until(sim, "the copy is deleted", || !has_copied_its_replica(sim, LEADER)).await
+        },
+    );
 }
