@@ -34,20 +34,22 @@ def declare_lost(stage, place):
 
 
 def lose_home(stage, note):
-    """Launches end at depot-1, which is then declared lost. Returns the `PlaceLost` outcomes that they get."""
-    launches = [{"id": f"a{index}", "place": "depot-1", "args": ["depot-0", note]} for index in range(30)]
+    """Launches end at depot-6, which is then lost with all its replicas. Returns the `PlaceLost` outcomes that they get."""
+    launches = [{"id": f"a{index}", "place": "depot-6", "args": ["depot-0", note]} for index in range(30)]
     stage.launch(ERRAND, "night", launches)
     require_all_done(stage.results("night"), [launch["id"] for launch in launches])
-    declare_lost(stage, "depot-1")
+    stage.kill(*stage.place_status()["depot-6"]["replicas"])  # A surviving replica would keep the outcomes.
+    declare_lost(stage, "depot-6")
     time.sleep(2)
-    return [
-        line for line in from_lines(stage.attempt("results", "night", "--wait").stdout) if line["status"] == "failed"
-    ]
+    outcomes = from_lines(stage.attempt("results", "night", "--wait").stdout)
+    reports = [line for line in outcomes if line["status"] == "failed"]
+    require(len(reports) == len(launches), f"{len(reports)} of {len(launches)} launches have a report")
+    return reports
 
 
 def report_without_state():
     """A place is declared lost. Every `PlaceLost` report has to carry a state, with the launch's arguments at least."""
-    with Stage(3, 3) as stage:
+    with Stage(*REGIONS) as stage:
         reports = lose_home(stage, "manifest 17")
         bare = [report["id"] for report in reports if not (report["state"] or {}).get("frames")]
         require(not bare, f"{len(bare)} of {len(reports)} reports have no state at all: {bare[:4]}")
@@ -56,7 +58,7 @@ def report_without_state():
 
 def arguments_cut_short():
     """The same, with arguments of 2 KB. They are all the state that is left, so `inspect --full` must give them all."""
-    with Stage(3, 3) as stage:
+    with Stage(*REGIONS) as stage:
         note = "0123456789" * 200
         reports = [report for report in lose_home(stage, note) if (report["state"] or {}).get("frames")]
         for report in reports[:5]:
