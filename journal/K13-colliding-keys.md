@@ -9,5 +9,4 @@ order, so no answer depends on it.
 
 **Test.** `keys_that_were_chosen_to_collide_do_not`, in `crates/machine/src/heap/key.rs`.
 
-**Cost.** Comparing two compound keys costs fuel. So in a table of very many such keys, where two may share a hash of 32 bits by chance, a
-step's fuel can differ by a few units from one process to another. Only the leader runs a step, so replicas cannot differ.
+**Cost.** At first a step's fuel depended on the seed: see [K13b](K13b-fuel-and-the-seed.md).

@@ -10,5 +10,5 @@ before the restart, and was then corrected.
 
 **Test.** `no_wait_ends_early_if_every_node_restarts_and_one_clock_is_wrong_before_or_after`, in `crates/sim/src/clocks.rs`.
 
-**Cost.** Up to nine more bytes in a packet. With a wrong clock, the time since a place's last step may not count. A cluster of one node has
-no second clock, and still trusts its own.
+**Cost.** Up to nine more bytes in a packet. With a wrong clock, the time since a place's last step may not count. For a cluster of one node,
+see [K7b](K7b-a-lone-clock.md).

@@ -9,4 +9,4 @@ that polls the clock still ends.
 
 **Test.** In `crates/place/tests/transcripts/`: `no_amount_of_fuel_makes_an_agents_clock_go_back`.
 
-**Cost.** Polling the clock for over half a second takes about twice the fuel.
+**Cost.** A long computation could no longer watch the clock: see [X2b](X2b-watching-the-clock.md).

@@ -11,11 +11,23 @@ def main(table, plan):
         return tour(rebind(table), plan["id"], plan["variant"], **job["tour"])
     if "fanout" in job:
         return fanout(rebind(table), plan["id"], plan["variant"], **job["fanout"])
+    if "nap" in job:
+        return nap(plan["variant"], **job["nap"])
     return relay(plan["variant"], **job["relay"])
 
 
 def now_us():
     return int(now() * 1e6)
+
+
+def nap(variant, sleep_ms, timeout_ms):
+    """It does not read the clock before its sleep, because a sleep carries the last reading forward."""
+    sleep(sleep_ms / 1000)
+    woke_us = now_us()
+    try:
+        receive(timeout=timeout_ms / 1000)
+    except TimeoutError:
+        return {"variant": variant, "woke_us": woke_us, "timed_out_us": now_us()}
 
 
 def tour(table, launch, variant, stops, cargo_bytes, finish):

@@ -63,7 +63,7 @@ fn describe(report: &Report) -> String {
     }
     if report.state.complete == Some(false) {
         text += &format!(
-            "  This is the short form of its state. If the whole was kept, --full --agent {} shows it.\n",
+            "  This is not its whole state. If more was kept, --full --agent {} shows it.\n",
             report.agent
         );
     }

@@ -55,6 +55,22 @@ pub enum Job {
     Tour(Tour),
     Relay(Relay),
     Fanout(Fanout),
+    Nap(Nap),
+}
+
+/// A sleep, and then a wait for a message that never comes. Both are long enough to meet faults.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Nap {
+    pub sleep_ms: u64,
+    pub timeout_ms: u64,
+}
+
+/// A nap's result. Its times are by its place's clock.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Napped {
+    pub variant: u32,
+    pub woke_us: u64,
+    pub timed_out_us: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -171,6 +187,11 @@ impl Places {
             0 => Job::Relay(self.draw_relay(rng)),
             _ => Job::Tour(self.draw_tour(rng)),
         };
+        Plan { id, variant: 0, start: self.draw_open(rng), job }
+    }
+
+    pub fn draw_nap(&self, id: String, rng: &mut Rng) -> Plan {
+        let job = Job::Nap(Nap { sleep_ms: rng.u64(50..1000), timeout_ms: rng.u64(50..1000) });
         Plan { id, variant: 0, start: self.draw_open(rng), job }
     }
 

@@ -25,6 +25,7 @@ use crate::{owner, script, table_client};
 
 /// How long a cluster without faults may take to do anything, before it counts as stuck.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(90);
+const NAPPERS: usize = 3;
 
 pub struct Options {
     pub target: Target,
@@ -166,6 +167,11 @@ fn start_clients(stage: &Arc<Stage>, options: &Options, rng: &mut Rng) -> JoinSe
     clients.spawn(table_client::open_and_close(stage.clone(), rng.fork()));
     for number in options.owners..options.owners + options.fanouts {
         clients.spawn(owner::work(stage.clone(), number, Places::draw_fanout, rng.fork()));
+    }
+    // These draw from a copy, so that a seed gives the other clients and the faults what it always gave.
+    let (first, mut copy) = (options.owners + options.fanouts, rng.clone().fork());
+    for number in first..first + NAPPERS {
+        clients.spawn(owner::work(stage.clone(), number, Places::draw_nap, copy.fork()));
     }
     if let Some(scripts) = &stage.scripts {
         clients.spawn(script::work(stage.clone(), scripts.clone(), rng.fork()));

@@ -33,6 +33,8 @@ pub enum Cancellation {
     WaitsForLostAgent,
     /// The launch record was lost with its home, and cannot be rebuilt from the surviving agents.
     HomeLost,
+    /// Only servers are left, but the maker of one has failed, and it may hold that agent's work. So they are reported.
+    EndedWithFailures,
 }
 
 impl Cancellation {
@@ -42,6 +44,9 @@ impl Cancellation {
             Cancellation::Requested => ("Cancelled", "the launch was cancelled by its owner"),
             Cancellation::MainFailed => ("Cancelled", "the launch's first agent failed"),
             Cancellation::LaunchEnded => ("Cancelled", "the launch has ended"),
+            Cancellation::EndedWithFailures => {
+                ("Cancelled", "the launch has ended, after one of its agents failed")
+            }
             Cancellation::TooManyAgents => (
                 BUDGET_EXCEEDED,
                 "the launch has too many agents at once: join some, or raise --max-children",

@@ -32,7 +32,7 @@ fn require_waits_to_keep_their_length(trouble: impl AsyncFnOnce(&Sim) -> Checked
         sim.sleep(SLACK).await;
         let waits = (0..12).map(|number| async move {
             sim.sleep(if number < 6 { Duration::ZERO } else { PHASE + PHASE / 2 }).await;
-            wait(sim, number).await
+            wait(sim, number, SLACK).await
         });
         let trouble = async {
             sim.sleep(PHASE).await;
@@ -43,7 +43,7 @@ fn require_waits_to_keep_their_length(trouble: impl AsyncFnOnce(&Sim) -> Checked
     assert_eq!(told, Ok(()));
 }
 
-async fn wait(sim: &Sim, number: u32) -> Checked {
+async fn wait(sim: &Sim, number: u32, slack: Duration) -> Checked {
     let (code, mut client) = (programs::release(source!("sleeper"), 0), Client::new(sim));
     let launch = LaunchKey { batch: "sleepers".into(), id: number.to_string().into() };
     let how = ["sleep", "receive"][number as usize % 2];
@@ -60,7 +60,7 @@ async fn wait(sim: &Sim, number: u32) -> Checked {
     let command = Command::Launch(NewLaunch { terms, arguments });
     let asked_at = sim.now();
     client.command_with_code(registrar, command, Some(&code)).await;
-    let deadline = sim.now() + WAIT + SLACK;
+    let deadline = sim.now() + WAIT + slack;
     let outcome = loop {
         require!(sim.now() < deadline, "{how} {number} has not ended in time");
         let follow = Command::Follow { launch: launch.clone(), from: 0, notes_from: 0 };
@@ -144,4 +144,26 @@ fn no_wait_ends_early_if_every_node_restarts_and_one_clock_is_wrong_before_or_af
             });
         }
     }
+}
+
+#[test]
+fn a_lone_node_trusts_no_clock_after_a_restart_and_its_sleeps_still_end() {
+    let (sim, node) = (&Sim::unobserved(Scenario::calm(1)), [NodeId(0)]);
+    let told = sim.drive(async {
+        sim.world().host(node[0]).clock.make_true();
+        sim.world().start(node[0])?;
+        sim.sleep(SLACK).await;
+        let trouble = async {
+            for by_us in [THREE_DAYS_US, -THREE_DAYS_US].repeat(2) {
+                sim.sleep(PHASE).await;
+                sim.world().stop(node[0], Stop::Killed)?;
+                jump(sim, &node, by_us);
+                sim.world().start(node[0])?;
+            }
+            Ok(())
+        };
+        // Each restart may lose a fifth of the time since the one before.
+        try_join(wait(sim, 0, PHASE + SLACK), trouble).await.map(drop)
+    });
+    assert_eq!(told, Ok(()));
 }

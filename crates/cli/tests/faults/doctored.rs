@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use waypoint_client::api::{Json, Outcome};
 use waypoint_harness::check::{Promise, check};
 use waypoint_harness::history::{Entry, Event, Listing, Reply, Request};
-use waypoint_harness::plan::{Found, Visit};
+use waypoint_harness::plan::{Found, Job, Visit};
 
 type History = Vec<Entry>;
 type Forgery = (&'static str, Promise, fn(&mut History));
@@ -70,6 +70,25 @@ const FORGERIES: &[Forgery] = &[
         if let Some(Entry { event: Event::Ended(status), .. }) = history.last_mut() {
             status.places[0].mailboxes = Some(1);
         }
+    }),
+    ("a clock that goes back", Promise::Clocks, |history| {
+        visits(history, |visit| visit.arrived_us = visit.left_us - 1);
+    }),
+    ("a sleep that ends early", Promise::Clocks, |history| {
+        for entry in history {
+            if let Event::Asked { request: Request::Launch(plan), .. } = &mut entry.event
+                && let Job::Nap(nap) = &mut plan.job
+            {
+                nap.sleep_ms += 3_600_000;
+            }
+        }
+    }),
+    ("a timeout that ends early", Promise::Clocks, |history| {
+        results(history, |result| {
+            if let Some(woke_us) = result.get("woke_us").cloned() {
+                result["timed_out_us"] = woke_us;
+            }
+        });
     }),
     ("a hop that stays in doubt", Promise::DoubtResolves, |history| {
         visits(history, |visit| visit.arrived_us += 600_000_000);

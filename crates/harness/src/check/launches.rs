@@ -4,7 +4,7 @@ use waypoint_client::api::{Ending, Outcome};
 
 use super::cells::Access;
 use super::changes::Changes;
-use super::{Promise, Report, Span, Violation, fanout, relay, tour};
+use super::{Promise, Report, Span, Violation, fanout, nap, relay, tour};
 use crate::history::Listing;
 use crate::plan::{Finish, Job, Plan, Tour};
 
@@ -71,6 +71,7 @@ impl Launch<'_> {
             }),
             Job::Relay(job) => relay::check(job, outcome, report),
             Job::Fanout(job) => fanout::check(job, outcome, report),
+            Job::Nap(job) => nap::check(job, life, outcome, report),
         };
         let findings = [
             variant.and_then(|variant| variant.map_or(Ok(()), |it| self.check_winner(it))),

@@ -14,6 +14,7 @@ mod doubt;
 mod dumps;
 mod fanout;
 mod launches;
+mod nap;
 mod relay;
 mod tour;
 mod trip;
@@ -51,6 +52,8 @@ pub enum Promise {
     Calls,
     NothingLeft,
     DoubtResolves,
+    /// No sleep or timeout ends early, and `now()` does not go back.
+    Clocks,
     /// An operator's change succeeds. In particular, removing nodes costs no place its quorum.
     Changes,
     /// Once a place has been added or listed, nothing says that there is no such place.

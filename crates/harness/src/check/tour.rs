@@ -56,6 +56,11 @@ pub fn check(
         })?;
     }
 
+    let readings = || visits.iter().flat_map(|visit| [visit.left_us, visit.arrived_us]);
+    require(readings().is_sorted(), Promise::Clocks, || {
+        format!("its clock went back: {:?}", Vec::from_iter(readings()))
+    })?;
+
     let mut here = &plan.start;
     for (stop, visit) in tour.stops.iter().zip(visits) {
         require(is_allowed(changes, life, here, &stop.place, visit), Promise::Verdicts, || {

@@ -53,6 +53,8 @@ pub enum Encoding {
     Result,
     /// The same for another agent, whose value is a parcel.
     Parcel,
+    /// As `Frames`, without some that an exception had left, because there was no room to keep them.
+    SomeFrames,
 }
 
 impl FrameReport {
@@ -153,7 +155,7 @@ impl SavedState {
                 let flat = machine.flatten_frames(machine.with_slots(first..machine.frames.len()));
                 (machine, flat)
             }
-            Encoding::Frames => {
+            Encoding::Frames | Encoding::SomeFrames => {
                 let mut machine = Machine::new(program, UNLIMITED);
                 let flat = machine.unpack_values(&self.bytes)?;
                 (machine, flat)
@@ -170,12 +172,13 @@ impl Machine {
     /// The frames of the innermost boundary: where it stands, or where it stood when an uncaught
     /// exception left them. It uses no fuel, and takes time in proportion to what the variables reach.
     pub fn save_frames(&mut self) -> Option<SavedState> {
-        let flat = match self.frames_left_by_exception() {
-            Some(flat) => flat.to_vec(),
-            None => self.flatten_frames(self.live_frames()),
+        let (encoding, flat) = match self.frames_left_by_exception() {
+            Some([Value::TRUE, flat @ ..]) => (Encoding::SomeFrames, flat.to_vec()),
+            Some([_, flat @ ..]) => (Encoding::Frames, flat.to_vec()),
+            _ => (Encoding::Frames, self.flatten_frames(self.live_frames())),
         };
         let bytes = self.capture_values_unmetered(&flat).ok()?;
-        Some(SavedState { program: self.program().hash(), encoding: Encoding::Frames, bytes })
+        Some(SavedState { program: self.program().hash(), encoding, bytes })
     }
 
     fn frames_left_by_exception(&self) -> Option<&[Value]> {
@@ -201,22 +204,19 @@ impl Machine {
 
     /// The same for an exception that has reached the boundary's own frame. The frames that it has
     /// left come last, and before them those that its contexts have left. That frame also gets the
-    /// operands that the handlers dropped, and any data in the exceptions.
+    /// operands that the handlers dropped, and any data in the exceptions. The first value says whether
+    /// any frames are missing.
     pub(super) fn flatten_unwound(&self, exception: Value) -> Result<Vec<Value>> {
-        let (mut chain, mut operands) = (vec![exception], Vec::new());
-        while let Some(payload) = self.exception_unless_moved(chain[chain.len() - 1])? {
-            let earlier = if payload.context.is_none() { payload.cause } else { payload.context };
-            if chain.contains(&earlier) || self.unwound.of(earlier).is_none() {
-                break;
-            }
-            chain.push(earlier);
-        }
-        let unwound = || chain.iter().rev().filter_map(|each| self.unwound.of(*each));
+        let (chain, mut operands) = (self.unwindings_of(exception)?, Vec::new());
+        let unwound = || chain.iter().rev();
         let Some((boundary, slots)) = self.live_frames().next() else { return Ok(Vec::new()) };
         operands.extend(slots.iter().chain(unwound().flat_map(|it| &it.operands)));
-        operands.extend(chain.iter().filter(|each| self.says_more_than_its_message(**each)));
+        let exceptions = chain.iter().filter_map(|it| it.exception);
+        operands.extend(exceptions.filter(|each| self.says_more_than_its_message(*each)));
         let frames = unwound().flat_map(|it| it.frames());
-        Ok(self.flatten_frames([(boundary, &operands[..])].into_iter().chain(frames)))
+        let flat = self.flatten_frames([(boundary, &operands[..])].into_iter().chain(frames));
+        let is_partial = Value::bool(chain.iter().any(|it| it.is_partial));
+        Ok([is_partial].into_iter().chain(flat).collect())
     }
 
     fn says_more_than_its_message(&self, exception: Value) -> bool {

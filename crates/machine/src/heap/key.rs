@@ -8,7 +8,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::SharedSeed;
-use foldhash::fast::SeedableRandomState;
+use foldhash::quality::SeedableRandomState;
 use num_bigint::BigInt;
 use num_traits::{FromPrimitive, ToPrimitive};
 use smallvec::{SmallVec, smallvec};
@@ -66,14 +66,15 @@ fn is_flat(parts: &[Value]) -> bool {
 }
 
 /// The seed differs in each process, so that no program can choose keys that collide. Only a table's
-/// index has these hashes, and that is a cache which is never saved.
+/// index has these hashes, and that is a cache which is never saved. Comparing two keys costs fuel, so the
+/// hash is wide enough that two never share it by chance, and fuel does not depend on the seed.
 #[inline]
-fn hash(item: impl std::hash::Hash) -> u32 {
-    (SeedableRandomState::with_seed(0, SharedSeed::global_random()).hash_one(item) >> 16) as u32
+fn hash(item: impl std::hash::Hash) -> u64 {
+    SeedableRandomState::with_seed(0, SharedSeed::global_random()).hash_one(item)
 }
 
 #[inline]
-pub fn hash_str(text: &str) -> u32 {
+pub fn hash_str(text: &str) -> u64 {
     Value::short_str(text).map_or_else(|| hash(text), hash)
 }
 
@@ -145,14 +146,14 @@ impl Heap {
     }
 
     #[inline(always)]
-    pub(super) fn hash_key(&self, key: Value) -> Result<u32> {
+    pub(super) fn hash_key(&self, key: Value) -> Result<u64> {
         if is_simple(key) {
             return Ok(hash(key));
         }
         self.hash_other(key)
     }
 
-    fn hash_other(&self, key: Value) -> Result<u32> {
+    fn hash_other(&self, key: Value) -> Result<u64> {
         // The shortcuts must agree with the long way, for `(1.0, 2)` is the same key as `(1, 2)`.
         match self.peek(key) {
             Some(Object::Str { text, .. }) => Ok(hash(text.as_str())),
@@ -168,7 +169,7 @@ impl Heap {
 
     /// The hash that a table's key had when it was inserted.
     #[inline]
-    pub(super) fn hash_at(&self, dict: &Dict, position: usize) -> Result<u32> {
+    pub(super) fn hash_at(&self, dict: &Dict, position: usize) -> Result<u64> {
         let key = dict.entries()[position].0;
         if self.is_usual_key(key) && dict.snapshot_at(position).is_none() {
             return self.hash_key(key);
@@ -176,7 +177,7 @@ impl Heap {
         self.hash_as_inserted(dict, position, true)
     }
 
-    fn hash_as_inserted(&self, dict: &Dict, position: usize, with_members: bool) -> Result<u32> {
+    fn hash_as_inserted(&self, dict: &Dict, position: usize, with_members: bool) -> Result<u64> {
         match dict.snapshot_at(position) {
             Some(custom_hash) if is_simple(custom_hash) => Ok(hash(custom_hash)),
             Some(snapshot) => self.hash_leaves(self.items(snapshot)?, with_members),
@@ -247,7 +248,7 @@ impl Heap {
     }
 
     /// Only the outermost frozenset is hashed by its members, so this recurses once at most.
-    fn hash_leaves(&self, leaves: &[Value], with_members: bool) -> Result<u32> {
+    fn hash_leaves(&self, leaves: &[Value], with_members: bool) -> Result<u64> {
         let mut combined = None;
         for leaf in leaves.iter().take(HASHED_PARTS_MAX) {
             let own = self.hash_leaf(leaf, with_members)?;
@@ -257,7 +258,7 @@ impl Heap {
     }
 
     #[inline(always)]
-    fn hash_leaf(&self, leaf: &Value, with_members: bool) -> Result<u32> {
+    fn hash_leaf(&self, leaf: &Value, with_members: bool) -> Result<u64> {
         if is_simple(*leaf) {
             return Ok(hash(leaf));
         }
@@ -273,8 +274,8 @@ impl Heap {
         })
     }
 
-    fn hash_members(&self, members: &Dict) -> Result<u32> {
-        let mut sum = 0u32;
+    fn hash_members(&self, members: &Dict) -> Result<u64> {
+        let mut sum = 0u64;
         for position in members.positions() {
             sum = sum.wrapping_add(self.hash_as_inserted(members, position, false)?);
         }
@@ -547,7 +548,23 @@ mod tests {
     #[test]
     fn keys_that_were_chosen_to_collide_do_not() {
         let key = |index: u64| [index, 0x3F84_D5B5_B547_0917].map(u64::to_le_bytes).concat();
-        let hashes: foldhash::HashSet<u32> = (0..100).map(|it| super::hash(&key(it)[..])).collect();
+        let hashes: foldhash::HashSet<u64> = (0..100).map(|it| super::hash(&key(it)[..])).collect();
         assert!(hashes.len() > 90);
+    }
+
+    /// Among this many keys, dozens of pairs would share a hash of 32 bits.
+    #[test]
+    fn the_price_of_a_key_does_not_depend_on_the_seed() {
+        use crate::heap::{Dict, Fuel, Heap, Object};
+        let mut heap = Heap::new(Default::default(), 1 << 30);
+        heap.fuel = Fuel::new(1 << 40);
+        let table = heap.allocate(Object::Dict(Dict::default())).unwrap();
+        let prices = (0..600_000).map(|number| {
+            let key = heap.new_tuple(&[number, -number].map(super::Value::int)[..]).unwrap();
+            let before = heap.fuel.left();
+            heap.insert(table, key, key).unwrap();
+            before - heap.fuel.left()
+        });
+        assert_eq!(prices.skip(100).collect::<foldhash::HashSet<u64>>().len(), 1);
     }
 }

@@ -13,7 +13,6 @@ use foldhash::HashSet;
 use super::codec::Decoder;
 use super::header::{self, Magic};
 use super::restore::{read_identities, read_marks};
-use super::save::Continuation;
 use super::{Context, Encoder, Locals};
 use crate::error::{Result, fault, type_error};
 use crate::heap::{GeneratorState, Id, VALUE_BYTES};
@@ -35,11 +34,8 @@ impl Machine {
     pub(crate) fn capture_frames(&self, first_frame: usize) -> Result<Captured> {
         let frames = self.frames.get(first_frame..).unwrap_or_default();
         let bottom = frames.first().filter(|frame| frame.role == Role::Boundary);
-        let stack_start = bottom.ok_or_else(|| fault("a capture starts at no boundary"))?.base - 1;
-        let stack = &self.stack[stack_start as usize..];
-        let roots = Continuation { frames, stack_start, stack };
-        let mut encoder = self.encoder(Magic::Image);
-        let reached = self.write_image(&mut encoder, &roots, None)?;
+        bottom.ok_or_else(|| fault("a capture starts at no boundary"))?;
+        let (encoder, reached) = self.trace_image(first_frame, || self.encoder(Magic::Image))?;
         let generators = frames.iter().filter(|frame| frame.role == Role::Generator);
         let anchors = generators.map(|frame| self.stack[frame.base as usize - 1]);
         self.finish_capture(encoder, reached, &anchors.filter_map(Value::as_object).collect())

@@ -22,7 +22,7 @@ mod save;
 mod tests;
 
 pub use arrival::NATIVES;
-pub use codec::{Arena, Context, Encoder, Externals, Leaf, Locals, Names};
+pub use codec::{Arena, Context, Decoder, Encoder, Externals, Leaf, Locals, Names};
 pub(crate) use restore::read_identities;
 pub use save::History;
 

@@ -10,6 +10,7 @@ use super::header::{self, Magic};
 use super::{History, ImageError, frames};
 use crate::error;
 use crate::heap::{Id, Identities, Identity, Maker, Name, Named, Position};
+use crate::interpreter::Unwound;
 use crate::machine::{Budget, Machine};
 
 use crate::program::Program;
@@ -31,10 +32,14 @@ impl Machine {
         machine.heap.check_live(arena.size_bytes())?;
         let room_bytes = usize::try_from(budget.memory_bytes).unwrap_or(usize::MAX);
         let mut roots = arena.roots(machine.heap.restored_context(), room_bytes);
-        machine.is_waiting = roots.input.flag()?;
+        let flags = roots.input.choice(&[0, 1, 2, 3])?;
+        machine.is_waiting = flags & 1 != 0;
         machine.frames = frames::read(&mut roots)?;
         machine.stack = Stack::with_room(roots.sequence_with_room(SPARE_SLOTS_MIN)?);
         let changes = roots.sequence()?;
+        if flags & 2 != 0 {
+            machine.unwound = Unwound::read(&mut roots)?;
+        }
         let marks = read_marks(&mut roots)?;
         let history = History { traced_bytes: roots.input.size()?, credit: roots.input.size()? };
         let identities = read_identities(&mut roots)?;

@@ -11,8 +11,9 @@ use bytes::Bytes;
 
 use super::header::{self, Magic};
 use super::{Encoder, ImageError, frames};
-use crate::error::{Cause, Result};
+use crate::error::{Cause, Resource, Result};
 use crate::heap::{Heap, Id, Identity, Maker, Named, Object, Region, VALUE_BYTES};
+use crate::interpreter::{Unwinding, Unwound};
 use crate::machine::Machine;
 use crate::stack::Frame;
 use crate::value::Value;
@@ -25,6 +26,9 @@ const CREDIT_PER_SAVE: usize = 40;
 const SIZE_PER_ENCODED_BYTE: usize = 4;
 const ARENA_BYTES_GUESS_MIN: usize = 256;
 
+/// A larger image leaves out what exceptions have unwound, so that this never causes a hop to be refused.
+const WITH_UNWOUND_BYTES_MAX: usize = 8 << 20;
+
 /// What an image remembers of the time since its objects were last traced.
 #[derive(Clone, Copy, Debug)]
 pub struct History {
@@ -35,11 +39,13 @@ pub struct History {
 }
 
 /// The roots of an image.
-pub(super) struct Continuation<'a> {
+struct Continuation<'a> {
     pub frames: &'a [Frame],
     /// Where `stack` begins in the machine's.
     pub stack_start: u32,
     pub stack: &'a [Value],
+    /// What has been unwound by the exceptions that the frames are handling.
+    pub unwound: Vec<&'a Unwinding>,
 }
 
 impl Machine {
@@ -52,7 +58,7 @@ impl Machine {
         let room_bytes = encoded_bytes + encoded_bytes / 16 + ARENA_BYTES_GUESS_MIN;
         let header = header::begin(Magic::Image, self.program(), room_bytes);
         let mut encoder = Encoder::incremental(&self.heap, header)?;
-        match self.write_image(&mut encoder, &self.whole(), Some(history)) {
+        match self.write_image(&mut encoder, &self.continuation(0)?, Some(history)) {
             Ok(_) => Ok(header::seal(encoder.finish().0)),
             Err(error) if matches!(*error.0, Cause::Exhausted(_)) => self.save_exact(),
             Err(error) => Err(error.into()),
@@ -73,10 +79,25 @@ impl Machine {
         let guess_bytes = restored.arena().encoded_bytes()
             + changed_bytes / SIZE_PER_ENCODED_BYTE
             + ARENA_BYTES_GUESS_MIN;
-        let header = header::begin(Magic::Image, self.program(), guess_bytes);
-        let mut encoder = encoder(&self.heap, header);
-        self.write_image(&mut encoder, &self.whole(), None)?;
+        let header = || header::begin(Magic::Image, self.program(), guess_bytes);
+        let (encoder, _) = self.trace_image(0, || encoder(&self.heap, header()))?;
         Ok(header::seal(encoder.finish().0))
+    }
+
+    /// Writes an image of the frames from `first_frame` up, with what has been unwound if that fits.
+    pub(super) fn trace_image<'a>(
+        &'a self,
+        first_frame: usize,
+        new_encoder: impl Fn() -> Encoder<'a>,
+    ) -> Result<(Encoder<'a>, u32)> {
+        let mut roots = self.continuation(first_frame)?;
+        loop {
+            let mut encoder = new_encoder();
+            match self.write_image(&mut encoder, &roots, None) {
+                Err(_) if !roots.unwound.is_empty() => roots.unwound.clear(),
+                reached => return Ok((encoder, reached?)),
+            }
+        }
     }
 
     /// The history of the next image, unless an exact save is due.
@@ -89,18 +110,23 @@ impl Machine {
         (credit < arena.count() && !has_grown).then_some(History { traced_bytes, credit })
     }
 
-    fn whole(&self) -> Continuation<'_> {
-        Continuation { frames: &self.frames, stack_start: 0, stack: &self.stack }
+    fn continuation(&self, first_frame: usize) -> Result<Continuation<'_>> {
+        let frames = &self.frames[first_frame..];
+        let stack_start = if first_frame == 0 { 0 } else { frames[0].base - 1 };
+        let (stack, unwound) =
+            (&self.stack[stack_start as usize..], self.unwindings_handled_by(frames)?);
+        Ok(Continuation { frames, stack_start, stack, unwound })
     }
 
     /// Returns how many objects the frames reach without going through the module state.
-    pub(super) fn write_image(
+    fn write_image(
         &self,
         encoder: &mut Encoder,
         roots: &Continuation,
         history: Option<History>,
     ) -> Result<u32> {
-        encoder.output.byte(self.is_waiting.into());
+        let has_unwound = !roots.unwound.is_empty();
+        encoder.output.byte(u8::from(self.is_waiting) + 2 * u8::from(has_unwound));
         frames::write(encoder, roots.frames, roots.stack_start);
         encoder.sequence(roots.stack);
         encoder.trace()?;
@@ -109,6 +135,13 @@ impl Machine {
         encoder.sequence(&changes);
         if !changes.is_empty() {
             encoder.trace()?;
+        }
+        if has_unwound {
+            Unwound::write(&roots.unwound, encoder, roots.stack_start as usize);
+            encoder.trace()?;
+            if encoder.size_bytes() > WITH_UNWOUND_BYTES_MAX {
+                return Err(Cause::Exhausted(Resource::Memory).into());
+            }
         }
         self.heap.check_live(encoder.size_bytes() + roots.stack.len() * VALUE_BYTES)?;
         self.write_marks(encoder);

@@ -31,7 +31,7 @@ use std::sync::Arc;
 
 pub use fast::{Fused, fuse, plain_arity};
 pub use generator::Resumption;
-pub use unwind::Unwound;
+pub use unwind::{Unwinding, Unwound};
 
 use self::callback::{ANSWER_SLOTS, QUESTION_SLOTS};
 use crate::bytecode::Op;

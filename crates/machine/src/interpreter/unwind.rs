@@ -8,6 +8,7 @@ use super::price::{FRAMES_PER_FUEL, HANDLERS_PER_FUEL};
 use crate::bytecode::{Handler, Handling, Op, Origin};
 use crate::error::{Result, fault, raise, type_error};
 use crate::heap::{Exception, Object, Position, VALUE_BYTES};
+use crate::image::{Decoder, Encoder};
 use crate::machine::Machine;
 use crate::stack::{Frame, Role};
 use crate::types::Type;
@@ -22,7 +23,8 @@ const UNWINDINGS_KEPT: usize = 8;
 const OPERANDS_KEPT: usize = 1024;
 
 /// What the latest exceptions have removed from the stack, in case nobody catches them. It is only for
-/// the report: a program cannot reach it, an image omits it, and it counts against no budget.
+/// the report: a program cannot reach it, and it counts against no budget. An image has it only while a
+/// handler waits, and only if there is room.
 #[derive(Default)]
 pub struct Unwound {
     latest: Unwinding,
@@ -32,12 +34,14 @@ pub struct Unwound {
 
 #[derive(Default)]
 pub struct Unwinding {
-    exception: Option<Value>,
-    /// Innermost first, each with where its slots start in `slots`.
-    frames: Vec<(Frame, usize)>,
+    pub exception: Option<Value>,
+    /// Innermost first, each with its base on the stack, and where its slots start in `slots`.
+    frames: Vec<(Position, usize, usize)>,
     slots: Vec<Value>,
     /// The operands of the frames whose handlers have run.
     pub operands: Vec<Value>,
+    /// The exception has left other frames too, for which there was no room.
+    pub is_partial: bool,
 }
 
 impl Unwound {
@@ -65,17 +69,55 @@ impl Unwound {
             self.latest.frames.clear();
             self.latest.slots.clear();
             self.latest.operands.clear();
+            self.latest.is_partial = false;
         }
         self.latest.exception = Some(exception);
+    }
+
+    /// For an image whose stack begins at `stack_start`.
+    pub(crate) fn write(all: &[&Unwinding], encoder: &mut Encoder, stack_start: usize) {
+        encoder.output.count(all.len());
+        for unwinding in all {
+            encoder.value(unwinding.exception.unwrap_or(Value::NONE));
+            encoder.output.byte(unwinding.is_partial.into());
+            encoder.sequence(&unwinding.operands);
+            encoder.output.count(unwinding.frames.len());
+            for ((at, slots), (_, base, _)) in unwinding.frames().rev().zip(&unwinding.frames) {
+                encoder.routine(at.routine);
+                encoder.output.unsigned(at.pc.into());
+                encoder.output.count(base.saturating_sub(stack_start));
+                encoder.sequence(slots);
+            }
+        }
+    }
+
+    pub(crate) fn read(roots: &mut Decoder) -> Result<Unwound> {
+        let mut unwound = Unwound::default();
+        for _ in 0..roots.input.count()? {
+            let (exception, is_partial) = (Some(roots.value()?), roots.input.flag()?);
+            let operands = roots.sequence()?;
+            if operands.len() > OPERANDS_KEPT || unwound.earlier.len() > UNWINDINGS_KEPT {
+                return Err(fault("too much has been unwound"));
+            }
+            let mut it = Unwinding { exception, is_partial, operands, ..Unwinding::default() };
+            for _ in 0..roots.input.count()? {
+                let position = Position { routine: roots.routine()?, pc: roots.input.index()? };
+                it.frames.push((position, roots.input.size()?, it.slots.len()));
+                it.slots.extend(roots.sequence()?);
+            }
+            unwound.earlier.push(it);
+        }
+        unwound.latest = unwound.earlier.pop().unwrap_or_default();
+        Ok(unwound)
     }
 }
 
 impl Unwinding {
     /// Outermost first, each with its locals and then its operands.
-    pub fn frames(&self) -> impl Iterator<Item = (Position, &[Value])> {
-        self.frames.iter().enumerate().rev().map(|(index, (frame, start))| {
-            let end = self.frames.get(index + 1).map_or(self.slots.len(), |(_, start)| *start);
-            (frame.position(), &self.slots[*start..end])
+    pub fn frames(&self) -> impl DoubleEndedIterator<Item = (Position, &[Value])> {
+        self.frames.iter().enumerate().rev().map(|(index, (position, _, start))| {
+            let end = self.frames.get(index + 1).map_or(self.slots.len(), |(.., start)| *start);
+            (*position, &self.slots[*start..end])
         })
     }
 }
@@ -149,15 +191,73 @@ impl Machine {
     /// Raises at the top frame's instruction.
     pub(super) fn unwind(&mut self, exception: Value) -> Result<Flow> {
         self.extend_traceback(exception)?;
-        self.reraise(exception)
+        self.find_handler(exception)
     }
 
-    /// The same, where the traceback names the top frame already.
+    /// The same for an exception that is being handled, whose traceback names the top frame already.
     pub(super) fn reraise(&mut self, exception: Value) -> Result<Flow> {
+        self.note_forgotten_frames(exception)?;
+        self.find_handler(exception)
+    }
+
+    /// Notes whether an exception that is being handled has left frames that are no longer known.
+    fn note_forgotten_frames(&mut self, handled: Value) -> Result<()> {
+        if self.unwound.of(handled).is_none()
+            && self.exception_unless_moved(handled)?.is_some_and(|it| it.traceback.len() > 1)
+        {
+            self.unwound.begin(handled, true);
+            self.unwound.latest.is_partial = true;
+        }
+        Ok(())
+    }
+
+    /// What an exception has unwound, and then each exception that led to it.
+    pub(crate) fn unwindings_of(&self, mut exception: Value) -> Result<Vec<&Unwinding>> {
+        let mut chain: Vec<&Unwinding> = Vec::new();
+        while let Some(unwinding) = self.unwound.of(exception)
+            && chain.iter().all(|it| it.exception != Some(exception))
+        {
+            chain.push(unwinding);
+            let Some(payload) = self.exception_unless_moved(exception)? else { break };
+            exception = if payload.context.is_none() { payload.cause } else { payload.context };
+        }
+        Ok(chain)
+    }
+
+    /// The same for all that these frames are handling, oldest first. Those that have removed nothing of
+    /// the program's are left out, unless they lead to one that has.
+    pub(crate) fn unwindings_handled_by(&self, frames: &[Frame]) -> Result<Vec<&Unwinding>> {
+        let (program, mut found) = (self.heap.program(), Vec::new());
+        let is_programs = |at: &Position| program.module_of(at.routine).origin == Origin::Program;
+        let has_data = |it: &&Unwinding| {
+            it.is_partial
+                || it.frames.iter().any(|(at, ..)| is_programs(at))
+                || it.operands.iter().any(|operand| operand.as_object().is_some())
+        };
+        for frame in frames.iter().take_while(|_| self.unwound.latest.exception.is_some()) {
+            let code = &program.routine(frame.routine).code;
+            for handling in code.handling.iter().filter(|it| (it.start..it.end).contains(&frame.pc))
+            {
+                let slot = frame.base as usize + code.locals.len() + handling.operand as usize;
+                let chain =
+                    self.unwindings_of(self.stack.get(slot).copied().unwrap_or(Value::NONE))?;
+                if chain.iter().any(has_data) {
+                    found.extend(chain.iter().map(|it| it.exception));
+                }
+            }
+        }
+        Ok(self.unwound.all().filter(|it| found.contains(&it.exception)).collect())
+    }
+
+    fn find_handler(&mut self, exception: Value) -> Result<Flow> {
         let Some(payload) = self.heap.exception(exception)? else {
             return Err(fault("what is raised is no exception"));
         };
-        self.unwound.begin(exception, !payload.context.is_none() || !payload.cause.is_none());
+        let has_context = !payload.context.is_none() || !payload.cause.is_none();
+        // An exception that leaves a loop closes its generator, and is not the context of these two.
+        let kind = self.heap.builtin_type_of(exception)?;
+        let may_be_closing = matches!(kind, Type::GeneratorExit | Type::StopIteration);
+        self.unwound.begin(exception, has_context || may_be_closing);
         let mut exception = exception;
         while !self.catch(exception)? {
             if self.frame().role == Role::Boundary {
@@ -206,11 +306,11 @@ impl Machine {
         let frame = self.frame();
         let Unwinding { frames, slots, .. } = &mut self.unwound.latest;
         while frames.len() > UNWOUND_FRAMES_KEPT
-            && let Some((_, start)) = frames.pop_if(|(it, _)| it.base as usize <= self.stack.len())
+            && let Some((.., start)) = frames.pop_if(|(_, base, _)| *base <= self.stack.len())
         {
             slots.truncate(start);
         }
-        frames.push((frame, slots.len()));
+        frames.push((frame.position(), frame.base as usize, slots.len()));
         slots.extend(&self.stack[frame.base as usize..]);
     }
 
@@ -277,6 +377,7 @@ impl Machine {
 
     fn link_context(&mut self, exception: Value, first_frame: usize) -> Result<()> {
         let Some(context) = self.handled_exception(first_frame)? else { return Ok(()) };
+        self.note_forgotten_frames(context)?;
         if context == exception {
             return Ok(());
         }

@@ -313,9 +313,17 @@ impl Launch {
     }
 
     pub(super) fn close_servers_if_alone(&mut self, effects: &mut Effects) {
-        if self.live_agents == 0 {
-            self.cancel(Cancellation::LaunchEnded, effects);
+        if self.live_agents > 0 || self.live_servers == 0 || self.is_cancelled() {
+            return;
         }
+        match self.failures.iter().any(|report| self.has_living_child(report.agent)) {
+            true => self.cancel(Cancellation::EndedWithFailures, effects),
+            false => self.cancel(Cancellation::LaunchEnded, effects),
+        }
+    }
+
+    fn has_living_child(&self, parent: AgentId) -> bool {
+        (1..).map_while(|number| self.members.get(&parent.child(number))).any(Member::has_mailbox)
     }
 
     /// Whether the home has yet to read some of the first `sent` letters of a machine that has not

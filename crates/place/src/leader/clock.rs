@@ -13,6 +13,9 @@
 //! time of day may be wrong, before the restart or after it. So the offset is taken from the latest clock
 //! that the leader has heard of, and the time after a restart from the earliest. As long as one of those
 //! clocks is right each time, a wait may end late, but never early.
+//!
+//! A leader that has heard no other clock cannot tell an outage from a wrong clock, so it does not count the
+//! outage. It records the steady clock now and then instead, so that a restart loses little more than that.
 
 use std::time::Duration;
 
@@ -26,6 +29,12 @@ use crate::step::STEPS_LEAD_MAX_MICROS;
 const CHECK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A smaller change in the difference between the two clocks is not worth a record.
 const UNRECORDED_OFFSET_MAX_MICROS: u64 = 100_000;
+/// Except that an offset which is too small would end a wait early after a restart.
+const EARLINESS_MAX_MICROS: i64 = 2000;
+
+/// A lone leader records its clock more rarely the longer it has led, within these bounds.
+const ALONE_INTERVAL_MIN: Duration = Duration::from_millis(500);
+const ALONE_INTERVAL_MAX: Duration = Duration::from_secs(60);
 
 /// A place's steady clock, as one host keeps it.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +57,8 @@ pub struct Clock {
     last_step: Timestamp,
     /// The steady clock was estimated from the time of day, and the followers have yet to hear of it.
     is_unannounced: bool,
+    /// The steady clock when this leader began, if it has heard no other host's clock.
+    alone_since: Option<Timestamp>,
 }
 
 /// The earliest and the latest time of day, at this host and at those that it has heard from.
@@ -59,16 +70,19 @@ fn wall_clocks(Context { wall_clock, wall_clocks_heard, .. }: Context<'_>) -> [T
 impl Clock {
     pub fn new(committed: &State, heard: Option<SteadyClock>, context: Context<'_>) -> Clock {
         let [earliest_wall, latest_wall] = wall_clocks(context);
+        let is_alone = context.wall_clocks_heard.is_none();
         let by_wall = || {
             let offset = committed.wall_offset_micros.saturating_neg();
-            Timestamp(earliest_wall.0.saturating_add_signed(offset))
+            Timestamp(if is_alone { 0 } else { earliest_wall.0.saturating_add_signed(offset) })
         };
-        let reading = heard.map_or_else(by_wall, |heard| heard.at(context.now));
+        let reading =
+            heard.map_or_else(by_wall, |heard| heard.at(context.now)).max(committed.clock);
         Clock {
-            steady: SteadyClock { reading: reading.max(committed.clock), read_at: context.now },
+            steady: SteadyClock { reading, read_at: context.now },
             wall: context.wall_clock,
             latest_wall,
             last_step: Timestamp::default(),
+            alone_since: is_alone.then_some(reading),
             is_unannounced: heard.is_none() && committed.next_alarm().is_some(),
         }
     }
@@ -99,14 +113,25 @@ impl Clock {
         self.steady = SteadyClock { reading: self.steady.at(context.now), read_at: context.now };
         self.wall = context.wall_clock;
         [_, self.latest_wall] = wall_clocks(context);
+        self.alone_since.take_if(|_| context.wall_clocks_heard.is_some());
+    }
+
+    /// When the steady clock must next be recorded, if anything waits for it.
+    pub fn next_record(&self, state: &State) -> Option<Timestamp> {
+        let alarm = state.next_alarm()?;
+        let Some(since) = self.alone_since else { return Some(alarm) };
+        let interval = (state.clock.since(since) / 4).clamp(ALONE_INTERVAL_MIN, ALONE_INTERVAL_MAX);
+        Some(alarm.min(state.clock.after_seconds(interval.as_secs_f64())))
     }
 
     /// The change to record, if the two clocks are no longer as far apart as the state says.
     pub fn poll_offset(&mut self, state: &State) -> Option<Change> {
         let micros = self.latest_wall.0.wrapping_sub(self.now().0) as i64;
         let has_changed = micros.abs_diff(state.wall_offset_micros) > UNRECORDED_OFFSET_MAX_MICROS;
+        let is_too_small = micros.saturating_sub(state.wall_offset_micros) > EARLINESS_MAX_MICROS
+            && state.next_alarm().is_some();
         let is_unannounced = std::mem::take(&mut self.is_unannounced);
-        (has_changed || is_unannounced).then_some(Change::WallOffset { micros })
+        (has_changed || is_too_small || is_unannounced).then_some(Change::WallOffset { micros })
     }
 
     /// When to check the clocks again, given that the next alarm is set for `due`.

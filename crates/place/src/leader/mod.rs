@@ -51,6 +51,7 @@ use crate::ids::{Moment, PlaceId, Sequence};
 use crate::message::{Body, Message};
 use crate::record::Change;
 use crate::state::{Event, State};
+use crate::step::AgentStepped;
 
 /// One call of `advance` does at most this many things, so that a busy place cannot starve the
 /// others of its node.
@@ -76,6 +77,9 @@ pub struct Leader {
     admission: Admission,
     scheduler: Scheduler,
     locks: Locks,
+    /// The long steps whose readings of `now()` have outrun real time, and when it will have caught up. They
+    /// count as running until then.
+    early_steps: Vec<(Moment, AgentStepped)>,
     unconfirmed: Unconfirmed,
     waiting_clients: WaitingClients,
     announcer: Announcer,
@@ -127,6 +131,7 @@ impl Leader {
             admission: Admission::default(),
             scheduler: Scheduler::new(committed, seed, context.now),
             locks: Locks::default(),
+            early_steps: Vec::new(),
             unconfirmed: Unconfirmed::default(),
             waiting_clients: WaitingClients::default(),
             announcer: Announcer::default(),
@@ -251,7 +256,7 @@ impl Leader {
         self.run_inspect(committed, context);
         self.snapshots.expire(context.now);
         if self.can_work()
-            && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
+            && self.clock.next_record(self.draft.state()).is_some_and(|due| due <= self.clock.now())
         {
             self.draft.change(Change::Clock(self.clock.now()));
         }
@@ -379,9 +384,11 @@ impl Leader {
             || self.locks.has_work()
             || self.scheduler.can_start(self.draft.state())
             || self.has_answer_to_give();
-        let alarm = self.draft.state().next_alarm().map(|due| self.clock.next_deadline(due));
+        let alarm =
+            self.clock.next_record(self.draft.state()).map(|due| self.clock.next_deadline(due));
         let work = if has_work { Some(now) } else { alarm };
-        let watchers = self.watchers.iter().map(|watcher| watcher.due);
+        let early_steps = self.early_steps.iter().map(|(due, _)| *due);
+        let watchers = self.watchers.iter().map(|watcher| watcher.due).chain(early_steps);
         let watcher = watchers.chain(self.waiting_clients.next_deadline()).min();
         let start = self.draft.state().queue.oldest().map(|_| self.admission.next_try(now));
         if self.is_halted() {

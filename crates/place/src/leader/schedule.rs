@@ -257,7 +257,7 @@ impl Leader {
         Tenant::of(&resident.expect("only its own step removes a runnable machine").terms.launch)
     }
 
-    /// Stops the long steps of cancelled agents, and ends the wait for a larger host when it is over.
+    /// Stops the long steps of cancelled agents, and ends the waits for a larger host or for the time.
     pub(super) fn review_steps(&mut self, context: Context<'_>) {
         let (state, scheduler) = (self.draft.state(), &mut self.scheduler);
         for (id, running) in &scheduler.running {
@@ -267,6 +267,14 @@ impl Leader {
         }
         if context.now >= scheduler.patient_until {
             scheduler.woken.append(&mut scheduler.oversized);
+        }
+        for (due, mut stepped) in std::mem::take(&mut self.early_steps) {
+            let running = self.scheduler.running.get(&stepped.id);
+            stepped.result.take_if(|_| running.is_some_and(|it| it.stop.load(Relaxed)));
+            match stepped.result.is_none() || context.now >= due {
+                true => self.finish_long(context, stepped),
+                false => self.early_steps.push((due, stepped)),
+            }
         }
     }
 
@@ -411,6 +419,12 @@ impl Leader {
 
     fn finish_long(&mut self, context: Context<'_>, stepped: AgentStepped) {
         self.clock.observe(context);
+        if let Some((effects, _)) = &stepped.result
+            && effects.earliest_end > self.clock.now()
+        {
+            let due = context.now + effects.earliest_end.since(self.clock.now());
+            return self.early_steps.push((due, stepped));
+        }
         let id = stepped.id;
         if let Some(Running { counted_for, .. }) = self.scheduler.running.remove(&id) {
             let counts = &mut self.scheduler.running_counts;
@@ -462,6 +476,7 @@ impl Leader {
             machine,
             map_use: _,
             needs_larger_host: _,
+            earliest_end: _,
         } = effects;
         let address = Address { place: self.draft.state().id, resident: id };
         self.scheduler.seeds.remove(&id);

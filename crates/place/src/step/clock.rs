@@ -19,30 +19,41 @@ const READINGS_PER_MICROSECOND: u64 = 20;
 /// takes the place's time. Otherwise one brief forward jump of a clock could leave the agent wrong for
 /// days.
 const LEAD_MAX_MICROS: u64 = 2_000_000;
-/// Fuel advances the time by no more than this in one step, and after that only calls of `now()` do.
+/// Fuel may put an agent this far ahead of real time, and a step that gets further waits until it is not.
 /// So the next step accepts the lead, even at a host whose clock is a little behind.
-const BY_FUEL_MAX_MICROS: u64 = LEAD_MAX_MICROS / 4;
+const LEAD_BY_FUEL_MAX_MICROS: u64 = LEAD_MAX_MICROS / 4;
+/// Beyond that, two readings are at most this far apart, so that one overpriced builtin causes no long wait.
+const STRIDE_MAX_MICROS: u64 = 10_000;
 
 pub struct AgentClock {
     time_of_day: Timestamp,
     /// The agent's last reading before this step, unless that is too far ahead.
     earliest: Timestamp,
     readings: u64,
+    /// The fuel that had been spent at the last reading, as a time, and how much of that has counted.
+    spent_micros: u64,
+    by_fuel_micros: u64,
 }
 
 impl AgentClock {
     pub fn new(time_of_day: Timestamp, last_reading: Option<Timestamp>) -> AgentClock {
         let is_near = |last: &Timestamp| last.0.saturating_sub(time_of_day.0) <= LEAD_MAX_MICROS;
         let earliest = last_reading.filter(is_near).unwrap_or_default();
-        AgentClock { time_of_day, earliest, readings: 0 }
+        AgentClock { time_of_day, earliest, readings: 0, spent_micros: 0, by_fuel_micros: 0 }
+    }
+
+    /// How long the step must last, for the readings so far not to be too far ahead at its end.
+    pub fn duration_min_micros(&self) -> u64 {
+        self.by_fuel_micros.saturating_sub(LEAD_BY_FUEL_MAX_MICROS)
     }
 
     pub fn read(&mut self, fuel_spent: u64) -> Timestamp {
-        let micros = (fuel_spent / FUEL_PER_MICROSECOND).min(BY_FUEL_MAX_MICROS);
-        let by_fuel = self.time_of_day.0.saturating_add(micros);
-        if micros == BY_FUEL_MAX_MICROS {
-            self.earliest = self.earliest.max(Timestamp(by_fuel));
-        }
+        let spent_micros = fuel_spent / FUEL_PER_MICROSECOND;
+        let stride = spent_micros.saturating_sub(self.spent_micros);
+        let stride_max = LEAD_BY_FUEL_MAX_MICROS.saturating_sub(self.by_fuel_micros);
+        self.by_fuel_micros += stride.min(stride_max.max(STRIDE_MAX_MICROS));
+        self.spent_micros = spent_micros;
+        let by_fuel = self.time_of_day.0.saturating_add(self.by_fuel_micros);
         let by_calls =
             self.earliest.0.saturating_add(self.readings.div_ceil(READINGS_PER_MICROSECOND));
         self.readings += 1;

@@ -81,6 +81,8 @@ pub struct Effects {
     pub needs_larger_host: bool,
     /// When the step began, by the place's steady clock.
     pub clock: Timestamp,
+    /// It must not be recorded before this, or the agent would see its clock go back.
+    pub earliest_end: Timestamp,
 }
 
 /// What a step was told that would be wrong if the directory lacked a place. Each variant needs
@@ -203,6 +205,7 @@ impl AgentStep {
             stranded: None,
             map_use: MapUse::None,
             needs_larger_host: false,
+            earliest_end: Timestamp::default(),
             clock: self.clock,
         }
     }

@@ -335,6 +335,7 @@ impl Run<'_> {
 
     fn now(&mut self) -> Timestamp {
         let reading = self.clock.read(self.fuel - self.machine.fuel_left());
+        self.effects.earliest_end.0 = self.step.clock.0 + self.clock.duration_min_micros();
         *self.effects.resident.last_reading.insert(reading)
     }
 

@@ -154,3 +154,30 @@ def main():
     world.launch(Limits::default(), source);
     assert_eq!(numbers(&mut world), [50.0]);
 }
+
+#[test]
+fn a_long_computation_can_watch_the_clock_and_does_not_see_it_go_back() {
+    let source = "
+def main():
+    start, modulus = now(), (1 << 200_000) + 1
+    while now() < start + 5:
+        try: pow(0, -1, modulus)
+        except ValueError: pass
+    during = now()
+    sleep(0)
+    return [during, now()]
+";
+    let launched = || {
+        let mut world = World::new();
+        world.launch(Limits { fuel: 1 << 50, ..Limits::default() }, source);
+        world
+    };
+    let readings = numbers(&mut launched());
+    assert!(readings[0] >= 5.0 && readings.is_sorted(), "{readings:?}");
+
+    let mut world = launched();
+    world.pass(1.0);
+    world.ask(HOME, waypoint_place::Command::Cancel(crate::world::the_launch()));
+    world.pass(1.0);
+    assert_eq!(world.summary(A).agents, 0);
+}

@@ -107,5 +107,5 @@ def main():
         send(child, number)
 ";
     let outcome = World::run(Limits { mailbox: 3, ..Limits::default() }, source);
-    assert_eq!(failures(&outcome), ["BudgetExceeded"]);
+    assert_eq!(failures(&outcome), ["BudgetExceeded", "Cancelled"]);
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use waypoint_machine::{Budget, FrameReport, Machine, SavedState, Stop};
+use waypoint_machine::{Budget, Encoding, FrameReport, Machine, SavedState, Stop};
 use waypoint_place::{Command, InspectQuery, Limits, Outcome, Reply, Report, View};
 
 use crate::talk::lose;
@@ -369,6 +369,22 @@ def local_class():
     class Local:
         found = audit(0)
     return Local()
+def translate():
+    try: collect()
+    except KeyError: raise ValueError
+def go_home():
+    try: collect()
+    finally: travel('b')
+def guarded():
+    try: yield
+    finally: pass
+@contextlib.contextmanager
+def away():
+    try: yield
+    finally: travel('b')
+def lend():
+    ref(Ledger()).keep(audit(0))
+    raise ValueError
 def tidy():
     try: int('x')
     except ValueError: pass
@@ -389,6 +405,15 @@ fn the_whole_state_has_what_no_variable_shows() {
         "with contextlib.nullcontext(): [audit(n) for n in range(2)]",
         "try: collect()\n    except KeyError: raise ValueError",
         "try: collect()\n    finally: tidy()",
+        "try: collect()\n    finally: travel('b')",
+        "try: collect()\n    finally: sleep(1); tidy(); travel('b'); sleep(1)",
+        "try: collect()\n    except KeyError: travel('b'); raise",
+        "try: collect()\n    except KeyError as error: travel('b'); raise ValueError from error",
+        "try: translate()\n    finally: travel('b')",
+        "with away(): collect()",
+        "agent(go_home)",
+        "for _ in guarded(): collect()",
+        "ledger = spawn(lend); sleep(3)",
         "kept = keeper(); audit(1)",
         "kept = walker(); next(kept); audit(1)",
         "kept = [audit(0)].append; audit(1)",
@@ -573,4 +598,46 @@ def main(order):
     let held = frames[0].variables.iter().filter(|(name, _)| name.starts_with("(count in"));
     let others = variable(&frames, "(other values)").split(", ").count();
     assert_eq!((held.count(), others), (20_000, 30_000));
+}
+
+#[test]
+fn a_server_is_reported_if_its_maker_has_failed() {
+    for (in_child, in_main, expected) in [
+        ("ref(['kept']); 1 / 0", "pass", &["ZeroDivisionError", "Cancelled"][..]),
+        ("1 / 0", "ref([])", &["ZeroDivisionError"]),
+        ("ref([])", "pass", &[]),
+    ] {
+        let source = format!(
+            "def child():\n    {in_child}\ndef main(order):\n    {in_main}\n    spawn(child)\n"
+        );
+        let outcome = launched(Limits::default(), &source).finish();
+        assert!(outcome.result.is_ok());
+        assert_eq!(failures(&outcome), expected);
+        for report in outcome.failures.iter().skip(1) {
+            assert_eq!(variable(&report.failure.frames, "target"), "['kept']");
+        }
+    }
+}
+
+#[test]
+fn unwound_frames_that_do_not_fit_refuse_no_hop_and_are_known_to_be_missing() {
+    for (bytes, expected) in [(1 << 20, Encoding::Frames), (20 << 20, Encoding::SomeFrames)] {
+        for (call, agent) in [("errand()", None), ("agent(errand)", Some(0))] {
+            let source = format!(
+                "
+def load():
+    cargo = bytes({bytes})
+    1 / 0
+def errand():
+    try: load()
+    finally: travel('b')
+def main(order):
+    {call}
+"
+            );
+            let mut world = launched(Limits::default(), &source);
+            assert_eq!(failures(&world.finish()), ["ZeroDivisionError"]);
+            assert_eq!(saved_state(&mut world, agent).unwrap().encoding, expected);
+        }
+    }
 }

@@ -73,10 +73,11 @@ struct Surroundings {
 
 impl Surroundings {
     fn context(&self, at: PlaceId) -> Context<'_> {
+        let wall_clock = Timestamp((self.now + self.skews[at.0 as usize]).0);
         Context {
             now: self.now,
-            wall_clock: Timestamp((self.now + self.skews[at.0 as usize]).0),
-            wall_clocks_heard: None,
+            wall_clock,
+            wall_clocks_heard: Some([wall_clock; 2]),
             directory: self
                 .old_directory
                 .as_ref()

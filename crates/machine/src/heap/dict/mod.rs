@@ -18,6 +18,7 @@ mod slots;
 use std::sync::OnceLock;
 
 use hashbrown::HashTable;
+use smallvec::SmallVec;
 
 pub use self::slots::DUMMY;
 use super::key::{hash_str, is_simple};
@@ -54,15 +55,10 @@ struct Extra {
 }
 
 #[derive(Clone, Copy, Debug)]
+#[repr(C, packed(4))]
 struct Indexed {
-    hash: u32,
+    hash: u64,
     position: u32,
-}
-
-/// The table looks at both ends of a 64-bit hash.
-#[inline]
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
 
 impl Dict {
@@ -226,7 +222,7 @@ impl Dict {
         self.holes as usize > self.len().max(SCAN_ENTRIES_MAX / 2)
     }
 
-    fn push(&mut self, key: Value, value: Value, hash: Option<u32>, snapshot: Option<Value>) {
+    fn push(&mut self, key: Value, value: Value, hash: Option<u64>, snapshot: Option<Value>) {
         if self.is_due_for_compaction() {
             *self = self.select(self.positions());
         }
@@ -240,15 +236,15 @@ impl Dict {
         let position = self.entries.len() as u32;
         if let (Some(index), Some(hash)) = (self.index_mut(), hash) {
             let indexed = Indexed { hash, position };
-            index.insert_unique(widen(hash), indexed, |each| widen(each.hash));
+            index.insert_unique(hash, indexed, |each| each.hash);
         }
         self.has_complex_keys |= !is_simple(key);
         self.entries.push((key, value));
     }
 
-    fn remove_at(&mut self, position: usize, hash: Option<u32>) -> Value {
+    fn remove_at(&mut self, position: usize, hash: Option<u64>) -> Value {
         if let (Some(index), Some(hash)) = (self.index_mut(), hash) {
-            let found = index.find_entry(widen(hash), |each| each.position as usize == position);
+            let found = index.find_entry(hash, |each| each.position as usize == position);
             found.map(|entry| entry.remove()).ok();
         }
         let is_first = position == self.start();
@@ -310,7 +306,7 @@ impl Heap {
         let index = dict.index().or_else(|| self.build_index(dict).ok())?;
         let is_key =
             |each: &Indexed| dict.entries.get(each.position as usize).is_some_and(|it| it.0 == key);
-        index.find(widen(hash), is_key).map(|found| found.position as usize)
+        index.find(hash, is_key).map(|found| found.position as usize)
     }
 
     fn find_equal(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
@@ -340,7 +336,7 @@ impl Heap {
             return Ok(dict.positions().filter(has_hash).collect());
         }
         let index = dict.index().map_or_else(|| self.build_index(dict), Ok)?;
-        let indexed = index.iter_hash(widen(self.hash_key(Value::int(hash))?));
+        let indexed = index.iter_hash(self.hash_key(Value::int(hash))?);
         Ok(indexed.map(|it| it.position as usize).filter(has_hash).collect())
     }
 
@@ -548,8 +544,7 @@ impl Heap {
             dict.extra_mut().snapshots.swap(front, position);
         }
         if let (Some(index), Some(hash)) = (dict.index_mut(), hash)
-            && let Some(indexed) =
-                index.find_mut(widen(hash), |it| it.position as usize == position)
+            && let Some(indexed) = index.find_mut(hash, |it| it.position as usize == position)
         {
             indexed.position = front as u32;
         }
@@ -577,7 +572,7 @@ impl Heap {
     fn probe(
         &self,
         dict: &Dict,
-        hash: impl Fn() -> Result<u32>,
+        hash: impl Fn() -> Result<u64>,
         matches: impl Fn(Value) -> Result<bool>,
     ) -> Result<Option<usize>> {
         if dict.entries.len() <= SCAN_ENTRIES_MAX {
@@ -597,24 +592,24 @@ impl Heap {
             Some(index) => index,
             None => self.build_index(dict)?,
         };
-        // Keys that have changed may be equal. The first wins, whatever the order in the index.
-        let mut first = None;
-        for candidate in index.iter_hash(widen(hash)) {
-            let position = candidate.position as usize;
-            if candidate.hash == hash
-                && first.is_none_or(|first| position < first)
-                && let Some((stored, _)) = dict.entries.get(position)
+        // Keys that have changed may be equal, and comparing costs fuel. So the order in the index must not show.
+        let candidates = index.iter_hash(hash).filter(|it| it.hash == hash);
+        let mut positions = SmallVec::<[usize; 2]>::new();
+        candidates.for_each(|it| positions.push(it.position as usize));
+        positions.sort_unstable();
+        for position in positions {
+            if let Some((stored, _)) = dict.entries.get(position)
                 && !stored.is_unbound()
                 && matches(*stored)?
             {
-                first = Some(position);
+                return Ok(Some(position));
             }
         }
-        Ok(first)
+        Ok(None)
     }
 
     /// A key's snapshot may be far larger than the key is now.
-    fn paid_hash_at(&self, dict: &Dict, position: usize) -> Result<u32> {
+    fn paid_hash_at(&self, dict: &Dict, position: usize) -> Result<u64> {
         self.charge_for_stored_keys(dict, [position], true)?;
         self.hash_at(dict, position)
     }
@@ -637,7 +632,7 @@ impl Heap {
         for position in dict.positions() {
             let indexed =
                 Indexed { hash: self.hash_at(dict, position)?, position: position as u32 };
-            index.insert_unique(widen(indexed.hash), indexed, |each| widen(each.hash));
+            index.insert_unique(indexed.hash, indexed, |each| each.hash);
         }
         Ok(dict.extra.get_or_init(Box::default).index.get_or_init(|| index))
     }

@@ -7,7 +7,7 @@
 //! A set becomes slotted if its first member has a hash that is CPython's. It goes back to insertion order
 //! when it gets any other member, such as a string, whose place in CPython changes from run to run.
 
-use super::{Dict, Indexed, widen};
+use super::{Dict, Indexed};
 use crate::error::{Cause, Result};
 use crate::heap::hash::{hash_of_int, hash_of_tuple};
 use crate::heap::key::is_simple;
@@ -117,7 +117,7 @@ impl Dict {
         })
     }
 
-    fn fill_slot(&mut self, slot: usize, key: Value, hash: Option<u32>, snapshot: Option<Value>) {
+    fn fill_slot(&mut self, slot: usize, key: Value, hash: Option<u64>, snapshot: Option<Value>) {
         let was_dummy = std::mem::replace(&mut self.entries[slot], (key, Value::NONE)) == DUMMY;
         self.holes -= 1;
         self.has_complex_keys |= !is_simple(key);
@@ -131,7 +131,7 @@ impl Dict {
         }
         if let (Some(index), Some(hash)) = (extra.index.get_mut(), hash) {
             let indexed = Indexed { hash, position: slot as u32 };
-            index.insert_unique(widen(hash), indexed, |each| widen(each.hash));
+            index.insert_unique(hash, indexed, |each| each.hash);
         }
     }
 }

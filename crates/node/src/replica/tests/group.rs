@@ -233,7 +233,7 @@ impl Group {
             incarnation: nodes[me.0 as usize].1.incarnation.unwrap_or_default(),
             now: self.now,
             wall_clock: Default::default(),
-            wall_clocks_heard: None,
+            wall_clocks_heard: Some(Default::default()),
             settings: self.settings.clone(),
             topology: Arc::new(Topology::new(Arc::new(map.clone()), BTreeSet::new())),
             map_freshness: Default::default(),

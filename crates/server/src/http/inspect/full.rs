@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use waypoint_api::{Code, Problem, State, owner_of_batch};
-use waypoint_machine::{Module, Program, ProgramHash, SavedState};
+use waypoint_machine::{Encoding, Module, Program, ProgramHash, SavedState};
 use waypoint_node::{Request, Response};
 use waypoint_place::{Command, InspectQuery, LaunchKey, PlaceId, Reply, View, unmetered_time};
 
@@ -64,6 +64,7 @@ impl<'a> Reader<'a> {
             return Ok(());
         };
         let program = self.program(program).await?;
+        let is_whole = saved.encoding != Encoding::SomeFrames;
         let (batch, id) = (self.launch.batch.clone(), self.launch.id.clone());
         let rendered = on_a_thread(move || {
             let _turn = turn;
@@ -95,7 +96,7 @@ impl<'a> Reader<'a> {
         let variables = frames.iter().flat_map(|frame| &frame.variables);
         self.text_bytes += variables.map(|(name, text)| name.len() + text.len()).sum::<usize>();
         state.frames = frames.into_iter().map(outcomes::frame).collect();
-        state.complete = Some(true);
+        state.complete = Some(is_whole);
         Ok(())
     }
 
