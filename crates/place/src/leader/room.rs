@@ -20,6 +20,9 @@
 //! A launch is *at fault* if it accounts for much of a large holder that has no room in memory. Once the place
 //! has been short for some seconds, such a launch is stopped, with a report. A lack of disk stops no launch,
 //! because another program may be the cause.
+//!
+//! Innocent launches may each need a little more before any of them can end and free what it holds. So one
+//! of them at a time is *favoured*: its holder may take half of the room that it would otherwise leave.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -104,6 +107,8 @@ pub struct Shortage {
     survey: Option<(Moment, BTreeMap<LaunchKey, u64>)>,
     /// The residents whose next step is to stop their launch.
     at_fault: BTreeMap<ResidentId, Cancellation>,
+    /// It stays favoured until it has no residents here.
+    favoured: Option<LaunchKey>,
     next_check: Moment,
     /// When the current run of refusals for lack of memory began, and when it last had one.
     span: Option<(Moment, Moment)>,
@@ -194,12 +199,34 @@ impl Leader {
     }
 
     fn check_growth(&self, context: Context<'_>, growth: &Growth) -> Result<(), Lack> {
+        self.check_holder(context, self.held_by(&growth.holder), growth)
+    }
+
+    /// The same for a step of this launch.
+    fn check_step(
+        &self,
+        context: Context<'_>,
+        launch: &LaunchKey,
+        growth: &Growth,
+    ) -> Result<(), Lack> {
+        let is_favoured = self.shortage.favoured.as_ref() == Some(launch)
+            && matches!(growth.holder, Holder::Owner(_));
+        let held_bytes = self.held_by(&growth.holder);
+        self.check_holder(context, if is_favoured { held_bytes / 2 } else { held_bytes }, growth)
+    }
+
+    fn check_holder(
+        &self,
+        context: Context<'_>,
+        held_bytes: u64,
+        growth: &Growth,
+    ) -> Result<(), Lack> {
         let priority = match growth.bytes {
             0 => return Ok(()),
             1..=SMALL_BYTES_MAX => Priority::Small,
             _ => Priority::Large,
         };
-        check(self.draft.state(), context, priority, self.held_by(&growth.holder), growth.bytes)
+        check(self.draft.state(), context, priority, held_bytes, growth.bytes)
     }
 
     /// The first table that has no room for these writes.
@@ -246,7 +273,7 @@ impl Leader {
             && (has_ended || matches!(after.wait, Wait::Hop { traveller: None, .. }));
         let bytes = net_bytes(new_bytes.saturating_sub(old_bytes), is_leaving);
         let growth = Growth { holder: Holder::Owner(after.terms.launch.owner().into()), bytes };
-        let lacking = match self.check_growth(context, &growth) {
+        let lacking = match self.check_step(context, &after.terms.launch, &growth) {
             Ok(()) => self.lack_for_writes(context, &effects.writes).map(|(_, growth)| growth),
             Err(_) => Some(growth),
         };
@@ -330,22 +357,28 @@ impl Leader {
     ) -> bool {
         let earlier = released.get(&growth.holder).copied();
         let together = Growth { bytes: earlier.unwrap_or(0) + growth.bytes, ..growth.clone() };
-        let Err(lack) = self.check_growth(context, &together) else {
+        let state = self.draft.state();
+        let Some(launch) = state.residents.get(id).map(|it| &it.terms.launch) else { return false };
+        let Err(lack) = self.check_step(context, launch, &together) else {
             released.insert(together.holder, together.bytes);
             return true;
         };
         if lack != Lack::Memory || earlier.is_some() || !self.shortage.has_lasted(context.now) {
             return false;
         }
-        let state = self.draft.state();
-        let Some(launch) = state.residents.get(id).map(|it| &it.terms.launch) else { return false };
         let survey = &mut self.shortage.survey;
         survey.take_if(|(made_at, _)| context.now.since(*made_at) >= GRACE);
         let (_, sizes) = survey.get_or_insert_with(|| (context.now, agent_bytes_by_launch(state)));
         let agent_bytes = sizes.get(launch).copied().unwrap_or(0);
+        self.shortage.favoured.take_if(|favoured| !sizes.contains_key(favoured));
         let is_at_fault = self.is_at_fault(context, launch, agent_bytes, &growth);
         if is_at_fault {
             self.shortage.at_fault.insert(id, Cancellation::OutOfRoom);
+        } else if self.shortage.favoured.is_none()
+            && matches!(growth.holder, Holder::Owner(_))
+            && self.check_holder(context, self.held_by(&growth.holder) / 2, &growth).is_ok()
+        {
+            self.shortage.favoured = Some(launch.clone());
         }
         is_at_fault
     }

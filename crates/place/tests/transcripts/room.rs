@@ -229,3 +229,24 @@ fn many_agents_that_read_one_row_get_it_a_few_at_a_time() {
         "sleep(1) or shared.get('k')",
     );
 }
+
+#[test]
+fn launches_that_each_need_a_little_more_do_not_wait_for_each_other_for_ever() {
+    let source = "
+def main():
+    cargo = []
+    for _ in range(2):
+        sleep(1)
+        cargo.append(bytes(400_000))
+    sleep(1)
+";
+    let mut world = World::new();
+    world.room = little_memory;
+    for id in 0..50 {
+        assert_eq!(launch_as(&mut world, "batch", id, source), Reply::Done);
+    }
+    world.pass(120.0);
+    assert_eq!(world.summary(A).agents, 0);
+    assert_eq!(world.state(A).usage().total_bytes >> 18, 0, "some have failed, and left states");
+    assert!(world.peak_bytes < WHOLE_BYTES, "a place reached {}", world.peak_bytes);
+}
