@@ -5,12 +5,13 @@
 //! step, a command or a letter that would write to a locked row waits, and all other work goes on.
 //!
 //! A step that holds a lock gives way only to older locks, so the oldest always commits. When a lock is
-//! released, whatever waited has its turn before another lock is taken. A tenant holds one lock at a
+//! released, whatever waited has its turn before another lock is taken. No lock is taken on a row
+//! that a short write waits for, or two tenants could hold it in turn for ever. A tenant holds one lock at a
 //! time, since its steps are likely to conflict with each other.
 //!
 //! Locks only ensure progress. Every long step is still checked before it commits.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use waypoint_machine::TableOperation;
 
@@ -18,7 +19,7 @@ use super::Input;
 use super::fair::Tenant;
 use crate::command::Command;
 use crate::footprint::Footprint;
-use crate::ids::ResidentId;
+use crate::ids::{Name, ResidentId};
 use crate::letter::Letter;
 use crate::message::{Body, Cargo, Message};
 use crate::tables::Write;
@@ -43,6 +44,8 @@ pub struct Locks {
     waiting_inline: Vec<ResidentId>,
     waiting_inputs: Vec<Input>,
     waiting_input_bytes: usize,
+    /// For each of those inline steps and inputs, the table and the key that stopped it.
+    awaited_rows: BTreeSet<(Name, Name)>,
     /// What has waited, and is to be tried again.
     released_inline: VecDeque<ResidentId>,
     released_inputs: VecDeque<Input>,
@@ -63,7 +66,10 @@ impl Locks {
     }
 
     fn next_wanted(&self) -> Option<usize> {
-        self.wanted.iter().position(|lock| self.held.iter().all(|it| it.tenant != lock.tenant))
+        self.wanted.iter().position(|lock| {
+            self.held.iter().all(|it| it.tenant != lock.tenant)
+                && !self.awaited_rows.iter().any(|(table, key)| lock.rows.has(table, key))
+        })
     }
 
     pub fn want(&mut self, lock: Lock) {
@@ -91,6 +97,7 @@ impl Locks {
         self.released_inline.extend(self.waiting_inline.drain(..));
         self.released_inputs.extend(self.waiting_inputs.drain(..));
         self.waiting_input_bytes = 0;
+        self.awaited_rows.clear();
     }
 
     /// Whether this resident must wait before it makes these writes.
@@ -101,6 +108,17 @@ impl Locks {
 
     pub fn hold_back_long(&mut self, lock: Lock) {
         self.waiting_long.push(lock);
+    }
+
+    fn is_locked(&self, table: &str, key: &str) -> bool {
+        self.held.iter().any(|lock| lock.rows.has(table, key))
+    }
+
+    /// The same as [`Locks::forbid`] for an inline step, which is then held back.
+    pub fn forbid_inline(&mut self, writes: &[Write]) -> bool {
+        let locked = writes.iter().find(|it| self.is_locked(&it.table, &it.key));
+        self.awaited_rows.extend(locked.map(|it| (it.table.clone(), it.key.clone())));
+        locked.is_some()
     }
 
     pub fn hold_back_inline(&mut self, id: ResidentId) {
@@ -116,12 +134,11 @@ impl Locks {
             | TableOperation::Delete { key } => Some(key),
             _ => None,
         });
-        if self.held.is_empty()
-            || self.waiting_input_bytes > WAITING_INPUT_BYTES_MAX
-            || !keys.any(|key| self.held.iter().any(|lock| lock.rows.has(table, key)))
-        {
+        if self.held.is_empty() || self.waiting_input_bytes > WAITING_INPUT_BYTES_MAX {
             return Some(input);
         }
+        let Some(key) = keys.find(|key| self.is_locked(table, key)) else { return Some(input) };
+        self.awaited_rows.insert((table.into(), key.as_str().into()));
         self.waiting_input_bytes += input.size_bytes();
         self.waiting_inputs.push(input);
         None

@@ -359,7 +359,7 @@ impl Leader {
         if self.waits_for_larger_host(context, &effects) {
             return Err(Deferred::Oversized);
         }
-        if self.locks.forbid(id, &effects.writes) {
+        if self.locks.forbid_inline(&effects.writes) {
             return Err(Deferred::Locked);
         }
         if !effects.posts.is_empty()

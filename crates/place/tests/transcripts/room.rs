@@ -250,3 +250,20 @@ def main():
     assert_eq!(world.state(A).usage().total_bytes >> 18, 0, "some have failed, and left states");
     assert!(world.peak_bytes < WHOLE_BYTES, "a place reached {}", world.peak_bytes);
 }
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "its whole state is lost"]
+fn an_agent_that_is_stopped_while_its_home_has_no_memory_keeps_its_state() {
+    let source = "def main():\n    travel('b')\n    cargo = bytes(1_000_000)\n    sleep(1000)\n";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(1.0);
+    world.room =
+        |at, size_bytes| little_memory(at, size_bytes + WHOLE_BYTES * u64::from(at == HOME));
+    world.ask(HOME, Command::Cancel(crate::world::the_launch()));
+    world.pass(10.0);
+    world.room = little_memory;
+    let outcome = world.finish();
+    assert!(outcome.result.as_ref().unwrap_err().failure.help.is_none(), "its whole state is lost");
+}

@@ -110,3 +110,23 @@ fn a_cancel_ends_a_step_that_has_fuel_for_ever() {
         assert_eq!(world.row(A, "key"), None);
     }
 }
+
+#[test]
+fn two_owners_that_lock_a_row_in_turn_do_not_keep_a_writer_from_it() {
+    let mut world = World::new();
+    world.parks_steps = true;
+    let body = "for _ in range(200_000): pass\n    stock.get('hot')";
+    world.launch(Limits::default(), &format!("def main():\n    {body}\n"));
+    world.pass(1.0);
+    launch_for_ann(&mut world, body);
+    add_one(&mut world, "hot");
+    finish_oldest_step(&mut world);
+
+    let write = add_one(&mut world, "hot");
+    finish_oldest_step(&mut world);
+    assert!(world.reply(write).is_none());
+    finish_oldest_step(&mut world);
+    assert!(world.reply(write).is_some(), "a later lock has overtaken it");
+    finish_oldest_step(&mut world);
+    assert!(world.parked.is_empty());
+}
