@@ -366,8 +366,15 @@ fn the_map_can_be_edited_again_after_two_nodes_of_three_are_destroyed() {
     cluster.run(&["status", "--wait-healthy"], "").succeeds();
     cluster.kill_nodes([0, 1]);
     let remove = |node| Running::start(&mut cluster.command(&["node", "remove", node, "--force"]));
-    for removing in ["n0", "n1"].map(remove) {
-        removing.finish().fails(1, "cannot be rebuilt: depot-0");
+    let mut removals = ["n0", "n1"].map(remove).map(Running::finish);
+    removals.sort_by_key(|removal| removal.status);
+    // One may end before the other has reached the map. The place is not lost yet then, but it is named.
+    let [first, last] = removals;
+    last.fails(1, "cannot be rebuilt: depot-0");
+    if first.status == Some(0) {
+        assert!(first.stderr.contains("loses the tables and agents of depot-0"), "{first:?}");
+    } else {
+        first.fails(1, "cannot be rebuilt: depot-0");
     }
     cluster.run(&["token", "create", "ann"], "").succeeds();
 }
