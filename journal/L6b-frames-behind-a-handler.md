@@ -8,7 +8,7 @@ reference in its report, if `main` succeeded.
 Servers were reported only if the launch as a whole had failed.
 
 **Fix.** While an exception is being handled, an image has what it has unwound, unless it would then pass 8 MiB or the budget. Those values are always
-copied and never moved, so the program cannot tell. If frames have been dropped after all, the state is not called complete. Closing a
+copied and never moved, so the program cannot tell. If frames have been dropped after all, the state is not called complete, and nor is a `PlaceLost` report that has only the launch's arguments. Closing a
 generator forgets no exception. Servers are reported if the maker of one has failed. The failure of
 another child reports none, as before.
 

@@ -111,6 +111,9 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
     for outcome in &named {
         assert_eq!(outcome["error"]["type"], "PlaceLost", "{outcome}");
     }
+    // The arguments are not all that such an agent held.
+    let inspected = cluster.run(&["inspect", "near", "a0", "--full", "--json"], "").succeeds();
+    assert_eq!(inspected.lines()[0]["outcome"]["state"]["complete"], false);
 
     let repeat = |batch, place| {
         cluster.run(&["launch", "job.py", "--batch", batch], &launches(COUNT, place))

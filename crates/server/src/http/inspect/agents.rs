@@ -204,18 +204,18 @@ impl Search {
         let mains = inspection.failures.iter().take_while(|report| report.agent == MAIN).count();
         let (main, children) = inspection.failures.split_at_mut(mains);
         let (main, children) = match &mut inspection.outcome {
-            Some(outcome) => (outcome.state.as_mut(), &mut outcome.failures[..]),
-            None => (main.first_mut().map(|report| &mut report.state), children),
+            Some(it) => (it.state.as_mut().zip(it.error.as_ref()), &mut it.failures[..]),
+            None => (main.first_mut().map(|it| (&mut it.state, &it.error)), children),
         };
         let is_wanted = |id: &str| self.only.is_none() || tag(id).ok() == self.only;
         let home = self.home;
         let mut reader = full::Reader::new(&self.call, &self.launch, home);
-        if let Some(state) = main.filter(|_| is_wanted(MAIN)) {
-            reader.fill(state, None).await?;
+        if let Some((state, error)) = main.filter(|_| is_wanted(MAIN)) {
+            reader.fill(state, &error.kind, None).await?;
         }
         for (position, child) in (0..).zip(children) {
             if is_wanted(&child.agent) {
-                reader.fill(&mut child.state, Some(position)).await?;
+                reader.fill(&mut child.state, &child.error.kind, Some(position)).await?;
             }
         }
         Ok(())

@@ -46,7 +46,12 @@ impl<'a> Reader<'a> {
 
     /// Replaces the short frames of `main`, or of the child at this position among the launch's reports.
     /// If it cannot, it leaves them and sets `complete` to false.
-    pub async fn fill(&mut self, state: &mut State, child: Option<u64>) -> Result<(), Problem> {
+    pub async fn fill(
+        &mut self,
+        state: &mut State,
+        error: &str,
+        child: Option<u64>,
+    ) -> Result<(), Problem> {
         state.complete = Some(false);
         if self.text_bytes > ANSWER_BYTES_MAX {
             return Ok(());
@@ -59,7 +64,9 @@ impl<'a> Reader<'a> {
             if saved.bytes.len() as u64 <= room_bytes {
                 self.text_bytes += saved.bytes.len();
                 state.frames = vec![outcomes::frame(saved.text_frame())];
-                state.complete = Some(true);
+                // An agent that was lost may have done any amount of work since it had only its arguments.
+                state.complete =
+                    Some(saved.encoding != Encoding::Arguments || error != "PlaceLost");
             }
             return Ok(());
         };
