@@ -1,0 +1,45 @@
+# Checking the promises
+
+After the round of fixes, somebody who wrote none of the code held Waypoint against a list of the promises that the brief and the documents made before that round.
+The check is kept outside this repository.
+
+## How the check works
+
+Each run starts up to 52 node processes in a network namespace of its own, loads them, and breaks them for up to 75 s. The load has agents that take numbered tickets, launches that are
+repeated, raced and cancelled, HTTP transactions, tables and tokens. The faults are kills, pauses, cut links, hung, empty and old disks, wrong clocks, and changes of nodes and places.
+Every request is recorded with its answer. At the end all nodes are killed and restarted, and everything is read back. A judge then holds that history against 38 promises. The list has 57 more,
+which are left to the project's tests and were not checked here. As a control, one history was falsified in 41 ways, and the judge caught them all.
+
+The check was extended for the new mechanisms. It now has pauses of 5 to 15 s beside dead and restarting nodes; restarts, moves and bad disks during an exclusion; disks from an earlier exclusion;
+deaths soon after a return; `declare-lost` with two or three replicas away; and launchers that are suspended or killed. It no longer excuses a missing launch or a failed `results` after a single loss.
+It does not fill disks, drop unsynced writes, exhaust a node's memory or use the Python client.
+
+## Totals
+
+| commit | what ran | runs | faults and changes | HTTP requests | commands | launches | hops |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 1468e66 | The whole check, as it was saved | 27 | 1,032 | 73,119 | 7,722 | 60,880 | 1,152,284 |
+| 1468e66 | The extension | 23 | 587 | 79,427 | 6,507 | 19,295 | 328,499 |
+| 9776e10 | The extension, and 15 of the 27 saved profiles | 24 | 942 | 86,899 | 7,917 | 40,216 | 734,255 |
+| 16614a1 | Losses, leases, moves and the first node | 7 | 252 | 22,775 | 2,005 | 5,829 | 92,359 |
+| 3dd989e | The first node | 2 | 20 | 3,859 | 340 | 1,172 | 20,483 |
+| | In all | 83 | 2,833 | 266,079 | 24,491 | 127,392 | 2,327,880 |
+
+The runs had 12 cores of a shared machine with 32, whose load average was between 50 and 270.
+
+## Broken promises
+
+1. **A cluster's first machine, restored whole from before the cluster grew, confirms writes that are then lost.** All four runs showed it. At 1468e66 even commands that knew of three nodes believed it.
+   [R4b](R4b-whole-first-machine-restored.md) fixed that part. At 3dd989e, HTTP clients that send no `Waypoint-Nodes` header still lost confirmed writes, read old rows, and could use a revoked token. **That is open.**
+2. **A death during or just after an exclusion stops places that have two sound replicas,** until the dead node returns. One node was paused for 3.5 s and another died as it woke, or one died 1 s after a cut was mended.
+   The binary from before the round passes both, so K2's fix caused this. **It is open,** as [K2c](K2c-a-death-during-an-exclusion.md). A death 2 s after a peer's restart also stalled once. The old binary stalls in that way too, which we saw with a gap of 0.5 s.
+3. **A death as a neighbour's pause of 7 s began stopped their places,** in both runs on an almost idle cluster, and in neither of two under load. R14's fix caused it, and [R14b](R14b-a-pause-is-no-restore.md) fixed it. The profile that had failed passed at 9776e10.
+
+The stalls were not the machine's load: other places served meanwhile or the cluster was almost idle, and each stall ended as soon as the dead node was started. No other run lost data or gave a wrong answer.
+
+## Faults of the check
+
+- In two runs the judge objected to gaps in the output of a `PlaceLost` outcome. Those lines were lost with the place, the outcome said so, and the promise is only of order and no repeats.
+  The judge now requires exactly that of such outcomes, and is unchanged for all others.
+- The stricter rule for a single loss objected when `waypoint run` exited 1 for its own lost launch, which is right.
+- The judge crashed on a write that the restored first node had answered with another write's answers. It now counts that as a violation.
