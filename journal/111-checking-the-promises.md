@@ -23,7 +23,8 @@ It does not fill disks, drop unsynced writes, exhaust a node's memory or use the
 | 9776e10 | The extension, and 15 of the 27 saved profiles | 24 | 942 | 86,899 | 7,917 | 40,216 | 734,255 |
 | 16614a1 | Losses, leases, moves and the first node | 7 | 252 | 22,775 | 2,005 | 5,829 | 92,359 |
 | 3dd989e | The first node | 2 | 20 | 3,859 | 340 | 1,172 | 20,483 |
-| | In all | 83 | 2,833 | 266,079 | 24,491 | 127,392 | 2,327,880 |
+| | In all, before the last fixes | 83 | 2,833 | 266,079 | 24,491 | 127,392 | 2,327,880 |
+| 7a20df7 | Every profile, after the last fixes, by a second person | 36 | 1,691 | 133,985 | 13,875 | 104,645 | |
 
 The runs had 12 cores of a shared machine with 32, whose load average was between 50 and 270.
 
@@ -37,9 +38,21 @@ The runs had 12 cores of a shared machine with 32, whose load average was betwee
 
 The stalls were not the machine's load: other places served meanwhile or the cluster was almost idle, and each stall ended as soon as the dead node was started. No other run lost data or gave a wrong answer.
 
+At 7a20df7, 33 of the 36 runs passed. One showed R4b, and two showed K2c. In seven more runs, 28 deaths that came 3 to 5 s after a return were all tolerated.
+
 ## Faults of the check
 
 - In two runs the judge objected to gaps in the output of a `PlaceLost` outcome. Those lines were lost with the place, the outcome said so, and the promise is only of order and no repeats.
-  The judge now requires exactly that of such outcomes, and is unchanged for all others.
+  The judge now requires exactly that of such outcomes, and is unchanged for all others. So it also allows gaps in such an outcome that lost no output.
 - The stricter rule for a single loss objected when `waypoint run` exited 1 for its own lost launch, which is right.
-- The judge crashed on a write that the restored first node had answered with another write's answers. It now counts that as a violation.
+- The judge crashed on a write that the restored first node had answered with another write's answers. It no longer crashes, but may skip such a write.
+
+## What the fixes cost the night
+
+8d0f41d and 7a20df7 ran alternately, three times each, on one machine of 32 cores: `waypoint night --agents 100000 --places 600 --nodes 16 --state mix --crash-every 30 --seed 1`.
+No run had a violation. The runs differ more among themselves than the two commits do.
+
+| | hops a second, in thousands | CPU time, in seconds |
+|---|---|---|
+| 8d0f41d | 79, 97, 83 | 1,015, 891, 1,018 |
+| 7a20df7 | 91, 89, 69 | 957, 952, 1,278 |

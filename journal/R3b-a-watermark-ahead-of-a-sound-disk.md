@@ -8,6 +8,7 @@ After a power cut that window was as long as the kernel kept the file unwritten.
 **The fix.** A write that lowers the watermark is noted and synced before it goes to the log, and the first watermark of each run is synced too. A node that cannot write the cluster's directory keeps its
 watermark beside its data directory, and takes from one that it cannot update only that it has run.
 
-**The tests.** Those of `crates/server/src/watermark.rs`.
+**The tests.** Those of `crates/server/src/watermark.rs`. The simulator's disks lacked this fix at first, and seed 6001156 (`--replacements --member-changes --frenzy`) then showed the bug:
+a power cut kept an unsynced drop, the sound disk counted as bad, and a new place halted. They now lower their watermarks as a real host does.
 
 **The cost.** One more sync at each start, and whenever a replica is dropped or its log ends lower than it did.

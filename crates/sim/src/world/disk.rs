@@ -80,6 +80,10 @@ impl Disk {
     pub(super) fn lose_power(&mut self, random: &mut Random, log: &mut Log) -> Checked {
         (self.is_syncing, self.hung_sync) = (false, None);
         let kept = if random.percent(50) { 0 } else { random.below(self.unsynced.len() + 1) };
+        // A real host lowers its watermark, and syncs it, before a write that shortens or drops a log.
+        for write in self.unsynced.range(..kept).flat_map(|(_, writes)| writes) {
+            self.watermark.iter_mut().for_each(|watermark| _ = watermark.lower(write));
+        }
         self.keep(kept, log)?;
         log.count("disk: unsynced batch lost", self.unsynced.len() as u64);
         self.unsynced.clear();
