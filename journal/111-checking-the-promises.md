@@ -56,3 +56,5 @@ No run had a violation. The runs differ more among themselves than the two commi
 |---|---|---|
 | 8d0f41d | 79, 97, 83 | 1,015, 891, 1,018 |
 | 7a20df7 | 91, 89, 69 | 957, 952, 1,278 |
+
+Three nights of 500,000 agents at 7a20df7, with the same places, nodes, mix and crashes, took 208 to 232 s. None had a violation or needed an operator.
