@@ -150,8 +150,11 @@ fn launches_that_the_replicas_of_a_lost_place_acknowledge_get_outcomes_later() {
     let mut cluster = Cluster::start(7, 9);
     cluster.run(&["status", "--wait-healthy"], "").succeeds();
     cluster.kill_nodes([1, 2, 3]);
-    let declare = |place| Running::start(&mut cluster.command(&["place", "declare-lost", place]));
-    for declaring in ["depot-0", "depot-1", "depot-2", "depot-7", "depot-8"].map(declare) {
+    let declare = |PlaceId(number)| {
+        Running::start(&mut cluster.command(&["place", "declare-lost", &format!("depot-{number}")]))
+    };
+    let lost = [0, 1, 2, 7, 8].map(PlaceId);
+    for declaring in lost.map(declare) {
         declaring.finish().succeeds();
     }
     cluster.kill_nodes([0, 4, 5, 6]);
@@ -160,19 +163,28 @@ fn launches_that_the_replicas_of_a_lost_place_acknowledge_get_outcomes_later() {
     std::fs::write(cluster.directory().join("input"), launches(COUNT, "depot-1")).unwrap();
     let input = File::open(cluster.directory().join("input")).unwrap();
     // The launcher's lease must be kept at one of the two as well.
-    let keeper = |batch: &String| LaunchKey { batch: batch.into(), id: "".into() }.registrar(9);
-    let batch =
-        (0..).map(|number| format!("b{number}")).find(|it| keeper(it) == PlaceId(1)).unwrap();
+    let registrar =
+        |batch: &str, id: &str| LaunchKey { batch: batch.into(), id: id.into() }.registrar(9);
+    let mut batches = (0..).map(|number| format!("b{number}"));
+    let batch = batches.find(|batch| registrar(batch, "") == PlaceId(1)).unwrap();
     let launch =
         Running::start(cluster.command(&["launch", "job.py", "--batch", &batch]).stdin(input));
     wait_until("the old replicas acknowledge a launch", || launch.stdout().ends_with('\n'));
     launch.signal("KILL");
     let acknowledged = ids(&launch.finish().lines());
+    let may_have_begun = |id: &str| lost.contains(&registrar(&batch, id));
+    assert!(acknowledged.iter().all(|id| may_have_begun(id)), "{acknowledged:?}");
 
+    // A node may still hold a request for a registrar that was down. Such a launch was never claimed,
+    // so it cannot have begun, and is refused if its request gets through now.
     cluster.start_nodes([0, 4, 5, 6]);
     wait_until("each has an outcome", || {
         let outcomes = cluster.run(&["results", &batch], "").lines();
-        assert!(outcomes.iter().all(|it| it["error"]["type"] == "PlaceLost"), "{outcomes:?}");
+        for outcome in &outcomes {
+            let id = outcome["id"].as_str().unwrap();
+            let expected = if may_have_begun(id) { "PlaceLost" } else { "Refused" };
+            assert_eq!(outcome["error"]["type"], expected, "{outcome}");
+        }
         ids(&outcomes).is_superset(&acknowledged)
     });
 }
