@@ -5,7 +5,7 @@
 
 use serde_json::{Value, json};
 use waypoint_harness::check::{Promise, check};
-use waypoint_harness::history::Entry;
+use waypoint_harness::history::{Entry, Event};
 
 /// Each command, with its exit.
 type Runs = Vec<(Value, Value)>;
@@ -200,6 +200,22 @@ fn a_listing_may_be_incomplete_only_after_two_losses() {
     assert!(check(&history).unwrap().violations.is_empty());
     history.last_mut().unwrap().at_us = history[history.len() - 4].at_us;
     assert_eq!(check(&history).unwrap().violations[0].promise, Promise::LossIsContained);
+}
+
+#[test]
+fn a_run_that_was_given_up_has_one_violation_which_names_its_oldest_open_call() {
+    let mut history = history(honest_runs());
+    history.retain(|entry| match entry.event {
+        Event::Answered { call, .. } => call == 0,
+        Event::Ended(_) => false,
+        _ => true,
+    });
+    history.push(Entry { at_us: u64::MAX, event: Event::Trouble("stuck clients".into()) });
+    let report = check(&history).unwrap();
+    let [violation] = &report.violations[..] else { panic!("{report}") };
+    assert_eq!(violation.promise, Promise::Progress);
+    let oldest = format!("the oldest of {} open calls was made at 3:", honest_runs().len() - 1);
+    assert!(violation.detail.contains(&format!("stuck clients; {oldest}")), "{report}");
 }
 
 /// The commands run one after another.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde_json::json;
 use waypoint_place::{
-    Command, Era, InspectQuery, KnownLaunch, LaunchKey, Limits, LossRecoveryOrder, NewLaunch,
+    Body, Command, Era, InspectQuery, KnownLaunch, LaunchKey, Limits, LossRecoveryOrder, NewLaunch,
     Outcome, Phase, PlaceId, Rejection, Reply, Standing, Terms, View,
 };
 
@@ -65,6 +65,35 @@ fn lose_with(world: &mut World, lost: &[PlaceId], mut before: impl FnMut(&mut Wo
             batches.extend(known.into_iter().filter(|_| order.lost.len() > 1));
         }
     }
+}
+
+/// Launches at `A`, which a second later can no longer be reached, and is then declared lost.
+fn launch_and_lose_the_home(source: &str) -> World {
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    world.unreachable = Some(A);
+    world.pass(5.0);
+    lose(&mut world, &[A]);
+    world
+}
+
+fn lose_but_for_one_replica(world: &mut World, place: PlaceId) {
+    let replica = world.state(place).clone();
+    lose_with(world, &[place], |world, phase| {
+        if phase == Phase::List {
+            for (to, command) in replica.salvage_outcomes(world.directory(), 1, |_| true) {
+                assert_eq!(world.ask(to, command), Reply::Done);
+            }
+        }
+    });
+}
+
+/// Tells a place of a phase of the recovery from the loss of `A`, ahead of `lose_with`.
+fn begin_early(world: &mut World, place: PlaceId, phase: Phase) {
+    let (lost, batches) = (vec![(A, B)], Vec::new());
+    let order = LossRecoveryOrder { era: Era(1), phase, lost, registrars: 1, batches };
+    world.ask(place, Command::LossRecovery(order));
 }
 
 #[test]
@@ -371,6 +400,93 @@ def main(_):
     assert!(report.failure.message.contains("all of it was stopped"), "{report:?}");
 }
 
+/// The grandchild is in doubt when the count begins, is never stored again, and its only letter is late.
+#[test]
+fn an_agent_whose_birth_was_lost_is_noticed_if_it_arrives_and_ends_during_the_loss_recovery() {
+    let source = "
+def grandchild():
+    travel('b')
+    travel('home')
+    sleep(10)
+    travel('b')
+    stock.put('has ended', True)
+    print('this waits for the news of my birth')
+
+def child():
+    travel('a')
+    spawn(grandchild)
+    sleep(3600)
+
+def main(_):
+    try:
+        spawn(child).join()
+    except AgentFailed:
+        return 'only the child is lost'
+";
+    let mut world = World::new();
+    launch(&mut world, REGISTRAR, "a", source);
+    world.severed = Some((A, REGISTRAR));
+    world.pass(5.0);
+    (world.severed, world.unreachable) = (Some((REGISTRAR, B)), Some(A));
+    world.pass(10.0);
+    lose_with(&mut world, &[A], |world, phase| match phase {
+        Phase::Watch => {
+            [REGISTRAR, B].into_iter().for_each(|place| begin_early(world, place, phase));
+            assert_eq!(world.row(B, "has ended"), None);
+            world.severed = None;
+            let verdict = loop {
+                let message = world.intercept(B, REGISTRAR);
+                match message.body {
+                    Body::Verdict { .. } => break message,
+                    Body::Want { .. } => world.deliver(&message),
+                    _ => {}
+                }
+            };
+            world.severed = Some((B, REGISTRAR));
+            world.wire.retain(|message| message.from != B);
+            world.deliver(&verdict);
+            assert_eq!(world.row(B, "has ended"), Some(json!(true)));
+        }
+        Phase::Part => world.severed = None,
+        _ => {}
+    });
+    let outcome = &outcomes(&mut world, REGISTRAR)[0];
+    let report = outcome.result.as_ref().expect_err("the launch must not seem whole");
+    assert!(report.failure.message.contains("all of it was stopped"), "{report:?}");
+}
+
+/// The agent prints at a place that has reported, and then goes to one that has yet to report.
+#[test]
+fn a_letter_that_is_sent_late_in_a_loss_recovery_is_not_taken_for_lost() {
+    let source = "
+def main(_):
+    travel('home')
+    while not stock.get('go'):
+        sleep(0.1)
+    print('late')
+    travel('b')
+    stock.put('has arrived', True)
+    sleep(20)
+    return 'whole'
+";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    lose_with(&mut world, &[A], |world, phase| {
+        if phase == Phase::Report {
+            begin_early(world, REGISTRAR, phase);
+            world.pass(1.0);
+            world.severed = Some((REGISTRAR, A));
+            launch(world, REGISTRAR, "signal", "def main(_): stock.put('go', True)");
+            world.pass(1.0);
+            assert_eq!(world.row(B, "has arrived"), Some(json!(true)));
+        }
+    });
+    world.severed = None;
+    let outcome = &outcomes(&mut world, A)[0];
+    assert_eq!((result(outcome), &*outcome.output), (json!("whole"), "late\n"));
+}
+
 /// A new coordinator starts from the first phase, and tells nobody of the second until that is over.
 #[test]
 fn a_place_that_waits_in_a_later_phase_of_a_loss_recovery_has_finished_the_earlier_ones() {
@@ -478,12 +594,7 @@ def main(_):
     print('kept')
     return 'x' * 5000
 ";
-    let mut world = World::new();
-    launch(&mut world, A, "a", source);
-    world.pass(1.0);
-    world.unreachable = Some(A);
-    world.pass(5.0);
-    lose(&mut world, &[A]);
+    let mut world = launch_and_lose_the_home(source);
     let outcome = &outcomes(&mut world, A)[0];
     assert_eq!((failures(outcome), &*outcome.output), (vec!["PlaceLost"], "kept\n"));
     assert_eq!(saved_text(&mut world, A, "a", None), json!("x".repeat(5000)).to_string());
@@ -501,12 +612,7 @@ def main(_):
     for each in [spawn(child, 2), spawn(child, 3600)]:
         each.join()
 ";
-    let mut world = World::new();
-    launch(&mut world, A, "a", source);
-    world.pass(1.0);
-    world.unreachable = Some(A);
-    world.pass(5.0);
-    lose(&mut world, &[A]);
+    let mut world = launch_and_lose_the_home(source);
     assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"; 3]);
     assert_eq!([0, 1].map(|child| saved_text(&mut world, A, "a", Some(child))), ["{2}", "3600"]);
 }
@@ -517,14 +623,7 @@ fn outcomes_on_a_surviving_replica_do_not_change() {
     launch(&mut world, A, "done", "def main(_):\n    print('hi')\n    return 17\n");
     launch(&mut world, A, "failed", "def main(order):\n    raise ValueError\n");
     let before = outcomes(&mut world, A);
-    let replica = world.state(A).clone();
-    lose_with(&mut world, &[A], |world, phase| {
-        if phase == Phase::List {
-            for (to, command) in replica.salvage_outcomes(world.directory(), 1, |_| true) {
-                assert_eq!(world.ask(to, command), Reply::Done);
-            }
-        }
-    });
+    lose_but_for_one_replica(&mut world, A);
     assert_eq!(outcomes(&mut world, A), before);
     assert_eq!(saved_text(&mut world, A, "failed", None), "'order 17'");
 }
@@ -542,14 +641,7 @@ def main(order):
         let mut world = World::new();
         launch(&mut world, home, "a", source);
         world.pass(1.0);
-        let replica = world.state(A).clone();
-        lose_with(&mut world, &[A], |world, phase| {
-            if phase == Phase::List {
-                for (to, command) in replica.salvage_outcomes(world.directory(), 1, |_| true) {
-                    assert_eq!(world.ask(to, command), Reply::Done);
-                }
-            }
-        });
+        lose_but_for_one_replica(&mut world, A);
         assert_eq!(failures(&outcomes(&mut world, home)[0]), ["PlaceLost"]);
         assert_eq!(saved_text(&mut world, home, "a", None), "17");
     }
@@ -564,12 +656,7 @@ def main(_):
     print('kept')
     receive()
 ";
-    let mut world = World::new();
-    launch(&mut world, A, "a", source);
-    world.pass(1.0);
-    world.unreachable = Some(A);
-    world.pass(5.0);
-    lose(&mut world, &[A]);
+    let mut world = launch_and_lose_the_home(source);
     let outcome = &outcomes(&mut world, A)[0];
     assert_eq!((failures(outcome), &*outcome.output), (vec!["PlaceLost"], "kept\n"));
 }
