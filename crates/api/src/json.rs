@@ -6,6 +6,7 @@
 
 use std::fmt;
 
+use memchr::{memchr, memchr2, memmem};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -74,7 +75,8 @@ impl Json {
     }
 
     fn undisguised(raw: Box<RawValue>) -> Json {
-        let renamed = rename_reserved_keys(raw.get().as_bytes(), |extra| extra.saturating_sub(1));
+        let renamed =
+            rename_reserved_keys(raw.get().as_bytes(), |key| _ = key.pop_if(|last| *last == b'_'));
         Json(renamed.map_or_else(|| raw.into(), |text| String::from_utf8_lossy(&text).into()))
     }
 }
@@ -82,23 +84,43 @@ impl Json {
 /// Reads any of the API's types. A key that `serde_json` would refuse is disguised by one more
 /// underscore, which [`Json`] takes off again.
 pub fn from_slice<T: DeserializeOwned>(text: &[u8]) -> Result<T, serde_json::Error> {
-    serde_json::from_slice(rename_reserved_keys(text, |extra| extra + 1).as_deref().unwrap_or(text))
+    serde_json::from_slice(
+        rename_reserved_keys(text, |key| key.push(b'_')).as_deref().unwrap_or(text),
+    )
 }
 
-/// Changes the number of underscores that follow the reserved name in each key, if there is such a key.
-fn rename_reserved_keys(text: &[u8], change: fn(usize) -> usize) -> Option<Vec<u8>> {
-    let (mut renamed, mut copied) = (Vec::new(), 0);
-    for start in memchr::memmem::find_iter(text, RESERVED_KEY) {
-        let end = start + RESERVED_KEY.len();
-        let extra = text[end..].iter().take_while(|byte| **byte == b'_').count();
-        let after_quote = text[end + extra..].strip_prefix(b"\"");
-        if after_quote.is_some_and(|rest| rest.trim_ascii_start().starts_with(b":")) {
-            renamed.extend_from_slice(&text[copied..end]);
-            renamed.resize(renamed.len() + change(extra), b'_');
-            copied = end + extra;
+/// Edits the text that ends with each key that is the reserved name, or that name followed by
+/// underscores, however it is spelled. Returns `None` if there is no such key.
+fn rename_reserved_keys(text: &[u8], edit: fn(&mut Vec<u8>)) -> Option<Vec<u8>> {
+    memmem::find(text, RESERVED_KEY.as_bytes()).or_else(|| memmem::find(text, br"\u00"))?;
+    let is_reserved = |quoted: &[u8]| {
+        (quoted.starts_with(br#""$"#) || quoted.starts_with(br#""\u0024"#))
+            && serde_json::from_slice::<String>(quoted)
+                .is_ok_and(|key| key.trim_end_matches('_') == RESERVED_KEY)
+    };
+    let (mut renamed, mut copied, mut at) = (Vec::new(), 0, 0);
+    while let Some((open, close)) = next_string(text, at) {
+        at = close + 1;
+        if text[at..].trim_ascii_start().starts_with(b":") && is_reserved(&text[open..at]) {
+            renamed.extend_from_slice(&text[copied..close]);
+            edit(&mut renamed);
+            copied = close;
         }
     }
     (copied > 0).then(|| [&renamed, &text[copied..]].concat())
+}
+
+/// The positions of the quotes around the first string that begins at `from` or later.
+fn next_string(text: &[u8], from: usize) -> Option<(usize, usize)> {
+    let open = from + memchr(b'"', &text[from..])?;
+    let mut at = open + 1;
+    loop {
+        at += memchr2(b'"', b'\\', text.get(at..)?)?;
+        if text[at] == b'"' {
+            return Some((open, at));
+        }
+        at += 2;
+    }
 }
 
 impl Serialize for Json {
@@ -169,7 +191,7 @@ fn string_length(text: &str) -> Result<usize, String> {
     let mut at = 1;
     loop {
         let rest = text.as_bytes().get(at..).unwrap_or_default();
-        at += memchr::memchr2(b'"', b'\\', rest).ok_or("a string does not end")?;
+        at += memchr2(b'"', b'\\', rest).ok_or("a string does not end")?;
         if text.as_bytes()[at] == b'"' {
             return Ok(at + 1);
         }
@@ -221,6 +243,22 @@ mod tests {
         for json in [Json::from_cluster(text.into()).unwrap(), Json::parse(text).unwrap(), loaded] {
             assert_eq!(serde_json::to_string(&json).unwrap(), text);
         }
+    }
+
+    #[test]
+    fn a_reserved_key_passes_however_it_is_spelled() {
+        for key in [
+            r"\u0024serde_json::private::RawValue",
+            r"$serde\u005Fjson::private::RawValu\u0065",
+            r"$serde_json::private::RawValue\u005f",
+            r#"\"$serde_json::private::RawValue"#,
+        ] {
+            let text = format!(r#"["\\",{{"{key}":{{"{key}_":"{key}"}}}}]"#);
+            assert_eq!(Json::parse(&text).unwrap().text(), text);
+            let scan = Json::from_cluster(format!(r#"[["k",{text}]]"#)).unwrap();
+            assert_eq!(scan.pairs().unwrap()[0].1.text(), text);
+        }
+        assert!(Json::parse(r#"{"\u0024\"#).is_err());
     }
 
     #[test]
