@@ -236,6 +236,12 @@ def test_results_give_up_on_a_launcher_that_has_died(cluster, tmp_path):
     assert [outcome.id for outcome in cluster.client.results("b")] == ["only"]
 
 
+def write_files(directory, files):
+    for name, contents in files.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_bytes(contents)
+
+
 def test_a_program_means_the_same_as_under_the_command(cluster, tmp_path, monkeypatch):
     files = {
         "job/rules/rates.py": b"RATE = 7",
@@ -257,9 +263,7 @@ def main():
     return [RATE, VALUE, NAME, DATA]
 """,
     }
-    for name, contents in files.items():
-        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / name).write_bytes(contents)
+    write_files(tmp_path, files)
     monkeypatch.setenv("VIRTUAL_ENV", str(tmp_path / "venv"))
     assert cluster.run(tmp_path / "job/main.py") == [7, 3, "plug", [255, 0]]
 
@@ -318,6 +322,41 @@ def test_a_file_that_is_never_imported_need_not_be_text(cluster, tmp_path):
     (tmp_path / "pack/old.py").write_bytes(b"NAME = '\xe9'")
     (tmp_path / "main.py").write_text("import pack\ndef main():\n    return pack.RATE")
     assert cluster.run(tmp_path / "main.py") == 7
+
+
+@pytest.mark.parametrize("uses_command", [False, True])
+def test_odd_files_are_found_as_cpython_finds_them(cluster, tmp_path, monkeypatch, uses_command):
+    files = {
+        "job/pack/__init__.py": b"",
+        "job/pack/wide\u3000space.txt": b"1",
+        "job/pack/\udcff.py": b"",
+        "job/pack/unused.py": b"#" * (41 << 20),
+        "venv/lib/python3.11/site-packages/more.pth": f"{tmp_path}/more \n".encode(),
+        "more/installed.py": b"VALUE = 3",
+        "job/main.py": b"""# coding: latin-1
+import pkgutil, pack, installed
+DATA = pkgutil.get_data("pack", "wide\\u3000space.txt").decode()
+def main():
+    return [DATA, installed.VALUE, "\xe9"]
+""",
+    }
+    write_files(tmp_path, files)
+    link = tmp_path / "link.py"
+    link.symlink_to("job/main.py")
+    monkeypatch.setenv("VIRTUAL_ENV", str(tmp_path / "venv"))
+    if uses_command:
+        line = [cluster.binary, "run", link]
+        ran = subprocess.run(line, capture_output=True, check=True)
+        assert json.loads(ran.stdout) == ["1", 3, "é"]
+    else:
+        assert cluster.run(link) == ["1", 3, "é"]
+
+
+def test_a_raised_budget_is_the_top_levels_too(cluster):
+    program = Program.from_source("SIZE = len(bytes(270 << 20))\ndef main():\n    return SIZE")
+    with pytest.raises(api.Invalid, match="BudgetExceeded"):
+        cluster.run(program)
+    assert cluster.run(program, limits=api.Limits(memory_bytes=300 << 20)) == 270 << 20
 
 
 def test_an_agent_adds_no_row_that_could_not_be_loaded_again(cluster):

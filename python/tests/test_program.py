@@ -47,6 +47,15 @@ def test_threads_may_read_programs_at_once(tmp_path):
     assert warnings.filters == filters
 
 
+def test_it_leaves_most_of_a_huge_package_for_the_node_to_ask_for(tmp_path, monkeypatch):
+    monkeypatch.setattr("waypoint.client.program.GUESSED_FILES_MAX", 3)
+    (tmp_path / "rules").mkdir()
+    for name in ["__init__", *"abcd"]:
+        (tmp_path / f"rules/{name}.py").touch()
+    (tmp_path / "main.py").write_text("import rules")
+    assert len(Program.from_file(tmp_path / "main.py").files) == 3
+
+
 def test_a_package_beside_the_file_is_read_whole(tmp_path):
     (tmp_path / "rules").mkdir()
     sources = {

@@ -32,6 +32,9 @@ pub struct SourceFiles {
     /// searched anyway, has that module. If this is given, the node asks for the answers that it lacks.
     #[serde(default)]
     pub searches: Option<BTreeMap<String, bool>>,
+    /// The operator's top levels may use this fuel and memory, if that is more than the default.
+    #[serde(default)]
+    pub limits: Limits,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]

@@ -4,7 +4,6 @@ use bytesize::ByteSize;
 use waypoint_client::api;
 use waypoint_machine::Budget;
 use waypoint_place::Limits;
-use waypoint_server::agent_bytes_max;
 
 pub type BudgetOptions = LimitOptions<false>;
 pub type Ceilings = LimitOptions<true>;
@@ -37,14 +36,7 @@ impl BudgetOptions {
     /// A top level is no agent, so a small budget for agents must not stop a program from being
     /// built. A large one is passed on, since there is no other way to give a top level more.
     pub fn top_level_budget(&self) -> Budget {
-        let (least, given) = (Budget::default(), self.limits());
-        Budget {
-            fuel: given.fuel.unwrap_or(0).max(least.fuel),
-            memory_bytes: given
-                .memory_bytes
-                .unwrap_or(0)
-                .clamp(least.memory_bytes, agent_bytes_max()),
-        }
+        waypoint_server::top_level_budget(self.limits())
     }
 }
 

@@ -25,6 +25,9 @@ impl ImportPaths {
         }
         let environment = std::env::var_os("VIRTUAL_ENV").filter(|root| !root.is_empty());
         let installed = environment.map(|root| installed_in(Path::new(&root))).unwrap_or_default();
+        // As in CPython, the imports of a symbolic link are looked for beside its target.
+        let target = file.canonicalize().ok().filter(|_| file.is_symlink());
+        let file = target.as_deref().unwrap_or(file);
         Ok(Sources::at(file).with_import_paths(self.directories.iter().cloned().chain(installed)))
     }
 }
@@ -43,8 +46,8 @@ fn installed_in(environment: &Path) -> Vec<PathBuf> {
         directories.push(packages.clone());
         for file in entries(&packages).iter().filter(|it| it.extension() == Some("pth".as_ref())) {
             let lines = std::fs::read_to_string(file).unwrap_or_default();
-            directories
-                .extend(lines.lines().filter(|it| !it.is_empty()).map(|it| packages.join(it)));
+            let lines = lines.lines().map(str::trim_end).filter(|it| !it.is_empty());
+            directories.extend(lines.map(|it| packages.join(it)));
         }
     }
     directories.retain(|directory| directory.is_dir());

@@ -41,9 +41,9 @@ mod usage;
 mod watermark;
 
 pub use error::ServeError;
+pub use http::budgets::top_level_budget;
 pub use http::openapi_document;
 pub use log::LogError;
 pub use logging::{LogFormat, Logging, start_logging};
-pub use memory_limit::agent_bytes_max;
 pub use process::{keep_files_private, raise_open_file_limit};
 pub use serve::{compatibility, serve};

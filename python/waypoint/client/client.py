@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import asdict
 from typing import Any, Self
 
 from . import status, tables
@@ -74,7 +75,7 @@ class Client:
         """
         check_name("a batch's name", batch)
         with HeldLease(self._nodes, batch) as lease:
-            upload = Upload(self._nodes, as_program(program))
+            upload = Upload(self._nodes, as_program(program), asdict(limits))
             lease.wait_until_written()
             return Launcher(self._nodes, upload, batch, limits, on_acknowledged).run(launches)
 

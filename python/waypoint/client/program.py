@@ -3,8 +3,8 @@
 The client has no compiler, so it sends source. It guesses which files the program imports, and names
 the others. If the node's build needs one of those, the node asks for it.
 
-A node keeps an upload only for a while, and may
-lose it in a restart, so it is sent again whenever a node says `unknown_program`.
+A node keeps an upload only for a while, and may lose it in a restart, so it is sent again whenever a
+node says `unknown_program`.
 """
 
 import base64
@@ -23,13 +23,15 @@ from .directory import Node
 from .errors import Invalid, Silent
 from .nodes import Nodes, Request
 from .route import Route
-from .values import dump
-
+from .values import NAME_BYTES_MAX, dump
 
 # A node may take this long to run a program's top level.
 BUILD_TIMEOUT_SECONDS = 30.0
 # A node refuses a larger file in any case.
 FILE_BYTES_MAX = 24 << 20
+# Guesses only save round trips, so they must leave room in a request for what is really needed.
+GUESSED_FILES_MAX = 4096
+GUESSED_BYTES_MAX = 4 << 20
 
 
 class _Directory:
@@ -68,12 +70,15 @@ class _Directory:
         names: list[str] = []
         with suppress(OSError):
             names = os.listdir(self.path / prefix)
-        # A name that is not UTF-8 has surrogates, which are not printable.
-        for path in (prefix + name for name in names if name.isprintable()):
+        for path in (prefix + name for name in names if _is_utf_8(name)):
             if os.path.isdir(self.path / path):
                 self._unsent.add(f"{path}/")
             elif os.path.isfile(self.path / path):
                 self._unsent.add(path)
+
+
+def _is_utf_8(name: str) -> bool:
+    return not any("\ud800" <= character <= "\udfff" for character in name)
 
 
 def _installed() -> list[Path]:
@@ -84,7 +89,8 @@ def _installed() -> list[Path]:
         directories.append(packages)
         for file in sorted(packages.glob("*.pth")):
             with suppress(OSError, ValueError):
-                directories += [packages / line for line in file.read_text().splitlines() if line]
+                lines = map(str.rstrip, file.read_text("utf-8").split("\n"))
+                directories += [packages / line for line in lines if line]
     return list(filter(os.path.isdir, directories))
 
 
@@ -109,20 +115,26 @@ class Program:
     @classmethod
     def from_file(cls, path: str | os.PathLike[str]) -> "Program":
         """The file, and the files and packages beside it that it imports, directly or not."""
-        main = Path(path)
+        # As in CPython, the imports of a symbolic link are looked for beside its target.
+        main = Path(os.path.realpath(path) if os.path.islink(path) else path)
         files: dict[str, str] = {}
-        wanted = [main]
-        while wanted:
+        wanted, size = [main], 0
+        while wanted and len(files) < GUESSED_FILES_MAX:
             file = wanted.pop()
             if (relative := file.relative_to(main.parent).as_posix()) not in files:
                 try:
-                    files[relative] = _read(file)
-                except Invalid:
-                    # Any other file was only a guess. If the build needs it, the node will ask.
-                    if file == main:
-                        raise
+                    # Without translating newlines, so that the `waypoint` command gives the same hash.
+                    source, name_size = file.read_bytes().decode(), len(relative.encode())
+                except (OSError, UnicodeError) as error:
+                    # The node will ask for any file that the build needs, and take it as bytes.
+                    if file == main and isinstance(error, OSError):
+                        raise Invalid(f"cannot read {file.absolute()}: {error.strerror}") from None
                     continue
-                for name in filter(str.isidentifier, _imports(files[relative])):
+                size += len(source)
+                if file != main and (size > GUESSED_BYTES_MAX or name_size > NAME_BYTES_MAX):
+                    continue
+                files[relative] = source
+                for name in filter(str.isidentifier, _imports(source)):
                     wanted.extend(filter(Path.is_file, [main.with_name(f"{name}.py")]))
                     if (main.with_name(name) / "__init__.py").is_file():
                         wanted.extend(filter(Path.is_file, main.with_name(name).rglob("*.py")))
@@ -130,13 +142,14 @@ class Program:
         program._beside = _Directory(main.parent)
         return program
 
-    def _request(self) -> Request:
+    def _request(self, limits: Mapping[str, object]) -> Request:
         fields = {
             "main": self.main,
             "files": self.files,
             "beside": self._beside.describe() if self._beside else {},
             "import_paths": [directory.describe() for directory in self._import_paths],
             "searches": dict(self._searches),
+            "limits": limits,
         }
         return Request("POST", "/v1/sources", dump(fields))
 
@@ -179,16 +192,6 @@ def as_program(program: ProgramLike) -> Program:
     return Program.from_file(program)
 
 
-def _read(file: Path) -> str:
-    try:
-        # Without translating newlines, so that it has the hash that the `waypoint` command gives.
-        return file.read_bytes().decode()
-    except OSError as error:
-        raise Invalid(f"cannot read {file.absolute()}: {error.strerror}") from None
-    except UnicodeDecodeError:
-        raise Invalid(f"cannot read {file}: it is not UTF-8 text") from None
-
-
 def _imports(source: str) -> Iterator[str]:
     for words in _clauses(source):
         if words[:1] == ["from"]:
@@ -217,13 +220,14 @@ def _clauses(source: str) -> Iterator[list[str]]:
 class Upload:
     """A program that a node has accepted. Threads may share it."""
 
-    def __init__(self, nodes: Nodes, program: Program) -> None:
+    def __init__(self, nodes: Nodes, program: Program, limits: Mapping[str, object]) -> None:
         self._program = program
+        self._limits = limits
         self._route = Route(
             nodes, first_timeout=BUILD_TIMEOUT_SECONDS, timeout_max=BUILD_TIMEOUT_SECONDS
         )
         while True:
-            node, uploaded = self._route.call_somewhere(program._request())
+            node, uploaded = self._route.call_somewhere(program._request(limits))
             if "wanted" not in uploaded:
                 break
             program._fetch(uploaded)
@@ -252,7 +256,7 @@ class Upload:
             turn.release()
 
     def _send(self, node: Node) -> Any:
-        request = self._program._request()
+        request = self._program._request(self._limits)
         with self._route.nodes.send(node, request, self._route.timeout(request)) as response:
             return response.whole()
 

@@ -1,8 +1,11 @@
 //! The budget of a launch, and the ceilings that the operator sets on an owner's.
 
 use waypoint_api::{self as api, Code, DEFAULT_CEILINGS, Problem};
+use waypoint_machine::Budget;
 use waypoint_node::Owner;
 use waypoint_place::Limits;
+
+use crate::memory_limit::agent_bytes_max;
 
 /// Returns a launch's budget, or an error if it exceeds the owner's ceilings. A limit that was not
 /// given has its default, or the ceiling if that is lower. The operator has no ceilings.
@@ -29,6 +32,15 @@ pub fn of_launch(given: api::Limits, owner: Option<&Owner>) -> Result<Limits, Pr
         children: choose("number of children (--max-children)", given.children, |it| it.children)?,
         mailbox: choose("mailbox size (--max-mailbox)", given.mailbox, |it| it.mailbox)?,
     })
+}
+
+/// A top level has the default fuel and memory, or those that were given if they are more.
+pub fn top_level_budget(given: api::Limits) -> Budget {
+    let least = Budget::default();
+    Budget {
+        fuel: given.fuel.unwrap_or(0).max(least.fuel),
+        memory_bytes: given.memory_bytes.unwrap_or(0).clamp(least.memory_bytes, agent_bytes_max()),
+    }
 }
 
 pub fn ceilings(given: api::Limits) -> Limits {

@@ -12,7 +12,7 @@
 mod allowance;
 mod batches;
 mod body;
-mod budgets;
+pub mod budgets;
 mod caller;
 mod connection;
 mod console;

@@ -15,6 +15,7 @@ use waypoint_node::{Request, Response};
 use waypoint_place::unmetered_time;
 
 use super::body::{Payload, check_count, in_proportion, json, on_a_thread};
+use super::budgets::top_level_budget;
 use super::caller::{Caller, check_seal};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
@@ -53,7 +54,7 @@ pub async fn upload(call: Call, mut payload: Payload) -> Answered {
     responses((status = OK, body = Uploaded)))]
 pub async fn compile(call: Call, Path(file): Path<String>, payload: Payload) -> Answered {
     check_name("a file's name", &file)?;
-    let modules = build(&call, payload.bytes.len(), move || {
+    let modules = build(&call, payload.bytes.len(), Budget::default(), move || {
         let source = str::from_utf8(&payload.bytes).map_err(invalid)?;
         Ok(Sources::single(&file, source))
     });
@@ -67,7 +68,8 @@ pub async fn compile(call: Call, Path(file): Path<String>, payload: Payload) -> 
     tag = "programs", request_body = SourceFiles, responses((status = OK, body = Compiled)))]
 pub async fn compile_files(call: Call, mut payload: Payload) -> Answered {
     let size = payload.bytes.len();
-    let SourceFiles { main, files, beside, import_paths, searches } = payload.parse().await?;
+    let SourceFiles { main, files, beside, import_paths, searches, limits } =
+        payload.parse().await?;
     check_count("files", files.len())?;
     files.keys().chain([&main]).try_for_each(|file| check_name("a file's name", file))?;
     check_count("import paths", import_paths.len())?;
@@ -78,7 +80,9 @@ pub async fn compile_files(call: Call, mut payload: Payload) -> Answered {
     let directories: Vec<SentDirectory> = receiving.await?;
     let own = directories[0].clone().with_searches(searches);
     let sources = Sources::sent(&main, own, &directories[1..]);
-    let modules = build(&call, size, move || Ok(sources)).await;
+    // A node builds one program at a time, so a longer build would let an owner hold up the others.
+    let budget = call.caller.owner().map_or(top_level_budget(limits), |_| Budget::default());
+    let modules = build(&call, size, budget, move || Ok(sources)).await;
     let wanted: Vec<Vec<String>> = directories.iter().map(SentDirectory::wanted).collect();
     let searches = directories[0].wanted_searches();
     if wanted.iter().chain([&searches]).any(|paths| !paths.is_empty()) {
@@ -101,6 +105,7 @@ fn receive(
 async fn build(
     call: &Call,
     size_bytes: usize,
+    budget: Budget,
     sources: impl FnOnce() -> Result<Sources, Problem> + Send + 'static,
 ) -> Result<Vec<Module>, Problem> {
     let own_turn = call.gateway.uploads.take_turn(&call.caller).await;
@@ -109,7 +114,7 @@ async fn build(
     let built = on_a_thread(move || {
         let _turn = turn;
         let sources = sources()?;
-        let build = || waypoint_compiler::build(&sources, Budget::default());
+        let build = || waypoint_compiler::build(&sources, budget);
         try_in_isolation(&caller, size_bytes, || build().map(|it| Program::link(&it.modules)))?;
         build().map_err(invalid)
     });
