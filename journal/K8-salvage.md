@@ -12,4 +12,4 @@ the more up-to-date log wins, and an outcome is ignored if one of its launch's a
 
 **Cost.** `declare-lost` takes about 7 s longer for a place whose nodes are down. Scripts that give up a healthy place need `--force`. The formats of the log, packets and the map change.
 
-**What is left.** If the surviving node is down during loss recovery, its outcomes reach only the files.
+[K8c](K8c-a-replica-that-returns-late.md) covers a surviving node that is down during loss recovery.

@@ -5,10 +5,10 @@ and after `declare-lost` the launch was `done` with another value.
 
 **Cause.** The fix for [K8](K8-salvage.md) counted every entry of a surviving replica as committed. That is nearly always true of a follower. But a leader knows which of its own entries it never saw committed.
 
-**Fix.** Salvage leaves those out (`Raft::credible_entries`). Their launches are reported as `PlaceLost`, with the last committed state.
+**Fix.** Salvage leaves those out (`Raft::tail`). Their launches are reported as `PlaceLost`, with the last committed state.
 
 **Test.** `a_step_that_a_deposed_leader_never_committed_gives_no_outcome`, in `sim/src/regressions/salvage.rs`.
 
 **Cost.** If a later leader did commit such an entry, and both other replicas were then lost, its outcome becomes `PlaceLost`.
 
-**What is left.** A leader that has restarted no longer knows how far it had committed, so all its entries count. To leave them out would change outcomes that had been read.
+[K8d](K8d-a-restarted-leaders-entries.md) covers a leader that has restarted.

@@ -12,7 +12,7 @@ copied and never moved, so the program cannot tell. If frames have been dropped 
 generator forgets no exception. Servers are reported if the maker of one has failed. The failure of
 another child reports none, as before.
 
-**Test.** In `crates/place/tests/transcripts/reports.rs`: nine more programs in `the_whole_state_has_what_no_variable_shows`, `a_server_is_reported_if_its_maker_has_failed`
+**Test.** In `crates/place/tests/transcripts/reports.rs`: nine more programs in `the_whole_state_has_what_no_variable_shows`, `a_server_is_reported_if_its_maker_or_a_caller_has_failed`
 and `unwound_frames_that_do_not_fit_refuse_no_hop_and_are_known_to_be_missing`.
 
 **Cost.** An image that is saved inside a handler is larger, and one that does not fit is traced again. Images, saved states and cancellations each have one more variant.

@@ -14,6 +14,12 @@ use crate::Incarnation;
 pub enum Edit {
     /// Changes nothing, and so is how to get the current map.
     Nothing,
+    /// An edit that rests on something that was found out under this [`ClusterMap::directory_version`]. It
+    /// is refused under any other, unless it has been made already.
+    IfUnchanged {
+        directory_version: u64,
+        edit: Box<Edit>,
+    },
     Access(super::AccessEdit),
     /// Closes a place. The coordinator completes the retirement once the place is empty.
     Retire {
@@ -45,6 +51,8 @@ pub enum Edit {
     /// Adds a table to the places that are added later. Existing places must be sent a command of their
     /// own.
     AddTable(Name),
+    /// A second place knows of every launch at this one. See [`PlaceEntry::owes_copies`].
+    CopiesDelivered(PlaceId),
 
     // Only the coordinator makes the remaining edits.
     Arrange(Survey),
@@ -64,6 +72,8 @@ pub enum Edit {
 pub enum EditError {
     #[error(transparent)]
     Access(#[from] super::AccessError),
+    #[error("the cluster's places have changed since the command was checked")]
+    Outdated,
     #[error("the cluster has no such place")]
     UnknownPlace,
     #[error("it is the last open place, and there must be one to take over its launches")]
@@ -101,6 +111,13 @@ pub enum EditError {
     PlaceElsewhere,
 }
 
+impl Edit {
+    /// Makes the edit depend on the places being as they are in this map.
+    pub fn if_unchanged_since(self, map: &ClusterMap) -> Edit {
+        Edit::IfUnchanged { directory_version: map.directory_version, edit: Box::new(self) }
+    }
+}
+
 impl ClusterMap {
     /// The next version, or `None` if the edit has nothing left to do.
     pub fn edited(&self, edit: &Edit) -> Result<Option<ClusterMap>, EditError> {
@@ -108,6 +125,14 @@ impl ClusterMap {
         let is_current =
             |attempt| self.handover.is_some_and(|handover| handover.attempt == attempt);
         match *edit {
+            Edit::IfUnchanged { directory_version, ref edit } => {
+                return match self.edited(edit)? {
+                    Some(_) if directory_version != self.directory_version => {
+                        Err(EditError::Outdated)
+                    }
+                    next => Ok(next),
+                };
+            }
             Edit::Access(ref edit) => next.access.edit(edit)?,
             Edit::Retire { place, drops_tables } => next.retire(place, drops_tables)?,
             Edit::DeclareLost(place) => next.declare_lost(place)?,
@@ -123,6 +148,7 @@ impl ClusterMap {
                 next.add_place(name, region.as_deref(), up)?
             }
             Edit::AddTable(ref name) => next.add_table(name),
+            Edit::CopiesDelivered(place) => next.entry_mut(place)?.owes_copies = false,
             Edit::Arrange(ref survey) => next.arrange(survey),
             Edit::BeginHandover(place) => next.begin_handover(place)?,
             Edit::AbandonHandover { attempt } if is_current(attempt) => next.handover = None,
@@ -134,6 +160,12 @@ impl ClusterMap {
         }
         if !next.listings().eq(self.listings()) || next.access != self.access {
             next.directory_version = self.version + 1;
+        }
+        if next == *self {
+            return Ok(None);
+        }
+        for place in self.places_without_witnesses() {
+            next.entry_mut(place)?.owes_copies = true;
         }
         Ok((next != *self).then(|| ClusterMap { version: self.version + 1, ..next }))
     }
@@ -237,6 +269,7 @@ impl ClusterMap {
             region: region.map(str::to_owned),
             drops_tables: false,
             hides_launches: false,
+            owes_copies: false,
             added_tables: self.added_tables.len(),
         });
         Ok(())
@@ -304,12 +337,11 @@ impl ClusterMap {
         let successor = self.successor_for(place)?;
         let era = Era(self.directory().era().0.checked_add(1).ok_or(EditError::TooManyLost)?);
         let holders: Vec<NodeId> = self.members(place).collect();
+        let lacks_witness =
+            self.entry_mut(place)?.owes_copies || self.places_without_witnesses().contains(&place);
         let lost = self.replace(place, |_| Standing::Lost { successor, era });
-        // Every launch is known at two places, unless the other has just been lost too, or this one may
-        // have been the only open place and had no witness.
-        let is_added_later = |other: PlaceId| other > place && other.0 >= self.registrars;
-        let may_have_been_alone = self.directory().open_after(place).all(is_added_later);
-        if self.loss_recovery.is_some() || may_have_been_alone {
+        // Every launch is known at two places, unless the other has just been lost too, or there was none.
+        if self.loss_recovery.is_some() || lacks_witness {
             lost.iter().for_each(|it| self.places[it.0 as usize].hides_launches = true);
         }
         let loss_recovery = self.loss_recovery.get_or_insert_default();
@@ -340,5 +372,58 @@ impl ClusterMap {
             self.slot_assignments.remove(&each.0);
         }
         affected
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: PlaceId = PlaceId(0);
+
+    fn cluster(nodes: u32, places: u32) -> ClusterMap {
+        let entry = |n| NodeEntry { host: format!("h{n}"), ..NodeEntry::default() };
+        ClusterMap::new((0..nodes).map(entry).collect(), places, 1)
+    }
+
+    fn after(map: &ClusterMap, edit: Edit) -> ClusterMap {
+        map.edited(&edit).unwrap().unwrap_or_else(|| map.clone())
+    }
+
+    fn with_annex(map: &ClusterMap) -> ClusterMap {
+        let up = map.node_ids().map(|node| (node, Incarnation::default())).collect();
+        after(map, Edit::AddPlace { name: "annex".to_owned(), region: None, up })
+    }
+
+    fn hides_launches(map: &ClusterMap) -> bool {
+        after(map, Edit::DeclareLost(FIRST)).may_have_hidden_launches()
+    }
+
+    #[test]
+    fn a_loss_hides_launches_only_if_the_place_has_been_alone_and_has_not_sent_its_copies() {
+        let retire = || Edit::Retire { place: PlaceId(1), drops_tables: false };
+        assert!(!hides_launches(&after(&with_annex(&cluster(3, 2)), retire())));
+        for alone in [cluster(3, 1), after(&cluster(3, 2), retire())] {
+            let grown = with_annex(&alone);
+            assert!(hides_launches(&grown));
+            assert!(grown.places_with_copies_due().eq([FIRST]));
+            assert!(!hides_launches(&after(&grown, Edit::CopiesDelivered(FIRST))));
+        }
+    }
+
+    #[test]
+    fn the_loss_of_an_unreplicated_registrar_may_always_hide_launches() {
+        let grown = with_annex(&cluster(1, 1));
+        assert_eq!(grown.places_with_copies_due().count(), 0);
+        assert!(hides_launches(&after(&grown, Edit::CopiesDelivered(FIRST))));
+    }
+
+    #[test]
+    fn of_two_edits_that_were_checked_at_the_same_time_only_one_is_made() {
+        let map = cluster(3, 3);
+        let lose = |place| Edit::DeclareLost(PlaceId(place)).if_unchanged_since(&map);
+        let next = after(&map, lose(0));
+        assert_eq!(next.edited(&lose(0)), Ok(None));
+        assert_eq!(next.edited(&lose(1)), Err(EditError::Outdated));
     }
 }

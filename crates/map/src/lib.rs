@@ -143,6 +143,9 @@ pub struct PlaceEntry {
     /// Whether the place was lost in such a way that some launches may have left no trace.
     #[serde(default)]
     pub hides_launches: bool,
+    /// Whether it has once had to do without a witness, and may not have sent one its copies since.
+    #[serde(default)]
+    pub owes_copies: bool,
     /// How many of [`ClusterMap::added_tables`] it began with.
     #[serde(default)]
     pub added_tables: usize,
@@ -162,6 +165,7 @@ impl ClusterMap {
                 .and_then(|it| it.region.clone()),
             drops_tables: false,
             hides_launches: false,
+            owes_copies: false,
             added_tables: 0,
         };
         let places: Vec<PlaceEntry> = (0..places).map(place).collect();
@@ -219,6 +223,26 @@ impl ClusterMap {
     /// nothing through the loss of that disk, and after it says that launches may be missing.
     pub fn needs_witnesses(&self) -> bool {
         self.registrars > 1 || self.replicas(PlaceId(0)).len() != 1
+    }
+
+    /// The places that may accept a launch without a witness.
+    fn places_without_witnesses(&self) -> Vec<PlaceId> {
+        let open = self.place_ids().filter(|place| self.standing(*place) == Some(Standing::Open));
+        let mut alone: Vec<PlaceId> = open.take(2).collect();
+        if alone.len() > 1 {
+            alone.clear();
+        }
+        alone.extend((!self.needs_witnesses()).then_some(PlaceId(0)));
+        alone
+    }
+
+    /// The places that owe copies of their launches, and now have a witness to send them to.
+    pub fn places_with_copies_due(&self) -> impl Iterator<Item = PlaceId> {
+        let alone = self.places_without_witnesses();
+        self.place_ids().filter(move |place| {
+            let entry = &self.places[place.0 as usize];
+            entry.owes_copies && !entry.replicas.is_empty() && !alone.contains(place)
+        })
     }
 
     /// Whether the loss recovery that is under way may fail to find some launches.

@@ -32,6 +32,11 @@ pub enum CoordinatorTask {
     DeliverCopies {
         attempt: u64,
     },
+    /// The same for a place that has once been without a witness.
+    DeliverOldCopies {
+        place: PlaceId,
+        directory_version: u64,
+    },
     LossRecovery {
         era: Era,
         phase: Phase,
@@ -59,7 +64,8 @@ struct Progress {
 
 impl Coordinator {
     pub fn has_work(map: &ClusterMap) -> bool {
-        map.loss_recovery.is_some() || retiring(map).next().is_some()
+        map.loss_recovery.is_some()
+            || retiring(map).chain(map.places_with_copies_due()).next().is_some()
     }
 
     /// The tasks that should be running now, each with the place to send it to and its command.
@@ -82,6 +88,11 @@ impl Coordinator {
                 tasks.insert(CoordinatorTask::Freeze { attempt }, (place, freeze));
             }
             None => {}
+        }
+        for place in map.places_with_copies_due() {
+            let directory_version = map.directory_version;
+            let task = CoordinatorTask::DeliverOldCopies { place, directory_version };
+            tasks.insert(task, (place, Command::DeliverCopies));
         }
         for place in retiring(map).filter(|it| map.handover.is_none_or(|other| other.place != *it))
         {
@@ -156,6 +167,10 @@ impl Coordinator {
             }
             (CoordinatorTask::DeliverCopies { attempt }, Reply::Done) => {
                 Some(Edit::FinishHandover { attempt })
+            }
+            (CoordinatorTask::DeliverOldCopies { place, directory_version }, Reply::Done) => {
+                let edit = Box::new(Edit::CopiesDelivered(place));
+                Some(Edit::IfUnchanged { directory_version, edit })
             }
             (CoordinatorTask::Freeze { attempt }, Reply::Occupancy(_)) => {
                 Some(Edit::AbandonHandover { attempt })

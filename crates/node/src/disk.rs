@@ -36,6 +36,7 @@ pub enum Write {
         term: u64,
         vote: Option<NodeId>,
         commit: u64,
+        led_term: u64,
     },
     /// Replaces the group's checkpoint, and drops its entries up to and including `index`; or, with
     /// `discards_log`, all of them.
@@ -120,6 +121,8 @@ pub struct StoredGroup {
     pub vote: Option<NodeId>,
     /// The commit index when it was last written. The true one may be higher.
     pub commit: u64,
+    /// The last term in which the replica has led, or 0.
+    pub led_term: u64,
     pub exclusion: Promises,
     pub provenance: Provenance,
     pub checkpoint: Option<Checkpoint>,
@@ -148,6 +151,23 @@ pub struct Checkpoint {
     pub index: u64,
     pub term: u64,
     pub data: Bytes,
+}
+
+/// The entries that a replica has not applied, by how likely it is that they were committed.
+pub(crate) struct Tail {
+    /// The replica may not know that these were committed, but a follower's entries nearly always are.
+    pub credible: Vec<Entry>,
+    /// The replica proposed these, and showed nobody an outcome from them. A later leader may have committed
+    /// them, but may as well have replaced them.
+    pub doubtful: Vec<Entry>,
+}
+
+impl Tail {
+    pub fn new(mut entries: Vec<Entry>, commit: u64, led_term: u64) -> Tail {
+        let is_doubtful = |entry: &&Entry| entry.term == led_term && entry.index > commit;
+        let count = entries.iter().rev().take_while(is_doubtful).count();
+        Tail { doubtful: entries.split_off(entries.len() - count), credible: entries }
+    }
 }
 
 impl Stored {
@@ -182,9 +202,10 @@ impl Stored {
                 log.truncate(log.partition_point(|entry| entry.index < first.index));
                 log.extend(entries);
             }
-            Write::HardState { group, term, vote, commit } => {
+            Write::HardState { group, term, vote, commit, led_term } => {
                 let stored = self.groups.entry(group).or_default();
                 (stored.term, stored.vote, stored.commit) = (term, vote, commit);
+                stored.led_term = led_term;
             }
             Write::Checkpoint { group, index, term, data, discards_log } => {
                 let stored = self.groups.entry(group).or_default();
@@ -235,6 +256,11 @@ impl From<PlaceId> for GroupId {
 impl StoredGroup {
     pub fn last_position(&self) -> Position {
         self.entries.last().map_or(self.base(), |it| Position { term: it.term, index: it.index })
+    }
+
+    /// What a salvage has to go by, besides the checkpoint.
+    pub(crate) fn tail(&self) -> Tail {
+        Tail::new(self.entries.clone(), self.commit, self.led_term)
     }
 
     /// The position of the checkpoint, after which the entries begin.

@@ -33,7 +33,8 @@ pub enum Cancellation {
     WaitsForLostAgent,
     /// The launch record was lost with its home, and cannot be rebuilt from the surviving agents.
     HomeLost,
-    /// Only servers are left, but the maker of one has failed, and it may hold that agent's work. So they are reported.
+    /// Only servers are left, but an agent that made or called one has failed. They may hold its work, so they
+    /// are reported.
     EndedWithFailures,
 }
 

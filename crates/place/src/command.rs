@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, ProgramHash, TableOperation};
 
-use crate::ids::{Era, LaunchKey, Name, PlaceId, SessionId};
+use crate::ids::{Era, LaunchKey, Name, PlaceId, SessionId, Timestamp};
 use crate::launch::{KnownLaunch, NewLaunch};
 use crate::report::{Outcome, Report, outcome_bytes};
 use crate::tables::answer_bytes;
@@ -178,6 +178,15 @@ pub enum Reply {
 }
 
 impl Reply {
+    pub fn has_outcomes(&self) -> bool {
+        match self {
+            Reply::Results(results) => !results.outcomes.is_empty(),
+            Reply::Progress { outcome, .. } => outcome.is_some(),
+            Reply::View(view) => matches!(**view, View::Ended(_)),
+            _ => false,
+        }
+    }
+
     /// The size of a reply to a [`Read`].
     pub fn read_bytes(&self) -> usize {
         match self {
@@ -388,20 +397,38 @@ pub struct LossRecoveryOrder {
 pub struct Salvaged {
     /// That of the latest loss. An earlier stand-in, which has been lost too, must not take it.
     pub era: Era,
-    /// That of the replica's last entry.
-    pub term: u64,
     pub batch: Name,
     /// The one program that the states of their failed agents need, if any.
     pub program: Option<ProgramHash>,
-    pub outcomes: Vec<Arc<Outcome>>,
+    pub outcomes: Vec<Found>,
     /// The reports on the agents that were there, each with the id of its launch.
     pub agents: Vec<(Name, Report)>,
+}
+
+/// An outcome that a replica of a lost place has.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Found {
+    pub outcome: Arc<Outcome>,
+    pub trust: Trust,
+    /// By the lost place's time of day.
+    pub ended_at: Timestamp,
+}
+
+/// What an outcome of a lost home rests on. Of two for one launch, the greater is believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Trust {
+    /// No replica has said how the launch ended, so it is reported as lost.
+    Unknown,
+    /// It ended in an entry that may never have been committed, so it is reported as lost.
+    Doubtful,
+    /// It is in a log whose last entry has this term.
+    Logged(u64),
 }
 
 impl Salvaged {
     pub(crate) fn size_bytes(&self) -> usize {
         let agents = self.agents.iter().map(|(_, it)| it.size_bytes() + it.saved_bytes());
-        self.outcomes.iter().map(|outcome| outcome.size_bytes()).chain(agents).sum()
+        self.outcomes.iter().map(|found| found.outcome.size_bytes()).chain(agents).sum()
     }
 }
 

@@ -44,8 +44,12 @@ impl Outcome {
 
     /// Drops the whole states of its failed agents, and keeps their short forms.
     pub(crate) fn drop_states(&mut self) {
+        self.reports_mut().for_each(|report| report.failure.saved = None);
+    }
+
+    pub(crate) fn reports_mut(&mut self) -> impl Iterator<Item = &mut Report> {
         let main = self.result.as_mut().err().map(|report| &mut **report);
-        main.into_iter().chain(&mut self.failures).for_each(|report| report.failure.saved = None);
+        main.into_iter().chain(&mut self.failures)
     }
 
     /// The reports of all its agents that failed, with `main`'s first.
@@ -94,6 +98,17 @@ impl Report {
     /// Whether the agent may have got further than the state that is shown, at a place that was lost.
     pub fn may_be_stale(&self) -> bool {
         !self.failure.is_exception && self.failure.kind == Cancellation::PlaceLost.describe().0
+    }
+
+    /// Shows the state in another report, but keeps this one's reason.
+    pub(crate) fn with_state_of(self, mut known: Report) -> Report {
+        if !known.may_be_stale() {
+            known.failure.traceback = self.failure.traceback;
+        }
+        known.failure.kind = self.failure.kind;
+        known.failure.message = self.failure.message;
+        (known.failure.is_exception, known.failure.help) = (false, None);
+        known
     }
 
     /// Shows the launch's arguments as the agent's state, for when nothing newer is known.

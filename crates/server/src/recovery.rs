@@ -159,7 +159,7 @@ mod tests {
             Write::PutBlob { key: BlobKey::Removed, data: data() },
             Write::Entries { group, entries: vec![entry] },
         ] {
-            let committed = Write::HardState { group, term: 1, vote: None, commit: 1 };
+            let committed = Write::HardState { group, term: 1, vote: None, commit: 1, led_term: 0 };
             let machine = Machine::with(&[write, committed]);
             assert!(matches!(machine.start("new"), Err(ServeError::DataOfAnotherRelease { .. })));
             assert!(!machine.has_set_log_aside());

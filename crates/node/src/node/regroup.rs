@@ -19,7 +19,7 @@ impl Node {
     ) -> Result<(), StartError> {
         if !self.is_member_of(id) {
             let state = Replica::stored_state(&self.topology.map, id, &stored).ok();
-            self.drop_group(id, state, &stored.entries);
+            self.drop_group(id, state, stored.tail());
             return Ok(());
         }
         let damaged = |reason| StartError::DamagedGroup { group: id, reason };
@@ -60,7 +60,7 @@ impl Node {
 
     fn close_group(&mut self, view: &View, id: GroupId) {
         let Some(mut replica) = self.scheduler.lock(id) else { return };
-        let (state, entries) = replica.contents();
+        let (state, tail) = replica.contents();
         replica.close(view);
         let outputs: Vec<_> = std::iter::from_fn(|| replica.poll_output()).collect();
         drop(replica);
@@ -71,6 +71,6 @@ impl Node {
             }
         }
         self.scheduler.remove(id, &mut self.writer);
-        self.drop_group(id, Some(state), &entries);
+        self.drop_group(id, Some(state), tail);
     }
 }

@@ -25,7 +25,7 @@ use waypoint_place::{Command, Era, Moment, PlaceId, Reply, Standing, State};
 
 use super::Node;
 use super::remap::Task;
-use crate::disk::{BlobKey, Entry, GroupId, Write};
+use crate::disk::{BlobKey, GroupId, Tail, Write};
 use crate::interface::Output;
 use crate::now::Now;
 
@@ -49,7 +49,7 @@ pub struct Salvage {
 /// What is left of one replica.
 struct Remains {
     state: State,
-    /// That of its last entry, or the highest if all its entries are known to be committed.
+    /// That of its last credible entry, or the highest if all its entries are known to be committed.
     term: u64,
     is_set_aside: bool,
     /// When to move it into a blob, unless it is in one.
@@ -103,15 +103,16 @@ impl Node {
         remains.values().filter_map(|it| it.move_at).chain(has_work.then_some(*due)).min()
     }
 
-    /// Deletes a replica from the disk, or begins to salvage it. The entries are those that `state` does
-    /// not include.
-    pub(super) fn drop_group(&mut self, group: GroupId, state: Option<State>, entries: &[Entry]) {
+    /// Deletes a replica from the disk, or begins to salvage it. The tail is what `state` does not
+    /// include.
+    pub(super) fn drop_group(&mut self, group: GroupId, state: Option<State>, tail: Tail) {
         let place = group.place();
         let is_lost = matches!(self.topology.directory.standing(place), Standing::Lost { .. });
         if let Some(state) = state.filter(|_| is_lost) {
-            // This replica may not know that an entry was committed, so all of them count.
-            let state = state.with_records(entries.iter().map(|entry| &entry.data));
-            let term = entries.last().map_or(u64::MAX, |entry| entry.term);
+            let state = state
+                .with_records(tail.credible.iter().map(|entry| &entry.data))
+                .with_doubtful_records(tail.doubtful.iter().map(|entry| &entry.data));
+            let term = tail.credible.last().map_or(u64::MAX, |entry| entry.term);
             let move_at = Some(self.now.moment + MOVE_AFTER);
             self.salvage
                 .remains

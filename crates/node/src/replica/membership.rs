@@ -9,7 +9,7 @@ use super::followers::Follower;
 use super::interface::Output;
 use super::slots::Slots;
 use super::view::View;
-use crate::disk::Entry;
+use crate::disk::{Entry, Tail};
 use crate::packet::RaftMessage;
 
 impl Replica {
@@ -91,8 +91,8 @@ impl Replica {
         (barrier.index <= self.raft.commit()).then_some(Barrier { is_at_newcomer })
     }
 
-    /// The committed state, and the entries after it that may well be committed too.
-    pub fn contents(&self) -> (State, Vec<Entry>) {
-        (self.place.state().clone(), self.raft.credible_entries())
+    /// The committed state, and the entries after it.
+    pub(crate) fn contents(&self) -> (State, Tail) {
+        (self.place.state().clone(), self.raft.tail())
     }
 }

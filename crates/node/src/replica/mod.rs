@@ -312,8 +312,8 @@ impl Replica {
             self.checkpoints.note_logged(&ready.entries);
             self.outputs.push(Output::Write(Write::Entries { group, entries: ready.entries }));
         }
-        if let Some(HardState { term, vote, commit }) = ready.hard_state {
-            self.outputs.push(Output::Write(Write::HardState { group, term, vote, commit }));
+        if let Some(hard_state) = ready.hard_state {
+            self.write_hard_state(hard_state);
         }
         if let Some(number) = ready.number {
             self.outputs.push(Output::AwaitSync(number));
@@ -329,6 +329,11 @@ impl Replica {
             });
         }
         self.apply(view, ready.committed);
+    }
+
+    fn write_hard_state(&mut self, HardState { term, vote, commit, led_term }: HardState) {
+        let group = self.outputs.group;
+        self.outputs.push(Output::Write(Write::HardState { group, term, vote, commit, led_term }));
     }
 
     fn install_snapshot(&mut self, index: u64) {
@@ -366,6 +371,11 @@ impl Replica {
                 let entry = (index, record.len());
                 cost += tenure.note_applied(view.now, &mut self.outputs, entry, counters);
             }
+        }
+        // If this disk becomes the place's last, it must show that these outcomes were committed.
+        if total.launches_ended > 0 && self.tenure.is_some() {
+            let hard_state = self.raft.take_hard_state();
+            self.write_hard_state(hard_state);
         }
         if cost > 0 {
             self.outputs.note(Event::Applied { cost, counters: total });

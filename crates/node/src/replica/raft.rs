@@ -15,7 +15,7 @@ use waypoint_machine::ProgramHash;
 use waypoint_map::{Configuration, NodeId, Position};
 
 use super::log::Log;
-use crate::disk::{Entry, StoredGroup};
+use crate::disk::{Entry, StoredGroup, Tail};
 use crate::packet::{RaftMessage, Snapshot};
 use crate::settings::Settings;
 
@@ -40,8 +40,9 @@ pub struct Raft {
     synced: u64,
     applied: Position,
     held_by_all: u64,
-    /// The last term in which this replica has led since it was opened.
-    led_term: Option<u64>,
+    /// The last term in which this replica has led, and whether that was since it was opened.
+    led_term: u64,
+    has_led: bool,
 }
 
 /// What a leader knows of one follower's log.
@@ -82,6 +83,7 @@ pub struct HardState {
     pub term: u64,
     pub vote: Option<NodeId>,
     pub commit: u64,
+    pub led_term: u64,
 }
 
 pub struct Outgoing {
@@ -138,7 +140,8 @@ impl Raft {
             synced: 0,
             applied: base,
             held_by_all: 0,
-            led_term: None,
+            led_term: stored.led_term,
+            has_led: false,
         })
     }
 
@@ -173,16 +176,19 @@ impl Raft {
         self.held_by_all
     }
 
-    /// The entries that have not been applied, but for those that this replica proposed and never saw
-    /// committed. Nobody has seen their effects, unless a later leader took over, and that leader may as
-    /// well have replaced them.
-    pub fn credible_entries(&self) -> Vec<Entry> {
-        let mut entries = self.log().entries_after(self.applied.index);
-        if let Some(term) = entries.last().map(|it| it.term).filter(|it| self.led_term == Some(*it))
-        {
-            entries.retain(|entry| entry.index <= self.commit() || entry.term < term);
-        }
-        entries
+    pub fn tail(&self) -> Tail {
+        let entries = self.log().entries_after(self.applied.index);
+        let mut tail = Tail::new(entries, self.commit(), self.led_term);
+        // Until it restarts, a leader knows that it never saw these committed.
+        tail.doubtful.retain(|_| !self.has_led);
+        tail
+    }
+
+    /// The hard state as it is now. The caller must write it.
+    pub fn take_hard_state(&mut self) -> HardState {
+        let eraftpb::HardState { term, vote, commit, .. } = self.raw.raft.hard_state();
+        self.bytes_since_commit = 0;
+        HardState { term, vote: node_id(vote), commit, led_term: self.led_term }
     }
 
     pub fn update_held_by_all(&mut self) {
@@ -469,17 +475,18 @@ impl Raft {
         });
         let entries: Vec<Entry> = ready.take_entries().into_iter().map(entry_from_raft).collect();
         self.log_mut().append(&entries);
-        if self.is_leader() {
-            self.led_term = Some(self.term());
+        let is_new_leader = self.is_leader() && self.led_term != self.term();
+        if is_new_leader {
+            (self.led_term, self.has_led) = (self.term(), true);
         }
         // A new commit index alone is not worth a write, because the leader repeats it after a restart.
         // But a start holds all the entries after the stored one in memory, so it is written now and then.
-        let eraftpb::HardState { term, vote, commit, .. } = self.raw.raft.hard_state();
+        let eraftpb::HardState { term, vote, .. } = self.raw.raft.hard_state();
         let has_voted = std::mem::replace(&mut self.written_vote, (term, vote)) != (term, vote);
         self.bytes_since_commit += entries.iter().map(Entry::size_bytes).sum::<usize>();
-        let is_due = has_voted || self.bytes_since_commit > BYTES_PER_STORED_COMMIT;
-        self.bytes_since_commit *= usize::from(!is_due);
-        let hard_state = is_due.then_some(HardState { term, vote: node_id(vote), commit });
+        let is_due =
+            has_voted || is_new_leader || self.bytes_since_commit > BYTES_PER_STORED_COMMIT;
+        let hard_state = is_due.then(|| self.take_hard_state());
 
         let at_once = ready.take_messages().into_iter().map(|message| (message, false));
         let held = ready.take_persisted_messages().into_iter().map(|message| (message, true));

@@ -161,7 +161,11 @@ impl Tenure {
                 FromPlace::Reply { ticket, reply } => {
                     let Some((to, call)) = self.callers.remove(&ticket) else { continue };
                     self.calls.remove(&(to, call));
-                    Output::Send(to, Item::Reply { call, reply })
+                    // See `Replica::apply`: the commit index must be on the disk first.
+                    match reply.has_outcomes() {
+                        true => Output::SendOnceSynced(to, Item::Reply { call, reply }),
+                        false => Output::Send(to, Item::Reply { call, reply }),
+                    }
                 }
                 FromPlace::Run(step) => Output::Job(Work::Step(outputs.group, step)),
                 FromPlace::ConfirmMap => Output::ConfirmMap,

@@ -9,6 +9,7 @@ use waypoint_machine::{ProgramHash, SavedState};
 
 use super::launch::Launch;
 use super::outcomes::Outcomes;
+use crate::command::Trust;
 use crate::ids::{Name, Timestamp};
 use crate::report::{Outcome, Report};
 use crate::view::{Failed, Tally, View};
@@ -27,6 +28,8 @@ pub struct Batch {
     /// needs them.
     programs_of_failures: BTreeSet<ProgramHash>,
     pub outcomes: Outcomes,
+    /// The outcomes that a replica of the lost home may still correct. See `state/salvage.rs`.
+    pub provisional: imbl::OrdMap<Name, Trust>,
     /// What the batch adds to its home's two ledgers.
     pub counted_bytes: usize,
     pub saved_bytes: usize,
@@ -45,13 +48,32 @@ pub struct Batch {
 impl Batch {
     /// Stores an outcome, and returns whether that filled a block of outcomes.
     pub fn file(&mut self, outcome: Outcome, clock: Timestamp) -> bool {
-        self.programs_of_failures.extend(outcome.reports().filter_map(Report::program));
         if self.running.is_empty() {
             self.programs = self.programs_of_failures.clone();
         }
+        self.last_ended = Some(clock);
+        self.count(&outcome, clock);
+        self.outcomes.push(outcome, clock)
+    }
+
+    /// Replaces a launch's outcome, and returns the earlier one.
+    pub fn replace(&mut self, outcome: Arc<Outcome>) -> Option<Arc<Outcome>> {
+        let (id, clock) = (&outcome.id, self.outcomes.ended_at(&outcome.id)?);
+        let earlier = self.outcomes.replace(outcome.clone())?;
+        self.failed = self.failed.saturating_sub(earlier.result.is_err().into());
+        self.failed_children =
+            self.failed_children.saturating_sub(earlier.failed_children(clock).len() as u64);
+        self.first_failures.retain(|it| it.id != *id);
+        self.children_of_ended.retain(|it| it.id != *id);
+        self.note_failed_children(id, &outcome.failed_children(clock));
+        self.count(&outcome, clock);
+        Some(earlier)
+    }
+
+    fn count(&mut self, outcome: &Outcome, clock: Timestamp) {
+        self.programs_of_failures.extend(outcome.reports().filter_map(Report::program));
         // A salvaged outcome can bring a program that no launch here has brought.
         self.programs.extend(outcome.reports().filter_map(Report::program));
-        self.last_ended = Some(clock);
         self.failed += u64::from(outcome.result.is_err());
         if let Err(report) = &outcome.result
             && self.first_failures.len() < FAILURES_LISTED_MAX
@@ -62,7 +84,6 @@ impl Batch {
             self.children_of_ended.extend(children);
             self.children_of_ended.truncate(FAILURES_LISTED_MAX);
         }
-        self.outcomes.push(outcome)
     }
 
     pub fn note_failed_children(&mut self, id: &Name, children: &[Failed]) {
@@ -113,5 +134,12 @@ impl Batch {
             children_of_running: self.failed_children_of_running().collect(),
             children_of_ended: self.children_of_ended.clone(),
         }
+    }
+}
+
+impl Outcome {
+    pub(super) fn failed_children(&self, clock: Timestamp) -> Vec<Failed> {
+        let failed = self.failures.iter().filter(|report| !report.is_cancellation());
+        failed.map(|report| Failed::new(self.id.clone(), report, clock)).collect()
     }
 }

@@ -260,10 +260,8 @@ impl Launch {
 
     /// Ends a rebuilt launch with the outcome that it had before its home was lost.
     pub fn end_with(&mut self, outcome: Outcome, effects: &mut Effects) {
+        effects.failed_children.extend(outcome.failed_children(effects.clock));
         let Outcome { result, output, failures, dead_letters, trace, .. } = outcome;
-        let failed = failures.iter().filter(|report| !report.is_cancellation());
-        let clock = effects.clock;
-        effects.failed_children.extend(failed.map(|it| Failed::new(Name::default(), it, clock)));
         let (result, live_agents) = (Some(result), 0);
         *self = Launch {
             result,
@@ -272,6 +270,7 @@ impl Launch {
             dead_letters,
             trace,
             live_agents,
+            arguments: std::mem::take(&mut self.arguments),
             ..Launch::blank()
         };
     }
@@ -316,7 +315,9 @@ impl Launch {
         if self.live_agents > 0 || self.live_servers == 0 || self.is_cancelled() {
             return;
         }
-        match self.failures.iter().any(|report| self.has_living_child(report.agent)) {
+        let has_used_a_server = |agent| self.members.get(&agent).is_some_and(Member::has_called);
+        let may_hold_work_of = |agent| self.has_living_child(agent) || has_used_a_server(agent);
+        match self.failures.iter().any(|report| may_hold_work_of(report.agent)) {
             true => self.cancel(Cancellation::EndedWithFailures, effects),
             false => self.cancel(Cancellation::LaunchEnded, effects),
         }

@@ -142,14 +142,8 @@ impl Launch {
         let mut report = Report::bare(kind, message, place);
         let copy =
             self.loss_check.as_mut().and_then(|loss_check| loss_check.stranded.remove(&agent));
-        if let Some(mut known) = own.or(copy) {
-            if !known.may_be_stale() {
-                known.failure.traceback = report.failure.traceback;
-            }
-            known.failure.kind = report.failure.kind;
-            known.failure.message = report.failure.message;
-            (known.failure.is_exception, known.failure.help) = (false, None);
-            report = known;
+        if let Some(known) = own.or(copy) {
+            report = report.with_state_of(known);
         }
         self.end(agent, End::Failed(Box::new(report)), effects);
     }

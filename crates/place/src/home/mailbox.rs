@@ -29,6 +29,8 @@ pub struct Member {
     messages: VecDeque<Bytes>,
     message_bytes: u64,
     has_overflowed: bool,
+    /// Whether it has ever called a server.
+    has_called: bool,
     /// The calls that wait for this server, each with its caller.
     calls: VecDeque<(AgentId, Bytes)>,
     /// The caller of the call that is running.
@@ -74,6 +76,10 @@ impl Member {
 
     pub fn is_serving(&self) -> bool {
         self.serving.is_some()
+    }
+
+    pub fn has_called(&self) -> bool {
+        self.has_called
     }
 
     pub fn has_mailbox(&self) -> bool {
@@ -170,6 +176,7 @@ impl Launch {
             Awaited::Call => Wants::Call,
             Awaited::End { .. } | Awaited::Reply { .. } => Wants::Other,
         };
+        member.has_called |= matches!(awaited, Awaited::Reply { .. });
         let waiter = Waiter { machine, address, wants, since: effects.clock };
         self.untimed_waiters += u64::from(waiter.is_untimed());
         let earlier = member.waiter.replace(waiter);
@@ -332,7 +339,11 @@ impl Launch {
             End::Closed => gone(),
         };
         let member = self.members.get_mut(&agent).filter(|member| member.end.is_none())?;
-        let ended = Member { end: Some(answer), ..Member::new(member.is_server) };
+        let ended = Member {
+            end: Some(answer),
+            has_called: member.has_called,
+            ..Member::new(member.is_server)
+        };
         let member = std::mem::replace(member, ended);
         self.discount_mail(member.messages.iter().chain(member.calls.iter().map(|it| &it.1)));
         self.dead_letters += member.messages.len() as u64;

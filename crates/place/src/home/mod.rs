@@ -20,7 +20,7 @@ pub use self::claims::Claim;
 use self::claims::Claims;
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{Effects, Launch};
-use crate::command::{Rejection, Reply, Results};
+use crate::command::{Found, Rejection, Reply, Results};
 use crate::ids::{Era, LaunchKey, Name, PlaceId, owner_of};
 use crate::launch::KnownLaunch;
 use crate::ledger::Ledger;
@@ -39,13 +39,14 @@ const BATCHES_LISTED_MAX: usize = 256;
 pub struct Home {
     pub inbound: Inbound,
     pub claims: Claims,
-    /// What the place keeps as the witness of other places' launches. See `state/witness.rs`.
+    /// Copies of other places' claims: those of the launches that have ended here, and those that the place
+    /// keeps as a witness. See `state/witness.rs`.
     pub copies: Claims,
     pub batches: BTreeMap<Name, Batch>,
     pub loss: Loss,
-    /// At a stand-in: the outcomes that surviving replicas had, until their launches are judged. Each has
-    /// the last term of the replica's log. See `state/salvage.rs`.
-    pub salvaged: BTreeMap<LaunchKey, (u64, Arc<Outcome>)>,
+    /// At a stand-in: the outcomes that surviving replicas had, until their launches are judged.
+    /// See `state/salvage.rs`.
+    pub salvaged: BTreeMap<LaunchKey, Found>,
     /// Batches that the place forgot before it retired. Its successor could not forget them at the
     /// handover, because it still had running launches in them.
     pub forgotten: BTreeSet<Name>,
@@ -102,6 +103,15 @@ impl Home {
         self.saved_bytes.add(owner_of(name), saved_bytes);
     }
 
+    pub fn replace_outcome(&mut self, name: &Name, outcome: Arc<Outcome>) {
+        let (bytes, saved_bytes) = (outcome.stored_bytes(), outcome.saved_bytes());
+        let Some(batch) = self.batches.get_mut(name) else { return };
+        let Some(earlier) = batch.replace(outcome) else { return };
+        batch.saved_bytes = batch.saved_bytes.saturating_sub(earlier.saved_bytes());
+        self.saved_bytes.subtract(owner_of(name), earlier.saved_bytes());
+        self.recount(name, earlier.stored_bytes(), bytes, saved_bytes);
+    }
+
     pub fn remove_batch(&mut self, name: &Name) {
         let Some(batch) = self.batches.remove(name) else { return };
         self.bytes.subtract(owner_of(name), batch.counted_bytes);
@@ -129,7 +139,7 @@ impl Home {
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        let reports = self.salvaged.values().flat_map(|(_, outcome)| outcome.reports());
+        let reports = self.salvaged.values().flat_map(|found| found.outcome.reports());
         let of_batches = self.batches.values().flat_map(|batch| batch.programs.iter().copied());
         of_batches.chain(reports.filter_map(Report::program))
     }

@@ -1,7 +1,7 @@
 //! The outcomes of one batch at one home, in the order in which the launches ended.
 //!
 //! Millions of outcomes may stay here until the batch is forgotten, and every checkpoint contains them
-//! all. So they are grouped into blocks, and a full block never changes. The first checkpoint that
+//! all. So they are grouped into blocks, and a full block is never modified. The first checkpoint that
 //! includes a full block compresses it in place, for every copy of the state that shares the block.
 //! That happens on the checkpoint's thread, and usually after the owner has read the outcomes, so the
 //! thread that runs the replica rarely has to compress or decompress anything.
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::ids::Name;
+use crate::ids::{Name, Timestamp};
 use crate::report::{Outcome, Report, outcome_bytes};
 
 /// A block is full once it reaches this size. Larger blocks compress hardly any better.
@@ -29,8 +29,9 @@ pub struct Outcomes {
     full_blocks: Vec<(u64, Arc<Block>)>,
     open: Vec<Arc<Outcome>>,
     open_bytes: u64,
+    /// Each with the time of day at which its launch ended.
     #[serde(deserialize_with = "crate::encoding::read_map")]
-    positions: imbl::OrdMap<Name, u64>,
+    positions: imbl::OrdMap<Name, (u64, Timestamp)>,
     bytes: u64,
 }
 
@@ -62,13 +63,17 @@ impl Outcomes {
         self.positions.contains_key(id)
     }
 
+    pub fn ended_at(&self, id: &str) -> Option<Timestamp> {
+        Some(self.positions.get(id)?.1)
+    }
+
     pub fn get(&self, id: &str) -> Option<Arc<Outcome>> {
-        self.starting_at(*self.positions.get(id)?).next()
+        self.starting_at(self.positions.get(id)?.0).next()
     }
 
     /// Like `get`, but includes the saved states of the launch's failed agents.
     pub fn get_with_states(&self, id: &str) -> Option<Arc<Outcome>> {
-        self.with_states_from(*self.positions.get(id)?).next()
+        self.with_states_from(self.positions.get(id)?.0).next()
     }
 
     /// The whole states of failed agents are left out, since they are sent only on request.
@@ -98,11 +103,11 @@ impl Outcomes {
     }
 
     /// Adds an outcome, and returns whether that filled a block.
-    pub fn push(&mut self, outcome: Outcome) -> bool {
+    pub fn push(&mut self, outcome: Outcome, time_of_day: Timestamp) -> bool {
         let bytes = outcome.stored_bytes() as u64;
         self.bytes += outcome.id.len() as u64 + bytes;
         self.open_bytes += bytes;
-        self.positions.insert(outcome.id.clone(), self.len());
+        self.positions.insert(outcome.id.clone(), (self.len(), time_of_day));
         self.open.push(Arc::new(outcome));
         let is_full = self.open_bytes >= BLOCK_BYTES_MIN as u64;
         if is_full {
@@ -112,6 +117,31 @@ impl Outcomes {
             self.open_bytes = 0;
         }
         is_full
+    }
+
+    /// Puts an outcome where its launch's earlier one was, so that readers' positions stay valid. Returns
+    /// the earlier one.
+    pub fn replace(&mut self, outcome: Arc<Outcome>) -> Option<Arc<Outcome>> {
+        let (position, _) = *self.positions.get(&outcome.id)?;
+        let (bytes, open_start) =
+            (outcome.stored_bytes() as u64, self.len().saturating_sub(self.open.len() as u64));
+        let swap = |all: &mut [Arc<Outcome>], start: u64| {
+            Some(std::mem::replace(all.get_mut((position - start) as usize)?, outcome))
+        };
+        let earlier = if position >= open_start {
+            let earlier = swap(&mut self.open, open_start)?;
+            self.open_bytes =
+                (self.open_bytes + bytes).saturating_sub(earlier.stored_bytes() as u64);
+            earlier
+        } else {
+            let (start, block) = self.full_blocks.iter_mut().rfind(|it| it.0 <= position)?;
+            let mut outcomes = block.outcomes();
+            let earlier = swap(&mut outcomes, *start)?;
+            *block = Arc::new(Block(Mutex::new(Contents::Plain(outcomes))));
+            earlier
+        };
+        self.bytes = (self.bytes + bytes).saturating_sub(earlier.stored_bytes() as u64);
+        Some(earlier)
     }
 
     /// Replaces the newest full blocks with the equal blocks of `earlier`, so that both share the
@@ -210,7 +240,7 @@ mod tests {
 
     fn filled(count: usize) -> Outcomes {
         let mut outcomes = Outcomes::default();
-        (0..count).for_each(|number| _ = outcomes.push(outcome(number)));
+        (0..count).for_each(|number| _ = outcomes.push(outcome(number), Timestamp(0)));
         outcomes
     }
 
@@ -227,6 +257,19 @@ mod tests {
                 assert!(outcomes.starting_at(number as u64).take(70).eq(expected.take(70)));
             }
         }
+    }
+
+    #[test]
+    fn an_outcome_is_replaced_where_it_is_and_only_in_one_copy_of_the_state() {
+        let earlier = filled(300);
+        let checkpoint = postcard::to_stdvec(&earlier).unwrap();
+        let mut outcomes = earlier.clone();
+        let new = |number| Arc::new(Outcome { dead_letters: 1, ..outcome(number) });
+        for number in 0..300 {
+            assert_eq!(outcomes.replace(new(number)).as_deref(), Some(&outcome(number)));
+        }
+        assert!(outcomes.starting_at(0).eq((0..300).map(new)));
+        assert_eq!(postcard::to_stdvec(&earlier).unwrap(), checkpoint);
     }
 
     #[test]

@@ -218,6 +218,7 @@ impl Leader {
                 if !state.homes.contains_key(&at) || state.loss_recovery.era() < salvaged.era {
                     return Err(Rejection::Busy);
                 }
+                self.draft.change(Change::Clock(self.clock.now()));
                 Change::SalvageOutcomes { home: at, salvaged }
             }
             Command::Results { batch, from, .. } => {
@@ -263,6 +264,8 @@ impl Leader {
             return Err(Rejection::Busy);
         }
         if !loss_recovery.has_begun(&order) {
+            // A salvaged outcome is compared with the time at which its launch was reported as lost.
+            self.draft.change(Change::Clock(self.clock.now()));
             self.draft.change(Change::LossRecovery(order));
         }
         let owes_copies = phase == Phase::Judge && !self.has_delivered_copies(context);

@@ -3,7 +3,7 @@
 
 use super::{Event, Item, Lifecycle, State};
 use crate::cancellation::{Cancellation, Target};
-use crate::command::{ClosedBatches, Rejection};
+use crate::command::{ClosedBatches, Rejection, Trust};
 use crate::home::{Batch, Effects, Home, Launch, Loss};
 use crate::ids::{LaunchKey, Name, PlaceId, Timestamp};
 use crate::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
@@ -49,6 +49,7 @@ impl State {
         batch.programs.insert(launch.terms.program);
         if self.loss_recovery.is_lost(home) && self.loss_recovery.is_lost(registrar) {
             self.abandon(&launch, ("PlaceLost", MAY_HAVE_RUN), events);
+            self.allow_correction(home, key, Trust::Unknown);
         } else if self.cancellations.cancelled_batches.contains(&key.batch) {
             self.abandon(&launch, Cancellation::Requested.describe(), events);
         } else if self.loss_recovery.is_lost(home) {
@@ -290,7 +291,10 @@ impl State {
         let (has_ended, owes_joins) = (launch.has_ended(), launch.owed_places().next().is_some());
         let (mut new_bytes, mut saved_bytes) = (launch.size_bytes(), 0);
         batch.note_failed_children(&key.id, &effects.failed_children);
+        let mut ended = None;
         if has_ended && let Some(launch) = batch.running.remove(&key.id) {
+            let arguments = launch.arguments().clone();
+            ended = Some(KnownLaunch { arguments, ..KnownLaunch::new(key.clone(), home) });
             let outcome = launch.into_outcome(key.id.clone(), self.id);
             events.push(Event::Ended { has_failed: outcome.result.is_err() });
             (new_bytes, saved_bytes) = (outcome.stored_bytes(), outcome.saved_bytes());
@@ -299,6 +303,10 @@ impl State {
             }
         }
         if let Some(home) = self.homes.get_mut(&home) {
+            // An outcome has no arguments, and they must outlast the loss of the registrar.
+            if let Some(ended) = ended {
+                home.copies.learn(&ended);
+            }
             home.recount(&key.batch, old_bytes, new_bytes, saved_bytes);
             match owes_joins && !has_ended {
                 true => home.owing.insert(key.clone()),

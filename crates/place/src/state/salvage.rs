@@ -5,18 +5,25 @@
 //! judges that launch. An outcome alone never creates a launch, because it may come from an entry that
 //! was never committed. In the same way, each home keeps the images of its agents that were at the lost
 //! place, for their reports.
+//!
+//! Loss recovery cannot wait for a node that is down, because it may never return. So an outcome that it
+//! gives in the name of a lost home is *provisional*: a replica that comes later may correct it to the
+//! outcome that the launch had first. Replicas that are cut off may also run on, and end a launch that has
+//! already been reported as lost. That report came first, so it stays. Only the time of day can tell the
+//! two cases apart, and a wrong clock can at worst make the cluster keep the other of the two.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use waypoint_machine::{Encoding, ProgramHash, SavedState};
 
 use super::{Event, State};
 use crate::cancellation::Cancellation;
-use crate::command::{Command, Salvaged};
+use crate::command::{Command, Found, Salvaged, Trust};
 use crate::directory::{Directory, Standing};
-use crate::home::Launch;
-use crate::ids::{Era, LaunchKey, Name, PlaceId};
+use crate::home::{Home, Launch};
+use crate::ids::{Era, LaunchKey, Name, PlaceId, Timestamp};
 use crate::launch::{KnownLaunch, Terms};
 use crate::report::{Outcome, Report};
 use crate::resident::{Form, Resident};
@@ -24,10 +31,12 @@ use crate::resident::{Form, Resident};
 /// One command carries outcomes up to about this size, and at least one.
 const PART_BYTES_MAX: usize = 1 << 20;
 
+/// Two times of day that are further apart than this cannot both be right.
+const CLOCK_ERROR_SECONDS_MAX: f64 = 2.0;
+
 /// Divides what is salvaged among commands, each for one home, one batch and one program.
 struct Parts {
     era: Era,
-    term: u64,
     /// With the size of the last part.
     all: BTreeMap<Address, (Vec<Salvaged>, usize)>,
 }
@@ -44,15 +53,8 @@ impl Parts {
     ) -> &mut Salvaged {
         let (parts, last_bytes) = self.all.entry((home, batch.clone(), program)).or_default();
         if parts.is_empty() || *last_bytes + bytes > PART_BYTES_MAX {
-            let (era, term, batch) = (self.era, self.term, batch.clone());
-            parts.push(Salvaged {
-                era,
-                term,
-                batch,
-                program,
-                outcomes: Vec::new(),
-                agents: Vec::new(),
-            });
+            let (era, batch) = (self.era, batch.clone());
+            parts.push(Salvaged { era, batch, program, outcomes: Vec::new(), agents: Vec::new() });
             *last_bytes = 0;
         }
         *last_bytes += bytes;
@@ -72,12 +74,40 @@ impl State {
     /// Every outcome, with its home and its batch.
     pub fn outcomes(&self) -> impl Iterator<Item = (PlaceId, &Name, Arc<Outcome>)> {
         self.homes_held().flat_map(|(id, home)| {
-            let ended = home.batches.iter().flat_map(|(name, batch)| {
-                batch.outcomes.with_states_from(0).map(move |outcome| (name, outcome))
-            });
-            let salvaged = home.salvaged.iter().map(|(key, (_, it))| (&key.batch, it.clone()));
-            ended.chain(salvaged).map(|(batch, outcome)| (*id, batch, outcome))
+            outcomes_of(home, 0).map(|(batch, found)| (*id, batch, found.outcome))
         })
+    }
+
+    /// The state after records that may never have been committed. A launch that ends in one of them is
+    /// reported as lost, with what it returned or held then.
+    pub fn with_doubtful_records<'a>(self, records: impl Iterator<Item = &'a Bytes>) -> State {
+        let mut state = self.clone().with_records(records);
+        let (kind, message) = Cancellation::HomeLost.describe();
+        let lost = Report::bare(kind, message, self.id);
+        for (id, home) in &mut state.homes {
+            let Some(sure) = self.homes.get(id) else { continue };
+            for name in home.batches.keys().cloned().collect::<Vec<_>>() {
+                let (sure, batch) =
+                    (sure.batch(&name), home.batches.entry(name.clone()).or_default());
+                let from = sure.map_or(0, |it| it.outcomes.len());
+                let doubtful: Vec<_> = batch.outcomes.with_states_from(from).collect();
+                batch
+                    .provisional
+                    .extend(doubtful.iter().map(|it| (it.id.clone(), Trust::Doubtful)));
+                for outcome in doubtful.into_iter().map(Arc::unwrap_or_clone) {
+                    let report = match outcome.result {
+                        Ok(json) => lost.clone().with_result(json),
+                        Err(report) => lost.clone().with_state_of(*report),
+                    };
+                    let running = sure.and_then(|it| it.running.get(&outcome.id));
+                    let output = running.map_or("", Launch::output).to_owned();
+                    let outcome =
+                        Outcome { result: Err(report.into()), output, trace: None, ..outcome };
+                    home.replace_outcome(&name, Arc::new(outcome));
+                }
+            }
+        }
+        state
     }
 
     /// The commands that give this replica's outcomes and agents to their homes. `term` is that of the
@@ -88,14 +118,19 @@ impl State {
         term: u64,
         has_program: impl Fn(ProgramHash) -> bool,
     ) -> Vec<(PlaceId, Command)> {
-        let mut parts = Parts { era: directory.era(), term, all: BTreeMap::new() };
-        for (home, batch, mut outcome) in self.outcomes() {
-            if matches!(directory.standing(home), Standing::Lost { .. }) {
-                let mut program = outcome.reports().find_map(Report::program);
+        let mut parts = Parts { era: directory.era(), all: BTreeMap::new() };
+        let is_lost =
+            |(id, _): &(&PlaceId, _)| matches!(directory.standing(**id), Standing::Lost { .. });
+        for (id, home) in self.homes_held().filter(is_lost) {
+            for (batch, mut found) in outcomes_of(home, term) {
+                let mut program = found.outcome.reports().find_map(Report::program);
                 if program.take_if(|program| !has_program(*program)).is_some() {
-                    Arc::make_mut(&mut outcome).drop_states();
+                    Arc::make_mut(&mut found.outcome).drop_states();
                 }
-                parts.with_room(home, batch, program, outcome.size_bytes()).outcomes.push(outcome);
+                parts
+                    .with_room(*id, batch, program, found.outcome.size_bytes())
+                    .outcomes
+                    .push(found);
             }
         }
         for (_, resident) in self.residents.iter().filter(|(_, it)| has_program(it.terms.program)) {
@@ -143,24 +178,25 @@ impl State {
         commands.collect()
     }
 
-    /// Of two outcomes for one launch, the one from the more up-to-date log is kept.
     pub(super) fn keep_salvaged(&mut self, home: PlaceId, salvaged: Salvaged) {
-        let Salvaged { term, batch, outcomes, agents, .. } = salvaged;
-        for (id, report) in agents {
-            self.loss_recovery.keep_salvaged_agent(LaunchKey { batch: batch.clone(), id }, report);
+        let Salvaged { batch, outcomes, agents, .. } = salvaged;
+        let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
+        for (id, report) in &agents {
+            self.loss_recovery.keep_salvaged_agent(key(id), report.clone());
         }
+        let latest = self.time_of_day().after_seconds(CLOCK_ERROR_SECONDS_MAX);
         let Some(home) = self.homes.get_mut(&home).filter(|_| !self.forgotten.contains(&batch))
         else {
             return;
         };
-        for outcome in outcomes {
-            let key = LaunchKey { batch: batch.clone(), id: outcome.id.clone() };
-            let is_judged =
-                home.has_record_of(&key) && !home.launch(&key).is_some_and(Launch::is_rebuilt);
-            if !is_judged && home.salvaged.get(&key).is_none_or(|(earlier, _)| *earlier < term) {
-                home.salvaged.insert(key, (term, outcome));
+        for mut found in outcomes {
+            // A time in the future comes from a wrong clock, and must not count against the outcome.
+            if found.ended_at > latest {
+                found.ended_at = Timestamp::default();
             }
+            keep_outcome(home, key(&found.outcome.id), found);
         }
+        agents.into_iter().for_each(|(id, report)| add_state(home, &key(&id), report));
     }
 
     /// Ends a launch with its salvaged outcome if there is one, and otherwise fails its lost agents.
@@ -177,14 +213,71 @@ impl State {
         {
             batch.programs.extend(agents.iter().filter_map(Report::program));
         }
-        self.with_launch(home, key, events, |launch, effects| match salvaged {
-            Some((_, outcome)) if !launch.was_seen_alive() => {
-                launch.end_with(Arc::unwrap_or_clone(outcome), effects)
+        let trust = salvaged.as_ref().map_or(Trust::Unknown, |found| found.trust);
+        let mut may_have_ended = false;
+        self.with_launch(home, key, events, |launch, effects| {
+            may_have_ended = launch.is_rebuilt() && !launch.was_seen_alive();
+            if let Some(found) = salvaged.filter(|_| may_have_ended) {
+                return launch.end_with(Arc::unwrap_or_clone(found.outcome), effects);
             }
-            _ => {
-                agents.into_iter().for_each(|report| launch.hear_of_salvaged(report));
-                launch.judge(lost_place, effects)
-            }
+            agents.into_iter().for_each(|report| launch.hear_of_salvaged(report));
+            launch.judge(lost_place, effects)
         });
+        if may_have_ended {
+            self.allow_correction(home, key, trust);
+        }
     }
+
+    /// Makes the launch's outcome provisional, if it has one.
+    pub(super) fn allow_correction(&mut self, home: PlaceId, key: &LaunchKey, trust: Trust) {
+        let Some(home) = self.homes.get_mut(&home) else { return };
+        let batch = home.batches.get_mut(&key.batch);
+        let Some(batch) = batch.filter(|it| it.outcomes.contains(&key.id)) else { return };
+        batch.provisional.insert(key.id.clone(), trust);
+        if let Some(found) = home.salvaged.remove(key) {
+            keep_outcome(home, key.clone(), found);
+        }
+    }
+}
+
+/// The outcomes at a home, each with its batch, in a log whose last entry has this term.
+fn outcomes_of(home: &Home, term: u64) -> impl Iterator<Item = (&Name, Found)> {
+    let ended = home.batches.iter().flat_map(move |(name, batch)| {
+        batch.outcomes.with_states_from(0).map(move |outcome| {
+            let trust = batch.provisional.get(&outcome.id).copied().unwrap_or(Trust::Logged(term));
+            let ended_at = batch.outcomes.ended_at(&outcome.id).unwrap_or_default();
+            (name, Found { outcome, trust, ended_at })
+        })
+    });
+    ended.chain(home.salvaged.iter().map(|(key, found)| (&key.batch, found.clone())))
+}
+
+/// Keeps an outcome until its launch is judged, or corrects a provisional one with it.
+fn keep_outcome(home: &mut Home, key: LaunchKey, found: Found) {
+    if !home.has_record_of(&key) || home.launch(&key).is_some_and(Launch::is_rebuilt) {
+        if home.salvaged.get(&key).is_none_or(|earlier| earlier.trust < found.trust) {
+            home.salvaged.insert(key, found);
+        }
+    } else if let Some(batch) = home.batches.get_mut(&key.batch)
+        && batch.provisional.get(&key.id).is_some_and(|trust| *trust < found.trust)
+        && batch.outcomes.ended_at(&key.id).is_some_and(|judged_at| found.ended_at <= judged_at)
+    {
+        batch.provisional.insert(key.id, found.trust);
+        home.replace_outcome(&key.batch, found.outcome);
+    }
+}
+
+/// Gives the report on a lost agent a newer whole state. Readers of results are not shown those, so they see
+/// no change.
+fn add_state(home: &mut Home, key: &LaunchKey, copy: Report) {
+    let outcome = home.batch(&key.batch).and_then(|it| it.outcomes.get_with_states(&key.id));
+    let Some(mut outcome) = outcome else { return };
+    let is_older = |report: &&mut Report| {
+        let has_none =
+            report.failure.saved.as_ref().is_none_or(|it| it.encoding == Encoding::Arguments);
+        report.agent == copy.agent && report.may_be_stale() && (has_none || report.hops < copy.hops)
+    };
+    let Some(report) = Arc::make_mut(&mut outcome).reports_mut().find(is_older) else { return };
+    report.failure.saved = copy.failure.saved;
+    home.replace_outcome(&key.batch, outcome);
 }

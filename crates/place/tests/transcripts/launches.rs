@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde_json::json;
 use waypoint_place::{
     Body, Command, Era, InspectQuery, KnownLaunch, LaunchKey, Limits, LossRecoveryOrder, NewLaunch,
-    Outcome, Phase, PlaceId, Rejection, Reply, Standing, Terms, View,
+    Outcome, Phase, PlaceId, Rejection, Reply, Standing, State, Terms, View,
 };
 
 use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
@@ -82,9 +82,7 @@ fn lose_but_for_one_replica(world: &mut World, place: PlaceId) {
     let replica = world.state(place).clone();
     lose_with(world, &[place], |world, phase| {
         if phase == Phase::List {
-            for (to, command) in replica.salvage_outcomes(world.directory(), 1, |_| true) {
-                assert_eq!(world.ask(to, command), Reply::Done);
-            }
+            salvage(world, &replica, 1);
         }
     });
 }
@@ -626,6 +624,100 @@ fn outcomes_on_a_surviving_replica_do_not_change() {
     lose_but_for_one_replica(&mut world, A);
     assert_eq!(outcomes(&mut world, A), before);
     assert_eq!(saved_text(&mut world, A, "failed", None), "'order 17'");
+}
+
+/// Sends what a replica of a lost place has, given the last term in its log.
+fn salvage(world: &mut World, replica: &State, term: u64) {
+    for (to, command) in replica.salvage_outcomes(world.directory(), term, |_| true) {
+        assert_eq!(world.ask(to, command), Reply::Done);
+    }
+}
+
+#[test]
+fn a_replica_that_returns_after_the_loss_recovery_restores_its_outcomes_and_states() {
+    let mut world = World::new();
+    launch(&mut world, A, "done", "def main(_):\n    print('hi')\n    return 17\n");
+    launch(&mut world, A, "failed", "def main(order):\n    order = 18\n    raise ValueError\n");
+    launch(
+        &mut world,
+        A,
+        "waits",
+        "def main(order):\n    order = 19\n    sleep(3600)\n    return order\n",
+    );
+    let before = outcomes(&mut world, A);
+    let replica = world.state(A).clone();
+    lose(&mut world, &[A]);
+    let lost = outcomes(&mut world, A);
+    assert!(lost.iter().all(|outcome| failures(outcome) == ["PlaceLost"]));
+    for _ in 0..2 {
+        salvage(&mut world, &replica, 1);
+        assert_eq!(outcomes(&mut world, A), [&before[..], &lost[2..]].concat());
+        assert_eq!(["failed", "waits"].map(|id| saved_text(&mut world, A, id, None)), ["18", "19"]);
+    }
+    let query = InspectQuery::Failures("batch".into());
+    let Reply::View(view) = world.ask(A, Command::Inspect(Box::new(query))) else { panic!() };
+    assert!(
+        matches!(&*view, View::Failures { count: 2, first, .. } if first.len() == 2),
+        "{view:?}"
+    );
+    for place in [REGISTRAR, B] {
+        assert_eq!(world.ask(place, Command::Forget("batch".into())), Reply::Done);
+    }
+    assert_eq!(world.state(B).usage().total_bytes, 0);
+}
+
+#[test]
+fn a_launch_that_was_reported_as_lost_before_it_ended_on_an_old_replica_stays_so() {
+    let [mut world, mut cut_off] = [(); 2].map(|()| World::new());
+    for each in [&mut world, &mut cut_off] {
+        launch(each, A, "a", "def main(_): sleep(100)");
+    }
+    lose(&mut world, &[A]);
+    let lost = outcomes(&mut world, A);
+    [&mut world, &mut cut_off].into_iter().for_each(|each| each.pass(100.0));
+    assert!(outcomes(&mut cut_off, A)[0].result.is_ok());
+    salvage(&mut world, cut_off.state(A), 1);
+    assert_eq!(outcomes(&mut world, A), lost);
+}
+
+#[test]
+fn an_outcome_is_restored_although_the_clock_of_its_home_was_far_ahead() {
+    let mut world = World::new();
+    world.set_clock_ahead(A, 86_400);
+    launch(&mut world, A, "a", COUNT_A_RUN);
+    let (before, replica) = (outcomes(&mut world, A), world.state(A).clone());
+    lose(&mut world, &[A]);
+    salvage(&mut world, &replica, 1);
+    assert_eq!(outcomes(&mut world, A), before);
+}
+
+#[test]
+fn an_ending_that_may_not_have_been_committed_is_a_report_until_another_replica_confirms_it() {
+    let mut world = World::new();
+    launch(&mut world, A, "a", "def main(_):\n    sleep(5)\n    return 17\n");
+    world.pass(1.0);
+    let (earlier, known) = (world.state(A).clone(), world.elided(A).len());
+    let real = outcomes(&mut world, A);
+    let unsure = earlier.with_doubtful_records(world.elided(A)[known..].iter());
+    let sure = world.state(A).clone();
+    lose(&mut world, &[A]);
+    salvage(&mut world, &unsure, 2);
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
+    assert_eq!(saved_text(&mut world, A, "a", None), "17");
+    for (replica, term) in [(&sure, 1), (&unsure, 2)] {
+        salvage(&mut world, replica, term);
+        assert_eq!(outcomes(&mut world, A), real);
+    }
+}
+
+#[test]
+fn the_arguments_of_a_launch_that_has_ended_outlast_its_registrar() {
+    let mut world = World::new();
+    launch(&mut world, A, "a", COUNT_A_RUN);
+    outcomes(&mut world, A);
+    lose(&mut world, &[REGISTRAR]);
+    let known: Vec<_> = world.state(B).known_launches().collect();
+    assert!(matches!(&known[..], [launch] if launch.arguments == r#"["order 17"]"#), "{known:?}");
 }
 
 #[test]

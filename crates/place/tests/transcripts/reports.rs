@@ -601,14 +601,16 @@ def main(order):
 }
 
 #[test]
-fn a_server_is_reported_if_its_maker_has_failed() {
+fn a_server_is_reported_if_its_maker_or_a_caller_has_failed() {
     for (in_child, in_main, expected) in [
         ("ref(['kept']); 1 / 0", "pass", &["ZeroDivisionError", "Cancelled"][..]),
         ("1 / 0", "ref([])", &["ZeroDivisionError"]),
+        ("order.append('kept'); 1 / 0", "order = ref([])", &["ZeroDivisionError", "Cancelled"]),
+        ("order.append('kept')", "order = ref([])", &[]),
         ("ref([])", "pass", &[]),
     ] {
         let source = format!(
-            "def child():\n    {in_child}\ndef main(order):\n    {in_main}\n    spawn(child)\n"
+            "def child(order):\n    {in_child}\ndef main(order):\n    {in_main}\n    spawn(child, order)\n"
         );
         let outcome = launched(Limits::default(), &source).finish();
         assert!(outcome.result.is_ok());

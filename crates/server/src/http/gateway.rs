@@ -140,10 +140,10 @@ impl Call {
     pub async fn edit_map(&self, edit: Edit) -> Result<Arc<ClusterMap>, Problem> {
         match timeout(self.timeout, self.gateway.node.request(Request::EditMap(edit))).await {
             Ok(Response::Map(map)) => Ok(map),
-            // A loss recovery ends by itself, so the client should try again.
-            Ok(Response::EditRefused(error @ EditError::LossRecoveryUnderWay)) => {
-                Err(Problem::new(Code::Unavailable, error.to_string()))
-            }
+            // Neither of these lasts, so the client should try again.
+            Ok(Response::EditRefused(
+                error @ (EditError::LossRecoveryUnderWay | EditError::Outdated),
+            )) => Err(Problem::new(Code::Unavailable, error.to_string())),
             Ok(Response::EditRefused(error)) => Err(Problem::new(Code::Invalid, error.to_string())),
             _ => Err(self.no_answer_from_metadata_group()),
         }

@@ -3,12 +3,13 @@
 //! The request only edits the map, so it is safe to repeat at any node. A client waits by repeating
 //! it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::Path;
 use futures_util::future::join_all;
 use waypoint_api::{Code, DeclareLost, Loss, Problem};
-use waypoint_node::Edit;
+use waypoint_node::{ClusterMap, Edit};
 use waypoint_place::{Command, Occupancy, PlaceId, Reply};
 
 use super::body::{Payload, json};
@@ -27,11 +28,10 @@ pub async fn declare(call: Call, Path(name): Path<String>, mut body: Payload) ->
     let DeclareLost { force } =
         if body.bytes.is_empty() { DeclareLost::default() } else { body.parse().await? };
     let place = call.place(&name).await?;
-    if !force && call.directory().resolve(place) == place {
-        check_does_not_serve(&call, place, &name).await?;
-        check_closed_names_survive(&call, place, &name).await?;
-    }
-    let map = call.edit_map(Edit::DeclareLost(place)).await?;
+    let map = match !force && call.directory().resolve(place) == place {
+        true => declare_if_safe(&call, place, &name).await?,
+        false => call.edit_map(Edit::DeclareLost(place)).await?,
+    };
     if map.loss_recovery.is_none() {
         return Ok(json(&Loss::Counted));
     }
@@ -41,6 +41,23 @@ pub async fn declare(call: Call, Path(name): Path<String>, mut body: Payload) ->
     let silent = directory.living().zip(pings).filter(|(_, ping)| ping.is_err());
     let silent = silent.map(|(place, _)| directory.name(place).to_owned()).collect();
     Ok(json(&Loss::Counting { silent }))
+}
+
+async fn declare_if_safe(
+    call: &Call,
+    place: PlaceId,
+    name: &str,
+) -> Result<Arc<ClusterMap>, Problem> {
+    check_does_not_serve(call, place, name).await?;
+    // Another command may give up the very place that this check relies on. It is then made again.
+    loop {
+        let checked = call.gateway.node.map();
+        check_closed_names_survive(call, place, name).await?;
+        match call.edit_map(Edit::DeclareLost(place).if_unchanged_since(&checked)).await {
+            Err(_) if call.gateway.node.map().directory_version > checked.directory_version => {}
+            answer => return answer,
+        }
+    }
 }
 
 async fn check_does_not_serve(call: &Call, place: PlaceId, name: &str) -> Result<(), Problem> {

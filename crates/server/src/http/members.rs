@@ -47,6 +47,12 @@ pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) 
     let place = call.place(&name).await?;
     call.ask(place, Command::Ping).await?;
     call.announce_place(place).await?;
+    // The coordinator does this too, but the operator may count on it as soon as the command returns.
+    let map = call.gateway.node.map();
+    for lone in map.places_with_copies_due() {
+        call.ask(lone, Command::DeliverCopies).await?;
+        call.edit_map(Edit::CopiesDelivered(lone).if_unchanged_since(&map)).await?;
+    }
     Ok(done())
 }
 

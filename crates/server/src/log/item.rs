@@ -63,8 +63,9 @@ fn add(draft: &mut Draft, write: &Write) {
                 draft.put(Key::entry(group, *index), &(term, programs), data);
             }
         }
-        Write::HardState { group, term, vote, commit } => {
-            draft.put(Key::Group(group, Part::HardState), &(term, vote, commit), &Bytes::new());
+        Write::HardState { group, term, vote, commit, led_term } => {
+            let hard_state = (term, vote, commit, led_term);
+            draft.put(Key::Group(group, Part::HardState), &hard_state, &Bytes::new());
         }
         Write::Checkpoint { group, index, term, ref data, discards_log } => {
             let last = if discards_log { u64::MAX } else { index };
@@ -103,7 +104,9 @@ pub fn add_items(
             }
         };
         match part {
-            Part::HardState => (group.term, group.vote, group.commit) = split(&value)?.0,
+            Part::HardState => {
+                (group.term, group.vote, group.commit, group.led_term) = split(&value)?.0
+            }
             Part::Exclusion => group.exclusion = split(&value)?.0,
             Part::Provenance => group.provenance = split(&value)?.0,
             Part::Checkpoint => {

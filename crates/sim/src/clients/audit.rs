@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waypoint_machine::{Answer, TableOperation};
-use waypoint_node::{METADATA_GROUP, NodeId, Request, Response, Status};
+use waypoint_node::{BlobKey, METADATA_GROUP, NodeId, Request, Response, Status};
 use waypoint_place::{Command, PlaceId, Reply, Summary};
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
@@ -27,6 +27,7 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
         sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
     }
     if sim.scenario.has_losses {
+        check_salvage(sim, ledger).await?;
         stop_orphans(sim).await?;
     }
     wait_until(sim, |_| sim.map().down.is_empty() && !sim.map().needs_arranging()).await;
@@ -72,6 +73,39 @@ async fn forget_batches(client: &mut Client<'_>, place: PlaceId) -> Checked {
     for batch in [KEPT_BATCH, CANCELLED_BATCH] {
         let reply = client.command(place, Command::Forget(batch.into())).await;
         require!(reply == Reply::Done, "`{batch}` cannot be forgotten: {reply:?}");
+    }
+    Ok(())
+}
+
+/// Once every replica of a lost home has been salvaged, its launches must have the outcomes that were read
+/// before the loss. An outcome that has replaced a report is audited in its stead.
+async fn check_salvage(sim: &Sim, ledger: &Ledger) -> Checked {
+    sim.tell(format_args!("the audit waits for the replicas of lost places to be salvaged"));
+    let is_salvaged = |place: &PlaceId| {
+        let has_copy = |node| {
+            sim.world().host(node).disk.durable.blobs.contains_key(&BlobKey::Salvage(*place))
+        };
+        is_dropped(sim, *place) && !sim.nodes().into_iter().any(has_copy)
+    };
+    wait_until(sim, |_| sim.scenario.retiring.iter().all(is_salvaged)).await;
+    let are_clocks_right = sim.map().node_ids().all(|node| sim.world().host(node).clock.is_right());
+    let mut client = Client::new(sim);
+    for (launch, (home, is_early)) in ledger.at_risk.take() {
+        let id = launch.id.clone();
+        let follow = Command::Follow { launch, from: u64::MAX, notes_from: u64::MAX };
+        let reply = client.command(home, follow).await;
+        let Reply::Progress { outcome: Some(last), .. } = reply else {
+            return Err(format!("{id} had an outcome, and now the answer is {reply:?}"));
+        };
+        let mut outcomes = ledger.outcomes.borrow_mut();
+        let Some(first) = outcomes.get_mut(&id).filter(|first| **first != last) else { continue };
+        if losses::has_lost_its_home(first) {
+            sim.reach("loss: a replica that came late has corrected an outcome");
+            *first = last;
+        } else {
+            let is_excused = losses::has_lost_its_home(&last) && !(is_early && are_clocks_right);
+            require!(is_excused, "the outcome of {id} has changed from {first:?} to {last:?}");
+        }
     }
     Ok(())
 }

@@ -16,7 +16,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use waypoint_place::{Name, Outcome, PlaceId};
+use waypoint_place::{LaunchKey, Name, Outcome, PlaceId};
 
 pub use self::audit::audit;
 pub use self::batches::run_batches;
@@ -35,6 +35,8 @@ use crate::sim::Sim;
 pub struct Ledger {
     tickets: Vec<RefCell<Tickets>>,
     outcomes: RefCell<BTreeMap<Name, Arc<Outcome>>>,
+    /// The launches whose homes may be lost, each with whether its outcome was read before the loss.
+    at_risk: RefCell<BTreeMap<LaunchKey, (PlaceId, bool)>>,
     has_cancelled_batch: Cell<bool>,
     /// The launches whose agents may be lost, each with how many children it has.
     castaways: RefCell<BTreeMap<Name, usize>>,
@@ -47,6 +49,7 @@ impl Ledger {
         Ledger {
             tickets: sim.places().iter().map(|_| RefCell::default()).collect(),
             outcomes: RefCell::default(),
+            at_risk: RefCell::default(),
             has_cancelled_batch: Cell::new(false),
             castaways: RefCell::default(),
             refused: RefCell::default(),

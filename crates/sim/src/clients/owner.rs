@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::try_join3;
 use serde_json::Value;
 use waypoint_place::{
-    Command, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection, Reply, Report,
+    Command, Era, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection, Reply, Report,
     Standing, Terms, Tracing,
 };
 
@@ -247,6 +247,10 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
                 outcome.output
             );
             ledger.note_outcome(&outcome)?;
+            if sim.scenario.may_lose(order.home) {
+                let is_early = sim.map().directory().era() == Era(0);
+                ledger.at_risk.borrow_mut().insert(order.key.clone(), (order.home, is_early));
+            }
             return Ok(outcome);
         }
     }

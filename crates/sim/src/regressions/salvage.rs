@@ -2,6 +2,7 @@
 
 use futures_util::future::join;
 use waypoint_node::BlobKey;
+use waypoint_place::State;
 
 use super::*;
 use crate::programs::{release, source};
@@ -57,11 +58,80 @@ fn a_step_that_a_deposed_leader_never_committed_gives_no_outcome() {
     run(|| cluster(9, 5), async |sim| survive_as_a_deposed_leader(sim, false).await);
 }
 
-/// This is expected to fail: it shows K8d, which is among the known issues in the README.
 #[test]
-#[should_panic(expected = "it ended with")]
 fn a_step_that_a_deposed_leader_never_committed_gives_no_outcome_after_a_restart() {
     run(|| cluster(9, 5), async |sim| survive_as_a_deposed_leader(sim, true).await);
+}
+
+async fn results_of(sim: &Sim, home: PlaceId) -> Vec<Arc<Outcome>> {
+    let results = Command::Results { batch: "batch".into(), from: 0, wait: false };
+    match Client::new(sim).command(home, results).await {
+        Reply::Results(results) => results.outcomes,
+        reply => panic!("the results are {reply:?}"),
+    }
+}
+
+/// The power goes at the moment when the owner has the outcome, which a long poll gives without a record.
+#[test]
+fn an_outcome_that_was_read_comes_back_with_the_leader_whenever_that_returns() {
+    for is_late in [false, true] {
+        let script = async |sim: &Sim| {
+            lose(sim, PlaceId(3)).await?;
+            let read = async {
+                let poll = Command::Results { batch: "batch".into(), from: 0, wait: true };
+                let mut client = Client::new(sim);
+                loop {
+                    let reply = client.command(DOOMED, poll.clone()).await;
+                    if let Reply::Results(results) = reply
+                        && !results.outcomes.is_empty()
+                    {
+                        return results.outcomes;
+                    }
+                }
+            };
+            let code = release(source!("lottery"), 0);
+            launch_agent(sim, DOOMED, &code, "[1]").await;
+            let real = read.await;
+            require!(leads(sim, LEADER, DOOMED), "another node leads");
+            for node in [LEADER, NodeId(5), NodeId(6)] {
+                sim.world().host(node).is_written_off = node != LEADER;
+                sim.world().stop(node, Stop::PowerLost)?;
+            }
+            if is_late {
+                lose(sim, DOOMED).await?;
+                require!(results_of(sim, DOOMED).await[0].result.is_err(), "it is not lost");
+            }
+            sim.world().start(LEADER)?;
+            lose(sim, DOOMED).await?;
+            let is_salvaged =
+                || !sim.world().host(LEADER).disk.durable.groups.contains_key(&DOOMED.into());
+            wait_until(sim, "the replica is deleted", is_salvaged).await?;
+            let now = results_of(sim, DOOMED).await;
+            require!(now == real, "it ended with {real:?}, and now has {now:?}");
+            Ok(())
+        };
+        run(|| cluster(9, 5), script);
+    }
+}
+
+#[test]
+fn a_place_that_was_alone_hides_no_launch_once_the_coordinator_has_had_it_send_its_copies() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            run_agent(sim, PLACE, &release(source!("lottery"), 0), "[0]").await;
+            let up = sim.nodes().into_iter().map(|it| (it, status(sim, it).incarnation)).collect();
+            edit(sim, Edit::AddPlace { name: "annex".to_owned(), region: None, up }).await?;
+            let is_delivered = || sim.map().places.len() == 2 && !sim.map().places[0].owes_copies;
+            wait_until(sim, "the copies are delivered", is_delivered).await?;
+            let is_known = |_, state: &State| state.known_launches().count() > 0;
+            let knows = |node| sim.world().host(node).node()?.with_replica(PlaceId(1), is_known);
+            require!(sim.nodes().into_iter().any(|it| knows(it) == Some(true)), "there is no copy");
+            lose(sim, PLACE).await?;
+            require!(!sim.map().places[0].hides_launches, "the batch is in doubt");
+            Ok(())
+        },
+    );
 }
 
 fn has_copied_its_replica(sim: &Sim, node: NodeId) -> bool {

@@ -14,6 +14,7 @@ pub struct Clock {
     rate_percent: u64,
     steady_offset_us: u64,
     wall_offset_us: u64,
+    has_jumped: bool,
 }
 
 impl Clock {
@@ -21,6 +22,7 @@ impl Clock {
         Clock {
             rate_percent: if random.percent(20) { random.number(60..=160) } else { 100 },
             steady_offset_us: 0,
+            has_jumped: false,
             wall_offset_us: WALL_CLOCK_AT_START_US + random.scale(1..=1_000_000),
         }
     }
@@ -28,6 +30,11 @@ impl Clock {
     /// How long the steady clock takes to count this much.
     pub fn true_length(&self, counted: Duration) -> Duration {
         counted * 100 / self.rate_percent as u32
+    }
+
+    /// Whether its time of day has always been within a second of the true one.
+    pub fn is_right(&self) -> bool {
+        self.rate_percent == 100 && !self.has_jumped
     }
 
     pub fn make_true(&mut self) {
@@ -55,6 +62,7 @@ impl Clock {
     }
 
     pub fn jump_wall_clock(&mut self, by_us: i64) {
+        self.has_jumped = true;
         self.wall_offset_us = self.wall_offset_us.saturating_add_signed(by_us);
     }
 

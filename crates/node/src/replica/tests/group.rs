@@ -293,6 +293,10 @@ impl Group {
                 self.give(to.0, Input::WantReceipt { from: id, number: 0 });
             }
             Output::Write(write @ Write::Provenance { .. }) => self.disk(id.0).apply(write),
+            // What a leader stores of its own term matters only to a salvage.
+            Output::Write(write @ Write::HardState { term, led_term, .. }) if term == led_term => {
+                self.disk(id.0).apply(write)
+            }
             Output::Write(write) | Output::WriteInBackground(write) => {
                 self.note(id, &format!("syncs {}", describe_write(&write)));
                 self.disk(id.0).apply(write);

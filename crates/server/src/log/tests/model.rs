@@ -71,7 +71,7 @@ impl Model {
             3 | 4 => Write::PutBlob { key, data: self.data() },
             5..=8 => {
                 let vote = self.random.bool().then_some(NodeId(2));
-                Write::HardState { group, term, vote, commit: base }
+                Write::HardState { group, term, vote, commit: base, led_term: term / 2 }
             }
             9..=13 => {
                 let discards_log = self.random.u8(..3) == 0;

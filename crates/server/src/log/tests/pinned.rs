@@ -17,7 +17,7 @@ fn frame_with_every_kind_of_value() -> Vec<u8> {
     let entry = Entry { index: 2, term: 3, data: data(), programs: vec![ProgramHash([4; 32])] };
     let draft = draft_of(&[
         Write::Entries { group, entries: vec![entry] },
-        Write::HardState { group, term: 5, vote: Some(NodeId(6)), commit: 7 },
+        Write::HardState { group, term: 5, vote: Some(NodeId(6)), commit: 7, led_term: 4 },
         Write::Checkpoint { group, index: 8, term: 9, data: data(), discards_log: false },
         Write::PutBlob { key: BlobKey::Map, data: data() },
     ]);

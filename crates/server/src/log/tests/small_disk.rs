@@ -70,8 +70,13 @@ fn a_start_applies_committed_entries_as_it_reads_them() {
     log.write_and_sync(&[Write::Checkpoint { group, index: 0, term: 0, data, discards_log: true }])
         .unwrap();
     // Each group may keep less if there are many.
-    let hard_state =
-        |group| Write::HardState { group: GroupId(group), term: 1, vote: None, commit: 90 };
+    let hard_state = |group| Write::HardState {
+        group: GroupId(group),
+        term: 1,
+        vote: None,
+        commit: 90,
+        led_term: 0,
+    };
     log.write_and_sync(&(0..200).map(hard_state).collect::<Vec<_>>()).unwrap();
     // A record that has no images and no changes, and then padding.
     let record = [&state.encode()[..1], &[0; 100_000]].concat();
