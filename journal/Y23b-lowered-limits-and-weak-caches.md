@@ -12,4 +12,4 @@ stayed behind, so that is still `Unsupported`. Checks of single references stop 
 
 **What it cost.** A program that follows weak references in a loop can spend up to 10 million more units of fuel, once.
 
-**What is left.** Y23c, among the known issues.
+**What is left.** [Y23c](Y23c-weak-references-end.md), which has since been fixed.

@@ -13,4 +13,4 @@ temporaries alone is closed with no search. A search opens large objects last. `
 
 **What it cost.** The format of modules changed. `del` of a name, and `in` with a call on its right, take a few more instructions. A top level that drops a generator in an unusual way now stops the build.
 
-**What is left.** Y9c, among the known issues.
+**What is left.** Nothing. [Y9c](Y9c-watching-loose-generators.md) has since replaced most of this.

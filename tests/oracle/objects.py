@@ -92,9 +92,7 @@ def operators(rng, tag):
         operands += [f"{side}{tag}({samples[base]})"] * 3
     for _ in range(40):
         left, right, name = rng.choice(operands), rng.choice(operands), rng.choice(list(symbols))
-        # CPython refuses `count *= sequence` if the count's class is a subclass of `int`, which we accept.
-        in_place = [] if name == "mul" and left.endswith("(6)") else [f"operator.i{name}({left}, {right})"]
-        case(rng.choice([f"{left} {symbols[name]} {right}"] * 4 + [*in_place, f"sum([{left}, {right}])"]))
+        case(rng.choice([f"{left} {symbols[name]} {right}"] * 3 + [f"operator.i{name}({left}, {right})", f"sum([{left}, {right}])"]))
 
 
 def wrappers(rng, tag):

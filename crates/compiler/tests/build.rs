@@ -88,7 +88,7 @@ fn what_would_differ_from_cpython_is_unsupported() {
         ("import time\ntry: time.time()\nexcept BaseException: pass", "the clock or chance"),
         ("import uuid\ntry: uuid.uuid4()\nexcept BaseException: pass", "the clock or chance"),
         (
-            "def f():\n try: yield\n finally: pass\ng = f()\nnext(g)\ng = 0",
+            "import contextlib\ndef f():\n try: yield\n finally: pass\ncontextlib.contextmanager(f)().__enter__()",
             "dropping the generator",
         ),
         ("import socket\nsocket.socket()", "`socket.socket`, which needs the host"),

@@ -62,6 +62,7 @@ fn oracle_trials() -> Vec<Trial> {
         ("decimals", "decimals.py"),
         ("objects", "objects.py"),
         ("dates", "dates.py"),
+        ("lifetimes", "lifetimes.py"),
     ];
     for (name, script) in scripts {
         trials.push(Trial::test(format!("oracle::{name}"), move || {

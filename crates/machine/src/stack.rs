@@ -46,6 +46,8 @@ pub enum Role {
     /// Like `Call`, but it is the outermost frame of the agent whose handle is in its anchor. The
     /// bottom frame is always one.
     Boundary,
+    /// It runs between two of the caller's instructions, and its value is thrown away.
+    Interlude,
 }
 
 /// The values of all the frames. It is a `Vec` whose spare room stays initialised, so that the fast

@@ -10,7 +10,7 @@ use crate::scope::{CLASS_CELL, Home, ScopeKind};
 impl<'a> Generator<'a, '_> {
     pub fn call(&mut self, call: &'a ast::ExprCall) {
         let Arguments { args, keywords, .. } = &call.arguments;
-        self.note_call(call);
+        self.expect_whole_reading(call);
         match (&*call.func, &**args) {
             (Expr::Attribute(method), _) if keywords.is_empty() && fits_on_stack(args) => {
                 self.expression(&method.value);
@@ -28,7 +28,6 @@ impl<'a> Generator<'a, '_> {
                 let pushed = self.super_arguments();
                 self.arguments(pushed, &[], keywords);
             }
-            _ if self.call_that_drops(call) => {}
             (callee, _) => {
                 self.expression(callee);
                 self.arguments(0, args, keywords);

@@ -85,7 +85,7 @@ impl<'a> Generator<'a, '_> {
                 self.iterator(clause);
             }
             let exhausted = std::mem::replace(&mut next, self.frame.code.here());
-            self.next_item(&clause.iter, exhausted);
+            self.jump(Op::ForIter, exhausted);
             self.assign(&clause.target);
             clause.ifs.iter().for_each(|test| self.branch(test, false, next));
         }

@@ -104,16 +104,6 @@ impl<'a> Generator<'a, '_> {
     /// top of the link's right operand, and consumes it.
     fn chain(&mut self, compare: &'a ast::ExprCompare, test: impl Fn(&mut Self)) {
         self.expression(&compare.left);
-        if let ([operator @ (ast::CmpOp::In | ast::CmpOp::NotIn)], [right]) =
-            (&*compare.ops, &*compare.comparators)
-            && (right.is_call_expr() || right.is_generator_expr())
-            && self.may_hold_generator(right)
-        {
-            self.expect_temporary(right);
-            self.expression(right);
-            self.emit_all([Op::Swap(1), Op::Copy(1), compare_op(*operator), Op::Swap(1)]);
-            return self.drop_iterator();
-        }
         for (index, (operator, right)) in compare.ops.iter().zip(&compare.comparators).enumerate() {
             match (operator, right) {
                 // Its order cannot be seen, so it is built in the quickest way.

@@ -104,8 +104,6 @@ struct Frame<'a> {
     slots: HashMap<Variable, u32>,
     has_positional_parameter: bool,
     blocks: Vec<Block<'a>>,
-    /// Whether one of its variables may hold an iterator that it has left half way.
-    may_abandon: bool,
     /// The calls still to be written whose values only the loop or call that reads them will hold.
     temporaries: Vec<ruff_text_size::TextRange>,
 }
@@ -121,7 +119,6 @@ impl Frame<'_> {
             slots,
             has_positional_parameter: false,
             blocks: Vec::new(),
-            may_abandon: false,
             temporaries: Vec::new(),
         }
     }

@@ -5,7 +5,6 @@ use ruff_text_size::Ranged;
 use waypoint_machine::bytecode::{Op, Origin};
 
 use super::block::{BlockKind, Loop};
-use super::dropping::may_leave;
 use super::{Generator, OPS_MAX};
 use crate::scope::Holds;
 
@@ -114,8 +113,7 @@ impl<'a> Generator<'a, '_> {
         let next = self.frame.code.here();
         let drops = self.may_hold_generator(&repeat.iter);
         let raised = drops.then(|| self.frame.code.handler(self.depth()));
-        self.next_item(&repeat.iter, exhausted);
-        self.frame.may_abandon |= drops && may_leave(&repeat.body);
+        self.jump(Op::ForIter, exhausted);
         self.block(
             BlockKind::Loop(Loop { next, done, has_iterator: true, drops }),
             raised,

@@ -7,7 +7,6 @@ use waypoint_machine::bytecode::Op;
 use super::Generator;
 use super::display::fits_on_stack;
 use super::expression::binary_op;
-use crate::scope::ScopeKind;
 
 impl<'a> Generator<'a, '_> {
     pub fn assignment(&mut self, assign: &'a ast::StmtAssign) {
@@ -115,13 +114,6 @@ impl<'a> Generator<'a, '_> {
 
     pub fn delete_target(&mut self, target: &'a Expr) {
         match target {
-            Expr::Name(name)
-                if self.scope().kind != ScopeKind::Class && self.may_hold_generator(target) =>
-            {
-                self.load(name);
-                self.delete(&name.id);
-                self.drop_iterator();
-            }
             Expr::Name(name) => self.delete(&name.id),
             Expr::Attribute(attribute) => {
                 self.expression(&attribute.value);

@@ -132,40 +132,56 @@ def changed():
 }
 
 #[test]
-fn a_generator_that_was_dropped_unclosed_fails_its_agent_at_the_end() {
-    let top_level = "from waypoint import agent, sleep, spawn, travel
-def rows():
+fn a_generator_is_closed_where_it_is_dropped_or_else_fails_its_agent() {
+    let top_level = "import contextlib, gc
+from waypoint import agent, sleep, spawn, travel
+def rows(owner=None):
     try: yield 1
     finally: print('closed')
-def plain():
-    try: yield 1
-    except ValueError: pass
 def started(generator):
     held = [generator]
     held[0].send(None)
     return held
+def fail(held): raise KeyError
+def cycle():
+    owner = []
+    owner += started(rows(owner))
+def handle():
+    try: fail(started(rows()))
+    except KeyError: travel('depot-1'); print('caught')
 ";
-    for (body, kinds) in [
-        ("started(rows())", &["Unsupported"][..]),
-        ("started(rows()); travel('depot-1'); sleep(1)", &["Unsupported"]),
-        ("started(rows()); [bytes(1 << 20) and 0 for _ in range(9)]", &["Unsupported"]),
-        ("held = started(rows()); sleep(1); held = None; sleep(1)", &["Unsupported"]),
-        ("held = started(rows()); sleep(1); del held; sleep(1)", &[]),
-        ("started(plain()); rows()", &[]),
-        ("held = started(rows()); agent(travel, 'depot-1'); travel('depot-2'); list(held[0])", &[]),
-        ("spawn(started, rows()).join()[0].close()", &[]),
+    for (body, printed) in [
+        ("started(rows()); print('end')", Some("closed end")),
+        (
+            "held = started(rows()); travel('depot-1'); held = None; print('end')",
+            Some("closed end"),
+        ),
+        ("held = started(rows()); sleep(1); print('end')", Some("end closed")),
+        (
+            "held = started(rows()); agent(travel, 'depot-1'); sleep(1); list(held[0])",
+            Some("closed"),
+        ),
+        ("spawn(started, rows()).join(); print('end')", Some("closed end")),
+        ("handle(); print('end')", Some("caught closed end")),
+        ("cycle(); sleep(1); print('end')", Some("end")),
+        ("cycle(); gc.collect()", None),
+        ("contextlib.contextmanager(rows)().__enter__(); sleep(1)", None),
+        ("many = [started(rows()) for _ in range(257)]; many = None", None),
     ] {
         let source = Sources::single("test.py", &format!("{top_level}def main(): {body}"));
         for mode in Mode::ALL {
             let world = run(&source, mode);
-            assert_eq!(Vec::from_iter(world.failures.iter().map(|it| &it.kind)), kinds, "{body}");
+            let kinds = Vec::from_iter(world.failures.iter().map(|it| it.kind.as_str()));
+            assert_eq!(kinds, ["Unsupported"][..printed.is_none().into()], "{body}");
+            let output = world.output.trim_end().replace('\n', " ");
+            assert!(printed.is_none_or(|it| it == output), "{body}: {output}");
         }
     }
 }
 
 #[test]
 fn what_needs_counted_references_or_deeper_recursion_is_unsupported() {
-    let top_level = "import json, sys, weakref
+    let top_level = "import json, sys, waypoint, weakref
 class Lease: pass
 def depth(count): return count and 1 + depth(count - 1)
 ";
@@ -173,16 +189,9 @@ def depth(count): return count and 1 + depth(count - 1)
         ("sys.setrecursionlimit(50_000); depth(20_000)", true),
         ("sys.setrecursionlimit(5000); json.loads('[' * 1500 + ']' * 1500)", true),
         ("sys.setrecursionlimit(5000); depth(20_000)", false),
-        ("len(weakref.WeakSet([Lease()]))", true),
-        ("table = weakref.WeakValueDictionary(); table[1] = Lease(); list(table)", true),
-        ("table = weakref.WeakKeyDictionary(); table[Lease()] = 1; len(table)", true),
-        ("weakref.ref(Lease())()", true),
-        (
-            "kept = Lease(); it = weakref.ref(kept); [*map(lambda _: 0 * id(it()), range(300))]; del kept; it()",
-            true,
-        ),
         ("weakref.ref(Lease, print)", true),
         ("weakref.finalize(Lease(), print)", true),
+        ("kept = Lease(); waypoint.spawn(lambda it: it(), weakref.ref(kept))", true),
         ("kept = Lease(); both = weakref.WeakSet([kept, Lease]); len(both), list(both)", false),
         ("kept = [Lease()]; weakref.ref(kept[0])(), weakref.proxy(kept[0]).__dict__", false),
     ] {
@@ -190,6 +199,28 @@ def depth(count): return count and 1 + depth(count - 1)
         let failures = run_text(&format!("{top_level}{main}")).failures;
         let kinds = Vec::from_iter(failures.iter().map(|it| it.kind.as_str()));
         assert_eq!(kinds, ["Unsupported"][..is_refused.into()], "{body}: {failures:?}");
+    }
+}
+
+#[test]
+fn a_weak_reference_ends_with_its_object() {
+    let top_level = "import gc, weakref
+from waypoint import travel
+class Lease: pass
+BUILT = [Lease(), Lease()]
+WEAK = weakref.WeakSet(BUILT)
+def main():
+    kept = Lease()
+    it = weakref.ref(kept)
+";
+    for body in [
+        "[it() for _ in range(200_000)]; del kept; assert it() is None",
+        "travel('depot-1'); assert it() is kept; del kept; assert it() is None",
+        "kept.own = kept; del kept; assert it(); gc.collect(); assert it() is None",
+        "assert len(WEAK) == 2; BUILT.pop(); assert list(WEAK) == BUILT",
+    ] {
+        let failures = run_text(&format!("{top_level}    {body}\n")).failures;
+        assert!(failures.is_empty(), "{body}: {failures:?}");
     }
 }
 
@@ -210,8 +241,10 @@ def main():
     for body in [
         "for _ in range(5000): next(rows()), any(row for row in rows()), reader.read()",
         "for _ in range(5000): next(enumerate(rows()))",
-        "many = [rows() for _ in range(100)]; [next(each) for each in many]",
+        "for _ in range(5000): large.append([Reader().read()])",
+        "many = [rows() for _ in range(300)]; [next(each) for each in many]",
         "cache = weakref.WeakValueDictionary(); cache[1] = Lease(); assert cache.get(1) is None and not cache",
+        "large += [Lease() for _ in range(1000)]; some = weakref.WeakSet(large[-1000:]); [len(some) for _ in range(100_000)]",
     ] {
         let failures = run_text(&format!("{top_level}    {body}\n")).failures;
         assert!(failures.is_empty(), "{body}: {failures:?}");

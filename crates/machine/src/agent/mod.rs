@@ -90,6 +90,7 @@ impl Machine {
     /// Gives the machine the fuel for a new step.
     pub fn refuel(&mut self, fuel: u64) {
         self.heap.fuel = Fuel::new(fuel);
+        self.heap.forget_paths();
     }
 
     /// Makes the machine run out of fuel soon after this flag is set. Call it after [`Machine::refuel`].

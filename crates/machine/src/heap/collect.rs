@@ -128,8 +128,8 @@ impl Heap {
     fn note_dropped_generators(&mut self, marks: &Marks) {
         let first = self.first_dropped_generator(|id| marks.is_live(id));
         let identities = self.identities.get_mut();
-        identities.dropped_generator = first;
-        identities.generators.retain(|id, _| marks.is_live(id));
+        identities.generators.dropped = first;
+        identities.generators.retain(|id| marks.is_live(id));
     }
 
     fn has_restored(&self) -> bool {
@@ -184,6 +184,7 @@ impl Heap {
         }
         let is_live = |id: &Id| marks.is_live(id);
         self.marked_to_move.retain(is_live);
+        self.reach.iter_mut().for_each(|reach| reach.retain(is_live));
         self.identities.get_mut().of_objects.retain(|id, _| is_live(id));
         self.identities.get_mut().names.retain(|id, _| is_live(id));
         let count = marks.young.iter().rposition(|is_live| *is_live).map_or(0, |last| last + 1);

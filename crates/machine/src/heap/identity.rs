@@ -11,7 +11,7 @@
 use foldhash::HashMap;
 use twox_hash::XxHash3_64;
 
-use super::{Heap, Id, Named, Object, Position, Region};
+use super::{Heap, Id, Named, Object, Region, Watched};
 use crate::error::Result;
 use crate::value::{Unpacked, Value};
 
@@ -36,10 +36,7 @@ pub struct Identities {
     pub of_objects: HashMap<Id, Identity>,
     /// The lasting names of the few objects that have one.
     pub names: HashMap<Id, Named>,
-    /// The generators that have cleanups or are temporaries, each with whether it is one: whether only its reader holds it.
-    pub generators: HashMap<Id, bool>,
-    /// Where one of them waited when it was dropped without being closed.
-    pub dropped_generator: Option<Position>,
+    pub generators: Watched,
     /// The last id that was given out, or 0.
     pub last_id: u64,
 }

@@ -23,6 +23,7 @@ mod object;
 mod reach;
 mod restored;
 mod view;
+mod watch;
 
 use std::sync::Arc;
 
@@ -38,6 +39,7 @@ pub use names::{Maker, Name, Named};
 pub use object::*;
 pub use restored::{Restored, Stored};
 pub use view::View;
+pub use watch::{Watch, Watched};
 
 use crate::error::{Cause, Interrupt, Resource, Result, fault, raise};
 use crate::program::Program;
@@ -120,6 +122,8 @@ pub struct Heap {
     pub marked_to_move: foldhash::HashSet<Id>,
     /// It is a cell because hashing, which only reads the heap, can give an object its id.
     pub identities: std::cell::RefCell<Identities>,
+    /// What is known of who holds what, once anybody has asked.
+    reach: Option<Box<reach::Reach>>,
     /// Live bytes at the last collection, plus all that was allocated since.
     used_bytes: usize,
     /// How much may be in use before the next collection.
@@ -145,6 +149,7 @@ impl Heap {
             class_cache,
             marked_to_move: Default::default(),
             identities: Default::default(),
+            reach: None,
             used_bytes: 0,
             threshold_bytes,
             limit_bytes,
@@ -214,6 +219,7 @@ impl Heap {
     /// next save, and a frozen one is copied.
     #[inline(always)]
     pub fn get_mut(&mut self, id: Id) -> Result<&mut Object> {
+        self.note_change(id);
         let index = id.to_bits() as usize;
         match self.young.get(index) {
             None | Some(Object::Moved) => self.get_mut_in_any_region(id),
@@ -228,6 +234,7 @@ impl Heap {
             Region::Restored => Some(self.restored.get_mut(id.index(), &self.program)?),
             Region::Frozen => {
                 let copy = self.copy_on_write(id)?;
+                self.note_change(copy);
                 return self.get_mut_in_any_region(copy);
             }
         };
@@ -261,6 +268,7 @@ impl Heap {
     #[inline(always)]
     pub fn peek_mut(&mut self, value: Value) -> Option<&mut Object> {
         let id = value.as_object()?;
+        self.note_change(id);
         let index = id.to_bits() as usize;
         if index < self.young.len() { self.young.get_mut(index) } else { self.peek_old_mut(id) }
     }
@@ -270,6 +278,13 @@ impl Heap {
     fn peek_old_mut(&mut self, id: Id) -> Option<&mut Object> {
         let id = if id.region() == Region::Frozen { self.module_state.copy_of(id)? } else { id };
         self.get_mut(id).ok()
+    }
+
+    #[inline(always)]
+    fn note_change(&mut self, id: Id) {
+        if let Some(reach) = &mut self.reach {
+            reach.note_change(id);
+        }
     }
 
     /// Stores an object, and charges its memory and the fuel of having filled it.
@@ -301,6 +316,7 @@ impl Heap {
         self.class_cache.forget();
         for id in moved {
             self.marked_to_move.remove(id);
+            self.identities.get_mut().generators.remove(*id);
             // One that cannot be changed is a tombstone already.
             let Ok(object) = self.get_mut(*id) else { continue };
             // Iterators and views point straight at the list or table inside an instance.

@@ -134,7 +134,7 @@ impl Heap {
         // An agent must not be able to tell whether garbage has been collected, so only a live object counts.
         if !perhaps_garbage.is_empty() {
             let mut garbage = perhaps_garbage.keys().copied().collect();
-            self.remove_reached(&mut garbage, stack, false)?;
+            self.remove_reached(&mut garbage, stack)?;
             let live = perhaps_garbage.into_iter().filter(|(id, _)| !garbage.contains(id));
             found.extend(live.map(|(id, name)| (name, id)));
         }

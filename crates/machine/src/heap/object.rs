@@ -220,6 +220,8 @@ pub struct Exception {
     pub suppress_context: bool,
     /// The frames that it has passed through, innermost first.
     pub traceback: Vec<Position>,
+    /// The loose generators that those frames held, in nested tuples, or `None`. A message leaves them out.
+    pub generators: Value,
 }
 
 /// One instruction of a program.
@@ -294,7 +296,7 @@ impl Object {
                 all(class.attributes.snapshots());
             }
             Object::Instance(it) => all(&[it.class, it.attributes, it.payload]),
-            Object::Exception(it) => all(&[it.arguments, it.cause, it.context]),
+            Object::Exception(it) => all(&[it.arguments, it.cause, it.context, it.generators]),
             Object::Property { get, set, delete } => all(&[*get, *set, *delete]),
             Object::Super { class, receiver } => all(&[*class, *receiver]),
         }
@@ -333,7 +335,9 @@ impl Object {
                 std::iter::once(base).chain(ancestry).chain(attributes.values_mut()).collect()
             }
             Object::Instance(it) => vec![&mut it.class, &mut it.attributes, &mut it.payload],
-            Object::Exception(it) => vec![&mut it.arguments, &mut it.cause, &mut it.context],
+            Object::Exception(it) => {
+                vec![&mut it.arguments, &mut it.cause, &mut it.context, &mut it.generators]
+            }
             Object::Property { get, set, delete } => vec![get, set, delete],
             Object::Super { class, receiver } => vec![class, receiver],
         };

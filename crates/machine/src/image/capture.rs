@@ -140,9 +140,12 @@ impl Machine {
         own.of_objects.extend(identities.of_objects);
         own.names.extend(identities.names);
         // A copy may be of module state, or of a class that is about to be replaced. Only what has moved is watched.
-        let is_moved = |(id, _): &(Id, bool)| !own.names.contains_key(id) && changes.is_empty();
-        own.generators.extend(Vec::from_iter(identities.generators.into_iter().filter(is_moved)));
+        let mut moved = Vec::from_iter(identities.generators.all());
+        moved.retain(|(id, _)| !own.names.contains_key(id) && changes.is_empty());
+        moved.sort_unstable();
+        moved.into_iter().for_each(|(id, watch)| own.generators.insert(*id, *watch));
         own.last_id = own.last_id.max(identities.last_id);
+        self.heap.forget_proof();
         self.heap.marked_to_move.extend(marks);
         Ok((value, changes, ids))
     }

@@ -11,8 +11,8 @@ use crate::machine::Machine;
 use crate::stack::{FRAMES_MAX, Frame, Role};
 
 /// The order is part of the format.
-const ROLES: [Role; 5] =
-    [Role::Call, Role::Answer, Role::Initializer, Role::Generator, Role::Boundary];
+const ROLES: [Role; 6] =
+    [Role::Call, Role::Answer, Role::Initializer, Role::Generator, Role::Boundary, Role::Interlude];
 
 /// Room for the first few calls after a restore.
 const SPARE_FRAMES: usize = 4;
@@ -72,7 +72,8 @@ impl Machine {
     /// How many slots a frame has, given the role of the one above it.
     fn slots_of(&self, frame: &Frame, callee: Option<Role>) -> Option<u64> {
         let (op, slots) = self.heap.program().routine(frame.routine).slots_before(frame.pc)?;
-        let keeps_operands = callee.map_or(!self.is_waiting, |role| role == Role::Answer);
+        let keeps_operands =
+            callee.map_or(!self.is_waiting, |role| matches!(role, Role::Answer | Role::Interlude));
         if keeps_operands {
             return Some(slots as u64 + u64::from(frame.answers));
         }

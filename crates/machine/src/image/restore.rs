@@ -9,7 +9,7 @@ use super::codec::Decoder;
 use super::header::{self, Magic};
 use super::{History, ImageError, frames};
 use crate::error;
-use crate::heap::{Id, Identities, Identity, Maker, Name, Named, Position};
+use crate::heap::{Id, Identities, Identity, Maker, Name, Named, Position, Watch};
 use crate::interpreter::Unwound;
 use crate::machine::{Budget, Machine};
 
@@ -86,11 +86,11 @@ pub(crate) fn read_identities(roots: &mut Decoder) -> error::Result<Identities> 
         return Ok(identities);
     }
     for _ in 0..roots.input.count()? {
-        identities.generators.insert(roots.local()?, roots.input.flag()?);
+        identities.generators.insert(roots.local()?, roots.input.choice(&Watch::ALL)?);
     }
     if roots.input.flag()? {
         let (routine, pc) = (roots.routine()?, roots.input.index()?);
-        identities.dropped_generator = Some(Position { routine, pc });
+        identities.generators.dropped = Some(Position { routine, pc });
     }
     while !roots.input.rest.is_empty() {
         let object = roots.local()?;

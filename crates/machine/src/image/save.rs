@@ -12,7 +12,7 @@ use bytes::Bytes;
 use super::header::{self, Magic};
 use super::{Encoder, ImageError, frames};
 use crate::error::{Cause, Resource, Result};
-use crate::heap::{Heap, Id, Identity, Maker, Named, Object, Region, VALUE_BYTES};
+use crate::heap::{Heap, Id, Identity, Maker, Named, Object, Region, VALUE_BYTES, Watch};
 use crate::interpreter::{Unwinding, Unwound};
 use crate::machine::Machine;
 use crate::stack::Frame;
@@ -195,9 +195,9 @@ impl Machine {
             return;
         }
         encoder.output.count(generators.len());
-        for (number, is_temporary) in generators {
+        for (number, watch) in generators {
             encoder.output.unsigned(number.into());
-            encoder.output.byte(is_temporary.into());
+            encoder.choice(&Watch::ALL, watch);
         }
         encoder.output.byte(encoder.dropped_generator.is_some().into());
         if let Some(position) = encoder.dropped_generator {
@@ -218,8 +218,9 @@ impl Machine {
     }
 
     /// The watched generators that were written, by number. A module's stay open for good.
-    fn generators_written_by(&self, encoder: &Encoder) -> Vec<(u32, bool)> {
-        let watched = &self.heap.identities.borrow().generators;
+    fn generators_written_by(&self, encoder: &Encoder) -> Vec<(u32, Watch)> {
+        let identities = self.heap.identities.borrow();
+        let watched = identities.generators.all();
         let numbered = |id: Id| Some((encoder.numbering.get(id)?, *watched.get(&id)?));
         let mut written: Vec<_> = match encoder.numbering.all_if_fewer(watched.capacity()) {
             _ if encoder.share.is_some() => Vec::new(),

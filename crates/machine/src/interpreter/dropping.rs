@@ -1,16 +1,18 @@
 //! What CPython does when an object loses its last holder, as far as that can be had without counting references.
 //!
-//! A generator that is suspended inside a `with` or a `finally` is *open*. The compiler calls `_drop` where a program
-//! usually lets go of one, and that closes it if nothing else reaches it. Any other open generator that is dropped
-//! makes the agent fail at its end, since its cleanup should have run earlier.
+//! A generator that is suspended inside a `with` or a `finally` is *open*, and must be closed when it is dropped.
+//! Most are *temporaries*, which only a loop holds, and the compiler calls `_drop` where that lets go. Any other is
+//! *loose*: while there is one, the fast tier rests, and after each instruction the machine checks that it is still held.
+//! The rest are those of `contextlib` and those for which there was no room. Dropping one fails its agent at the end.
 
 use std::collections::VecDeque;
 
 use foldhash::HashSet;
 
-use crate::bytecode::Op;
+use super::Flow;
+use crate::bytecode::{Op, Origin};
 use crate::error::{Result, unsupported};
-use crate::heap::{Id, Object, Region};
+use crate::heap::{Id, Object, Region, Watch};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::program::RoutineId;
@@ -18,103 +20,114 @@ use crate::stack::Role;
 use crate::value::Value;
 
 pub const NATIVES: &[Native] = &[
-    Native::function("_drop", |machine, args| {
-        // The function and its argument are still on the stack.
-        let end = machine.stack.len().saturating_sub(2);
-        machine.close_unreached(&args.exactly::<1>()?, end..end + 2, VALUES_MAX)
-    }),
-    Native::function("_drop_variables", |machine, _| {
-        let frame = machine.frame();
-        let code = &machine.program().routine(frame.routine).code;
-        let slots = frame.base as usize..frame.base as usize + code.locals.len();
-        let variables = machine.stack.get(slots.clone()).unwrap_or_default().to_vec();
-        // `main` returns once, so it can afford to look through all that it holds, if there is anything to find.
-        let is_thorough = code.qualified_name == "main"
-            && machine.heap.first_dropped_generator(|_| false).is_some();
-        machine.close_unreached(
-            &variables,
-            slots,
-            if is_thorough { usize::MAX } else { VALUES_MAX },
-        )
+    Native::function("_drop", |machine, args| machine.drop_iterator(args.exactly::<1>()?[0])),
+    // `main` returns once, so it can afford to close any number of generators with its variables.
+    Native::function("_leave_main", |machine, _| {
+        let late = machine.open_generators(Watch::Late);
+        if !late.is_empty() {
+            machine.check_no_generator_was_dropped()?;
+            late.into_iter().for_each(|id| machine.watch(id, Watch::Loose));
+        }
+        Ok(Value::NONE)
     }),
     Native::function("_check_dropped_generators", |machine, _| {
         machine.check_no_generator_was_dropped().map(|()| Value::NONE)
     }),
-    Native::function("_are_held", are_held),
+    Native::function("_unheld_references", unheld_references),
 ];
 
-/// How many values are looked at, from each that is dropped, for the generators inside it.
-const VALUES_MAX: usize = 64;
+/// How many values are looked at, in what is dropped, for the generators inside it.
+const VALUES_MAX: usize = 256;
+/// The work after an instruction can grow with the number of loose generators.
+const LOOSE_MAX: usize = 256;
 
 impl Machine {
     /// Notes a generator that this frame has just made, if it can be open or is a temporary that can hold one that is.
     pub(super) fn watch_generator(&mut self, generator: Value, routine: RoutineId) {
         let program = self.heap.program();
-        if !program.has_cleanups {
-            return;
-        }
-        let is_temporary = self.frames.iter().rev().nth(1).is_some_and(|caller| {
-            let code = &program.routine(caller.routine).code;
-            code.ops.get(caller.pc as usize) == Some(&Op::GetIter)
-                || self.frame().role == Role::Call
-                    && code.temporaries.binary_search(&caller.pc).is_ok()
-        });
-        if is_temporary || !program.routine(routine).code.cleanups.is_empty() {
-            let watched = &mut self.heap.identities.get_mut().generators;
-            watched.extend(generator.as_object().map(|id| (id, is_temporary)));
+        let Some(id) = generator.as_object().filter(|_| program.has_cleanups) else { return };
+        let Some(&caller) = self.frames.iter().rev().nth(1) else { return };
+        let (module, code) =
+            (program.module_of(caller.routine), &program.routine(caller.routine).code);
+        let is_read_there = module.origin == Origin::Program
+            && code.ops.get(caller.pc as usize) == Some(&Op::GetIter)
+            || self.frame().role == Role::Call
+                && code.temporaries.binary_search(&caller.pc).is_ok();
+        if is_read_there
+            && (caller.role != Role::Generator || self.is_temporary(self.anchor(caller)))
+        {
+            self.watch(id, Watch::Temporary);
+        } else if module.name == "contextlib" && !program.routine(routine).code.cleanups.is_empty()
+        {
+            self.watch(id, Watch::Late);
+        } else {
+            // A generator expression holds the temporaries of its first `for`.
+            if program.routine(routine).code.name == "<genexpr>" {
+                self.loosen_all_in(&[generator]);
+            }
+            self.loosen(id);
         }
     }
 
-    /// Closes the open generators in these values that nothing reaches but them and these slots of the stack.
-    /// It looks at no more than `room` values inside each.
-    fn close_unreached(
-        &mut self,
-        dropped: &[Value],
-        slots: std::ops::Range<usize>,
-        room: usize,
-    ) -> Result<Value> {
-        if !self.program().has_cleanups {
-            return Ok(Value::NONE);
+    fn watch(&mut self, id: Id, watch: Watch) {
+        self.heap.identities.get_mut().generators.insert(id, watch);
+        self.heap.forget_proof();
+    }
+
+    fn watch_of(&self, id: Id) -> Option<Watch> {
+        self.heap.identities.borrow().generators.all().get(&id).copied()
+    }
+
+    fn is_temporary(&self, value: Value) -> bool {
+        value.as_object().and_then(|id| self.watch_of(id)) == Some(Watch::Temporary)
+    }
+
+    fn loosen(&mut self, id: Id) {
+        let Some(Object::Generator(generator)) = self.heap.peek(Value::object(id)) else { return };
+        if self.program().routine(generator.routine).code.cleanups.is_empty() {
+            return self.heap.identities.get_mut().generators.remove(id);
         }
-        let (mut open, mut seen) = (Vec::new(), HashSet::default());
-        for value in dropped {
-            let work = self.find_open_generators(*value, room, &mut seen, &mut open);
-            self.heap.charge(1 + work / VALUES_MAX * VALUES_MAX)?;
+        let has_room = self.heap.identities.get_mut().generators.loose().len() < LOOSE_MAX;
+        self.watch(id, if has_room { Watch::Loose } else { Watch::Late });
+    }
+
+    /// Loosens the temporaries in these values, and returns all the loose generators there.
+    fn loosen_all_in(&mut self, values: &[Value]) -> Vec<Value> {
+        let mut loose = Vec::new();
+        for (id, _) in self.watched_in(values) {
+            if self.watch_of(id) == Some(Watch::Temporary) {
+                self.loosen(id);
+            }
+            loose.extend((self.watch_of(id) == Some(Watch::Loose)).then_some(Value::object(id)));
         }
-        let doubtful = open.iter().filter(|(_, is_owned)| !is_owned);
-        let mut unreached = HashSet::from_iter(doubtful.map(|(id, _)| *id));
-        if !unreached.is_empty() {
-            let outside = self.stack.iter().enumerate().filter(|(at, _)| !slots.contains(at));
-            let roots = Vec::from_iter(outside.map(|(_, value)| *value));
-            self.heap.charge(self.heap.remove_reached(&mut unreached, &roots, false)?)?;
-        }
-        open.retain(|(id, is_owned)| *is_owned || unreached.contains(id));
+        loose
+    }
+
+    /// Closes the open temporaries in an iterator whose reader is about to let go of it.
+    fn drop_iterator(&mut self, iterator: Value) -> Result<Value> {
+        let mut inside = self.watched_in(&[iterator]);
+        inside.retain(|(id, is_owned)| *is_owned && self.heap.open_at(*id).is_some());
+        let open = Vec::from_iter(inside.into_iter().map(|(id, _)| Value::object(id)));
         if open.is_empty() {
             return Ok(Value::NONE);
         }
-        let open =
-            self.heap.new_list(open.into_iter().map(|(id, _)| Value::object(id)).collect())?;
-        self.delegate("_close_dropped", &[open])
+        let open = self.heap.new_list(open)?;
+        self.delegate("_close_dropped", &[open, Value::FALSE])
     }
 
     pub(super) fn holds_open_generator(&self, value: Value) -> bool {
-        let mut open = Vec::new();
-        if self.program().has_cleanups {
-            self.find_open_generators(value, VALUES_MAX, &mut HashSet::default(), &mut open);
-        }
-        !open.is_empty()
+        self.watched_in(&[value]).iter().any(|(id, _)| self.heap.open_at(*id).is_some())
     }
 
-    /// Adds each to `open`, outer ones first, with whether it is sure that only `value` holds it. That is so if it is
-    /// a temporary, and so is each generator on the way to it. Returns how many values it has looked at.
-    fn find_open_generators(
-        &self,
-        value: Value,
-        room: usize,
-        seen: &mut HashSet<Id>,
-        open: &mut Vec<(Id, bool)>,
-    ) -> usize {
-        let (mut waiting, mut work) = (VecDeque::from([(value, true)]), 0);
+    /// The watched generators in these values, outer ones first, each with whether it is sure that nothing else holds it.
+    /// That is so if it is a temporary, and so is each generator on the way to it.
+    fn watched_in(&self, values: &[Value]) -> Vec<(Id, bool)> {
+        let mut found = Vec::new();
+        if self.heap.identities.borrow().generators.all().is_empty() {
+            return found;
+        }
+        let mut waiting = VecDeque::from_iter(values.iter().map(|value| (*value, true)));
+        let (mut seen, mut room) = (HashSet::default(), VALUES_MAX);
         while let Some((value, mut is_owned)) = waiting.pop_front() {
             let Some(id) = value.as_object().filter(|id| id.region() != Region::Frozen) else {
                 continue;
@@ -124,41 +137,105 @@ impl Machine {
                 Object::List(items) => items.len(),
                 Object::Tuple(items) => items.len(),
                 Object::Dict(table) => 2 * table.entries().len(),
-                Object::Generator(generator) => {
-                    is_owned &= self.heap.identities.borrow().generators.get(&id) == Some(&true);
-                    generator.slots.len()
-                }
+                Object::Generator(generator) => generator.slots.len(),
                 Object::Iterator(_) | Object::Instance(_) | Object::Cell(_) => 3,
                 _ => continue,
             };
             if !seen.insert(id) {
                 continue;
             }
-            open.extend(self.heap.open_at(id).map(|_| (id, is_owned)));
-            if count <= room - work {
-                work += count;
+            if let Object::Generator(_) = object {
+                is_owned &= self.is_temporary(value);
+                found.extend(self.watch_of(id).map(|_| (id, is_owned)));
+            }
+            if count <= room {
+                room -= count;
                 object.for_each_value(|part| waiting.push_back((part, is_owned)));
             }
         }
-        work
+        found
+    }
+
+    /// For when an exception is about to remove the top frame's slots from `first` up. CPython's traceback would hold
+    /// the frame, so the exception keeps their generators, but for those of a C function or of the failed instruction.
+    pub(super) fn unwind_generators(&mut self, exception: Value, first: usize) -> Result<()> {
+        if self.heap.identities.get_mut().generators.all().is_empty() {
+            return Ok(());
+        }
+        let (frame, slots) = (self.frame(), self.stack.get(first..).unwrap_or_default().to_vec());
+        let before = self.program().routine(frame.routine).slots_before(frame.pc);
+        let below = before.map_or(0, |(op, slots)| slots.saturating_sub(op.effect().pops as usize));
+        let count = (frame.base as usize + below).saturating_sub(first).min(slots.len());
+        self.loosen_all_in(&slots[count..]);
+        let mut kept = self.loosen_all_in(&slots[..count]);
+        if !kept.is_empty() && self.program().module_of(frame.routine).origin != Origin::Library {
+            // A tuple is emptied from its end.
+            kept.reverse();
+            kept.push(self.exception_mut(exception)?.generators);
+            self.exception_mut(exception)?.generators = self.heap.new_tuple(kept)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(super) fn has_loose_generators(&mut self) -> bool {
+        !self.heap.identities.get_mut().generators.loose().is_empty()
+    }
+
+    pub(super) fn unheld_generators(&mut self) -> Result<Vec<Id>> {
+        if self.heap.is_still_held(None, &self.stack)? {
+            return Ok(Vec::new());
+        }
+        let loose = self.heap.identities.get_mut().generators.loose().to_vec();
+        self.heap.unheld(None, &loose, &self.stack)
+    }
+
+    /// Starts to close the loose generators that the last instruction has dropped.
+    #[cold]
+    pub(super) fn close_loose_generators(&mut self) -> Result<Flow> {
+        let unheld = self.unheld_generators()?;
+        if unheld.is_empty() || self.check_room_for_frame(0).is_err() {
+            return Ok(None);
+        }
+        let garbage = self.heap.last_holders(&unheld, &self.stack)?;
+        let is_open = |id| self.heap.open_at(id).is_some();
+        let mut freed = self.heap.freed_by_counting(&garbage, is_open)?;
+        let is_unheld = HashSet::from_iter(unheld.iter().copied());
+        freed.retain(|id| is_unheld.contains(id));
+        let open =
+            Vec::from_iter(freed.iter().filter(|id| is_open(**id)).map(|id| Value::object(*id)));
+        // The others are held by these, which may yet use them. If there are none, they are held by cycles.
+        let is_cyclic = open.is_empty() && unheld.iter().any(|id| is_open(*id));
+        let watched = &mut self.heap.identities.get_mut().generators;
+        let settled = if open.is_empty() { is_unheld } else { HashSet::from_iter(freed) };
+        watched.retain(|id| !settled.contains(id));
+        if open.is_empty() && !is_cyclic {
+            return Ok(None);
+        }
+        let arguments = [self.heap.new_list(open)?, Value::bool(is_cyclic)];
+        self.enter(self.helper("_close_dropped")?, &arguments, &[], Role::Interlude, Value::NONE)
+    }
+
+    fn open_generators(&self, watch: Watch) -> Vec<Id> {
+        let watched = &self.heap.identities.borrow().generators;
+        let chosen = watched.all().iter().filter(|(_, it)| **it == watch).map(|(id, _)| *id);
+        let mut open = Vec::from_iter(chosen.filter(|id| self.heap.open_at(*id).is_some()));
+        open.sort_unstable();
+        open
     }
 
     /// For the end of an agent, or of the top levels.
-    pub(crate) fn check_no_generator_was_dropped(&self) -> Result<()> {
+    pub(crate) fn check_no_generator_was_dropped(&mut self) -> Result<()> {
         if self.has_caller() {
             return Ok(());
         }
-        let identities = self.heap.identities.borrow();
-        let watched = identities.generators.keys().copied();
-        let mut open =
-            HashSet::from_iter(watched.filter(|id| self.heap.must_be_closed(*id).is_some()));
-        if !open.is_empty() {
-            self.heap.remove_reached(&mut open, &self.stack, false)?;
-        }
-        let dropped = open.into_iter().filter_map(|id| self.heap.must_be_closed(id));
-        let Some(position) = dropped.chain(identities.dropped_generator).min() else {
-            return Ok(());
-        };
+        let open = [Watch::Late, Watch::Temporary].map(|it| self.open_generators(it)).concat();
+        let unheld =
+            if open.is_empty() { open } else { self.heap.unheld(None, &open, &self.stack)? };
+        self.heap.forget_proof();
+        let earlier = self.heap.identities.get_mut().generators.dropped;
+        let dropped = unheld.into_iter().filter_map(|id| self.heap.open_at(id));
+        let Some(position) = dropped.chain(earlier).min() else { return Ok(()) };
         let code = &self.program().routine(position.routine).code;
         Err(unsupported(format!(
             "dropping the generator `{}` while it waits inside a `with` or a `try` ({}, line {})",
@@ -169,23 +246,37 @@ impl Machine {
     }
 }
 
-/// `_are_held(references)`: whether something other than a weak reference reaches the object of each of these,
-/// and the work that it took to tell.
-fn are_held(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let (heap, [references]) = (&machine.heap, args.exactly()?);
-    let mut unreached = HashSet::default();
-    for reference in heap.items(references)? {
-        heap.charge(1)?;
-        let Some(instance) = heap.instance(*reference)? else { continue };
-        let table = heap.dict(instance.attributes)?;
-        let boxes = table.iter().filter_map(|(_, value)| heap.weakly_held(value));
-        unreached.extend(boxes.filter(|id| id.region() != Region::Frozen));
+/// `_unheld_references(references)`, for a weak reference's box, or a set or dict with weak references in it. Gives each
+/// reference whose object nothing holds, with whether counting would have freed that, which it does not in a cycle.
+fn unheld_references(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let ([container], heap) = (args.exactly()?, &mut machine.heap);
+    let group = container.as_object();
+    if group.is_none() || heap.is_still_held(group, &machine.stack)? {
+        return Ok(Value::NONE);
     }
-    let mut work = 0;
-    if !unreached.is_empty() {
-        work = heap.remove_reached(&mut unreached, &machine.stack, true)?;
-        heap.charge(work)?;
+    let target = |reference: Value| {
+        let instance = heap.instance(reference).ok()??;
+        heap.dict(instance.attributes).ok()?.iter().find_map(|(_, it)| heap.weakly_held(it))
+    };
+    let mut references = match heap.peek(container) {
+        Some(Object::Set(table) | Object::Dict(table)) => {
+            heap.charge(table.entries().len() / 4)?;
+            let parts = table.iter().flat_map(|(key, value)| [key, value]);
+            Vec::from_iter(parts.filter_map(|it| Some((it, target(it)?))))
+        }
+        _ => Vec::from_iter(heap.weakly_held(container).map(|id| (container, id))),
+    };
+    // A class is part of a cycle.
+    references.retain(|(_, id)| !matches!(heap.peek(Value::object(*id)), Some(Object::Class(_))));
+    let targets = Vec::from_iter(references.iter().map(|(_, id)| *id));
+    let unheld = heap.unheld(group, &targets, &machine.stack)?;
+    if unheld.is_empty() {
+        return Ok(Value::NONE);
     }
-    let work = Value::int(work.min(i32::MAX as usize) as _);
-    machine.heap.new_tuple(vec![Value::bool(unreached.is_empty()), work])
+    let freed = HashSet::from_iter(heap.freed_by_counting(&unheld, |_| false)?);
+    let unheld = HashSet::from_iter(unheld);
+    let ended = references.into_iter().filter(|(_, id)| unheld.contains(id));
+    let pairs = ended.map(|(it, id)| heap.new_tuple([it, Value::bool(freed.contains(&id))]));
+    let pairs = pairs.collect::<Result<_>>()?;
+    heap.new_list(pairs)
 }

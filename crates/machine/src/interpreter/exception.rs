@@ -54,6 +54,7 @@ impl Machine {
             return Err(unsupported("a `SyntaxError` with a position"));
         }
         let exception = Exception {
+            generators: Value::NONE,
             arguments: self.heap.new_tuple(arguments)?,
             cause: Value::NONE,
             context: Value::NONE,

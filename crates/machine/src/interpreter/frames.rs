@@ -47,7 +47,14 @@ impl Machine {
             return Ok(Value::NONE);
         }
         let (arguments, cause, context) = (Value::NONE, Value::NONE, Value::NONE);
-        let holder = Exception { arguments, cause, context, suppress_context: false, traceback };
+        let holder = Exception {
+            arguments,
+            cause,
+            context,
+            suppress_context: false,
+            traceback,
+            generators: Value::NONE,
+        };
         let holder = self.heap.allocate(Object::Exception(Box::new(holder)))?;
         let object =
             self.heap.new_instance(Value::builtin_type(Type::Traceback), Value::UNBOUND)?;

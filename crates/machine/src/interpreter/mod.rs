@@ -91,7 +91,10 @@ impl Machine {
     pub fn step(&mut self) -> Stop {
         self.read_recursion_limit();
         let program = Arc::clone(self.heap.program());
-        let outcome = self.try_advance(&program);
+        // What holds a generator must be known before an instruction drops it.
+        let has_lost_paths = self.has_loose_generators() && !self.heap.knows_paths();
+        let paths = if has_lost_paths { self.unheld_generators().map(drop) } else { Ok(()) };
+        let outcome = paths.and_then(|()| self.try_advance(&program));
         self.settle(outcome).unwrap_or(Stop::Paused)
     }
 
@@ -99,8 +102,12 @@ impl Machine {
     #[inline]
     fn settle(&mut self, mut outcome: Result<Flow>) -> Flow {
         // Acting on an interrupt can cause another, as when a callee rejects its arguments.
+        let mut has_looked = false;
         let flow = loop {
             match outcome {
+                Ok(None) if self.has_loose_generators() && !has_looked => {
+                    (has_looked, outcome) = (true, self.close_loose_generators());
+                }
                 Ok(flow) => break flow,
                 Err(interrupt) => outcome = self.handle(interrupt),
             }
@@ -199,6 +206,7 @@ impl Machine {
             Role::Initializer if value.is_none() => self.deliver(anchor)?,
             Role::Initializer => return Err(type_error("__init__() should return None")),
             Role::Generator => self.generator_returned(anchor, value)?,
+            Role::Interlude => {}
             Role::Call | Role::Boundary => self.deliver(value)?,
         }
         Ok(None)

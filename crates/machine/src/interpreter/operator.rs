@@ -59,6 +59,10 @@ pub(super) fn unary_spelling(op: UnaryOp) -> (&'static str, &'static str) {
     }
 }
 
+fn is_sequence(class: Type) -> bool {
+    matches!(class, Type::List | Type::Tuple | Type::Str | Type::Bytes | Type::ByteArray)
+}
+
 impl Machine {
     /// `bool(value)`. May ask.
     pub(crate) fn truth(&mut self, value: Value) -> Result<bool> {
@@ -128,10 +132,7 @@ impl Machine {
         let overrides = self.heap.is_subclass(right_class, left_class)?
             && reflection != self.heap.special(left, reflected)?;
         // Concatenation and repetition are what CPython tries last.
-        let is_sequence = matches!(
-            self.heap.builtin_type_of(left)?,
-            Type::List | Type::Tuple | Type::Str | Type::Bytes | Type::ByteArray
-        );
+        let is_sequence = is_sequence(self.heap.builtin_type_of(left)?);
         let is_sequence_op = is_sequence && matches!(op, BinaryOp::Add | BinaryOp::Multiply);
         let (plain_left, plain_right) = (self.heap.plain(left)?, self.heap.plain(right)?);
         // But if the sequence's class has the reflected method, CPython tries them first, and they never decline.
@@ -197,6 +198,24 @@ impl Machine {
         let is_list = matches!(self.heap.builtin_type_of(left)?, Type::List | Type::ByteArray);
         let repeats = is_list && op == BinaryOp::Multiply;
         let extends = is_list && op == BinaryOp::Add && !self.heap.may_override(left)?;
+        // A class that a program defines has room for the methods of a sequence, so CPython never repeats the right side.
+        let is_counted = op == BinaryOp::Multiply
+            && self.heap.may_override(left)?
+            && !is_sequence(self.heap.builtin_type_of(left)?)
+            && is_sequence(self.heap.builtin_type_of(right)?)
+            && !has(right, reflected)?
+            && !has(right, forward)?;
+        if is_counted {
+            for name in [in_place, forward] {
+                if let Some(value) = self.try_special(left, name, right)? {
+                    return Ok(value);
+                }
+            }
+            let (left, right) = (self.heap.type_name(left), self.heap.type_name(right));
+            return Err(type_error(format!(
+                "unsupported operand type(s) for *=: '{left}' and '{right}'"
+            )));
+        }
         let changed = if has(left, in_place)? {
             self.try_special(left, in_place, right)?
         } else if repeats && (has(left, forward)? || has(left, reflected)?) {

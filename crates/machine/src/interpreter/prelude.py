@@ -11,6 +11,7 @@ _installed_modules = {}  # What was installed in some packages, or under "" in n
 _classes = []  # Every class that has been made, for `__subclasses__`.
 _made_late = {}  # It keeps alive what the top levels of late modules have named.
 _property_docs = {}
+_collector = {"runs": 0, "owes_a_generator": False}  # What `gc.collect` has done, and would have to do.
 _finders = []  # This is `sys.meta_path`.
 
 
@@ -236,11 +237,15 @@ def _close(generator):
     raise RuntimeError("generator ignored GeneratorExit")
 
 
-def _close_dropped(generators):
-    for generator in generators:
+def _close_dropped(generators, is_any_in_a_cycle):
+    if is_any_in_a_cycle:
+        _collector["owes_a_generator"] = True
+    # Each is let go of in its turn, so that the generators inside it are closed before the next.
+    generators.reverse()
+    while generators:
         # CPython only reports what goes wrong here on its standard error.
         try:
-            _close(generator)
+            _close(generators.pop())
         except BaseException:
             pass
 

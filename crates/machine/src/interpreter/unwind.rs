@@ -264,6 +264,7 @@ impl Machine {
                 return self.report_uncaught(exception).map(|()| None);
             }
             self.remember_frame();
+            self.unwind_generators(exception, self.frame().base as usize)?;
             if let (Role::Generator, generator) = self.pop_frame() {
                 self.finish_generator(generator)?;
                 exception = self.escaping_generator(exception)?;
@@ -291,6 +292,7 @@ impl Machine {
             }
             pc = handler.target;
         };
+        self.unwind_generators(exception, height)?;
         let operands = &mut self.unwound.latest.operands;
         let room = OPERANDS_KEPT - operands.len();
         operands.extend(self.stack.iter().skip(height).take(room));

@@ -274,6 +274,7 @@ impl<'a> Decoder<'a> {
             arguments: self.value()?,
             cause: self.value()?,
             context: self.value()?,
+            generators: self.value()?,
             suppress_context: self.input.flag()?,
             traceback: (0..self.input.count()?).map(|_| self.position()).collect::<Result<_>>()?,
         })

@@ -39,7 +39,7 @@ pub struct Encoder<'a> {
     pub copies_frozen_data: bool,
     /// Only for a message that reaches a frozen instance: the frozen data that the sender has changed.
     pub changed: OnceCell<HashSet<Id>>,
-    /// Only for a whole machine: see [`crate::heap::Identities::dropped_generator`].
+    /// Only for a whole machine: see [`crate::heap::Watched::dropped`].
     pub dropped_generator: Option<Position>,
     pub(super) heap: &'a Heap,
     pub(super) shapes: ShapeTable,

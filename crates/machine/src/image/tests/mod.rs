@@ -168,8 +168,14 @@ fn objects() -> Vec<Object> {
         crate::heap::Lineage { metaclass: a, bases: [b, c].into(), order: [b, c, a].into() };
     let with_lineage = Class { lineage: Some(Box::new(lineage)), ..class.clone() };
     let traceback = vec![Position { routine, pc: 2 }];
-    let exception =
-        Exception { arguments: a, cause: b, context: c, suppress_context: true, traceback };
+    let exception = Exception {
+        arguments: a,
+        cause: b,
+        context: c,
+        suppress_context: true,
+        traceback,
+        generators: Value::NONE,
+    };
     vec![
         Object::Moved,
         Object::BigInt(BigInt::from(i64::MAX) + 1),

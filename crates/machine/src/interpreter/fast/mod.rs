@@ -62,7 +62,7 @@ struct Sprint<'a> {
 impl Machine {
     /// Runs instructions until one needs the general path, or is interrupted as it would be there.
     pub(super) fn run_fast(&mut self, program: &Program) -> Result<()> {
-        if self.undelivered.is_some() || self.is_waiting {
+        if self.undelivered.is_some() || self.is_waiting || self.has_loose_generators() {
             return Ok(());
         }
         if self.frames.last().is_none_or(|frame| frame.answers > 0) {

@@ -17,6 +17,8 @@ class Error(Exception):
 
 
 class Dialect:
+    __slots__ = ("delimiter", "doublequote", "escapechar", "lineterminator", "quotechar", "quoting", "skipinitialspace", "strict")
+
     def __new__(cls, dialect=None, **options):
         if isinstance(dialect, str):
             dialect = get_dialect(dialect)
@@ -41,7 +43,8 @@ class Dialect:
                 raise TypeError("quotechar must be set if quoting enabled")
             settings["quoting"] = QUOTE_NONE
         self = object.__new__(cls)
-        self.__dict__.update(settings, **{name: bool(settings[name]) for name in ("doublequote", "skipinitialspace", "strict")})
+        for name, value in settings.items():
+            object.__setattr__(self, name, bool(value) if name in ("doublequote", "skipinitialspace", "strict") else value)
         return self
 
     def __setattr__(self, name, value=None):
@@ -84,6 +87,8 @@ def field_size_limit(new_limit=...):
 
 
 class reader:
+    __slots__ = ("_lines", "dialect", "line_num")
+
     def __init__(self, lines, /, dialect=None, **options):
         self._lines, self.dialect, self.line_num = iter(lines), Dialect(dialect, **options), 0
 
@@ -160,6 +165,8 @@ class reader:
 
 
 class writer:
+    __slots__ = ("_write", "dialect", "_special")
+
     def __init__(self, file, /, dialect=None, **options):
         if not callable(write := getattr(file, "write", None)):
             raise TypeError('argument 1 must have a "write" method')

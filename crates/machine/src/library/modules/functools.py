@@ -53,6 +53,8 @@ class partial:
 
 
 class _KeyWrapper:
+    __slots__ = ("_compare", "obj")
+
     def __init__(self, compare, obj):
         self._compare = compare
         self.obj = obj

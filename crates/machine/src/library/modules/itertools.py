@@ -2,14 +2,17 @@
 
 _native_iterator = _native("itertools.native")
 
+_new = object.__new__
 _ABSENT = object()
-# The kinds of native iterator in itertools.rs. A class that may have one keeps it, or `None`, as `_inner`.
+# The kinds of native iterator in itertools.rs. A class that may have one keeps it, or `None`, as `_inner__`.
 _COUNT, _REPEAT, _CHAIN, _SLICE, _PAIRWISE, _PRODUCT, _COMBINATIONS, _MULTISETS, _PERMUTATIONS = range(9)
 # Each step checks all the sources, so a chain of more is not native.
 _SOURCES_MAX = 8
 
 
 class _Iterator:
+    __slots__ = ()
+
     def __iter__(self):
         return self
 
@@ -27,236 +30,284 @@ def _count(number, name):
 
 
 class count(_Iterator):
+    __slots__ = ("_state__", "_inner__")
     __has_inner__ = True
 
-    def __init__(self, start=0, step=1):
+    def __new__(cls, start=0, step=1):
+        self = _new(cls)
         for number in start, step:
             if not isinstance(number, complex) and not any([_special(number, it) for it in ("__index__", "__int__", "__float__")]):
                 raise TypeError("a number is required")
-        self._state = [+start if isinstance(start, int) and isinstance(step, int) and step == 1 else start, step]
-        self._inner = _native_iterator(_COUNT, self._state, ()) if type(start) is type(step) is int else None
+        self._state__ = [+start if isinstance(start, int) and isinstance(step, int) and step == 1 else start, step]
+        self._inner__ = _native_iterator(_COUNT, self._state__, ()) if type(start) is type(step) is int else None
+        return self
 
     def __next__(self):
-        number, step = state = self._state
+        number, step = state = self._state__
         state[0] = number + step
         return number
 
     def __repr__(self):
-        number, step = self._state
+        number, step = self._state__
         step = "" if isinstance(step, int) and step == 1 else f", {step!r}"
         return f"{type(self).__name__}({number!r}{step})"
 
 
 class _Native(_Iterator):
+    __slots__ = ()
+
     def __next__(self):
-        return next(self._inner)
+        return next(self._inner__)
 
 
 class repeat(_Native):
+    __slots__ = ("_state__", "_inner__")
     __has_inner__ = True
 
-    def __init__(self, object, times=_ABSENT):
-        self._state = [object, None if times is _ABSENT else len(range(times))]
-        self._inner = _native_iterator(_REPEAT, self._state, ())
+    def __new__(cls, object, times=_ABSENT):
+        self = _new(cls)
+        self._state__ = [object, None if times is _ABSENT else len(range(times))]
+        self._inner__ = _native_iterator(_REPEAT, self._state__, ())
+        return self
 
     def __length_hint__(self):
-        if self._state[1] is None:
+        if self._state__[1] is None:
             raise TypeError("len() of unsized object")
-        return self._state[1]
+        return self._state__[1]
 
     def __repr__(self):
-        item, left = self._state
+        item, left = self._state__
         return f"{type(self).__name__}({item!r}{'' if left is None else f', {left}'})"
 
 
 class cycle(_Iterator):
-    def __init__(self, iterable, /):
-        self._source = iter(iterable)
-        self._seen = []
-        self._is_replaying = False
+    __slots__ = ("_source__", "_seen__", "_is_replaying__")
+
+    def __new__(cls, iterable, /):
+        self = _new(cls)
+        self._source__ = iter(iterable)
+        self._seen__ = []
+        self._is_replaying__ = False
+        return self
 
     def __next__(self):
-        item = next(self._source, _ABSENT)
+        item = next(self._source__, _ABSENT)
         if item is _ABSENT:
-            self._source, self._is_replaying = iter(self._seen), True
-            return next(self._source)
-        if not self._is_replaying:
-            self._seen.append(item)
+            self._source__, self._is_replaying__ = iter(self._seen__), True
+            return next(self._source__)
+        if not self._is_replaying__:
+            self._seen__.append(item)
         return item
 
 
 class chain(_Iterator):
+    __slots__ = ("_sources__", "_source__", "_inner__")
     __has_inner__ = True
 
-    def __init__(self, /, *iterables):
-        self._sources, self._source, self._inner = iter(iterables), iter(()), None
+    def __new__(cls, /, *iterables):
+        self = _new(cls)
+        self._sources__, self._source__, self._inner__ = iter(iterables), iter(()), None
         # An iterator over one of these can be made early, because nothing can tell.
         if 0 < len(iterables) <= _SOURCES_MAX and all([type(each) in (list, tuple, str, range) for each in iterables]):
-            self._inner = self._source = _native_iterator(_CHAIN, [0], [iter(each) for each in iterables])
-            self._sources = iter(())
+            self._inner__ = self._source__ = _native_iterator(_CHAIN, [0], [iter(each) for each in iterables])
+            self._sources__ = iter(())
+        return self
 
     @classmethod
     def from_iterable(cls, iterables, /):
-        self = cls()
-        self._sources = iter(iterables)
+        self = chain.__new__(cls)
+        self._sources__ = iter(iterables)
         return self
 
     def __next__(self):
-        while (item := next(self._source, _ABSENT)) is _ABSENT:
+        while (item := next(self._source__, _ABSENT)) is _ABSENT:
             # If there is no next iterable, or it is not one, the chain ends for good.
-            sources, self._sources, self._source = self._sources, iter(()), iter(())
-            self._source = iter(next(sources))
-            self._sources = sources
+            sources, self._sources__, self._source__ = self._sources__, iter(()), iter(())
+            self._source__ = iter(next(sources))
+            self._sources__ = sources
         return item
 
 
 class islice(_Iterator):
+    __slots__ = ("_source__", "_taken__", "_wanted__", "_stop__", "_step__", "_inner__")
     __has_inner__ = True
 
-    def __init__(self, iterable, first, /, *rest):
+    def __new__(cls, iterable, first, /, *rest):
+        self = _new(cls)
         span = slice(first, *rest)
         for bound in span.start, span.stop, span.step:
             if bound is not None and not (isinstance(bound, int) and 0 <= bound < 2**63):
                 raise ValueError("Indices for islice() must be None or an integer: 0 <= x <= sys.maxsize.")
         if span.step == 0:
             raise ValueError("Step for islice() must be a positive integer or None.")
-        # A generator is closed when this is dropped, so it must still be found here after the end.
-        self._source = self._given = iter(iterable)
-        self._taken, self._wanted, self._stop, self._step = 0, span.start or 0, span.stop, span.step or 1
-        state = [0, int(self._wanted), None if span.stop is None else int(span.stop), int(self._step)]
-        self._inner = _native_iterator(_SLICE, state, (self._source,))
+        self._source__ = iter(iterable)
+        self._taken__, self._wanted__, self._stop__, self._step__ = 0, span.start or 0, span.stop, span.step or 1
+        state = [0, int(self._wanted__), None if span.stop is None else int(span.stop), int(self._step__)]
+        self._inner__ = _native_iterator(_SLICE, state, (self._source__,))
+        return self
 
     def __next__(self):
-        if self._inner is not None:
-            return next(self._inner)
+        if self._inner__ is not None:
+            return next(self._inner__)
         # Any exception ends it for good.
-        source, self._source = self._source, iter(())
-        for _ in range(self._wanted - self._taken):
+        source, self._source__ = self._source__, iter(())
+        for _ in range(self._wanted__ - self._taken__):
             next(source)
-        if self._stop is not None and self._wanted >= self._stop:
+        if self._stop__ is not None and self._wanted__ >= self._stop__:
             raise StopIteration
         item = next(source)
-        self._source, self._taken = source, self._wanted + 1
-        self._wanted += self._step
-        if self._stop is not None and self._wanted > self._stop:
-            self._wanted = self._stop
+        self._source__, self._taken__ = source, self._wanted__ + 1
+        self._wanted__ += self._step__
+        if self._stop__ is not None and self._wanted__ > self._stop__:
+            self._wanted__ = self._stop__
         return item
 
 
 class accumulate(_Iterator):
-    def __init__(self, iterable, func=None, *, initial=None):
-        self._source, self._function, self._initial, self._total = iter(iterable), func, initial, _ABSENT
+    __slots__ = ("_source__", "_function__", "_initial__", "_total__")
+
+    def __new__(cls, iterable, func=None, *, initial=None):
+        self = _new(cls)
+        self._source__, self._function__, self._initial__, self._total__ = iter(iterable), func, initial, _ABSENT
+        return self
 
     def __next__(self):
-        if self._initial is not None:
-            total, self._initial = self._initial, None
+        if self._initial__ is not None:
+            total, self._initial__ = self._initial__, None
         else:
-            total = next(self._source)
-            if self._total is not _ABSENT:
-                total = self._total + total if self._function is None else self._function(self._total, total)
-        self._total = total
+            total = next(self._source__)
+            if self._total__ is not _ABSENT:
+                total = self._total__ + total if self._function__ is None else self._function__(self._total__, total)
+        self._total__ = total
         return total
 
 
 class _Mapped(_Iterator):
-    def __init__(self, function, iterable, /):
-        self._function, self._source, self._has_switched = function, iter(iterable), False
+    __slots__ = ("_function__", "_source__", "_has_switched__")
+
+    def __new__(cls, function, iterable, /):
+        self = _new(cls)
+        self._function__, self._source__, self._has_switched__ = function, iter(iterable), False
+        return self
 
 
 class starmap(_Mapped):
+    __slots__ = ()
+
     def __next__(self):
-        return self._function(*next(self._source))
+        return self._function__(*next(self._source__))
 
 
 class filterfalse(_Mapped):
+    __slots__ = ()
+
     def __next__(self):
         while True:
-            item = next(self._source)
-            if not (item if self._function is None else self._function(item)):
+            item = next(self._source__)
+            if not (item if self._function__ is None else self._function__(item)):
                 return item
 
 
 class takewhile(_Mapped):
+    __slots__ = ()
+
     def __next__(self):
-        if not self._has_switched and self._function(item := next(self._source)):
+        if not self._has_switched__ and self._function__(item := next(self._source__)):
             return item
-        self._has_switched = True
+        self._has_switched__ = True
         raise StopIteration
 
 
 class dropwhile(_Mapped):
+    __slots__ = ()
+
     def __next__(self):
-        item = next(self._source)
-        while not self._has_switched and self._function(item):
-            item = next(self._source)
-        self._has_switched = True
+        item = next(self._source__)
+        while not self._has_switched__ and self._function__(item):
+            item = next(self._source__)
+        self._has_switched__ = True
         return item
 
 
 class compress(_Iterator):
-    def __init__(self, data, selectors):
-        self._pairs = zip(data, selectors)
+    __slots__ = ("_pairs__",)
+
+    def __new__(cls, data, selectors):
+        self = _new(cls)
+        self._pairs__ = zip(data, selectors)
+        return self
 
     def __next__(self):
         while True:
-            item, is_selected = next(self._pairs)
+            item, is_selected = next(self._pairs__)
             if is_selected:
                 return item
 
 
 class pairwise(_Iterator):
+    __slots__ = ("_source__", "_last__", "_inner__")
     __has_inner__ = True
 
-    def __init__(self, iterable, /):
-        self._source, self._last = iter(iterable), _ABSENT
-        self._inner = _native_iterator(_PAIRWISE, [], (self._source,))
+    def __new__(cls, iterable, /):
+        self = _new(cls)
+        self._source__, self._last__ = iter(iterable), _ABSENT
+        self._inner__ = _native_iterator(_PAIRWISE, [], (self._source__,))
+        return self
 
     def __next__(self):
-        if self._inner is not None:
-            return next(self._inner)
-        source, self._source = self._source, iter(())
-        first = next(source) if self._last is _ABSENT else self._last
-        self._last = next(source)
-        self._source = source
-        return first, self._last
+        if self._inner__ is not None:
+            return next(self._inner__)
+        source, self._source__ = self._source__, iter(())
+        first = next(source) if self._last__ is _ABSENT else self._last__
+        self._last__ = next(source)
+        self._source__ = source
+        return first, self._last__
 
 
 class zip_longest(_Iterator):
-    def __init__(self, /, *iterables, fillvalue=None):
-        self._sources, self._fill = [iter(each) for each in iterables], fillvalue
+    __slots__ = ("_sources__", "_fill__")
+
+    def __new__(cls, /, *iterables, fillvalue=None):
+        self = _new(cls)
+        self._sources__, self._fill__ = [iter(each) for each in iterables], fillvalue
+        return self
 
     def __next__(self):
-        sources, self._sources = self._sources, []
+        sources, self._sources__ = self._sources__, []
         row = []
         for index, source in enumerate(sources):
             item = _ABSENT if source is None else next(source, _ABSENT)
             if item is _ABSENT:
-                sources[index], item = None, self._fill
+                sources[index], item = None, self._fill__
             row.append(item)
         if all([source is None for source in sources]):
             raise StopIteration
-        self._sources = sources
+        self._sources__ = sources
         return tuple(row)
 
 
 class groupby(_Iterator):
-    def __init__(self, iterable, key=None):
-        self._source, self._function = iter(iterable), key
-        self._item = self._key = self._group_key = _ABSENT
-        self._group = None
+    __slots__ = ("_source__", "_function__", "_item__", "_key__", "_group_key__", "_group__")
 
-    def _advance(self):
-        item = next(self._source)
-        self._key = item if self._function is None else self._function(item)
-        self._item = item
+    def __new__(cls, iterable, key=None):
+        self = _new(cls)
+        self._source__, self._function__ = iter(iterable), key
+        self._item__ = self._key__ = self._group_key__ = _ABSENT
+        self._group__ = None
+        return self
+
+    def _advance__(self):
+        item = next(self._source__)
+        self._key__ = item if self._function__ is None else self._function__(item)
+        self._item__ = item
 
     def __next__(self):
-        self._group = None
-        while self._key is _ABSENT or self._group_key is not _ABSENT and _same(self._group_key, self._key):
-            self._advance()
-        self._group_key = self._key
-        self._group = _grouper(self)
-        return self._key, self._group
+        self._group__ = None
+        while self._key__ is _ABSENT or self._group_key__ is not _ABSENT and _same(self._group_key__, self._key__):
+            self._advance__()
+        self._group_key__ = self._key__
+        self._group__ = _grouper(self)
+        return self._key__, self._group__
 
 
 def _same(left, right):
@@ -264,32 +315,40 @@ def _same(left, right):
 
 
 class _grouper(_Iterator):
-    def __init__(self, parent):
-        self._parent = parent
+    __slots__ = ("_parent__",)
+
+    def __new__(cls, parent):
+        self = _new(cls)
+        self._parent__ = parent
+        return self
 
     def __next__(self):
-        parent = self._parent
-        if parent._group is not self:
+        parent = self._parent__
+        if parent._group__ is not self:
             raise StopIteration
-        if parent._item is _ABSENT:
-            parent._advance()
-        if not _same(parent._group_key, parent._key):
+        if parent._item__ is _ABSENT:
+            parent._advance__()
+        if not _same(parent._group_key__, parent._key__):
             raise StopIteration
-        item = parent._item
-        parent._item = parent._key = _ABSENT
+        item = parent._item__
+        parent._item__ = parent._key__ = _ABSENT
         return item
 
 
 class _tee(_Iterator):
-    def __init__(self, source, link):
+    __slots__ = ("_source__", "_link__", "__weakref__")
+
+    def __new__(cls, source, link):
+        self = _new(cls)
         # A link is `[]` until it has been read, and then `[item, next link]`.
-        self._source, self._link = source, link
+        self._source__, self._link__ = source, link
+        return self
 
     def __next__(self):
-        link = self._link
+        link = self._link__
         if not link:
-            link += next(self._source), []
-        item, self._link = link
+            link += next(self._source__), []
+        item, self._link__ = link
         return item
 
 
@@ -298,7 +357,7 @@ def tee(iterable, n=2, /):
         return ()
     source = iter(iterable)
     first = source if type(source) is _tee else _tee(source, [])
-    return (first, *[_tee(first._source, first._link) for _ in range(n - 1)])
+    return (first, *[_tee(first._source__, first._link__) for _ in range(n - 1)])
 
 
 def _selections(kind, pools, indices):
@@ -307,34 +366,46 @@ def _selections(kind, pools, indices):
 
 
 class product(_Native):
+    __slots__ = ("_inner__",)
     __has_inner__ = True
 
-    def __init__(self, /, *iterables, repeat=1):
+    def __new__(cls, /, *iterables, repeat=1):
+        self = _new(cls)
         repeat = _count(repeat, "repeat argument")
         pools = [tuple(each) for each in iterables] * repeat if repeat else []
-        self._inner = _selections(_PRODUCT, pools, [0] * len(pools) if all(pools) else None)
+        self._inner__ = _selections(_PRODUCT, pools, [0] * len(pools) if all(pools) else None)
+        return self
 
 
 class combinations(_Native):
+    __slots__ = ("_inner__",)
     __has_inner__ = True
 
-    def __init__(self, iterable, r):
+    def __new__(cls, iterable, r):
+        self = _new(cls)
         pool, r = tuple(iterable), _count(r, "r")
-        self._inner = _selections(_COMBINATIONS, [pool] * min(r, len(pool)), range(r) if r <= len(pool) else None)
+        self._inner__ = _selections(_COMBINATIONS, [pool] * min(r, len(pool)), range(r) if r <= len(pool) else None)
+        return self
 
 
 class combinations_with_replacement(_Native):
+    __slots__ = ("_inner__",)
     __has_inner__ = True
 
-    def __init__(self, iterable, r):
+    def __new__(cls, iterable, r):
+        self = _new(cls)
         pool, r = tuple(iterable), _count(r, "r")
-        self._inner = _selections(_MULTISETS, [pool] * r, [0] * r if pool or not r else None)
+        self._inner__ = _selections(_MULTISETS, [pool] * r, [0] * r if pool or not r else None)
+        return self
 
 
 class permutations(_Native):
+    __slots__ = ("_inner__",)
     __has_inner__ = True
 
-    def __init__(self, iterable, r=None):
+    def __new__(cls, iterable, r=None):
+        self = _new(cls)
         pool = tuple(iterable)
         r = len(pool) if r is None else _count(r, "r")
-        self._inner = _selections(_PERMUTATIONS, [pool] * min(r, len(pool)), range(r) if r <= len(pool) else None)
+        self._inner__ = _selections(_PERMUTATIONS, [pool] * min(r, len(pool)), range(r) if r <= len(pool) else None)
+        return self

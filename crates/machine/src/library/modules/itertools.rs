@@ -46,7 +46,7 @@ pub fn inner_iterator(heap: &Heap, value: Value) -> Option<Value> {
     let Object::Class(class) = heap.peek(instance.class)? else { return None };
     heap.lookup_bits(&class.attributes, const { Value::name("__has_inner__") })?;
     let inner =
-        heap.lookup_bits(heap.dict(instance.attributes).ok()?, const { Value::name("_inner") })?;
+        heap.lookup_bits(heap.dict(instance.attributes).ok()?, const { Value::name("_inner__") })?;
     matches!(heap.peek(inner)?, Object::Iterator(_)).then_some(inner)
 }
 

@@ -8,6 +8,8 @@ def index(value, /):
 
 
 class itemgetter:
+    __slots__ = ("_key", "_more")
+
     def __init__(self, key, /, *more):
         self._key = key
         self._more = more
@@ -31,6 +33,8 @@ def _follow(value, path):
 
 
 class attrgetter:
+    __slots__ = ("_paths",)
+
     def __init__(self, name, /, *more):
         if not all(isinstance(each, str) for each in (name, *more)):
             raise TypeError("attribute name must be a string")
@@ -48,6 +52,8 @@ class attrgetter:
 
 
 class methodcaller:
+    __slots__ = ("_call",)
+
     def __init__(self, name, /, *args, **kwargs):
         if not isinstance(name, str):
             raise TypeError("method name must be a string")

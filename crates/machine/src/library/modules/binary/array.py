@@ -33,6 +33,8 @@ def _comparison(symbol):
 
 
 class arrayiterator:
+    __slots__ = ("_source", "_position")
+
     def __init__(self, source):
         self._source, self._position = source, 0
 

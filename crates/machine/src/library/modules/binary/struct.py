@@ -42,6 +42,8 @@ def unpack_from(format, /, buffer, offset=0):
 
 
 class unpack_iterator:
+    __slots__ = ("_format", "_buffer", "_offsets")
+
     def __init__(self, format, buffer):
         size, length = _size(error, format), memoryview(buffer).nbytes
         if size == 0 or length % size:
@@ -66,31 +68,32 @@ def iter_unpack(format, buffer, /):
 
 
 class Struct:
+    __slots__ = ("_size__", "_format__", "__weakref__")
     __module__ = "_struct"
 
     def __init__(self, format):
-        self._size = _size(error, format)
-        self._format = format if isinstance(format, str) else format.decode()
+        self._size__ = _size(error, format)
+        self._format__ = format if isinstance(format, str) else format.decode()
 
     @property
     def format(self):
-        return self._format
+        return self._format__
 
     @property
     def size(self):
-        return self._size
+        return self._size__
 
     def pack(self, /, *values):
-        return _pack(error, self._format, values)
+        return _pack(error, self._format__, values)
 
     def pack_into(self, buffer, offset, /, *values):
-        pack_into(self._format, buffer, offset, *values)
+        pack_into(self._format__, buffer, offset, *values)
 
     def unpack(self, buffer, /):
-        return _unpack(error, self._format, buffer, None)
+        return _unpack(error, self._format__, buffer, None)
 
     def unpack_from(self, /, buffer, offset=0):
-        return unpack_from(self._format, buffer, offset)
+        return unpack_from(self._format__, buffer, offset)
 
     def iter_unpack(self, buffer, /):
-        return unpack_iterator(self._format, buffer)
+        return unpack_iterator(self._format__, buffer)

@@ -53,6 +53,8 @@ def decompress(data, /, wbits=MAX_WBITS, bufsize=DEF_BUF_SIZE):
 
 
 class Compress:
+    __slots__ = ("_level", "_wbits", "_input")
+
     def __init__(self, level, wbits, input):
         self._level, self._wbits, self._input = level, wbits, input
 
@@ -88,6 +90,8 @@ def compressobj(level=-1, method=DEFLATED, wbits=MAX_WBITS, memLevel=DEF_MEM_LEV
 
 
 class Decompress:
+    __slots__ = ("_wbits", "_input", "_given", "eof", "unused_data", "unconsumed_tail")
+
     def __init__(self, wbits):
         self._wbits, self._input, self._given = wbits, b"", 0
         self.eof, self.unused_data, self.unconsumed_tail = False, b"", b""
@@ -111,7 +115,8 @@ class Decompress:
 
     def copy(self):
         twin = Decompress(self._wbits)
-        twin.__dict__.update(self.__dict__)
+        for name in Decompress.__slots__:
+            setattr(twin, name, getattr(self, name))
         return twin
 
 

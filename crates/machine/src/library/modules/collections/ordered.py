@@ -10,6 +10,8 @@ def _unwrapped(view):
 
 
 class _View:
+    __slots__ = ("_view",)
+
     def __init__(self, view):
         self._view = view
 
@@ -38,7 +40,7 @@ def _passed_on(name):
 
 def _view_class(name, operators):
     namespace = {operator: _passed_on(operator) for operator in operators}
-    return type(name, (_View,), {**namespace, "__module__": "builtins"})
+    return type(name, (_View,), {**namespace, "__module__": "builtins", "__slots__": ()})
 
 
 _SET_OPERATORS = ("isdisjoint __eq__ __ne__ __lt__ __le__ __gt__ __ge__ __and__ __rand__ __or__ __ror__ "

@@ -123,6 +123,7 @@ def _itself(self, memo=None, /):
 
 
 class Pattern:
+    __slots__ = ("_code", "_pattern", "_flags", "_groups", "_numbers", "_kind", "__weakref__")
     __new__ = _no_instances
     __copy__ = __deepcopy__ = _itself
     __class_getitem__ = classmethod(_GenericAlias)
@@ -198,6 +199,8 @@ class Pattern:
 
 
 class _Scanner:
+    __slots__ = ("pattern", "_search", "_start", "_was_empty")
+
     def __init__(self, search):
         self.pattern, self._search, self._start, self._was_empty = search[0], search, search[3], False
 
@@ -235,6 +238,7 @@ def _first_mark(match, group):
 
 
 class Match:
+    __slots__ = ("_search", "_marks")
     __new__ = _no_instances
     __copy__ = __deepcopy__ = _itself
     __class_getitem__ = classmethod(_GenericAlias)

@@ -1,7 +1,10 @@
-"""`gc`. A program cannot observe the collector, so these do nothing."""
+"""`gc`. The collector frees cycles only when it is asked to, and then only weak references can tell."""
 
 
 def collect(generation=2):
+    if _collector["owes_a_generator"]:
+        _unsupported("collecting a cycle with a generator that waits inside a `with` or a `try`")
+    _collector["runs"] += 1
     return 0
 
 

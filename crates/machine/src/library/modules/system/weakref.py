@@ -1,16 +1,16 @@
-"""`_weakref`, as it is in a process that never collects garbage: a weak reference keeps its object alive.
+"""`_weakref`. A reference keeps its object in a box, which is a tuple that starts with "<weak>".
 
-Where the program's own code could notice that, it is `Unsupported`. The machine knows a tuple that starts with "<weak>".
+It is emptied when the program uses the reference, if nothing else holds the object by then.
 """
 
 __name__ = "weakref"
-# Each check searches the agent's memory. A program that follows references in a loop can afford only so much of that.
-_work_left = 10_000_000
 
 
-def check_held(references):
-    if _is_called_by_own_code() and not _are_held(list(references))[0]:
-        _unsupported("a weak reference to an object that nothing else holds")
+def expire(references):
+    """Empties those of the weak references in a set or a dict whose objects have ended."""
+    # An entry that goes may have been the last holder of another's object.
+    while any([_expire(*each) for each in _unheld(references)]):
+        pass
 
 
 def refuse_callback():
@@ -18,22 +18,36 @@ def refuse_callback():
         _unsupported("a callback for the end of an object, as in `weakref.finalize`,")
 
 
+def _unheld(references):
+    return _is_called_by_own_code() is not None and _unheld_references(references) or ()
+
+
+def _has_ended(reference):
+    unheld = _unheld(reference._box__)
+    return bool(unheld) and _can_end(reference, unheld[0][1])
+
+
+def _can_end(reference, is_freed_by_counting):
+    maker, collections = reference._made__
+    # The object's holder may have stayed behind with the agent that made the reference.
+    if maker is not None and maker != _current_agent():
+        return _is_called_by_own_code() and _unsupported("another agent's weak reference to an object that nothing else holds")
+    return is_freed_by_counting or collections < _collector["runs"]
+
+
+def _expire(reference, is_freed_by_counting):
+    if reference._box__[1] is None or not _can_end(reference, is_freed_by_counting):
+        return False
+    callback, reference._box__, reference.__callback__ = reference.__callback__, ("<weak>", None), None
+    if callback is not None:
+        callback(reference)
+    return True
+
+
 def _follow(reference):
-    global _work_left
-    if _work_left > 0 and _is_called_by_own_code():
-        is_held, work = _are_held([reference])
-        _work_left -= work + 100
-        if not is_held:
-            _expire(reference)
-    return object.__getattribute__(reference, "_box")[1]
-
-
-def _expire(reference):
-    """An entry of a `WeakValueDictionary` is gone, unless its object's holder may have stayed behind with another agent."""
-    if _class_of(reference).__name__ != "KeyedRef" or reference._maker__ != _current_agent():
-        _unsupported("a weak reference to an object that nothing else holds")
-    reference._box = ("<weak>", None)
-    reference.__callback__(reference)
+    for _, is_freed_by_counting in _unheld(reference._box__):
+        _expire(reference, is_freed_by_counting)
+    return reference._box__[1]
 
 
 def _current_agent():
@@ -41,7 +55,7 @@ def _current_agent():
 
 
 def _remove_dead_weakref(table, key, /):
-    if key in table and table[key]._referent is None:
+    if key in table and table[key]._box__[1] is None:
         del table[key]
 
 
@@ -59,17 +73,15 @@ def _check(value):
 
 
 class ReferenceType:
-    __slots__ = ("_box", "_maker__", "__callback__")
-    _referent = property(lambda self: self._box[1])
+    __slots__ = ("_box__", "_made__", "_hash__", "__callback__")
     __class_getitem__ = classmethod(_GenericAlias)
 
     def __new__(cls, value, callback=None, /, **_):
         self = object.__new__(cls)
         if callback is not None and getattr(callback, "__module__", None) not in ("weakref", "_weakrefset"):
             refuse_callback()
-        self._box, self.__callback__ = ("<weak>", _check(value)), callback
-        if cls.__name__ == "KeyedRef":
-            self._maker__ = _current_agent()
+        self._box__, self.__callback__ = ("<weak>", _check(value)), callback
+        self._made__, self._hash__ = (_current_agent(), _collector["runs"]), None
         return self
 
     def __init__(self, value, callback=None, /):
@@ -79,24 +91,38 @@ class ReferenceType:
         return _follow(self)
 
     def __hash__(self):
-        return hash(self._referent)
+        if self._hash__ is None:
+            if (value := _follow(self)) is None:
+                raise TypeError("weak object has gone away")
+            self._hash__ = hash(value)
+        return self._hash__
 
     def __eq__(self, other):
-        return self._referent == other._referent if isinstance(other, ReferenceType) else NotImplemented
+        if not isinstance(other, ReferenceType):
+            return NotImplemented
+        if self._box__[1] is None or other._box__[1] is None:
+            return self is other
+        if self._box__[1] is not other._box__[1] and (_has_ended(self) or _has_ended(other)):
+            return False
+        return self._box__[1] == other._box__[1]
 
     def __repr__(self):
-        return f"<weakref to {type(self._referent).__name__!r}>"
+        return "<weakref; dead>" if _follow(self) is None else f"<weakref to {type(self._box__[1]).__name__!r}>"
 
 
 def _target(proxy):
-    return _follow(proxy) if issubclass(_class_of(proxy), ProxyType) else proxy
+    if not issubclass(_class_of(proxy), ProxyType):
+        return proxy
+    if (value := _follow(object.__getattribute__(proxy, "_reference__"))) is None:
+        raise ReferenceError("weakly-referenced object no longer exists")
+    return value
 
 
 class ProxyType:
     __hash__ = None
 
     def __init__(self, value):
-        object.__setattr__(self, "_box", ("<weak>", _check(value)))
+        object.__setattr__(self, "_reference__", ReferenceType(value))
 
     def __getattribute__(self, name):
         return getattr(_target(self), name)

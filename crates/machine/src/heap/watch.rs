@@ -1,0 +1,76 @@
+//! The generators whose loss must be noticed, because closing them may run code. See `interpreter/dropping.rs`.
+
+use foldhash::HashMap;
+
+use super::{GeneratorState, Heap, Id, Object, Position};
+
+/// How the machine will learn that a generator has lost its last holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Watch {
+    /// It learns too late, from the collector or at the agent's end.
+    Late,
+    /// Only its reader holds it, and the compiler has marked where that lets go.
+    Temporary,
+    /// It looks after every instruction.
+    Loose,
+}
+
+impl Watch {
+    /// The order is part of the format.
+    pub const ALL: [Watch; 3] = [Watch::Late, Watch::Temporary, Watch::Loose];
+}
+
+/// The unfinished generators that have cleanups or are temporaries.
+#[derive(Debug, Default)]
+pub struct Watched {
+    all: HashMap<Id, Watch>,
+    loose: Vec<Id>,
+    /// Where one of them waited when it was dropped without being closed.
+    pub dropped: Option<Position>,
+}
+
+impl Watched {
+    pub fn all(&self) -> &HashMap<Id, Watch> {
+        &self.all
+    }
+
+    #[inline]
+    pub fn loose(&self) -> &[Id] {
+        &self.loose
+    }
+
+    pub fn insert(&mut self, id: Id, watch: Watch) {
+        self.remove(id);
+        self.all.insert(id, watch);
+        self.loose.extend((watch == Watch::Loose).then_some(id));
+    }
+
+    pub fn remove(&mut self, id: Id) {
+        if !self.all.is_empty() && self.all.remove(&id) == Some(Watch::Loose) {
+            self.loose.retain(|it| *it != id);
+        }
+    }
+
+    pub fn retain(&mut self, is_kept: impl Fn(&Id) -> bool) {
+        self.all.retain(|id, _| is_kept(id));
+        self.loose.retain(is_kept);
+    }
+}
+
+impl Heap {
+    /// Where a generator waits, if closing it would run some of its code.
+    pub fn open_at(&self, id: Id) -> Option<Position> {
+        let Ok(Object::Generator(generator)) = self.get_or_tombstone(id) else { return None };
+        let Position { routine, pc } = Position { routine: generator.routine, pc: generator.pc };
+        let is_open = generator.state == GeneratorState::Suspended
+            && self.program.routine(routine).code.cleanups.binary_search(&pc).is_ok();
+        is_open.then_some(Position { routine, pc })
+    }
+
+    /// The first place at which a generator waited when it was dropped, counting those that are not kept now.
+    pub fn first_dropped_generator(&self, is_kept: impl Fn(&Id) -> bool) -> Option<Position> {
+        let watched = &self.identities.borrow().generators;
+        let dropped = watched.all.keys().filter(|id| !is_kept(id));
+        dropped.filter_map(|id| self.open_at(*id)).chain(watched.dropped).min()
+    }
+}
