@@ -123,6 +123,13 @@ impl Machine {
             if !self.heap.builtin_type_of(*receiver)?.is_subtype_of(owner) {
                 return Err(needs());
             }
+            if owner == Type::Dict
+                && native.name == "dict.copy"
+                && self.heap.special(*receiver, "__iter__")?.is_some()
+            {
+                let nothing = self.heap.new_dict()?;
+                return self.delegate("_dict_union_in_own_order", &[*receiver, nothing]);
+            }
             // These three need the class of a subclass's instance.
             let copies = || {
                 matches!(native.name, "property.getter" | "property.setter" | "property.deleter")

@@ -113,7 +113,7 @@ class _BuiltinEntries:
     def __getitem__(self, name):
         if name not in self:
             raise KeyError(name)
-        if name == "__class__":
+        if name in ("__class__", "__dict__"):
             self.copy()
         return getattr(self.cls, name)
 
@@ -171,6 +171,7 @@ class _ClassView:
 
 class _MappingProxy:
     __module__ = "builtins"
+    __slots__ = ("_mapping",)
 
     def __init__(self, mapping):
         if _special(mapping, "__getitem__") is None or isinstance(mapping, (list, tuple)):

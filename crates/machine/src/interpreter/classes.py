@@ -224,7 +224,7 @@ def _isinstance(value, classes):
     if _class_of(value) is classes:
         return True
     if _inherits(_class_of(classes), tuple):
-        return any(isinstance(value, each) for each in classes)
+        return any(isinstance(value, each) for each in _plain(classes))
     check = _special(classes, "__instancecheck__")
     if check is None:
         _refuse_posing_class(classes)
@@ -280,9 +280,8 @@ class _Namespace:
         self.mapping[name] = value
 
 
+# The descriptor of a slot. The machine knows it by its attribute `<slot>`, and seldom needs these methods.
 class _Slot:
-    """The descriptor of a slot. The machine knows it by its attribute `<slot>`, and seldom needs these methods."""
-
     __module__ = "builtins"
 
     def __init__(self, name):

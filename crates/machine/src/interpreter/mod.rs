@@ -31,6 +31,7 @@ use std::sync::Arc;
 
 pub use fast::{Fused, fuse, plain_arity};
 pub use generator::Resumption;
+pub use parameters::{missing_arguments, too_many_arguments};
 pub use unwind::{Unwinding, Unwound};
 
 use self::callback::{ANSWER_SLOTS, QUESTION_SLOTS};

@@ -43,14 +43,12 @@ pub const NATIVES: &[Native] = &[
         let module = module(args, args.exactly::<1>()?[0])?;
         Ok(Value::bool(machine.program().module(module).is_own))
     }),
-    // It is `None` if the library asks, and else whether one of the program's own files does.
     Native::function("_is_called_by_own_code", |machine, _| {
         let program = machine.program();
         let frames = machine.frames.iter().rev().take(WEAK_FRAMES_MAX);
         let mut modules = frames.map(|it| program.module_of(it.routine));
         let caller = modules.find(|it| !WEAK_MODULES.contains(&it.name.as_str()));
-        let caller = caller.filter(|it| it.origin == Origin::Program);
-        Ok(caller.map_or(Value::NONE, |it| Value::bool(it.is_own)))
+        Ok(Value::bool(caller.is_some_and(|it| it.is_own)))
     }),
     Native::function("_read_recursion_limit", |machine, _| {
         machine.read_recursion_limit();

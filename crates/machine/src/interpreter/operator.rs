@@ -143,6 +143,10 @@ impl Machine {
         if reflects_first && let Some(value) = self.try_special(right, reflected, left)? {
             return Ok(Some(value));
         }
+        // Like `dict(value)`, this asks a subclass that has its own order for its keys and values.
+        if op == BinaryOp::Or && !has_forward && self.are_dicts_in_own_order(left, right)? {
+            return self.ask("_dict_union_in_own_order", &[left, right]).map(Some);
+        }
         // `%` formats its right side as it is, by its own `__str__`.
         let is_formatting = op == BinaryOp::Modulo
             && matches!(self.heap.view(&plain_left)?, View::Str(_) | View::Bytes(_));
@@ -168,6 +172,12 @@ impl Machine {
             }
             None => Ok(None),
         }
+    }
+
+    fn are_dicts_in_own_order(&self, left: Value, right: Value) -> Result<bool> {
+        let is_dict = |value| self.heap.builtin_type_of(value).map(|it| it == Type::Dict);
+        let iterates = |value| self.heap.special(value, "__iter__").map(|it| it.is_some());
+        Ok(is_dict(left)? && is_dict(right)? && (iterates(left)? || iterates(right)?))
     }
 
     pub(super) fn plain_binary(

@@ -63,7 +63,7 @@ impl Machine {
         let named = (parameters.positional + parameters.keyword_only) as usize;
         let mut binding =
             Binding { heap: &self.heap, code, slots: &mut self.stack[base..base + named] };
-        let extra_positional = binding.place_positional(positional)?;
+        let extra_positional = binding.place_positional(positional, callee.defaults)?;
         let extra_keywords = binding.place_keywords(keywords)?;
         binding.place_defaults(callee.defaults, callee.keyword_defaults)?;
         let mut next = base + named;
@@ -87,16 +87,16 @@ struct Binding<'a> {
 
 impl Binding<'_> {
     /// Returns those that are left for `*args`.
-    fn place_positional<'v>(&mut self, arguments: &'v [Value]) -> Result<&'v [Value]> {
+    fn place_positional<'v>(
+        &mut self,
+        arguments: &'v [Value],
+        defaults: Value,
+    ) -> Result<&'v [Value]> {
         let expected = self.code.parameters.positional as usize;
         let (placed, extra) = arguments.split_at(arguments.len().min(expected));
         if !extra.is_empty() && !self.code.parameters.has_star_args {
-            let given = arguments.len();
-            let plural = if expected == 1 { "" } else { "s" };
-            let were = if given == 1 { "was" } else { "were" };
-            return Err(self.error(format!(
-                "takes {expected} positional argument{plural} but {given} {were} given"
-            )));
+            let optional = if defaults.is_none() { 0 } else { self.heap.items(defaults)?.len() };
+            return Err(self.error(too_many_arguments(expected, optional, arguments.len())));
         }
         self.slots[..placed.len()].copy_from_slice(placed);
         Ok(extra)
@@ -154,20 +154,36 @@ impl Binding<'_> {
             0 => ("keyword-only", slots),
             count => ("positional", &slots[..count]),
         };
-        let quoted = |slot: &usize| format!("'{}'", self.code.locals[*slot]);
-        let names: Vec<String> = slots.iter().map(quoted).collect();
-        let (plural, list) = match names.as_slice() {
-            [first, second] => ("s", format!("{first} and {second}")),
-            [others @ .., last] if !others.is_empty() => {
-                ("s", format!("{}, and {last}", others.join(", ")))
-            }
-            _ => ("", names.concat()),
-        };
-        self.error(format!("missing {} required {kind} argument{plural}: {list}", names.len()))
+        self.error(missing_arguments(kind, slots.iter().map(|slot| &*self.code.locals[*slot])))
     }
 
     #[cold]
     fn error(&self, problem: String) -> Interrupt {
         type_error(format!("{}() {problem}", self.code.qualified_name))
     }
+}
+
+/// CPython's words for a call that lacks these positional or keyword-only arguments.
+pub fn missing_arguments<'a>(kind: &str, names: impl Iterator<Item = &'a str>) -> String {
+    let names = Vec::from_iter(names.map(|name| format!("'{name}'")));
+    let (plural, list) = match names.as_slice() {
+        [first, second] => ("s", format!("{first} and {second}")),
+        [others @ .., last] if !others.is_empty() => {
+            ("s", format!("{}, and {last}", others.join(", ")))
+        }
+        _ => ("", names.concat()),
+    };
+    format!("missing {} required {kind} argument{plural}: {list}", names.len())
+}
+
+/// The same for too many, where `optional` of the `expected` have defaults.
+pub fn too_many_arguments(expected: usize, optional: usize, given: usize) -> String {
+    let takes = match (expected, optional) {
+        (1, 0) => "1 positional argument".to_owned(),
+        (_, 0) => format!("{expected} positional arguments"),
+        _ => {
+            format!("from {} to {expected} positional arguments", expected.saturating_sub(optional))
+        }
+    };
+    format!("takes {takes} but {given} {} given", if given == 1 { "was" } else { "were" })
 }

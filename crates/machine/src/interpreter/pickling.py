@@ -3,17 +3,21 @@
 # How `copy` and `pickle` take objects apart.
 
 
-def _is_hidden(name):
+def _is_hidden(cls, name):
     """Whether the name is like `_state__`, as are the slots of a class that CPython writes in C."""
-    return name.startswith("_") and name.endswith("__") and not name.startswith("__")
+    return name.endswith("__") and (_is_from_library(cls) or cls.__module__ in ("datetime", "decimal", "io"))
+
+
+def _declared_slots(cls):
+    table = _class_table(cls)
+    names = [name if name in table else f"_{cls.__name__.lstrip('_')}{name}" for name in _slot_names(table)]
+    return [name for name in names if _class_of(table.get(name)) is _Slot and not _is_hidden(cls, name)]
 
 
 def _object_getstate(self):
     attributes = _native("records.namespace")(self)
-    members = [it for each in _mro(_class_of(self)) for it in _class_table(each).values()]
-    names = [it.__name__ for it in members if _class_of(it) is _Slot]
-    slots = {name: value for name in names
-             if not _is_hidden(name) and (value := getattr(self, name, _EXHAUSTED)) is not _EXHAUSTED}
+    names = [name for cls in _mro(_class_of(self)) for name in _declared_slots(cls)]
+    slots = {name: value for name in names if (value := getattr(self, name, _EXHAUSTED)) is not _EXHAUSTED}
     return (attributes or None, slots) if slots else attributes or None
 
 

@@ -237,6 +237,10 @@ def _dict_from_keys_resume(entries, key, keys, value):
     return entries
 
 
+def _dict_union_in_own_order(left, right):
+    return {**left, **right}
+
+
 def _dict_update_from_instance(target, source, keywords, result):
     if not hasattr(source, "keys"):
         return _dict_update_from_pairs(target, source, keywords, result)

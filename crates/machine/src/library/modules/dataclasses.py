@@ -195,7 +195,7 @@ def _complete(cls, options, match_args, kw_only, slots):
     optional, exclusive = {}, {}
     if options.init:
         optional["__init__"] = _initializer(cls, entries, bool(options.frozen), slots)
-        optional["__init__"]._parameters__ = lambda: _parameters(entries)
+        _describe(optional["__init__"], entries)
     if options.repr:
         optional["__repr__"] = _printer(tuple([each.name for each in stored if each.repr]))
     if options.eq:
@@ -253,6 +253,15 @@ def _parameters(entries):
         options = {"annotation": entry.type} | ({} if default is MISSING else {"default": default})
         listed.append((entry.name, options | ({"kind": 3} if entry.kw_only else {})))
     return listed, {"return_annotation": None}
+
+
+def _describe(initializer, entries):
+    initializer._parameters__ = lambda: _parameters(entries)
+    listed = _parameters(entries)[0][1:]
+    initializer.__annotations__ = {name: options["annotation"] for name, options in listed} | {"return": None}
+    positional = tuple([it["default"] for _, it in listed if "default" in it and "kind" not in it])
+    keywords = {name: it["default"] for name, it in listed if "default" in it and "kind" in it}
+    vars(initializer).update(__defaults__=positional or None, __kwdefaults__=keywords or None)
 
 
 def _initializer(cls, entries, is_frozen, has_slots):

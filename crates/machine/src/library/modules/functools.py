@@ -20,7 +20,7 @@ class partial:
     def __new__(cls, function, /, *args, **keywords):
         if not callable(function):
             raise TypeError("the first argument must be callable")
-        if type(function) is partial and cls is partial and not function.__dict__:
+        if isinstance(function, partial) and type(function).__call__ is partial.__call__ and not function.__dict__:
             function, earlier, earlier_keywords = function._parts__
             args, keywords = earlier + args, earlier_keywords | keywords
         self = object.__new__(cls)
@@ -38,7 +38,8 @@ class partial:
         if not (isinstance(state, tuple) and len(state) == 4 and callable(state[0]) and isinstance(state[1], tuple)
                 and isinstance(state[2], dict | None)):
             raise TypeError("invalid partial state")
-        self._parts__, self.__dict__ = (state[0], tuple(state[1]), dict(state[2] or {})), dict(state[3] or {})
+        keywords = state[2] if type(state[2]) is dict else dict(state[2] or {})
+        self._parts__, self.__dict__ = (state[0], tuple(state[1]), keywords), dict(state[3] or {})
 
     def __call__(self, /, *args, **keywords):
         function, earlier, earlier_keywords = self._parts__
@@ -92,7 +93,7 @@ class _lru_cache_wrapper:
     def __init__(self, function, maxsize, typed, info_class):
         self._info_class__ = info_class
         # The entries, with the least recently used first; and the numbers of hits and misses.
-        self._parts__ = (function, maxsize, typed, {}, [0, 0])
+        self._parts__ = (function, maxsize and int(maxsize), typed, {}, [0, 0])
 
     def __call__(self, /, *args, **keywords):
         function, maxsize, typed, entries, counts = self._parts__

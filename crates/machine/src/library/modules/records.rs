@@ -6,6 +6,7 @@ use smallvec::{SmallVec, smallvec};
 use crate::bytecode::Origin;
 use crate::error::{Result, fault, type_error};
 use crate::heap::{Heap, Instance, Object};
+use crate::interpreter::{missing_arguments, too_many_arguments};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -44,11 +45,17 @@ fn bound_values(heap: &Heap, [signature, positional, keywords]: [Value; 3]) -> R
     let error =
         |problem: &str| type_error(format!("{}() {problem}", heap.str(&name).unwrap_or("")));
     let (positional, by_position) = (heap.items(positional)?, heap.items(by_position)?);
-    if positional.len() > by_position.len() {
-        let (takes, given) = (by_position.len() + 1, positional.len() + 1);
-        return Err(error(&format!("takes {takes} positional arguments but {given} were given")));
-    }
     let (defaults, by_keyword) = (heap.items(defaults)?, heap.dict(by_keyword)?);
+    let default = |field: &Value| defaults.get(field.as_int()? as usize).copied();
+    if positional.len() > by_position.len() {
+        heap.charge(by_position.len())?;
+        let optional = by_position.iter().filter(|it| default(it) != Some(required)).count();
+        return Err(error(&too_many_arguments(
+            by_position.len() + 1,
+            optional,
+            positional.len() + 1,
+        )));
+    }
     heap.charge((defaults.len() + positional.len()) * FUEL_PER_FIELD)?;
     let mut values: Values = smallvec![Value::UNBOUND; defaults.len()];
     for (field, value) in by_position.iter().zip(positional) {
@@ -64,13 +71,20 @@ fn bound_values(heap: &Heap, [signature, positional, keywords]: [Value; 3]) -> R
         };
         return Err(error(&format!("{problem} '{}'", heap.str(&keyword)?)));
     }
-    for (field, (value, default)) in values.iter_mut().zip(defaults).enumerate() {
-        if value.is_unbound() && *default == required {
-            let keyword = by_keyword.iter().find(|(_, each)| *each == Value::count(field));
-            let keyword = keyword.map_or(name, |(keyword, _)| keyword);
-            return Err(error(&format!("missing a required argument: '{}'", heap.str(&keyword)?)));
-        }
-        *value = if value.is_unbound() { *default } else { *value };
+    for (value, default) in values.iter_mut().zip(defaults) {
+        *value = if value.is_unbound() && *default != required { *default } else { *value };
+    }
+    if values.iter().any(|value| value.is_unbound()) {
+        heap.charge(by_keyword.len() * (1 + by_position.len() / 8))?;
+        let is_missing = |field: Value| {
+            field.as_int().and_then(|it| values.get(it as usize)).is_some_and(|it| it.is_unbound())
+        };
+        let has_positional = by_position.iter().any(|field| is_missing(*field));
+        let is_listed = |field| is_missing(field) && by_position.contains(&field) == has_positional;
+        let names = Vec::from_iter(by_keyword.iter().filter(|it| is_listed(it.1)).map(|it| it.0));
+        let names = names.iter().map(|name| heap.str(name).unwrap_or(""));
+        let kind = if has_positional { "positional" } else { "keyword-only" };
+        return Err(error(&missing_arguments(kind, names)));
     }
     Ok(values)
 }

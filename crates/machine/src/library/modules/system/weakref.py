@@ -19,7 +19,7 @@ def refuse_callback():
 
 
 def _unheld(references):
-    return _is_called_by_own_code() is not None and _unheld_references(references) or ()
+    return _unheld_references(references) or ()
 
 
 def _has_ended(reference):
@@ -92,7 +92,7 @@ class ReferenceType:
 
     def __hash__(self):
         if self._hash__ is None:
-            if (value := _follow(self)) is None:
+            if (value := self._box__[1]) is None:
                 raise TypeError("weak object has gone away")
             self._hash__ = hash(value)
         return self._hash__
