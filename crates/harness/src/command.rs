@@ -3,12 +3,13 @@
 //! Each run is a new process with whatever cluster map its directory has, as a user's would be.
 
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
+use tokio::process::Child;
 
 use crate::faults::public_host;
 use crate::plan::Trip;
@@ -50,6 +51,17 @@ impl Exit {
     pub fn has_succeeded(&self) -> bool {
         self.code == 0
     }
+
+    pub(crate) fn of(output: Output) -> Result<Exit> {
+        let stdout = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        let lines: Vec<&str> = stderr.lines().collect();
+        Ok(Exit {
+            code: output.status.code().with_context(|| format!("{}: {stderr}", output.status))?,
+            stdout: stdout.collect::<Result<_, _>>().context("its output is not JSON")?,
+            stderr: lines[lines.len().saturating_sub(STDERR_LINES_MAX)..].join("\n"),
+        })
+    }
 }
 
 impl Command {
@@ -76,26 +88,22 @@ impl Command {
 
     /// Dropping the future kills the process.
     pub(crate) async fn run(&self, binary: &Path, cluster: &Path) -> Result<Exit> {
-        let mut process = tokio::process::Command::new(binary);
-        process.args(self.words()).current_dir(cluster).env("WAYPOINT_CLUSTER", cluster);
-        process.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut child = process.kill_on_drop(true).spawn()?;
+        let mut child = self.start(binary, cluster)?;
         if let Some(mut stdin) = child.stdin.take() {
             // The input fits in the pipe. If the command exits without reading it, its status says why.
             let _ = stdin.write_all(self.input().as_bytes()).await;
         }
-        let output = child.wait_with_output().await?;
-        let stdout = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
-        let stderr = String::from_utf8_lossy(&output.stderr);
-        let lines: Vec<&str> = stderr.lines().collect();
-        Ok(Exit {
-            code: output.status.code().with_context(|| format!("{}: {stderr}", output.status))?,
-            stdout: stdout.collect::<Result<_, _>>().context("its output is not JSON")?,
-            stderr: lines[lines.len().saturating_sub(STDERR_LINES_MAX)..].join("\n"),
-        })
+        Exit::of(child.wait_with_output().await?)
     }
 
-    fn input(&self) -> String {
+    pub(crate) fn start(&self, binary: &Path, cluster: &Path) -> Result<Child> {
+        let mut process = tokio::process::Command::new(binary);
+        process.args(self.words()).current_dir(cluster).env("WAYPOINT_CLUSTER", cluster);
+        process.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        Ok(process.kill_on_drop(true).spawn()?)
+    }
+
+    pub(crate) fn input(&self) -> String {
         let lines = match self {
             Command::Launch { batch, trips } => {
                 let line = |trip: &Trip| {

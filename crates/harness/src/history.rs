@@ -46,6 +46,13 @@ pub enum Event {
     },
     /// A listing ended by saying that some launches may have been lost with a place.
     ListingIncomplete(String),
+    /// A `results --wait` began while a `launch` was still sending, and both have ended. They are not
+    /// calls, so that no episode has to wait for a launcher that is paused.
+    Overlapped {
+        batch: String,
+        launcher: Exit,
+        reader: Exit,
+    },
     Fault(String),
     /// A disk is full from now until the next healing, so any place may refuse arrivals.
     DiskFilled,

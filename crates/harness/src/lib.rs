@@ -14,6 +14,7 @@ pub mod check;
 pub mod command;
 pub mod faults;
 pub mod history;
+mod overlap;
 mod owner;
 pub mod plan;
 mod run;

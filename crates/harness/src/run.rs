@@ -21,7 +21,7 @@ use crate::faults::{Disks, Kind, Nemesis, Rig, cut_off_by_half};
 use crate::history::{Event, Listing, Recorder};
 use crate::plan::Places;
 use crate::script::Scripts;
-use crate::{owner, script, table_client};
+use crate::{overlap, owner, script, table_client};
 
 /// How long a cluster without faults may take to do anything, before it counts as stuck.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(90);
@@ -175,6 +175,7 @@ fn start_clients(stage: &Arc<Stage>, options: &Options, rng: &mut Rng) -> JoinSe
     }
     if let Some(scripts) = &stage.scripts {
         clients.spawn(script::work(stage.clone(), scripts.clone(), rng.fork()));
+        clients.spawn(overlap::work(stage.clone(), scripts.clone(), copy.fork()));
     }
     clients
 }

@@ -30,8 +30,8 @@ const READERS_MAX: usize = 8;
 const LAST_REPEATS_MAX: usize = 50;
 
 pub struct Scripts {
-    binary: PathBuf,
-    directory: PathBuf,
+    pub binary: PathBuf,
+    pub directory: PathBuf,
     /// The places that the cluster began with, and then each one whose `place add` has returned.
     places: Mutex<Vec<KnownPlace>>,
     /// Batches that have ended. A script takes one out while it uses it.

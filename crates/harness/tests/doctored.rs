@@ -203,6 +203,22 @@ fn a_listing_may_be_incomplete_only_after_two_losses() {
 }
 
 #[test]
+fn a_reader_beside_a_launcher_must_have_every_outcome_or_say_why_not() {
+    let is_honest = |code, ids: Value, stderr: &str| {
+        let launcher = exit(0, json!([{"id": "0"}, {"id": "1"}]));
+        let reader = json!({"code": code, "stdout": ids, "stderr": stderr});
+        let event = json!({"overlapped": {"batch": "b", "launcher": launcher, "reader": reader}});
+        let mut history = history(honest_runs());
+        history.push(Entry { at_us: 0, event: serde_json::from_value(event).unwrap() });
+        check(&history).unwrap().violations.is_empty()
+    };
+    assert!(is_honest(0, json!([{"id": "1"}, {"id": "0"}]), ""));
+    assert!(is_honest(1, json!([{"id": "0"}]), "a launcher of `b` stopped renewing its lease"));
+    assert!(!is_honest(0, json!([{"id": "0"}]), ""));
+    assert!(!is_honest(1, json!([{"id": "0"}]), "something else"));
+}
+
+#[test]
 fn a_run_that_was_given_up_has_one_violation_which_names_its_oldest_open_call() {
     let mut history = history(honest_runs());
     history.retain(|entry| match entry.event {

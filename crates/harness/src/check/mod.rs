@@ -5,7 +5,7 @@
 //! table clients' operations, and `doubt` times the hops that a fault held up.
 //!
 //! The runs of the `waypoint` binary are judged by `changes` (the operator's commands), `batches` and
-//! `trip` (the scripts' launches), and `dumps`.
+//! `trip` (the scripts' launches), `overlap` (a reader beside a launcher), and `dumps`.
 
 mod batches;
 mod cells;
@@ -15,6 +15,7 @@ mod dumps;
 mod fanout;
 mod launches;
 mod nap;
+mod overlap;
 mod relay;
 mod tour;
 mod trip;
@@ -167,6 +168,9 @@ fn gather<'a>(history: &'a [Entry], changes: &Changes, report: &mut Report) -> E
                     Promise::LossIsContained,
                     format!("fewer than two places were lost, yet {said}"),
                 );
+            }
+            Event::Overlapped { batch, launcher, reader } => {
+                overlap::check(batch, launcher, reader, changes.may_hide_launches(*at_us), report);
             }
             Event::Skipped(why) => report.skipped.push(why.clone()),
             Event::DiskFilled => report.count("disks_filled", 1),
