@@ -24,7 +24,7 @@ It does not fill disks, drop unsynced writes, exhaust a node's memory or use the
 | 16614a1 | Losses, leases, moves and the first node | 7 | 252 | 22,775 | 2,005 | 5,829 | 92,359 |
 | 3dd989e | The first node | 2 | 20 | 3,859 | 340 | 1,172 | 20,483 |
 | | In all, before the last fixes | 83 | 2,833 | 266,079 | 24,491 | 127,392 | 2,327,880 |
-| 7a20df7 | Every profile, after the last fixes, by a second person | 36 | 1,691 | 133,985 | 13,875 | 104,645 | |
+| 7a20df7 | Every profile, after the last fixes, checked independently | 36 | 1,691 | 133,985 | 13,875 | 104,645 | |
 
 The runs had 12 cores of a shared machine with 32, whose load average was between 50 and 270.
 

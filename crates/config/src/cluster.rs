@@ -26,10 +26,15 @@ pub struct ClusterId(pub u128);
 struct Description {
     format: u32,
     id: ClusterId,
-    /// See [`Description::compute_checksum`]. It has a default so that an old format is named as such.
-    #[serde(default)]
+    /// See [`Description::compute_checksum`].
     checksum: u32,
     map: ClusterMap,
+}
+
+/// What every format of `cluster.json` has.
+#[derive(Deserialize)]
+struct Header {
+    format: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -61,6 +66,11 @@ impl Cluster {
             ErrorKind::NotFound | ErrorKind::NotADirectory => Error::NotACluster(dir.to_owned()),
             _ => Error::io("read", &path, cause),
         })?;
+        if let Ok(Header { format: found }) = serde_json::from_slice(&json)
+            && found != FORMAT
+        {
+            return Err(Error::OtherFormat { path, found, wanted: FORMAT });
+        }
         let description: Description =
             serde_json::from_slice(&json).map_err(|error| Error::damaged(&path, error))?;
         description.check().map_err(|reason| Error::damaged(&path, reason))?;
@@ -198,9 +208,6 @@ impl Description {
     /// indexes.
     fn check(&self) -> Result<(), String> {
         let map = &self.map;
-        if self.format != FORMAT {
-            return Err(format!("it has format {}, and this version reads {FORMAT}", self.format));
-        }
         if self.checksum != self.compute_checksum() {
             return Err("its checksum is wrong, and only its addresses may be edited".to_owned());
         }

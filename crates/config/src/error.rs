@@ -23,6 +23,12 @@ pub enum Error {
     /// A file was read, but makes no sense.
     #[error("{path} is damaged: {reason}; copy it again from where the cluster was made")]
     Damaged { path: PathBuf, reason: String },
+    /// Another release wrote `cluster.json`.
+    #[error(
+        "{path} has format {found}, and this release reads only {wanted}; use the release that made \
+         the cluster, or move its tables to a new cluster"
+    )]
+    OtherFormat { path: PathBuf, found: u32, wanted: u32 },
     /// The map has no node of this name.
     #[error("this cluster has no node named {name:?}; its nodes are n0 to n{last}")]
     UnknownNode { name: String, last: usize },

@@ -101,6 +101,13 @@ fn damage_is_named() {
 }
 
 #[test]
+fn the_file_of_another_release_is_not_called_damaged() {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("cluster.json"), r#"{"format": 1, "map": {}}"#).unwrap();
+    assert!(matches!(Cluster::open(dir.path()), Err(Error::OtherFormat { found: 1, .. })));
+}
+
+#[test]
 fn a_map_is_recorded_although_an_earlier_writer_died_half_way() {
     let dir = TempDir::new().unwrap();
     let mut cluster = Cluster::init(dir.path(), &InitOptions::new(2, 2)).unwrap();

@@ -177,7 +177,10 @@ pub fn check_seal(what: &str, expected: Option<u64>, given: Option<u64>) -> Resu
     if expected.is_none() || expected == given {
         return Ok(());
     }
-    Err(Problem::new(Code::Forbidden, format!("the {what} was not given to this owner")))
+    let message = format!(
+        "the {what} was not given to this owner, or the operator's token has been changed since"
+    );
+    Err(Problem::new(Code::Forbidden, message))
 }
 
 fn revoked() -> Problem {
