@@ -58,3 +58,30 @@ No run had a violation. The runs differ more among themselves than the two commi
 | 7a20df7 | 91, 89, 69 | 957, 952, 1,278 |
 
 Three nights of 500,000 agents at 7a20df7, with the same places, nodes, mix and crashes, took 208 to 232 s. None had a violation or needed an operator.
+
+## The other 57 promises, and the runbooks
+
+A third person, who also wrote none of the code, checked 60b9574 on about 8 cores of a machine whose load average was between 60 and 230.
+The check gained 47 cases for the other promises and for the runbooks. In those, each node has its own host name and user, and only the files that
+[operations.md](../docs/operations.md) lists. Each runbook is followed beside owners' tokens, rows, old outcomes, waiting agents, a stream of launches and a Python client's writes.
+All of that is then read back, before and after a kill of every node.
+
+| what ran | runs | passed | faults and changes | HTTP requests | commands | launches |
+|---|--:|--:|--:|--:|--:|--:|
+| Every profile, with new seeds | 36 | 33 | 1,318 | 113,648 | 11,146 | 75,367 |
+| The new cases, in their last whole run | 47 | 43 | 445 | 4,450 | 2,463 | over 6,273 |
+| The project's cases for releases, chains, power cuts, clocks, doubt and a very large place | 8 | 8 | | | | |
+
+Two profiles showed R4b and K2c again. The third waited for launches on a node whose `agent_memory` was 64 MiB, while the load had left about 145 MB of failed agents' states
+unforgotten. That is as documented. The stall was staged again, and ended once those batches were forgotten. Apart from R4b, no run lost data or gave a wrong answer.
+
+The four cases that failed each found a new bug at that commit:
+
+1. **Agents can fill small disks completely, and `cancel` can make it worse.** Sleeping agents of 500 KB filled three disks of 160 MB to Waypoint's own limit. In one of two runs a restart and a `cancel` then
+   left no place serving, for the two minutes that we waited. With a smaller script, one disk filled with no fault in one of five runs.
+2. **A write to a place that has reached the limit of its disks got no `busy`.** It waited for its whole timeout and got `unavailable`, and nothing said that the place was full.
+3. **Changing the operator's token failed owners' running work.** A `launch` and a write of the Python client were refused as `forbidden`, because seals are made with that token.
+4. **The previous release's `cluster.json` was called damaged,** with the advice to copy it again.
+
+These were not checked: the full scale of 2,000,000 agents and 1,000 machines; the systemd unit under systemd; peers of different protocols; and the figures under "Sizing".
+Agreement with CPython was checked for only one more program, and the console only for markup in an agent's error. Nothing asserted that images were elided or entries deduplicated.
