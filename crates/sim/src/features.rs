@@ -57,7 +57,7 @@ pub struct Features {
     #[arg(long)]
     pub other_descriptions: bool,
     /// Some links fail for good.
-    #[arg(long, conflicts_with_all = ["regions", "retirements", "losses", "member_changes"])]
+    #[arg(long, conflicts_with_all = ["regions", "retirements", "losses"])]
     pub lasting_cuts: bool,
 
     /// Adds agents that pass references from one to the next.
@@ -106,8 +106,8 @@ impl Features {
         if self.member_changes {
             scenario.member_changes = random.number(2..=8);
             match seed % 8 {
-                // The agents of a run with retirements expect no loss.
-                0 if !self.losses => scenario.add_retirements(random),
+                // The agents of a run with retirements expect no loss, and lasting cuts need a map of their own.
+                0 if !self.losses && !self.lasting_cuts => scenario.add_retirements(random),
                 1 => scenario.faults.extend(faults::FULL_DISKS),
                 _ => {}
             }
