@@ -161,7 +161,7 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 ## Bugs
 
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. [The cases](../tests/cases/README.md) use the same numbers.
-[Entry 111](111-checking-the-promises.md) records the checks of the promises under load.
+[Entry 111](111-checking-the-promises.md) records the checks of the promises under load. [Entry 112](112-auditing-the-tests.md) says what became of the tests that had been eased.
 
 | bug | what happened |
 |---|---|

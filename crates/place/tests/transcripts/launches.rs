@@ -367,14 +367,9 @@ def main(_):
     assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled", "Cancelled"]);
 }
 
-#[test]
-fn the_output_of_an_ended_agent_whose_birth_was_lost_does_not_vanish_unremarked() {
+/// A child spawns `grandchild` at `A`, whose letters no longer reach the home.
+fn spawn_at_a_unknown_to_the_home(grandchild: &str) -> World {
     let source = "
-def grandchild():
-    travel('b')
-    stock.put('has ended', True)
-    print('this waits for the news of my birth')
-
 def child():
     travel('a')
     spawn(grandchild)
@@ -388,9 +383,21 @@ def main(_):
         return 'only the child is lost'
 ";
     let mut world = World::new();
-    launch(&mut world, REGISTRAR, "a", source);
+    launch(&mut world, REGISTRAR, "a", &format!("{grandchild}{source}"));
     world.severed = Some((A, REGISTRAR));
     world.pass(5.0);
+    world
+}
+
+#[test]
+fn the_output_of_an_ended_agent_whose_birth_was_lost_does_not_vanish_unremarked() {
+    let source = "
+def grandchild():
+    travel('b')
+    stock.put('has ended', True)
+    print('this waits for the news of my birth')
+";
+    let mut world = spawn_at_a_unknown_to_the_home(source);
     assert_eq!(world.row(B, "has ended"), Some(json!(true)));
     lose(&mut world, &[A]);
     let outcome = &outcomes(&mut world, REGISTRAR)[0];
@@ -409,22 +416,8 @@ def grandchild():
     travel('b')
     stock.put('has ended', True)
     print('this waits for the news of my birth')
-
-def child():
-    travel('a')
-    spawn(grandchild)
-    sleep(3600)
-
-def main(_):
-    try:
-        spawn(child).join()
-    except AgentFailed:
-        return 'only the child is lost'
 ";
-    let mut world = World::new();
-    launch(&mut world, REGISTRAR, "a", source);
-    world.severed = Some((A, REGISTRAR));
-    world.pass(5.0);
+    let mut world = spawn_at_a_unknown_to_the_home(source);
     (world.severed, world.unreachable) = (Some((REGISTRAR, B)), Some(A));
     world.pass(10.0);
     lose_with(&mut world, &[A], |world, phase| match phase {
