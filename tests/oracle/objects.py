@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Prints a random program about classes: slots, dataclasses as keys, subclasses of built-in types, and stacks of wrappers."""
+"""Prints a random program about classes: slots, dataclasses as keys, subclasses of numbers and containers, and stacks of wrappers."""
 
 import random
 import sys
 
 HEAD = """
-import copy, dataclasses, functools, inspect, operator, pickle
+import collections, copy, dataclasses, functools, inspect, itertools, json, operator, pickle
 from dataclasses import dataclass, field
 
 def show(text):
@@ -95,6 +95,27 @@ def operators(rng, tag):
         case(rng.choice([f"{left} {symbols[name]} {right}"] * 3 + [f"operator.i{name}({left}, {right})", f"sum([{left}, {right}])"]))
 
 
+def containers(rng, tag):
+    """A subclass of a container that overrides some of its methods, given to functions that may or may not call them."""
+    base, sample = rng.choice([("list", [3, 1, 2]), ("tuple", (3, 1, 2)), ("set", {3, 1, 2}), ("collections.deque", [3, 1, 2])]
+                              + [(it, {3: 4, 1: 5}) for it in ("dict", "dict", "collections.OrderedDict", "collections.Counter")])
+    overrides = {"__iter__(self)": "iter([1])", "__len__(self)": "1", "__contains__(self, item)": "item == 9", "__getitem__(self, key)": "7",
+                 "__reversed__(self)": "iter([8])", "__bool__(self)": "False", "__repr__(self)": "'mine'"}
+    uses = """list(x) tuple(x) [*x] sorted(x) sum(x) max(x) set(x) frozenset(x) list(reversed(x)) bool(x) 1in(x) 9in(x) str(x) x.copy() json.dumps(x)
+              json.dumps(x,indent=1) dict.fromkeys(x) collections.deque(x) collections.Counter(x) list(zip(x,x)) list(enumerate(x)) copy.copy(x)
+              copy.deepcopy(x) x==plain plain==x {0}.union(x) {1,3}.intersection(x) {1,2}.issuperset(x) bytes(x) list(itertools.chain(x))""".split()
+    if isinstance(sample, dict):
+        overrides |= {"keys(self)": "[3]", "items(self)": "[(0, 0)]", "values(self)": "[6]", "get(self, *args)": "2", "__missing__(self, key)": "0"}
+        uses += "dict(x) {**x} {0:0}|x x|{0:0} x[9] x.get(9) list(x.items()) list(x.values()) collections.OrderedDict(x) x.pop(3) x.setdefault(9)".split()
+    else:
+        uses += "x+plain plain+x x*2 x|plain plain&x plain-x x<=plain x.count(1) x.index(1) x.pop()".split()
+    print(f"class C{tag}({base}):\n    pass")
+    for method in rng.sample(list(overrides), rng.randrange(4)):
+        print(f"    def {method}: return {overrides[method]}")
+    for use in rng.sample(uses, 15):
+        case(f"(lambda x, plain: {use.replace('in(x)', ' in x') if use[0].isdigit() else use})(C{tag}({sample}), {base}({sample}))")
+
+
 def wrappers(rng, tag):
     print("def f(x, y=1):\n    print('called', x, y)\n    return x + y\nfs = [f]")
     for _ in range(4):
@@ -110,7 +131,7 @@ def main():
     rng = random.Random(int(sys.argv[1]))
     print(HEAD)
     for tag in range(3):
-        for family in slots, records, operators, wrappers:
+        for family in slots, records, operators, containers, wrappers:
             family(rng, tag)
 
 

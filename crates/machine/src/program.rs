@@ -43,6 +43,8 @@ pub struct Program {
     pub(crate) ids: HashMap<Id, u64>,
     /// Each frozen object that other frozen data holds, with that holder, in order. A message makes it when it needs it.
     pub(crate) holders: OnceLock<Box<[(Id, Id)]>>,
+    /// The frozen generators that have cleanups. The first agent that ends lists them.
+    pub(crate) frozen_generators: OnceLock<Box<[Id]>>,
     /// Whether any generator of the program's has [`Code::cleanups`].
     pub(crate) has_cleanups: bool,
     /// Long string constants are shared, so that equal names usually have equal bits.

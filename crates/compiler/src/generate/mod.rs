@@ -150,6 +150,10 @@ impl<'a> Generator<'a, '_> {
             self.store("__path__");
         }
         self.begin_annotations();
+        // `globals()` follows the order of the slots, which a function's mention of a later name must not upset.
+        for name in &self.scopes.assigned_globals {
+            self.global_slot(name);
+        }
         self.body(body);
         self.return_none();
     }

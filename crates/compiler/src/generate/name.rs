@@ -138,11 +138,15 @@ impl Generator<'_, '_> {
         if self.file.mode != Mode::Module {
             return self.in_mapping(name, op(0));
         }
-        let slot = *self.global_slots.entry(name.to_owned()).or_insert_with(|| {
+        let slot = self.global_slot(name);
+        self.emit(op(slot));
+    }
+
+    pub fn global_slot(&mut self, name: &str) -> u32 {
+        *self.global_slots.entry(name.to_owned()).or_insert_with(|| {
             self.unit.globals.push(name.to_owned());
             self.unit.globals.len() as u32 - 1
-        });
-        self.emit(op(slot));
+        })
     }
 
     /// What an op on a global does in code for `eval` or `exec`.

@@ -98,6 +98,9 @@ impl Collector<'_, '_> {
     fn bind_in(&mut self, scope: ScopeId, name: &str, at: TextRange, holds: Holds) {
         let name = self.scopes[scope].mangle(name).into_owned();
         let is_global = self.scopes[scope].global.contains(&name);
+        if scope == MODULE {
+            self.scopes.assigned_globals.push(name.clone());
+        }
         let scope = &mut self.scopes[if is_global { MODULE } else { scope }];
         if scope.nonlocal.contains_key(&name) {
             return;

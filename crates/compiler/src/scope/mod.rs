@@ -108,6 +108,8 @@ pub enum Home {
 pub struct Scopes {
     /// Whether the file may get globals that it does not name, by `import *` or through `globals()`.
     pub shadows_builtins: bool,
+    /// The names that the top level assigns, in the order of the source.
+    pub assigned_globals: Vec<String>,
     all: Vec<Scope>,
     by_node: HashMap<TextRange, ScopeId>,
 }

@@ -142,6 +142,8 @@ def started(generator):
     held = [generator]
     held[0].send(None)
     return held
+BUILT = started(rows())
+def drop(held): held.clear(); print('dropped')
 def fail(held): raise KeyError
 def cycle():
     owner = []
@@ -164,6 +166,9 @@ def handle():
         ("spawn(started, rows()).join(); print('end')", Some("closed end")),
         ("handle(); print('end')", Some("caught closed end")),
         ("cycle(); sleep(1); print('end')", Some("end")),
+        ("drop.calls = 1; spawn(drop, started(rows())).join()", Some("closed dropped")),
+        ("BUILT[0].close(); BUILT.clear()", Some("closed")),
+        ("BUILT.clear()", None),
         ("cycle(); gc.collect()", None),
         ("contextlib.contextmanager(rows)().__enter__(); sleep(1)", None),
         ("many = [started(rows()) for _ in range(257)]; many = None", None),

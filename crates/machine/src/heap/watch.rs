@@ -3,6 +3,7 @@
 use foldhash::HashMap;
 
 use super::{GeneratorState, Heap, Id, Object, Position};
+use crate::program::Program;
 
 /// How the machine will learn that a generator has lost its last holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +55,17 @@ impl Watched {
     pub fn retain(&mut self, is_kept: impl Fn(&Id) -> bool) {
         self.all.retain(|id, _| is_kept(id));
         self.loose.retain(is_kept);
+    }
+}
+
+impl Program {
+    pub(crate) fn frozen_generators(&self) -> &[Id] {
+        self.frozen_generators.get_or_init(|| {
+            let has_cleanups = |id: &Id| {
+                matches!(&self.objects[id.index()], Object::Generator(it) if !self.routine(it.routine).code.cleanups.is_empty())
+            };
+            (0..self.objects.len()).map(Id::frozen).filter(has_cleanups).collect()
+        })
     }
 }
 

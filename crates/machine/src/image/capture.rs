@@ -15,7 +15,7 @@ use super::header::{self, Magic};
 use super::restore::{read_identities, read_marks};
 use super::{Context, Encoder, Locals};
 use crate::error::{Result, fault, type_error};
-use crate::heap::{GeneratorState, Id, VALUE_BYTES};
+use crate::heap::{GeneratorState, Id, VALUE_BYTES, Watch};
 use crate::machine::Machine;
 use crate::stack::Role;
 use crate::value::Value;
@@ -139,9 +139,11 @@ impl Machine {
         let own = self.heap.identities.get_mut();
         own.of_objects.extend(identities.of_objects);
         own.names.extend(identities.names);
-        // A copy may be of module state, or of a class that is about to be replaced. Only what has moved is watched.
+        // A copy may be of a class that is about to be replaced, or of module state, which its receiver may drop half way.
         let mut moved = Vec::from_iter(identities.generators.all());
-        moved.retain(|(id, _)| !own.names.contains_key(id) && changes.is_empty());
+        moved.retain(|(id, watch)| {
+            !own.names.contains_key(id) && (changes.is_empty() || **watch == Watch::Loose)
+        });
         moved.sort_unstable();
         moved.into_iter().for_each(|(id, watch)| own.generators.insert(*id, *watch));
         own.last_id = own.last_id.max(identities.last_id);

@@ -3,7 +3,7 @@
 //! A generator that is suspended inside a `with` or a `finally` is *open*, and must be closed when it is dropped.
 //! Most are *temporaries*, which only a loop holds, and the compiler calls `_drop` where that lets go. Any other is
 //! *loose*: while there is one, the fast tier rests, and after each instruction the machine checks that it is still held.
-//! The rest are those of `contextlib` and those for which there was no room. Dropping one fails its agent at the end.
+//! The rest are those of `contextlib`, those that the build made, and those for which there was no room. Dropping one fails its agent at the end.
 
 use std::collections::VecDeque;
 
@@ -229,7 +229,11 @@ impl Machine {
         if self.has_caller() {
             return Ok(());
         }
-        let open = [Watch::Late, Watch::Temporary].map(|it| self.open_generators(it)).concat();
+        let mut open = [Watch::Late, Watch::Temporary].map(|it| self.open_generators(it)).concat();
+        if self.program().has_cleanups && !self.at_top_level() {
+            let frozen = self.program().frozen_generators().iter();
+            open.extend(frozen.filter(|id| self.heap.open_at(**id).is_some()));
+        }
         let unheld =
             if open.is_empty() { open } else { self.heap.unheld(None, &open, &self.stack)? };
         self.heap.forget_proof();

@@ -25,11 +25,20 @@ def name(character, /, *default):
     return _name(character) or _default(default, "no such name")
 
 
+# The name of every named sequence starts with one of these, or is that of a Latin letter with accents.
+_SEQUENCES = ("ARABIC SEQUENCE", "BENGALI LETTER", "GEORGIAN LETTER", "HIRAGANA LETTER", "KATAKANA LETTER", "KEYCAP", "KHMER",
+              "MODIFIER LETTER", "SINHALA CONSONANT", "TAMIL")
+
+
 def lookup(name, /):
     if not isinstance(name, str):
         raise TypeError("lookup() argument must be str")
     found = _lookup(name)
+    if found is not None and "\uac00" <= found <= "\ud7a3" and not name.isupper():
+        found = None
     if found is None:
+        if (upper := name.upper()).startswith(_SEQUENCES) or upper.startswith("LATIN") and " WITH " in upper:
+            _unsupported(f"looking up {name!r}, which may name a sequence of characters,")
         raise KeyError(f"undefined character name '{name}'")
     return found
 

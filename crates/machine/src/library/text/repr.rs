@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use super::layout::{Contents, Layout, class_path, label, layout};
 use super::quote;
 use crate::error::{Cause, Interrupt, Resource, Result, raise};
-use crate::heap::{BYTES_PER_FUEL, DictPart, Fuel, Id, Object, View};
+use crate::heap::{BYTES_PER_FUEL, DictPart, Fuel, Heap, Id, Object, View};
 use crate::library::number;
 use crate::machine::Machine;
 use crate::types::Type;
@@ -76,6 +76,9 @@ pub fn builtin_repr(machine: &mut Machine, value: Value) -> Result<Value> {
         return machine.heap.new_str(text);
     }
     match layout(&machine.heap, value)? {
+        Some(layout) if is_set_in_own_order(&machine.heap, value)? => {
+            ask_twin(machine, Layout { contents: Contents::Items(value), ..layout })
+        }
         Some(layout) => ask_twin(machine, layout),
         None => Err(machine.heap.expected("a container", value)),
     }
@@ -147,6 +150,12 @@ pub fn too_deep() -> Interrupt {
     )
 }
 
+/// CPython prints a subclass of `set` as its `__iter__` lists it.
+fn is_set_in_own_order(heap: &Heap, value: Value) -> Result<bool> {
+    Ok(heap.special(value, "__iter__")?.is_some()
+        && matches!(heap.object(heap.plain(value)?)?, Some(Object::Set(it) | Object::FrozenSet(it)) if !it.is_empty()))
+}
+
 fn ask_twin(machine: &mut Machine, layout: Layout) -> Result<Value> {
     let heap = &mut machine.heap;
     let items = match layout.contents {
@@ -174,6 +183,7 @@ impl Writer<'_> {
             match self.bytes_max {
                 Some(bytes_max) if written_bytes > bytes_max => return Ok(true),
                 Some(bytes_max) => self.begin_for_report(value, bytes_max),
+                None if is_set_in_own_order(heap, value)? => return Ok(false),
                 None => {
                     self.begin(value)?;
                     heap.reserve(self.out.len())?;

@@ -37,6 +37,10 @@ def _ssize(number):
     raise OverflowError("Python int too large to convert to C ssize_t")
 
 
+def _compared(queue):
+    return _items(queue._ring__) if type(queue) is deque else list(queue)
+
+
 class deque:
     __slots__ = ("_ring__",)
 
@@ -194,22 +198,22 @@ class deque:
     def __eq__(self, other):
         if not isinstance(other, deque):
             return NotImplemented
-        return self._ring__[_LENGTH] == other._ring__[_LENGTH] and _items(self._ring__) == _items(other._ring__)
+        return self._ring__[_LENGTH] == other._ring__[_LENGTH] and _compared(self) == _compared(other)
 
     def __ne__(self, other):
         return not deque.__eq__(self, other) if isinstance(other, deque) else NotImplemented
 
     def __lt__(self, other):
-        return _items(self._ring__) < _items(other._ring__) if isinstance(other, deque) else NotImplemented
+        return _compared(self) < _compared(other) if isinstance(other, deque) else NotImplemented
 
     def __le__(self, other):
-        return _items(self._ring__) <= _items(other._ring__) if isinstance(other, deque) else NotImplemented
+        return _compared(self) <= _compared(other) if isinstance(other, deque) else NotImplemented
 
     def __gt__(self, other):
-        return _items(self._ring__) > _items(other._ring__) if isinstance(other, deque) else NotImplemented
+        return _compared(self) > _compared(other) if isinstance(other, deque) else NotImplemented
 
     def __ge__(self, other):
-        return _items(self._ring__) >= _items(other._ring__) if isinstance(other, deque) else NotImplemented
+        return _compared(self) >= _compared(other) if isinstance(other, deque) else NotImplemented
 
     def __repr__(self):
         if _is_active(deque.__repr__, self):

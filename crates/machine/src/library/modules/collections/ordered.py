@@ -135,7 +135,7 @@ class OrderedDict(dict):
     def __repr__(self):
         if _is_active(OrderedDict.__repr__, self):
             return "..."
-        return f"{type(self).__name__}({list(self.items())!r})" if self else f"{type(self).__name__}()"
+        return f"{type(self).__name__}({list(self.items())!r})" if len(self) else f"{type(self).__name__}()"
 
 
 from _collections_abc import ItemsView, KeysView, ValuesView
