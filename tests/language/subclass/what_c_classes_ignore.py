@@ -55,7 +55,9 @@ class Line:
 code = Line.__init__.__code__
 print(code.co_varnames[:code.co_argcount], Line.__init__.__defaults__, Line.__init__.__kwdefaults__, typing.get_type_hints(Line.__init__))
 print(type("Bound", (functools.partial,), {})(functools.partial(max, 1), 2).args)
-for call in Line, lambda: Line(1, 2, 3), lambda: (lambda first, second=0: 0)(1, 2, 3):
+naive, aware = datetime.datetime(2026, 1, 5), datetime.datetime(2026, 1, 5, tzinfo=datetime.UTC)
+for call in (Line, lambda: Line(1, 2, 3), lambda: (lambda first, second=0: 0)(1, 2, 3), lambda: naive - aware, lambda: naive < aware,
+             lambda: naive < naive.date(), lambda: naive.strptime(None, "%Y")):
     try:
         call()
     except TypeError as error:

@@ -167,8 +167,7 @@ fn reversed(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let plain = machine.heap.plain(sequence)?;
     // These have no `__reversed__` to inherit, so a subclass's own indexing counts.
     let is_by_index = match machine.heap.view(&plain)? {
-        View::Instance(_)
-        | View::Other(Object::Class(_) | Object::Set(_) | Object::FrozenSet(_)) => {
+        View::Instance(_) | View::Set(_) | View::FrozenSet(_) | View::Other(Object::Class(_)) => {
             machine.heap.special(sequence, "__getitem__")?.is_some()
         }
         View::Tuple(_) | View::Str(_) | View::Bytes(_) => plain != sequence,
