@@ -9,7 +9,7 @@ caught up, and says so in its answers. A replica that finds a quorum of such dis
 of them all halt and change nothing. The id binds a replica only once an entry is committed, because a first leader may be replaced before that. Offers do not carry the id: a place
 is never started again from nothing, so the way on is `declare-lost`.
 
-**The tests.** `crates/node/src/replica/tests/provenance.rs`, `nodes_that_start_without_their_disks_wait_for_them` in `crates/cli/tests/cluster/disks.rs`, and the model's `--empty-together`.
+**The tests.** `crates/node/src/replica/tests/provenance.rs`, `nodes_that_start_without_their_disks_wait_for_them` in `crates/cli/tests/cluster/disks.rs`, and the model's `--empty-together`, `--histories` and `--second-history`.
 
 The case `power-loss` made its first starts by emptying every node's data, which is exactly this bug's fault. It now deletes the watermarks too.
 

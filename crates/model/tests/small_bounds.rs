@@ -2,7 +2,7 @@
 
 use waypoint_model::handoff::{self, CAN_FINISH, Handoff, ONE_LIVE_COPY};
 use waypoint_model::recovery::{
-    self, CAN_RECOVER, NO_FORK, NOTHING_LOST, ONE_LEADER, RecoveryModel,
+    self, CAN_RECOVER, FIRST_HISTORY_KEPT, NO_FORK, NOTHING_LOST, ONE_LEADER, RecoveryModel,
 };
 use waypoint_model::{Report, check};
 
@@ -17,6 +17,9 @@ const PROMPT: RecoveryModel = RecoveryModel {
     bad_disks: 1,
     rollbacks: false,
     empty_together: false,
+    histories: false,
+    second_history: false,
+    snapshots: false,
     delayed: 0,
     epochs: 0,
     setbacks: false,
@@ -43,6 +46,9 @@ const WIDE: RecoveryModel = RecoveryModel {
     bad_disks: 4,
     rollbacks: true,
     empty_together: false,
+    histories: false,
+    second_history: false,
+    snapshots: false,
     delayed: 1,
     epochs: 9,
     setbacks: true,
@@ -124,6 +130,35 @@ fn emptied_disks_halt_the_group_before_it_commits_anything_over_what_they_lost()
     );
     let flawed = RecoveryModel { flaw: Some(recovery::Flaw::LossNotStored), ..model };
     assert_eq!(broken(check(flawed, 1)), Some(NO_FORK));
+}
+
+#[test]
+fn the_ids_of_histories_never_halt_a_group_that_has_one_bad_disk() {
+    let model = RecoveryModel { histories: true, rollbacks: true, ..PROMPT };
+    require_sound(check(model, 1));
+    require_sound(RecoveryModel { histories: true, ..WIDE }.walk(0..300));
+    let flawed = RecoveryModel { flaw: Some(recovery::Flaw::BoundByAProposal), ..model };
+    assert_eq!(broken(check(flawed, 1)), Some(CAN_RECOVER));
+}
+
+#[test]
+fn a_second_history_does_not_overwrite_the_first() {
+    let model = RecoveryModel { histories: true, second_history: true, bad_disks: 0, ..PROMPT };
+    let model = RecoveryModel { terms: 6, writes: 3, crashes: 2, delayed: 1, ..model };
+    require_sound(model.walk(0..2000));
+    let flawed = RecoveryModel { flaw: Some(recovery::Flaw::HistoriesNotCompared), ..model };
+    assert_eq!(broken(flawed.walk(0..10_000)), Some(FIRST_HISTORY_KEPT));
+}
+
+#[test]
+fn a_machine_that_is_restored_with_its_memory_must_recover_again() {
+    let model = RecoveryModel { snapshots: true, ..PROMPT };
+    require_sound(check(model, 1));
+    let wide = RecoveryModel { snapshots: true, rollbacks: false, ..EXCLUDING };
+    require_sound(RecoveryModel { exclusions: 0, ..wide }.walk(0..1000));
+    require_sound(wide.walk(0..1000));
+    let flawed = RecoveryModel { flaw: Some(recovery::Flaw::RestoreUnnoticed), ..model };
+    assert!(check(flawed, 1).violation.is_some());
 }
 
 #[test]

@@ -26,7 +26,9 @@ pub struct Provenance {
     pub lost: Option<Position>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct History {
     /// 0 until the replica has heard from a leader.
     pub id: u32,

@@ -12,6 +12,9 @@ const BOUNDS: RecoveryModel = RecoveryModel {
     bad_disks: 2,
     rollbacks: true,
     empty_together: false,
+    histories: false,
+    second_history: false,
+    snapshots: false,
     delayed: 0,
     epochs: 4,
     setbacks: false,
@@ -129,8 +132,7 @@ fn a_replica_stops_vouching_for_a_pledge_that_is_not_renewed() {
         let force = |state: &mut State, action| *state = model.next_state(state, action).unwrap();
         force(state, Campaign(0));
         model.exchange(state, &[0, 1, 2]);
-        let message = Message::Propose(Some(2));
-        let packet = Packet { from: 1, to: 0, epoch: 0, message, is_from_earlier_life: false };
+        let packet = state.packet(1, 0, Message::Propose(Some(2)));
         model.play(state, &[Negotiate(packet, Fate::Arrives)]);
         force(state, BackUp(1));
         model.readmit(state, &[0, 1]);
@@ -143,5 +145,28 @@ fn a_replica_stops_vouching_for_a_pledge_that_is_not_renewed() {
         force(state, Campaign(1));
         model.talk(state, 1, &[0]);
         assert_eq!(state.has_lost_nothing(), flaw.is_none());
+    }
+}
+
+/// An answer to node 0 is still on its way when the snapshot is taken, and arrives after the restore.
+#[test]
+fn a_restored_replica_takes_no_answer_from_before_the_restore() {
+    for flaw in [None, Some(Flaw::AnswersFromBeforeTheRestore)] {
+        let model =
+            RecoveryModel { epochs: 0, crashes: 1, delayed: 1, snapshots: true, flaw, ..BOUNDS };
+        let state = &mut model.init_states().remove(0);
+        model.play(state, &[Crash(0)]);
+        model.play(state, &[Send(state.packet(0, 2, Message::Question), Fate::ReplyDelayed)]);
+        model.talk(state, 0, &[1, 2]);
+        model.play(state, &[TakeSnapshot(0), Campaign(2)]);
+        model.talk(state, 2, &[0]);
+        model.play(state, &[RestoreSnapshot(0)]);
+        model.talk(state, 0, &[1]);
+        for packet in state.delayed.clone() {
+            model.play(state, &[Deliver(packet, Fate::Arrives)]);
+        }
+        model.try_action(state, Campaign(0));
+        model.talk(state, 0, &[1]);
+        assert_eq!(state.has_one_leader_a_term(), flaw.is_none());
     }
 }

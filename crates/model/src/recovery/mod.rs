@@ -8,6 +8,9 @@
 //! | `--exclusions` | Two replicas exclude a third, and readmit it, at any time and whether or not it is silent. |
 //! | `--deaths` | A node is presumed dead. A pair then replaces it without barriers. |
 //! | `--removal` | One node is removed by force, at any stage of a move. Its peers drop it from their recovery as each hears of that, its slot is refilled without barriers, and other moves may follow. |
+//! | `--histories` | Replicas name and compare their histories. |
+//! | `--second-history` | All replicas start once without their disks or watermarks, and each real disk returns at any time. |
+//! | `--snapshots` | The bad disk may be a machine that is restored with its memory. It then finds a gap in its clock. |
 //!
 //! The model runs the real `find_halt` too. With one bad disk it must never halt the group, and with any
 //! number of emptied disks (`--empty-together`) it must halt the group before an entry is committed over
@@ -39,6 +42,8 @@
 //! - An answer to a proposal is dropped if the proposer may have contradicted it since it asked.
 //! - A node that has left a group is not given a replica of it again while it still vouches in it. The real
 //!   coordinator first waits for the node to have the map in which it left.
+//! - A restored machine's clock shows a gap. Without one, only a peer that has heard from it since can tell it,
+//!   and the flaw `RestoreUnnoticed` shows what happens until then.
 //! - A node never goes back to a map in which its replica was alone, or to any before it.
 //! - A node hears of a removal only once it has the configuration in which that happened. The real node
 //!   takes such news only if its map is as new as the sender's. That is the same, unless the operator
@@ -64,12 +69,14 @@ use std::collections::BTreeSet;
 use stateright::{Model, Property};
 use waypoint_map::{Arrival, Configuration, NodeId, Stage};
 use waypoint_node::exclusion::Pact;
+use waypoint_node::provenance::{History, Reach};
 
 use self::replica::{Context, Disk, Log, Message, Outcome, Replica, Role, node};
 
 pub const ONE_LEADER: &str = "a term has one leader";
 pub const NOTHING_LOST: &str = "no committed entry is lost";
 pub const NO_FORK: &str = "no entry is committed over another";
+pub const FIRST_HISTORY_KEPT: &str = "a second history never overwrites the last copy of the first";
 pub const CAN_RECOVER: &str = "the group can always recover";
 pub const SURVIVES_ONE: &str = "the group can go on without any one node";
 
@@ -102,6 +109,15 @@ pub struct RecoveryModel {
     /// Whether disks may be emptied while others are bad. The group may then halt, and lose entries.
     #[arg(long, conflicts_with_all = ["rollbacks", "epochs"])]
     pub empty_together: bool,
+    /// Whether replicas keep the ids of their histories.
+    #[arg(long)]
+    pub histories: bool,
+    /// Whether all replicas may begin the group again, and get their real disks back later.
+    #[arg(long, requires = "histories", conflicts_with_all = ["epochs", "bad_disks"])]
+    pub second_history: bool,
+    /// Whether a bad disk may come with the memory of a running replica.
+    #[arg(long, conflicts_with = "epochs")]
+    pub snapshots: bool,
     /// How many messages may be delayed at once.
     #[arg(long, default_value_t = 1)]
     pub delayed: usize,
@@ -142,6 +158,14 @@ pub enum Flaw {
     TwoBadDisks,
     /// An emptied replica forgets that it was emptied when it restarts.
     LossNotStored,
+    /// A history's id binds a replica before any entry is committed.
+    BoundByAProposal,
+    /// Replicas name their histories, but do not compare them.
+    HistoriesNotCompared,
+    /// A replica that is restored with its memory goes on as if nothing had happened.
+    RestoreUnnoticed,
+    /// A restored replica recovers again, but takes answers to the questions that it asked before.
+    AnswersFromBeforeTheRestore,
     /// Its disk is taken to be good again before what it has caught up on is synced.
     GoodBeforeSync,
     /// A move goes to its next stage without waiting for the barrier.
@@ -190,6 +214,8 @@ pub struct Packet {
     to: u8,
     epoch: u8,
     message: Message,
+    /// The sender's.
+    history: History,
     is_from_earlier_life: bool,
 }
 
@@ -211,6 +237,12 @@ pub struct State {
     replaced: Option<u8>,
     delayed: BTreeSet<Packet>,
     backup: Option<(u8, Disk)>,
+    snapshot: Option<(u8, Replica)>,
+    /// The real disks that are away while a second history runs, and what the first had committed.
+    real_disks: Option<(Vec<Option<Disk>>, Log)>,
+    histories_named: u8,
+    /// How many of them belong to the first history, once there is a second.
+    first_histories: u8,
     bad: Option<u8>,
     campaigns: u8,
     writes: u8,
@@ -246,6 +278,10 @@ pub enum Action {
     BackUp(u8),
     Wipe(u8),
     RollBack(u8),
+    TakeSnapshot(u8),
+    RestoreSnapshot(u8),
+    StartWithoutDisks,
+    ReturnDisk(u8),
     /// Rolls a disk back to this epoch and this length of its log.
     Forget(u8, u8, usize),
     /// The node learns of the map with this epoch.
@@ -351,7 +387,7 @@ impl State {
     /// fault can happen while a replica is catching up.
     fn next_packet(&self, from: u8, to: u8) -> Option<Packet> {
         let sender = self.at(from);
-        let Disk { epoch, term, ref log, .. } = sender.disk;
+        let Disk { term, ref log, .. } = sender.disk;
         let is_only_voter = self.known_to(from).is_quorum(|it| it == node(from));
         let message = match sender.role {
             // A replica that is a quorum by itself needs only its own sync.
@@ -370,7 +406,18 @@ impl State {
                 Message::Append { term, log: log[..log.len().min(length)].to_vec() }
             }
         };
-        Some(Packet { from, to, epoch, message, is_from_earlier_life: false })
+        Some(self.packet(from, to, message))
+    }
+
+    fn packet(&self, from: u8, to: u8, message: Message) -> Packet {
+        let Disk { epoch, history, .. } = self.at(from).disk;
+        Packet { from, to, epoch, message, history, is_from_earlier_life: false }
+    }
+
+    fn keeps_the_first_history(&self) -> bool {
+        let Some((away, committed)) = &self.real_disks else { return true };
+        let mut disks = away.iter().flatten().chain(self.replicas.iter().map(|it| &it.disk));
+        disks.any(|it| it.author <= self.first_histories && it.log.starts_with(committed))
     }
 
     fn vouches(&self, me: u8) -> bool {
@@ -469,7 +516,7 @@ impl RecoveryModel {
         if !self.is_heard(state, &packet) {
             return;
         }
-        let Packet { from, to, message, is_from_earlier_life, .. } = packet;
+        let Packet { from, to, message, history, is_from_earlier_life, .. } = packet;
         self.void_proposals(state, to, &message);
         // To the node, a packet from an earlier incarnation looks like a restart of its sender, and
         // so does the next packet from the current one.
@@ -479,7 +526,7 @@ impl RecoveryModel {
         let epoch = state.at(to).disk.epoch;
         let configuration = &state.configurations[usize::from(epoch)];
         let context = self.context(configuration);
-        let outcome = state.replicas[usize::from(to)].handle(from, message, context);
+        let outcome = state.replicas[usize::from(to)].handle(from, message, history, context);
         if let Outcome::Committed(log) = &outcome
             && (1..=log.len()).contains(&state.at(to).barrier.into())
             && state.known_to(to) == state.newest()
@@ -489,16 +536,20 @@ impl RecoveryModel {
         match outcome {
             Outcome::Reply(message) if !is_from_earlier_life && fate != Fate::ReplyLost => {
                 let fate = if fate == Fate::Arrives { fate } else { Fate::Delayed };
-                self.send(
-                    state,
-                    Packet { from: to, to: from, epoch, message, is_from_earlier_life },
-                    fate,
-                );
+                self.send(state, state.packet(to, from, message), fate);
             }
             Outcome::Nothing | Outcome::Reply(_) => {}
             Outcome::Elected => {
                 state.elections.push(state.at(to).disk.term);
                 state.elections.sort_unstable();
+                if self.histories && state.at(to).disk.history.id == 0 {
+                    state.histories_named += 1;
+                    let (id, disk) =
+                        (state.histories_named, &mut state.replicas[usize::from(to)].disk);
+                    let bound = self.has(Flaw::BoundByAProposal).then_some(Reach::Committed);
+                    disk.history = History { id: id.into(), reach: bound.unwrap_or_default() };
+                    disk.author = id;
+                }
             }
             Outcome::Committed(log) if log.starts_with(&state.committed) => state.committed = log,
             Outcome::Committed(log) => state.has_forked |= !state.committed.starts_with(&log),
@@ -541,10 +592,9 @@ impl RecoveryModel {
         let wishes = pacts.map(|pact| (pact.ally, Some(pact.excluded.0 as u8)));
         let is_awaited = |it: &&NodeId| **it != node(from) && exclusion.is_in_force();
         let releases = peers.iter().filter(is_awaited).map(|peer| (*peer, None));
-        let packets = wishes.chain(releases).map(|(to, wish)| {
-            let (to, epoch, message) = (to.0 as u8, sender.disk.epoch, Message::Propose(wish));
-            Packet { from, to, epoch, message, is_from_earlier_life: false }
-        });
+        let packets = wishes
+            .chain(releases)
+            .map(|(to, wish)| state.packet(from, to.0 as u8, Message::Propose(wish)));
         packets.filter(|_| sender.recovery.may_acknowledge()).collect()
     }
 
@@ -552,9 +602,7 @@ impl RecoveryModel {
     fn readmit(&self, state: &mut State, among: &[u8]) {
         for (from, to) in among.iter().flat_map(|from| among.iter().map(move |to| (*from, *to))) {
             if from != to && state.at(from).exclusion.is_in_force() {
-                let (epoch, message) = (state.at(from).disk.epoch, Message::Propose(None));
-                let packet = Packet { from, to, epoch, message, is_from_earlier_life: false };
-                self.send(state, packet, Fate::Arrives);
+                self.send(state, state.packet(from, to, Message::Propose(None)), Fate::Arrives);
             }
         }
     }
@@ -729,6 +777,15 @@ impl RecoveryModel {
         if state.crashes < self.crashes {
             actions.push(Action::Crash(me));
         }
+        match &state.real_disks {
+            Some((away, _)) if away[usize::from(me)].is_some() => {
+                actions.push(Action::ReturnDisk(me))
+            }
+            None if self.second_history && me == 0 && !state.committed.is_empty() => {
+                actions.push(Action::StartWithoutDisks)
+            }
+            _ => {}
+        }
         // Without moves the replicas are symmetric, so the first bad disk may as well be the first's.
         let is_like_the_first = self.epochs == 0 && state.bad_disks == 0 && me != 0;
         if state.bad_disks >= self.bad_disks || is_like_the_first {
@@ -737,8 +794,14 @@ impl RecoveryModel {
         if self.rollbacks && (self.epochs == 0 || self.exclusions > 0) && state.backup.is_none() {
             actions.push(Action::BackUp(me));
         }
+        actions.extend(
+            (self.snapshots && state.snapshot.is_none()).then_some(Action::TakeSnapshot(me)),
+        );
         if !self.may_be_bad(state, me) {
             return;
+        }
+        if state.snapshot.as_ref().is_some_and(|(of, _)| *of == me) {
+            actions.push(Action::RestoreSnapshot(me));
         }
         match (&state.backup, self.oldest_epoch(state, me)) {
             (Some((of, disk)), oldest) if *of == me && disk.epoch >= oldest => {
@@ -777,6 +840,10 @@ impl Model for RecoveryModel {
             replaced: None,
             delayed: BTreeSet::new(),
             backup: None,
+            snapshot: None,
+            real_disks: None,
+            histories_named: 0,
+            first_histories: 0,
             bad: None,
             campaigns: 0,
             writes: 0,
@@ -877,10 +944,41 @@ impl Model for RecoveryModel {
                 let (_, disk) = state.backup.take()?;
                 self.spoil(&mut state, me, disk);
             }
+            Action::TakeSnapshot(me) => state.snapshot = Some((me, before.at(me).clone())),
+            Action::RestoreSnapshot(me) => {
+                // Its incarnation stays the same, so its peers see no restart.
+                *state.at_mut(me) = state.snapshot.take()?.1;
+                (state.bad, state.bad_disks) = (Some(me), state.bad_disks + 1);
+                if !self.has(Flaw::RestoreUnnoticed) {
+                    state.at_mut(me).recover_again(self.context(before.known_to(me)));
+                }
+                // The nonce is new, so no earlier question gets an answer that counts.
+                for mut packet in std::mem::take(&mut state.delayed) {
+                    let is_stale =
+                        |node| node == me && !self.has(Flaw::AnswersFromBeforeTheRestore);
+                    packet.is_from_earlier_life |=
+                        packet.message == Message::Question && is_stale(packet.from);
+                    if !(matches!(packet.message, Message::Answer { .. }) && is_stale(packet.to)) {
+                        state.delayed.insert(packet);
+                    }
+                }
+            }
+            Action::StartWithoutDisks => {
+                let away = (0..self.replicas).map(|me| Some(before.at(me).synced())).collect();
+                state.real_disks = Some((away, std::mem::take(&mut state.committed)));
+                state.first_histories = state.histories_named;
+                (0..self.replicas).for_each(|me| self.restart(&mut state, me, Disk::default()));
+            }
+            Action::ReturnDisk(me) => {
+                let disk = state.real_disks.as_mut()?.0[usize::from(me)].take()?;
+                self.restart(&mut state, me, disk);
+            }
             Action::Forget(me, epoch, length) => {
                 let log = before.at(me).disk.log[..length].to_vec();
                 let term = log.last().copied().unwrap_or(0);
-                self.spoil(&mut state, me, Disk { epoch, term, log, ..Disk::default() });
+                let history =
+                    if length > 0 { before.at(me).disk.history } else { History::default() };
+                self.spoil(&mut state, me, Disk { epoch, term, log, history, ..Disk::default() });
             }
             Action::Adopt(me, epoch) => self.adopt(&mut state, me, epoch),
             Action::Move(from) => state.configure(before.with_learner_for(Some(from))),
@@ -910,6 +1008,10 @@ impl Model for RecoveryModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        if self.second_history {
+            let is_kept = |_: &Self, state: &State| state.keeps_the_first_history();
+            return vec![Property::always(FIRST_HISTORY_KEPT, is_kept)];
+        }
         if self.empty_together {
             return vec![Property::always(NO_FORK, |_, state: &State| !state.has_forked)];
         }

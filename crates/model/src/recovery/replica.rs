@@ -4,7 +4,7 @@
 use waypoint_map::{Configuration, NodeId};
 use waypoint_node::exclusion::{Exclusion, Pact, Pledge, Promises, Stance};
 use waypoint_node::halt::find_halt;
-use waypoint_node::provenance::{ANY_POSITION, Provenance};
+use waypoint_node::provenance::{ANY_POSITION, History, Provenance, Reach};
 use waypoint_node::recovery::{Answer, Position, Recovery};
 
 use super::{Flaw, NODES_MAX};
@@ -25,6 +25,9 @@ pub struct Disk {
     pub promises: Promises,
     /// Whether the disk was emptied, and its replica has not recovered since.
     pub is_lost: bool,
+    pub history: History,
+    /// The id of the history whose leader last wrote the log. Only the properties look at it.
+    pub author: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -140,8 +143,8 @@ impl Context<'_> {
     }
 }
 
-fn answer(term: u8, position: Position, is_lost: bool) -> Answer {
-    let provenance = Provenance { lost: is_lost.then_some(ANY_POSITION), ..Provenance::default() };
+fn answer(term: u8, position: Position, is_lost: bool, history: History) -> Answer {
+    let provenance = Provenance { lost: is_lost.then_some(ANY_POSITION), history };
     Answer { term: term.into(), position, provenance }
 }
 
@@ -246,7 +249,32 @@ impl Replica {
         self.unsynced += 1;
     }
 
-    pub fn handle(&mut self, from: u8, message: Message, context: Context<'_>) -> Outcome {
+    /// What a replica does on finding that it has been suspended for long.
+    pub fn recover_again(&mut self, context: Context<'_>) {
+        self.take_role(Role::Follower);
+        self.recovery = context.new_recovery(self.me, self.disk.removed);
+    }
+
+    /// Returns whether Raft may see the message.
+    fn hear_history(&mut self, message: &Message, theirs: History, flaw: Option<Flaw>) -> bool {
+        let is_from_leader =
+            matches!(*message, Message::Append { term, .. } if term >= self.disk.term);
+        let own = &mut self.disk.history;
+        if is_from_leader {
+            own.follow(theirs);
+        }
+        let is_same =
+            if is_from_leader { own.id == theirs.id } else { !own.conflicts_with(theirs) };
+        is_same || flaw == Some(Flaw::HistoriesNotCompared)
+    }
+
+    pub fn handle(
+        &mut self,
+        from: u8,
+        message: Message,
+        history: History,
+        context: Context<'_>,
+    ) -> Outcome {
         let flaw = context.flaw;
         // A replica syncs before it answers or counts any message.
         self.unsynced = 0;
@@ -265,7 +293,9 @@ impl Replica {
             }
             Message::Answer { term, last, stance, is_lost } => {
                 self.handle_stance(from, stance, flaw);
-                self.handle_answer(from, answer(term, last, is_lost), context)
+                let is_compared = flaw != Some(Flaw::HistoriesNotCompared);
+                let history = if is_compared { history } else { History::default() };
+                self.handle_answer(from, answer(term, last, is_lost, history), context)
             }
             _ if self.disk.removed == Some(from) => Outcome::Nothing,
             Message::Propose(wish) => self.handle_proposal(from, wish.map(node), context),
@@ -279,11 +309,17 @@ impl Replica {
             }
             _ if from != self.me && self.ignores(from, context) => Outcome::Nothing,
             _ if from != self.me && !self.recovery.may_acknowledge() => Outcome::Nothing,
+            _ if !self.hear_history(&message, history, flaw) => Outcome::Nothing,
             Message::WantVote { term, last } => self.handle_want_vote(from, term, last, flaw),
             Message::Vote { term } if self.is(Role::Candidate, term) => {
                 self.count_vote(from, context)
             }
-            Message::Append { term, log } if term >= self.disk.term => self.append(term, log, flaw),
+            Message::Append { term, log } if term >= self.disk.term => {
+                if !self.disk.log.starts_with(&log) {
+                    self.disk.author = history.id as u8;
+                }
+                self.append(term, log, flaw)
+            }
             Message::Appended { term, length }
                 if self.is(Role::Leader, term) && self.disk.log.get(length - 1) == Some(&term) =>
             {
@@ -372,6 +408,9 @@ impl Replica {
             return Outcome::Nothing;
         };
         matched.iter_mut().filter(|it| **it <= committed).for_each(|it| *it = 0);
+        if self.disk.history.id != 0 {
+            self.disk.history.reach = Reach::Committed;
+        }
         Outcome::Committed(self.disk.log[..committed.into()].to_vec())
     }
 
@@ -388,7 +427,7 @@ impl Replica {
 
     fn handle_answer(&mut self, from: u8, theirs: Answer, context: Context<'_>) -> Outcome {
         if let Some(highest) = self.recovery.handle_answer(node(from), theirs) {
-            let own = answer(self.disk.term, self.last(), self.disk.is_lost);
+            let own = answer(self.disk.term, self.last(), self.disk.is_lost, self.disk.history);
             let answers = self.recovery.answers().chain([(node(self.me), own)]).collect();
             let removed = self.disk.removed.map(node).into_iter().collect();
             match find_halt(context.configuration, &removed, &answers) {
