@@ -9,3 +9,5 @@
 **The test.** `the_map_can_be_edited_again_after_two_nodes_of_three_are_destroyed`, in `cli/tests/cluster/members.rs`.
 
 **The cost.** None.
+
+A refusal for too few nodes, hosts or places used to end in "correct the input, and send it again". It now has its own remedy.

@@ -82,7 +82,7 @@ pub enum EditError {
     AlreadyRetired,
     #[error("the cluster has no such node")]
     UnknownNode,
-    #[error("too few nodes would remain: {remaining}, and {needed} are needed; add one first")]
+    #[error("too few nodes would remain: {remaining}, and {needed} are needed")]
     TooFewNodes { remaining: usize, needed: usize },
     #[error("the removal would lose more than was announced, because the cluster has changed")]
     UnannouncedLoss,
@@ -95,8 +95,7 @@ pub enum EditError {
     #[error("the cluster has lost as many places as it can count")]
     TooManyLost,
     #[error(
-        "region {region} would have {hosts} of the {needed} hosts that a place's replicas need; \
-         add a node on another host there"
+        "region {region} would have {hosts} of the {needed} hosts that a place's replicas need"
     )]
     TooFewHosts { region: String, hosts: usize, needed: usize },
     #[error(
@@ -115,6 +114,18 @@ impl Edit {
     /// Makes the edit depend on the places being as they are in this map.
     pub fn if_unchanged_since(self, map: &ClusterMap) -> Edit {
         Edit::IfUnchanged { directory_version: map.directory_version, edit: Box::new(self) }
+    }
+}
+
+impl EditError {
+    /// What to do about an edit that is refused for the state of the cluster, and not for its own fault.
+    pub fn remedy(&self) -> Option<&'static str> {
+        match self {
+            EditError::TooFewNodes { .. } => Some("add one first, with `waypoint node add`"),
+            EditError::TooFewHosts { .. } => Some("add a node on another host there"),
+            EditError::LastPlace => Some("add another first, with `waypoint place add`"),
+            _ => None,
+        }
     }
 }
 

@@ -101,7 +101,8 @@ fn removing_a_dead_node_by_force_frees_those_that_restarted_without_it_and_it_ca
     drop(unforced);
     cluster.run(&["node", "remove", "n0", "--force"], "").succeeds();
     cluster.run(&["node", "remove", "n0"], "").succeeds();
-    cluster.run(&["node", "remove", "n1"], "").fails(2, "too few nodes");
+    let refusal = cluster.run(&["node", "remove", "n1"], "").fails(2, "too few nodes");
+    assert!(refusal.stderr.ends_with("add one first, with `waypoint node add`\n"), "{refusal:?}");
     cluster.run(&["node", "remove", "n9"], "").fails(2, "no node `n9`");
 
     std::fs::write(directory.join("cluster.json"), first.unwrap()).unwrap();

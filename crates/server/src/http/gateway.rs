@@ -144,7 +144,7 @@ impl Call {
             Ok(Response::EditRefused(
                 error @ (EditError::LossRecoveryUnderWay | EditError::Outdated),
             )) => Err(Problem::new(Code::Unavailable, error.to_string())),
-            Ok(Response::EditRefused(error)) => Err(Problem::new(Code::Invalid, error.to_string())),
+            Ok(Response::EditRefused(error)) => Err(refusal_of_edit(error)),
             _ => Err(self.no_answer_from_metadata_group()),
         }
     }
@@ -295,4 +295,9 @@ pub fn rejected(place: &str, rejection: Rejection) -> Problem {
 
 pub fn unexpected() -> Problem {
     Problem::new(Code::Internal, "a reply was of the wrong kind")
+}
+
+pub fn refusal_of_edit(error: EditError) -> Problem {
+    let remedy = error.remedy().unwrap_or(Code::Invalid.remedy()).to_owned();
+    Problem { code: Code::Invalid, message: error.to_string(), remedy }
 }

@@ -15,7 +15,7 @@ use waypoint_node::{
 use waypoint_place::{Command, PlaceId};
 
 use super::body::{Done, Payload, done, json};
-use super::gateway::Call;
+use super::gateway::{Call, refusal_of_edit};
 use super::guard::Answered;
 use super::halts::{accept, halts};
 use super::openapi::{Map, Node};
@@ -84,7 +84,7 @@ pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload
                 true => map.check_removal(node, &BTreeSet::new(), true),
                 false => map.check_forced_removal(node, &BTreeSet::new(), &map.groups().collect()),
             };
-            checked.map_err(|error| Problem::new(Code::Invalid, error.to_string()))?;
+            checked.map_err(refusal_of_edit)?;
             return Ok(json(&would_lose));
         }
         // The groups that the operator has agreed to lose go on from what is left, if anything is.
@@ -122,7 +122,7 @@ async fn force_removal(
         Ok(Response::EditRefused(error @ EditError::UnannouncedLoss)) => {
             Err(Problem::new(Code::Busy, error.to_string()))
         }
-        Ok(Response::EditRefused(error)) => Err(Problem::new(Code::Invalid, error.to_string())),
+        Ok(Response::EditRefused(error)) => Err(refusal_of_edit(error)),
         _ => Err(call.no_answer_from_metadata_group()),
     }
 }
