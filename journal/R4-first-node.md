@@ -10,5 +10,5 @@ catches up. A lone replica also takes a new history id at each start, so a fork 
 **The tests.** `a_lone_replica_that_has_served_from_an_old_disk_does_not_bring_its_entries_to_the_others` in `crates/sim/src/regressions/old_disks.rs`, and
 `a_founder_that_has_forgotten_all_growth_catches_up_and_keeps_its_history_from_the_others` in `crates/cli/tests/cluster/members.rs`.
 
-**The cost, and what is left.** If the data, `cluster.json` and the watermark are all put back to before the growth, the machine is exactly what it was as a cluster of one, and it serves until a peer reaches it. Nothing
-on the machine could tell it otherwise. What it confirmed meanwhile is in the log that it sets aside.
+**The cost, and what is left.** If the data, `cluster.json` and the watermark are all put back to before the growth, the machine is exactly what it was as a cluster of one, and it serves until a peer reaches it. [R4b](R4b-whole-first-machine-restored.md)
+narrows that. What it confirmed meanwhile is in the log that it sets aside.

@@ -9,7 +9,7 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use waypoint_map::NodeId;
 
-use crate::api::{Capacity, Condition, NodeStatus, Session, Status, Usage};
+use crate::api::{Capacity, Condition, NodeStatus, Problem, Session, Status, Usage};
 use crate::request::{Request, RetryReason};
 use crate::route::Route;
 use crate::{Client, Result};
@@ -52,6 +52,18 @@ impl Client {
         let _ = timeout(CONDITION_TIMEOUT, self.find_full_disks(&mut best)).await;
         // A node of another cluster at one node's address must not hide what the others report.
         refusal.filter(|_| count_up(&best) == 0).map_or(Ok(best), Err)
+    }
+
+    /// Why a node that runs cannot give a status, if any says so at once.
+    pub async fn find_refusal(&self) -> Option<Problem> {
+        let request = Request::new(Method::GET, &["health"]);
+        let ask = async |node| match self.nodes.exchange(node, &request, NODE_TIMEOUT).await {
+            Err(RetryReason::Refused(problem)) => Some(problem),
+            _ => None,
+        };
+        let answers = stream::iter(self.nodes.shuffled()).map(ask).buffer_unordered(REQUESTS_MAX);
+        let mut refusals = answers.filter_map(std::future::ready);
+        timeout(CONDITION_TIMEOUT, refusals.next()).await.ok()?
     }
 
     /// A node whose disk is full is silent to its peers, but still answers clients.

@@ -294,6 +294,13 @@ impl ClusterMap {
                 Configuration { arrival: None, ..current.clone() }
             }
             Stage::Recovering => return,
+            // Cancelling would delete what may be the last copy, and help no replica.
+            _ if survey.reports.contains_key(&node)
+                && !current.replicas.iter().any(|it| survey.reports.contains_key(it))
+                && !self.must_give_up_slots(node) =>
+            {
+                return;
+            }
             _ if current.members().any(is_removed) || self.must_give_up_slots(node) => cancelled,
             _ if self.reports_on(survey, place).any(|it| it.stalled.contains(&place)) => cancelled,
             Stage::Learning if self.may_advance(survey, place, arrival) => {

@@ -126,6 +126,20 @@ impl ClusterMap {
         has_another_voter && !self.removed().contains(&node)
     }
 
+    /// Whether this map could not have come about unless the node had run. No group serves, and no move
+    /// in it ends, before all its replicas have answered each other.
+    pub fn shows_a_run_of(&self, node: NodeId) -> bool {
+        self.groups_at(node).any(|place| {
+            let SlotAssignment { epoch, arrival, first_runs, .. } = self.slot_assignment(place);
+            let slot = self.replicas(place).iter().position(|replica| *replica == node);
+            match place {
+                METADATA_GROUP => self.version > 1,
+                _ if place.0 < self.registrars => epoch > 0 && arrival.is_none(),
+                _ => slot.is_some_and(|slot| first_runs[slot].is_some()),
+            }
+        })
+    }
+
     /// The epoch of any configuration that begins in the map that is being made.
     pub(super) fn next_epoch(&self) -> u64 {
         self.version + 1

@@ -178,12 +178,14 @@ pub enum Item {
         clock: Option<Timestamp>,
         history: History,
     },
-    /// A recovering replica asks for the receiver's term and log position. The nonce is its node's
-    /// incarnation.
+    /// A recovering replica asks for the receiver's term and log position. The nonce changes at
+    /// each start of its node, and after a suspension.
     Question {
         group: GroupId,
         epoch: u64,
         nonce: Incarnation,
+        /// Whether the operator has accepted the loss of entries that the replica had.
+        has_accepted_loss: bool,
     },
     Answer {
         group: GroupId,

@@ -15,6 +15,8 @@ pub enum Held {
     Send(NodeId, Box<Item>),
     /// Having the host save this map, after which the node will not start on an older one.
     StartFrom(Arc<ClusterMap>),
+    /// Reporting this version of the map in the node's status.
+    MapVersion(u64),
     /// Telling Raft that the `Ready` with this number is on disk.
     Persisted {
         group: GroupId,

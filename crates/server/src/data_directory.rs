@@ -3,6 +3,7 @@
 //! ```text
 //! identity.json   which node of which cluster this is; written once, before anything else
 //! release         the binary that last started from this log
+//! origin          shows whether these files are copies; see `watermark.rs`
 //! log/            the shared log
 //! damaged-1/      a log that could not be trusted, kept until the operator deletes it
 //! lost/           what was left of places that were declared lost, kept in the same way

@@ -68,7 +68,8 @@ pub enum ServeError {
     /// The cluster's only node has less data than it once had.
     #[error(
         "the data in {path} lacks writes that this node has confirmed, and there is no other copy; \
-         mount or restore the right disk, or delete {watermark} to go on from what is left"
+         mount or restore the right disk, or delete {watermark} to go on from what is left, which \
+         for data from a backup also takes `waypoint place accept-loss`"
     )]
     OnlyCopyLost { path: PathBuf, watermark: PathBuf },
     /// The operating system refused to let the log be read.

@@ -81,6 +81,10 @@ impl NodeHandle {
         *is_confirmed.borrow()
     }
 
+    pub fn has_met_an_unlisted_peer(&self) -> bool {
+        self.shared.parts.transport.has_met_an_unlisted_peer()
+    }
+
     pub fn usage(&self) -> Usage {
         self.shared.parts.meters.usage(self.shared.parts.transport.traffic())
     }

@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{oneshot, watch};
@@ -34,6 +34,9 @@ use crate::watermark::WatermarkFile;
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
 const STEP_THREADS_MAX: usize = 8;
+/// After a reboot, a cluster's only node keeps its clients waiting for this long. Its machine may have been
+/// restored from before the cluster grew, and the other nodes call within that time if they can reach it.
+const WAIT_FOR_UNKNOWN_PEERS: Duration = Duration::from_secs(3);
 
 /// What two binaries must have in common to share a cluster and a data directory.
 pub fn compatibility() -> String {
@@ -80,7 +83,9 @@ async fn run(
     let name = cluster.map().node(id).map_or("", |node| &node.name);
     let path = data.path().display();
     tracing::info!(event = "starting", node = name, release, data = %path, "reading the log");
-    let (driver, handle, api) = assemble(cluster, id, data, settings, cores, release)?;
+    let watermark = WatermarkFile::new(cluster, name, data.path());
+    let has_rebooted = watermark.has_rebooted();
+    let (driver, handle, api) = assemble(cluster, id, data, watermark, settings, cores, release)?;
     let (inbox, removed) = (Arc::clone(&driver.inbox), Arc::clone(&driver.removed));
     let address = cluster.http_listen_address(id)?;
     tracing::info!(event = "serving", node = name, %address, "the ports are open");
@@ -90,7 +95,12 @@ async fn run(
         let _ = stopped.send(());
     })?;
 
-    let api = tokio::spawn(api.serve(handle));
+    let api = tokio::spawn(async move {
+        if has_rebooted && handle.map().nodes.len() == 1 {
+            tokio::time::sleep(WAIT_FOR_UNKNOWN_PEERS).await;
+        }
+        api.serve(handle).await
+    });
     let (input, outcome) = tokio::select! {
         () = stop.wait() => (Input::StopWanted, Ok(())),
         () = removed.notified() => (Input::Stop, Err(StartError::Removed(id).into())),
@@ -109,12 +119,12 @@ fn assemble(
     cluster: &Cluster,
     id: NodeId,
     data: &DataDirectory,
+    mut watermark: WatermarkFile,
     settings: &Settings,
     cores: usize,
     release: &str,
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
-    let mut watermark = WatermarkFile::new(cluster, &cluster.node(id)?.name, data.path());
     let (log, node) = recover(
         settings,
         &Arc::new(cluster.map().clone()),

@@ -5,12 +5,17 @@
 //! next sync. The file is synced only when it is lowered, so an ordinary commit never waits for a second disk.
 //! After a reboot it may therefore be behind or torn, but never ahead. It then counts as inexact, and still shows
 //! that the node has run.
+//!
+//! A watermark says nothing if it was restored together with the data. That matters to a cluster's only node,
+//! which has no peer to ask. The file system gives such a restore away, because no program can set the time at
+//! which a file was made or last changed. So the watermark holds the time of its own writing, and the file
+//! `origin` in the data directory holds the time of its own making.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use twox_hash::XxHash3_64;
 use waypoint_config::Cluster;
@@ -18,8 +23,14 @@ use waypoint_node::{Watermark, Write};
 
 /// A log that is never quiet updates the file this often.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// How far the file's time of change may be from the one in it, when the node itself wrote it.
+const WRITING_MILLIS_MAX: u64 = 250;
+
+/// The cluster, the boot, the time of writing in milliseconds, and the watermark.
+type Contents = (String, Option<String>, i64, Watermark);
 
 pub struct WatermarkFile {
+    origin_path: PathBuf,
     usual_path: PathBuf,
     spare_path: PathBuf,
     cluster: String,
@@ -36,6 +47,7 @@ impl WatermarkFile {
     pub fn new(cluster: &Cluster, node: &str, data: &Path) -> WatermarkFile {
         let data = std::path::absolute(data).unwrap_or_else(|_| data.to_owned());
         WatermarkFile {
+            origin_path: data.join("origin"),
             usual_path: cluster.dir().join(format!("{node}.started")),
             spare_path: data.with_file_name(format!("{node}.{}.started", cluster.id())),
             cluster: cluster.id().to_string(),
@@ -55,11 +67,54 @@ impl WatermarkFile {
 
     /// Returns `None` if the node has never run with this directory.
     pub fn read(&self) -> Option<Watermark> {
+        let watermark = self.read_file();
+        let is_alone = watermark.as_ref().is_none_or(|it| !it.has_peers);
+        match is_alone && self.is_data_a_copy() && !self.is_as_the_node_left_it() {
+            true => Some(watermark.unwrap_or_default().into_copy()),
+            false => watermark,
+        }
+    }
+
+    /// Whether the node has run, and its machine has been started again since. A restore of whole disks
+    /// leaves no other trace.
+    pub fn has_rebooted(&self) -> bool {
+        let is_of_this_boot = self.contents().is_some_and(|(_, boot, ..)| boot == self.boot);
+        self.origin_path.exists() && !is_of_this_boot
+    }
+
+    fn contents(&self) -> Option<Contents> {
+        decode(&fs::read(self.path()).ok()?)
+    }
+
+    fn is_as_the_node_left_it(&self) -> bool {
+        let Some((_, _, written_at, _)) = self.contents() else { return false };
+        fs::metadata(self.path()).is_ok_and(|file| {
+            let changed_at = file.ctime() * 1000 + file.ctime_nsec() / 1_000_000;
+            changed_at.abs_diff(written_at) <= WRITING_MILLIS_MAX
+        })
+    }
+
+    fn is_data_a_copy(&self) -> bool {
+        let noted = fs::read(&self.origin_path).ok().and_then(|it| postcard::from_bytes(&it).ok());
+        let made_at = fs::metadata(&self.origin_path).and_then(|file| file.created()).ok();
+        noted.zip(made_at).is_some_and(|(noted, made_at): (SystemTime, _)| noted != made_at)
+    }
+
+    /// Makes a new file, so that even a restore which overwrites files in place is noticed. A failure only
+    /// leaves the node unable to tell.
+    fn renew_origin(&self) -> io::Result<()> {
+        let _ = fs::remove_file(&self.origin_path);
+        let file = File::create(&self.origin_path)?;
+        let made_at = postcard::to_stdvec(&file.metadata()?.created()?);
+        file.write_all_at(&made_at.map_err(io::Error::other)?, 0)
+    }
+
+    fn read_file(&self) -> Option<Watermark> {
         let bytes = match fs::read(self.path()) {
             Err(error) if error.kind() == ErrorKind::NotFound => return None,
             read => read.unwrap_or_default(),
         };
-        let Some((cluster, boot, mut watermark)) = decode(&bytes) else {
+        let Some((cluster, boot, _, mut watermark)) = decode(&bytes) else {
             return Some(Watermark::default());
         };
         watermark.is_exact &= boot.is_some() && boot == self.boot;
@@ -85,7 +140,11 @@ impl WatermarkFile {
     /// Call this after writes have been synced, and before the node is told so.
     pub fn note<'a>(&mut self, writes: impl Iterator<Item = &'a Write>) {
         let is_first = self.opened.take().map(|opened| self.watermark = opened).is_some();
+        let was_alone = !self.watermark.has_peers;
         let has_changed = writes.filter(|write| self.watermark.note(write)).count() > 0;
+        if is_first || (was_alone && self.watermark.has_peers) {
+            let _ = self.renew_origin();
+        }
         // A node without peers has nothing else that could show it a loss.
         let is_due = self.watermark.is_exact
             || !self.watermark.has_peers
@@ -125,12 +184,23 @@ impl WatermarkFile {
         }
     }
 
-    fn try_write(&mut self, must_sync: bool) -> io::Result<()> {
-        let contents = (&self.cluster, &self.boot, &self.watermark);
+    fn encode(&self) -> Vec<u8> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as i64);
+        let contents = (&self.cluster, &self.boot, now, &self.watermark);
         let mut bytes = postcard::to_stdvec(&contents).expect("writing to a vector cannot fail");
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
+        bytes
+    }
+
+    fn try_write(&mut self, must_sync: bool) -> io::Result<()> {
+        let bytes = self.encode();
         let Some(file) = &self.file else { return self.open_with(&bytes) };
         file.write_all_at(&bytes, 0)?;
+        // A write that was held up would look like somebody else's.
+        let is_late = self.written_at.elapsed() > Duration::from_millis(WRITING_MILLIS_MAX / 2);
+        if is_late && !self.watermark.has_peers {
+            file.write_all_at(&self.encode(), 0)?;
+        }
         if must_sync { file.sync_data() } else { Ok(()) }
     }
 
@@ -160,7 +230,7 @@ fn sync_parent(path: &Path) -> io::Result<()> {
 }
 
 /// The file is overwritten in place, so the end of a longer watermark may follow the checksum.
-fn decode(bytes: &[u8]) -> Option<(String, Option<String>, Watermark)> {
+fn decode(bytes: &[u8]) -> Option<Contents> {
     let (contents, rest) = postcard::take_from_bytes(bytes).ok()?;
     let checksum = XxHash3_64::oneshot(&bytes[..bytes.len() - rest.len()]);
     rest.starts_with(&checksum.to_le_bytes()).then_some(contents)
@@ -231,6 +301,23 @@ mod tests {
         machine.stored.apply(entry_of(1));
         [1, 2].into_iter().for_each(|term| file.note([&entry_of(term)].into_iter()));
         assert!(machine.finds_a_loss());
+    }
+
+    #[test]
+    fn only_a_watermark_that_was_put_back_together_with_the_data_counts_as_a_copy() {
+        let mut machine = Machine::new();
+        let origin = machine.root.path().join("data/origin");
+        fs::create_dir(origin.parent().unwrap()).unwrap();
+        machine.run(entry_of(1), true);
+        let (file, sound) = (machine.start(), fs::read(&origin).unwrap());
+        if sound.is_empty() {
+            return; // This file system does not say when a file was made.
+        }
+        std::thread::sleep(Duration::from_millis(2 * WRITING_MILLIS_MAX));
+        fs::write(file.path(), fs::read(file.path()).unwrap()).unwrap();
+        assert!(!file.read().unwrap().is_copy);
+        fs::remove_file(&origin).and_then(|()| fs::write(&origin, sound)).unwrap();
+        assert!(file.read().unwrap().is_copy);
     }
 
     #[test]

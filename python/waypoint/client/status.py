@@ -24,7 +24,10 @@ def status(nodes: Nodes) -> dict[str, Any]:
         try:
             views.append(nodes.ask(node, "/v1/status", NODE_TIMEOUT_SECONDS))
         except Problem as problem:
-            refusal = refusal if is_transient(problem) else problem
+            # A node that runs knows more than one that is silent.
+            says_why = isinstance(problem, Unavailable) and is_transient(refusal)
+            if says_why or not is_transient(problem):
+                refusal = problem
         # A node that sees only a minority may itself be the one that is cut off.
         has_majority = views and 2 * _count_up(views[-1]) >= len(views[-1]["nodes"])
         if has_majority or time.monotonic() - started > SEARCH_SECONDS_MAX:

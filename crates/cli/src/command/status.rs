@@ -43,8 +43,13 @@ impl Status {
                 true => output::json_line(&status)?,
                 false => describe(status, if self.all { usize::MAX } else { ROWS_MAX }),
             })?;
-            let message = "no node of the cluster answers: start its nodes, or check the network";
-            if is_any_up { Ok(()) } else { Err(Error::Work(message.to_owned())) }
+            if is_any_up {
+                return Ok(());
+            }
+            let silence = "no node of the cluster answers: start its nodes, or check the network";
+            let refusal = client.find_refusal().await;
+            let refusal = refusal.map(|it| format!("{}: {}", it.message, it.remedy));
+            Err(Error::Work(refusal.unwrap_or_else(|| silence.to_owned())))
         })
     }
 }

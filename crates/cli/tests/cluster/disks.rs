@@ -1,6 +1,8 @@
 //! More disks are bad than the fault model allows, and the cluster says so.
 
 use std::fs;
+use std::process::Command;
+use std::time::{Duration, Instant};
 
 use crate::harness::{Cluster, run, text, wait_until, waypoint};
 
@@ -67,4 +69,64 @@ fn the_only_node_does_not_start_without_its_log_until_it_is_told_to() {
     fs::remove_file(directory.join("n0.started")).unwrap();
     cluster.start_nodes([0]);
     assert!(cluster.stock("depot-0", "bolts").is_null());
+}
+
+#[test]
+fn the_only_node_halts_after_a_restore_of_all_its_files_until_the_loss_is_accepted() {
+    let mut cluster = start_with_a_row(1);
+    let directory = cluster.directory();
+    cluster.kill_nodes([0]);
+    // The backup lacks the watermark, which a copy of it would make no better.
+    let mut copy = Command::new("cp");
+    assert!(copy.args(["-a", "n0", "backup"]).current_dir(&directory).status().unwrap().success());
+    fs::remove_dir_all(directory.join("n0")).unwrap();
+    fs::remove_file(directory.join("n0.started")).unwrap();
+    fs::rename(directory.join("backup"), directory.join("n0")).unwrap();
+    for _ in 0..2 {
+        cluster.start_nodes([0]);
+        wait_until_halted(&cluster, "restored or copied");
+        cluster.kill_nodes([0]);
+    }
+    cluster.start_nodes([0]);
+    cluster.accept_losses_at("depot-0");
+    assert_eq!(cluster.stock("depot-0", "bolts"), 40);
+}
+
+#[test]
+fn the_only_node_gives_unknown_peers_time_to_call_after_a_power_cut() {
+    let mut cluster = start_with_a_row(1);
+    cluster.kill_nodes([0]);
+    fs::write(cluster.directory().join("n0.started"), "").unwrap();
+    let began = Instant::now();
+    cluster.start_nodes([0]);
+    assert_eq!(cluster.stock("depot-0", "bolts"), 40);
+    assert!(began.elapsed() >= Duration::from_secs(3));
+}
+
+#[test]
+fn status_says_what_to_do_if_no_node_has_a_map() {
+    let mut cluster = start_with_a_row(3);
+    cluster.run(&["node", "add", "--no-start", "--host", "spare.invalid"], "").succeeds();
+    cluster.kill_nodes(0..3);
+    cluster.empty_disks(0..3);
+    cluster.start_nodes(0..3);
+    let says_so = || cluster.run(&["status"], "").stderr.contains("make a new cluster");
+    wait_until("status gives the way on", says_so);
+}
+
+#[test]
+fn an_address_that_one_machine_has_edited_before_the_first_start_stays_on_that_machine() {
+    let (copy, mut cluster) = (tempfile::tempdir().unwrap(), Cluster::stopped(3, 1));
+    let directory = cluster.directory();
+    let address = || waypoint_config::Cluster::open(&directory).unwrap().map().nodes[2].clone();
+    let right = address();
+    let description = fs::read_to_string(directory.join("cluster.json")).unwrap();
+    let edited = description.replace(&right.http_address, "127.0.0.1:1");
+    fs::write(copy.path().join("cluster.json"), edited).unwrap();
+    std::os::unix::fs::symlink(directory.join("credentials"), copy.path().join("credentials"))
+        .unwrap();
+    cluster.nodes.start_node_in(0, copy.path()).unwrap();
+    cluster.start_nodes([1, 2]);
+    cluster.run(&["node", "add", "--no-start", "--host", "spare.invalid"], "").succeeds();
+    assert_eq!(address(), right);
 }

@@ -20,6 +20,9 @@ pub struct Watermark {
     pub is_exact: bool,
     /// Whether the cluster has ever had another node.
     pub has_peers: bool,
+    /// Whether the host found both this and the data to be copies, as after a restore from a backup. Any log
+    /// may then have gone further.
+    pub is_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +43,7 @@ impl Watermark {
         Watermark {
             logs: stored.groups.iter().map(|(id, group)| (*id, mark(group))).collect(),
             is_exact: true,
+            is_copy: false,
             has_peers: had_peers || stored.blobs.get(&BlobKey::Map).is_some_and(|it| has_peers(it)),
         }
     }
@@ -53,6 +57,10 @@ impl Watermark {
         let Some((group, end)) = end_of_log(write) else { return false };
         let mark = self.logs.get_mut(&group).filter(|mark| end < mark.position);
         mark.map(|mark| mark.position = end).is_some()
+    }
+
+    pub fn into_copy(self) -> Watermark {
+        Watermark { is_copy: true, ..self }
     }
 
     /// What still holds of a watermark that may not have been kept up: that the node has run.
@@ -91,6 +99,9 @@ impl Watermark {
     /// How far a log may have reached, if it may have lost entries. The disk must be one that this watermark
     /// is ahead of.
     pub(crate) fn lost_by(&self, id: GroupId, stored: &StoredGroup) -> Option<Position> {
+        if self.is_copy {
+            return Some(ANY_POSITION);
+        }
         match self.logs.get(&id).filter(|mark| self.is_exact && !mark.is_refilling) {
             Some(mark) => (stored.last_position() < mark.position).then_some(mark.position),
             None if *stored == StoredGroup::default() => Some(ANY_POSITION),

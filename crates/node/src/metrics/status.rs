@@ -11,6 +11,7 @@ use crate::halt::Halt;
 pub struct Status {
     pub node: NodeId,
     pub incarnation: Incarnation,
+    /// The newest map that it has synced.
     pub map_version: u64,
     pub replicas: u64,
     /// How many of its replicas have yet to catch up and sync. Until then its disk counts as bad.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use waypoint_map::{ClusterMap, NodeId};
+use waypoint_map::{ClusterMap, Incarnation, NodeId};
 use waypoint_place::PlaceId;
 
 use super::Node;
@@ -22,7 +22,8 @@ const SUSPENSION_MIN: Duration = Duration::from_secs(5);
 /// Returns the watermark that shows a loss, whether it was found at this start or at an earlier one.
 pub(super) fn find(stored: &Stored, writer: &mut Writer) -> Option<Watermark> {
     let earlier = stored.blobs.get(&BlobKey::Loss).and_then(|it| postcard::from_bytes(it).ok());
-    let Some(watermark) = stored.watermark.as_ref().filter(|it| it.is_ahead_of(stored)) else {
+    let shows_loss = |it: &&Watermark| it.is_copy || it.is_ahead_of(stored);
+    let Some(watermark) = stored.watermark.as_ref().filter(shows_loss) else {
         return earlier;
     };
     let data = postcard::to_stdvec(watermark).expect("writing to a vector cannot fail");
@@ -59,6 +60,7 @@ impl Node {
     ) {
         if length >= SUSPENSION_MIN && !was_paused() {
             self.note_input(now);
+            self.nonce = Incarnation(self.random.bytes());
             for id in self.scheduler.ids().collect::<Vec<_>>() {
                 self.scheduler.post(id, Input::Suspended);
             }

@@ -283,7 +283,9 @@ impl Node {
     fn refound_metadata_group(&mut self, survey: &Survey, remaining: usize) {
         let map = &self.topology.map;
         let agrees = |it: &&Report| it.map_version == map.version && it.removed == survey.removed;
-        if survey.reports.values().filter(agrees).count() == remaining {
+        if survey.reports.values().filter(agrees).count() == remaining
+            && let Some(map) = self.map_to_build_on()
+        {
             let map = map.with_metadata_group_refounded(self.me, &survey.removed);
             self.forget_loss();
             self.handle_map(&map.encode());

@@ -28,7 +28,7 @@ use waypoint_map::{ClusterMap, Edit, NodeId};
 use waypoint_place::{Backstop, Command, Hints, Moment, PlaceId, Rejection, Reply, State};
 
 use self::early::EarlyPackets;
-use self::first_map::AwaitedMap;
+use self::first_map::{AwaitedMap, FirstMaps};
 use self::gossip::Gossip;
 use self::members::Members;
 use self::outages::Outages;
@@ -90,11 +90,16 @@ pub struct Node {
     disk_space: Option<DiskSpace>,
     /// Present if the disk has lost data. See `losses.rs`.
     loss: Option<Watermark>,
+    /// It changes whenever the disk may have become old, so that recovery takes no earlier answer.
+    nonce: Incarnation,
 
     // The cluster.
     topology: Arc<Topology>,
+    /// The version of the map that the node would have after a power cut.
+    synced_map_version: u64,
     /// Set while the map is a placeholder.
     awaited_map: Option<AwaitedMap>,
+    first_maps: Option<FirstMaps>,
     freshness: Freshness,
     gossip: Gossip,
     tasks: Tasks,
@@ -121,7 +126,7 @@ impl Node {
         settings: Settings,
         me: NodeId,
         map: impl Into<Arc<ClusterMap>>,
-        stored: Stored,
+        mut stored: Stored,
         seed: [u8; 32],
         now: Now,
     ) -> Result<Node, StartError> {
@@ -137,9 +142,14 @@ impl Node {
         if topology.removed.contains(&me) || given.removed().contains(&me) {
             return Err(StartError::Removed(me));
         }
+        // A machine that was installed afresh has lost its watermark with its data.
+        if stored.watermark.is_none() && given.nodes.len() > 1 && given.shows_a_run_of(me) {
+            stored.watermark = Some(Watermark::default());
+        }
         let loss = losses::find(&stored, &mut writer);
         let has_peers = topology.map.nodes.len() > 1 || Watermark::of(&stored).has_peers;
-        if loss.is_some() && !has_peers {
+        // A restored node halts instead, because the cluster may have grown since, and then its peers call.
+        if loss.as_ref().is_some_and(|it| !it.is_copy) && !has_peers {
             return Err(StartError::OnlyCopyLost);
         }
         let (settings, mut random) = (Arc::new(settings), Random::new(seed));
@@ -172,8 +182,11 @@ impl Node {
             room: Room::Plenty,
             disk_space: None,
             loss,
+            nonce: incarnation,
+            synced_map_version: topology.map.version,
             topology,
             awaited_map: None,
+            first_maps: None,
             freshness: Freshness::new(now.moment),
             gossip: Gossip::default(),
             tasks: Tasks::default(),
@@ -266,6 +279,7 @@ impl Node {
             match held {
                 Held::Send(to, item) => self.peers.send(to, *item),
                 Held::StartFrom(map) => self.outputs.push(Output::StartFrom(map)),
+                Held::MapVersion(version) => self.synced_map_version = version,
                 Held::Persisted { group, ready } => {
                     self.scheduler.post(group, Input::Synced(ready))
                 }
@@ -428,7 +442,7 @@ impl Node {
         Status {
             node: self.me,
             incarnation: self.peers.incarnation(),
-            map_version: self.topology.map.version,
+            map_version: self.synced_map_version,
             replicas: self.scheduler.ids().count() as u64,
             recovering: self.count_recovering(),
             unsettled: self.unsettled_groups(),

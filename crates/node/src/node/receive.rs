@@ -133,10 +133,13 @@ impl Node {
                 self.scheduler
                     .post(group, Input::Raft { from, epoch, term, message, clock, history });
             }
-            Item::Question { group, epoch, nonce } => {
+            Item::Question { group, epoch, nonce, has_accepted_loss } => {
+                if has_accepted_loss {
+                    self.empty_learner(group, epoch);
+                }
                 self.scheduler.post(group, Input::Question { from, epoch, nonce });
             }
-            Item::Answer { nonce, .. } if nonce != self.peers.incarnation() => {}
+            Item::Answer { nonce, .. } if nonce != self.nonce => {}
             Item::Answer { group, epoch, answer, stance, .. } => {
                 self.scheduler.post(group, Input::Answer { from, epoch, answer, stance });
             }
@@ -212,7 +215,10 @@ impl Node {
             Item::WantMap | Item::WantReport | Item::WantStatus(_)
                 if self.topology.map.is_placeholder() => {}
             Item::WantMap => self.peers.send(from, Item::Map(self.topology.map.encode())),
-            Item::Map(bytes) => self.handle_map(&bytes),
+            Item::Map(bytes) => {
+                self.note_first_map(from, &bytes);
+                self.handle_map(&bytes);
+            }
             Item::WantReceipt { group, number } => self.handle_want_receipt(from, group, number),
             Item::Receipt(number) => {
                 if let Some(group) = self.replica_sender.handle_receipt(from, number) {

@@ -58,6 +58,19 @@ impl Node {
         }
     }
 
+    /// After an accepted loss the group goes on from its best voter. A learner may have entries beyond that,
+    /// which it takes to be committed and so would never replace.
+    pub(super) fn empty_learner(&mut self, id: GroupId, epoch: u64) {
+        let configuration = self.topology.map.configuration(id.place());
+        if configuration.epoch == epoch && configuration.learner() == Some(self.me) {
+            self.drain_replicas();
+            if self.scheduler.lock(id).is_some_and(|replica| replica.has_entries()) {
+                self.close_group(&self.view(), id);
+                self.regroup();
+            }
+        }
+    }
+
     fn close_group(&mut self, view: &View, id: GroupId) {
         let Some(mut replica) = self.scheduler.lock(id) else { return };
         let (state, tail) = replica.contents();

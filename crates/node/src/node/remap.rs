@@ -126,8 +126,8 @@ impl Node {
     fn publish_first_map(&mut self) {
         if self.scheduler.led().contains(&METADATA_GROUP.into())
             && !self.tasks.pending.values().any(|task| *task == Task::PublishFirstMap)
+            && let Some(map) = self.map_to_build_on()
         {
-            let map = &self.topology.map;
             let document = Document { version: map.version, bytes: map.encode() };
             self.start_task(Task::PublishFirstMap, METADATA_GROUP, Command::Publish(document));
         }
@@ -177,9 +177,11 @@ impl Node {
         let response = match reply {
             Some(Reply::Published(current)) if self.handle_document(&current) => {
                 // This node's own map is newer only if the group is new, or has moved on meanwhile.
-                let own = self.topology.map.clone();
                 let published = ClusterMap::decode(&current.bytes).map(Arc::new);
-                let base = published.filter(|it| it.version >= own.version).unwrap_or(own);
+                let published = published.filter(|it| it.version >= self.topology.map.version);
+                let Some(base) = published.or_else(|| self.map_to_build_on()) else {
+                    return self.begin_edit(edit, client);
+                };
                 match base.edited(&edit) {
                     Ok(Some(next)) => {
                         let document = Document { version: next.version, bytes: next.encode() };
@@ -224,6 +226,8 @@ impl Node {
     /// Adopts a newer map. No replica may be running.
     fn replace_map(&mut self, map: Arc<ClusterMap>, bytes: &Bytes) {
         let number = self.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
+        self.writer.hold(number, Held::MapVersion(map.version));
+        self.first_maps = None;
         let old = &self.topology.map;
         if !old.is_placeholder() && outgrown_groups(old, &map, self.me).next().is_some() {
             self.writer.hold(number, Held::StartFrom(map.clone()));

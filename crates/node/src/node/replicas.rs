@@ -22,6 +22,7 @@ impl Node {
         View {
             me: self.me,
             incarnation: self.peers.incarnation(),
+            nonce: self.nonce,
             now: self.now.moment,
             wall_clock: self.now.wall_clock,
             wall_clocks_heard: self.peers.wall_clocks(self.now.moment),

@@ -123,6 +123,12 @@ impl Replica {
         }
     }
 
+    /// A newcomer stores the same as a replica whose loss was accepted, but has lost nothing.
+    pub(super) fn has_accepted_loss(&self, view: &View) -> bool {
+        self.outputs.provenance.lost == Some(Position::default())
+            && self.slots.configuration.newcomer() != Some(view.me)
+    }
+
     /// Takes in the history that came with a message, and returns whether Raft may see the message.
     pub(super) fn hear_history(
         &mut self,

@@ -22,6 +22,8 @@ use crate::topology::{NodeState, Topology};
 pub struct View {
     pub me: NodeId,
     pub incarnation: Incarnation,
+    /// What recovery's questions carry, and their answers must repeat.
+    pub nonce: Incarnation,
     pub now: Moment,
     pub wall_clock: Timestamp,
     pub wall_clocks_heard: Option<[Timestamp; 2]>,

@@ -78,7 +78,7 @@ impl Caller {
                 node.is_map_confirmed().await;
             }
             let has_map = !node.map().is_placeholder();
-            return has_map.then_some(Caller::Operator).ok_or_else(unconfirmed);
+            return has_map.then_some(Caller::Operator).ok_or_else(|| lacks_a_map(gateway));
         }
         let wrong = || Problem::new(Code::Unauthorized, "the token is wrong");
         let token = Token::parse(offered).ok_or_else(wrong)?;
@@ -185,4 +185,14 @@ pub fn check_seal(what: &str, expected: Option<u64>, given: Option<u64>) -> Resu
 
 fn revoked() -> Problem {
     Problem::new(Code::Unauthorized, "the token has been revoked")
+}
+
+fn lacks_a_map(gateway: &Gateway) -> Problem {
+    let message = format!(
+        "{} has an empty or old disk, and no other node has sent it the cluster map",
+        gateway.me
+    );
+    let remedy = "start the other nodes, on their right disks. If every disk is gone, so are all \
+         tables, agents and tokens: make a new cluster with `waypoint cluster init`";
+    Problem { code: Code::Unavailable, message, remedy: remedy.to_owned() }
 }

@@ -112,13 +112,16 @@ async fn admit(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller, Problem
         );
         return Err(Problem::new(Code::Unavailable, message));
     }
-    // A node that was restored from before its cluster grew has no peer to ask, so only a client can tell.
+    // A node that was restored from before its cluster grew has no peer to ask. It must stop serving as
+    // soon as a client or a caller shows that there are others, which is before it has their map.
     let known_nodes =
         headers.get(NODES_HEADER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
-    if known_nodes > Some(1) && gateway.node.map().nodes.len() == 1 {
+    if gateway.node.map().nodes.len() == 1
+        && (known_nodes > Some(1) || gateway.node.has_met_an_unlisted_peer())
+    {
         let message = format!(
-            "{} takes itself for the only node, but this client's cluster.json lists others. If its \
-             machine was restored, let them reach it, or start it with that file",
+            "{} takes itself for the only node, but there are others. If its machine was restored, \
+             let them reach it, or start it with their cluster.json",
             gateway.me
         );
         return Err(Problem::new(Code::Unavailable, message));

@@ -216,6 +216,11 @@ impl<P: Payload> Transport<P> {
         self.shared.vigil.wait_for_connection_older_than(moment)
     }
 
+    /// Whether a node of this cluster has called that is not in the list of peers.
+    pub fn has_met_an_unlisted_peer(&self) -> bool {
+        self.shared.peers.has_unlisted()
+    }
+
     pub fn traffic(&self) -> Traffic {
         let counters = &self.shared.counters;
         Traffic {

@@ -48,6 +48,12 @@ impl<P> Peers<P> {
         by_id.get(&id).cloned()
     }
 
+    /// Whether it has admitted a node that is not in the list.
+    pub fn has_unlisted(&self) -> bool {
+        let by_id = self.by_id.read().unwrap_or_else(PoisonError::into_inner);
+        by_id.values().any(|peer| peer.address.is_empty())
+    }
+
     pub fn replace(&self, addresses: impl IntoIterator<Item = (NodeId, String)>) {
         let mut addresses: HashMap<NodeId, String> = addresses.into_iter().collect();
         let mut by_id = self.by_id.write().unwrap_or_else(PoisonError::into_inner);
@@ -78,5 +84,20 @@ impl<P> Peer<P> {
 
     pub fn inbound_lane(&self, lane: Lane) -> &InboundLane {
         self.inbound_lanes[lane as usize].get_or_init(InboundLane::default)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_caller_counts_as_unlisted_until_the_list_has_it() {
+        let (peers, listed) = (Peers::<()>::new(), |node| (NodeId(node), "host:1".to_owned()));
+        peers.replace([listed(0)]);
+        assert!(!peers.has_unlisted());
+        assert!(peers.admit(NodeId(1)).is_some() && peers.has_unlisted());
+        peers.replace([0, 1].map(listed));
+        assert!(!peers.has_unlisted());
     }
 }

@@ -178,3 +178,31 @@ fn old_machines_that_start_again_with_empty_disks_found_no_cluster() {
         },
     );
 }
+
+/// Their watermarks are gone, but the `cluster.json` that they are given shows that they have run.
+#[test]
+fn machines_that_are_all_installed_afresh_with_a_later_description_do_not_begin_a_place_again() {
+    run(
+        || cluster(9, 9),
+        async |sim| {
+            sim.world().is_observed = false;
+            let place = PlaceId(4);
+            write(sim, place).await;
+            edit(sim, Edit::DrainNode(NodeId(5))).await?;
+            wait_until_arranged(sim).await?;
+            let latest = sim.map();
+            let nodes = latest.replicas(place);
+            for &node in nodes {
+                sim.world().stop(node, Stop::PowerLost)?;
+                sim.world().host(node).disk = Default::default();
+                sim.world().host(node).first_map = Some(latest.clone());
+            }
+            nodes.iter().try_for_each(|node| sim.world().start(*node))?;
+            let request = Request::Command { place, command: Command::OpenSession };
+            let response = sim.ask(nodes[0], request, 10 * SECOND).await;
+            require!(response.is_none(), "they have answered with {response:?}");
+            require!(!status(sim, nodes[0]).halted.is_empty(), "they do not say why they wait");
+            Ok(())
+        },
+    );
+}

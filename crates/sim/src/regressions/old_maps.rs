@@ -222,3 +222,20 @@ fn a_new_place_takes_no_write_until_an_older_one_knows_of_it() {
         },
     );
 }
+
+/// A change to the tokens is confirmed on the strength of the versions in the nodes' statuses.
+#[test]
+fn a_node_does_not_report_a_map_that_a_power_cut_would_take_from_it() {
+    run(
+        || cluster(4, 4),
+        async |sim| {
+            sim.world().hang_disk(N3);
+            let granted = grant_token(sim).await?;
+            wait_until(sim, "n3 adopts the map", || map_at(sim, N3) == granted).await?;
+            require!(status(sim, N3).map_version < granted.version, "n3 reports it unsynced");
+            sim.world().release_disk(N3);
+            wait_until(sim, "n3 reports it", || status(sim, N3).map_version == granted.version)
+                .await
+        },
+    );
+}

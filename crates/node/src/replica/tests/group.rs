@@ -231,6 +231,7 @@ impl Group {
         View {
             me,
             incarnation: nodes[me.0 as usize].1.incarnation.unwrap_or_default(),
+            nonce: Incarnation::default(),
             now: self.now,
             wall_clock: Default::default(),
             wall_clocks_heard: Some(Default::default()),
