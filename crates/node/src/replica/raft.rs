@@ -194,7 +194,8 @@ impl Raft {
     pub fn update_held_by_all(&mut self) {
         if self.is_leader() {
             let raft = &self.raw.raft;
-            let followers = raft.prs().iter().filter(|(id, _)| **id != raft.id);
+            // The followers can commit a first entry that the leader has yet to sync.
+            let followers = raft.prs().iter().filter(|(id, it)| **id != raft.id || it.matched == 0);
             self.held_by_all = followers.map(|(_, it)| it.matched).fold(self.commit(), u64::min);
         }
     }

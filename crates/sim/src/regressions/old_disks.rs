@@ -206,3 +206,30 @@ fn machines_that_are_all_installed_afresh_with_a_later_description_do_not_begin_
         },
     );
 }
+
+/// n0 leads, and its followers commit its first entry before it has synced that. Its disk is not bad.
+#[test]
+fn a_first_leader_that_loses_its_unsynced_entries_does_not_count_as_emptied() {
+    for seed in 0..TIMINGS {
+        let sim = &Sim::of(cluster(3, 1), Random::new(seed), Detail::Nothing);
+        let told = sim.drive(async {
+            sim.world().is_observed = false;
+            sim.world().host(N0).disk.slowness = SECOND / 2;
+            sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+            let last = |node| sim.world().host(node).disk.last_index(PLACE.into());
+            wait_until(sim, "the followers have an entry", || last(N1).min(last(N2)) > 0).await?;
+            sim.world().hang_disk(N0);
+            sim.sleep(SECOND).await;
+            require!(last(N0) == 0, "n0 has synced an entry");
+            let disk = sim.world().host(N0).disk.durable.clone();
+            sim.world().stop(N0, Stop::PowerLost)?;
+            sim.world().release_disk(N0);
+            sim.world().stop(N1, Stop::PowerLost)?;
+            restart_with(sim, N0, disk)?;
+            restart_with(sim, N1, Stored::default())?;
+            sim.at_most(30 * SECOND, write(sim, PLACE)).await.ok_or("the place has halted")?;
+            Ok::<(), String>(())
+        });
+        assert_eq!(told, Ok(()), "with seed {seed}:{}", sim.world().describe_what_is_left());
+    }
+}
