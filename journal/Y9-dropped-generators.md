@@ -11,7 +11,7 @@ the iterator that nothing else reaches. A generator that was made for the loop n
 A generator of the program's own that is dropped in another way is noted by the collector or by the save that sheds it, and the agent fails with `Unsupported` at its end. Failing
 earlier would show when garbage is collected.
 
-**The tests.** `tests/language/generator/dropped.py`, and `a_generator_that_was_dropped_unclosed_fails_its_agent_at_the_end` in `crates/conformance/tests/agents`.
+**The tests.** `tests/language/generator/dropped.py`.
 
 **What it cost.** Leaving a loop early takes four more instructions. The formats of modules and images changed. A program that drops such a generator in an unusual way now fails, even if its cleanup did not matter.
 
