@@ -99,6 +99,7 @@ impl Replica {
                 self.ask_at = view.now;
                 self.talks.ask_now();
                 self.election.handle_sped_up(view);
+                self.transfer.handle_sped_up(view);
                 self.request_turn();
             }
             Input::Hinted => {

@@ -117,4 +117,10 @@ impl Transfer {
         let avoided_until = self.avoided.entry(node).or_default();
         *avoided_until = until.max(*avoided_until);
     }
+
+    /// A time of avoidance that was set while this node was short of CPU must not run to its end.
+    pub fn handle_sped_up(&mut self, view: &View) {
+        let latest = view.now + view.settings.stall_after * super::UNFIT_FOR;
+        self.avoided.values_mut().for_each(|until| *until = latest.min(*until));
+    }
 }
