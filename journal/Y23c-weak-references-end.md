@@ -10,6 +10,5 @@ They cover what the build made, and installed packages. A reference whose object
 **The tests.** `oracle::lifetimes`, `a_weak_reference_ends_with_its_object`, and the last row of `what_looks_for_generators_and_weak_references_lets_ordinary_programs_run`. The case is `weak-reference-followed-often`.
 
 **What it cost.** Taking the length of a weak container that has changed costs time in proportion to its size: doing so after each of 8,000 additions took 13 s on a busy machine.
-Doing so for 3,000 dropped objects that are in cycles runs out of fuel.
 
 **What is left.** Y23d, among the known issues.

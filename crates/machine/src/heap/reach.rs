@@ -28,6 +28,8 @@ const PATH_WORK: usize = 2;
 
 /// A path is followed for this long before an earlier proof of the rest is taken.
 const SHORT_PATH_MAX: usize = 8;
+/// The first item of a weak reference's box.
+const WEAK: Value = Value::name("<weak>");
 const NODES_PER_PAGE: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -207,21 +209,19 @@ impl Heap {
             self.charge(self.search(&mut reach, &mut sought, stack, Scope::Near, asked)?)?;
         }
         let is_frozen = |id: &Id| id.region() == Region::Frozen;
-        let mut is_sure = sought.is_empty();
-        if !is_sure
-            && reach.has_old
-            && sought.iter().all(|id| reach.age(*id) == Age::New && !is_frozen(id))
-        {
-            let mut missing = sought.clone();
-            self.charge(self.search(&mut reach, &mut missing, stack, Scope::New, asked)?)?;
-            is_sure = missing.len() == sought.len();
+        let is_new = |id: &&Id| reach.has_old && reach.age(**id) == Age::New && !is_frozen(id);
+        let mut unheld = HashSet::from_iter(sought.iter().filter(is_new).copied());
+        if !unheld.is_empty() {
+            self.charge(self.search(&mut reach, &mut unheld, stack, Scope::New, asked)?)?;
+            sought.retain(|id| !unheld.contains(id));
         }
-        if !is_sure {
+        if !sought.is_empty() {
             let scope = if sought.iter().any(is_frozen) { Scope::All } else { Scope::Own };
             self.charge(self.search(&mut reach, &mut sought, stack, scope, asked)?)?;
         }
         self.reach = Some(reach);
-        Ok(members.iter().copied().filter(|id| sought.contains(id)).collect())
+        unheld.extend(sought);
+        Ok(members.iter().copied().filter(|id| unheld.contains(id)).collect())
     }
 
     /// Removes from `sought` the objects that are held. It is free of charge, and leaves the caches alone.
@@ -247,7 +247,7 @@ impl Heap {
         let (object, position) = (self.peek(Value::object(holder))?, position as usize);
         let mut is_there = false;
         *work += PATH_WORK + parts(object, position..position + 1, |_, part| is_there = part == id);
-        (is_there && weak_target(object).is_none()).then_some(holder)
+        (is_there && !is_weak_box(object)).then_some(holder)
     }
 
     /// Follows an object's last path back as far as it lasts. Gives the object there, and its root if the path is whole.
@@ -411,7 +411,7 @@ impl Heap {
         if let Stored::Leaf(_) = self.stored(id)? {
             return Ok(None);
         }
-        Ok(Some(self.get_or_tombstone(id)?).filter(|it| weak_target(it).is_none()))
+        Ok(Some(self.get_or_tombstone(id)?).filter(|it| !is_weak_box(it)))
     }
 
     /// The objects that held these when they were last found, and have lost their own holders, in CPython's order.
@@ -480,7 +480,10 @@ impl Heap {
 
     /// The object in the box in which a weak reference keeps it.
     pub fn weakly_held(&self, value: Value) -> Option<Id> {
-        weak_target(self.peek(value)?)
+        match self.peek(value)? {
+            Object::Tuple(items) if items.first() == Some(&WEAK) => items.get(1)?.as_object(),
+            _ => None,
+        }
     }
 }
 
@@ -526,11 +529,6 @@ fn parts(object: &Object, positions: Range<usize>, mut visit: impl FnMut(usize, 
     work
 }
 
-fn weak_target(object: &Object) -> Option<Id> {
-    match object {
-        Object::Tuple(items) if items.len() == 2 && items[0] == const { Value::name("<weak>") } => {
-            items[1].as_object()
-        }
-        _ => None,
-    }
+fn is_weak_box(object: &Object) -> bool {
+    matches!(object, Object::Tuple(items) if items.len() == 2 && items[0] == WEAK)
 }

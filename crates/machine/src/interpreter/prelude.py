@@ -11,7 +11,7 @@ _installed_modules = {}  # What was installed in some packages, or under "" in n
 _classes = []  # Every class that has been made, for `__subclasses__`.
 _made_late = {}  # It keeps alive what the top levels of late modules have named.
 _property_docs = {}
-_collector = {"runs": 0, "owes_a_generator": False}  # What `gc.collect` has done, and would have to do.
+_collector = {"runs": 0, "spared": [], "owes_a_generator": False}  # What `gc.collect` has done, and would have to do.
 _finders = []  # This is `sys.meta_path`.
 
 

@@ -5,6 +5,9 @@ def collect(generation=2):
     if _collector["owes_a_generator"]:
         _unsupported("collecting a cycle with a generator that waits inside a `with` or a `try`")
     _collector["runs"] += 1
+    while _collector["spared"]:
+        reference = _collector["spared"].pop()
+        reference._box__ = reference._box__[:2]
     return 0
 
 

@@ -32,7 +32,12 @@ def _can_end(reference, is_freed_by_counting):
     # The object's holder may have stayed behind with the agent that made the reference.
     if maker is not None and maker != _current_agent():
         return _is_called_by_own_code() and _unsupported("another agent's weak reference to an object that nothing else holds")
-    return is_freed_by_counting or collections < _collector["runs"]
+    if is_freed_by_counting or collections < _collector["runs"]:
+        return True
+    # A box of three items holds its object like any tuple, which spares the next search. `gc.collect` shortens it.
+    reference._box__ += (None,)
+    _collector["spared"].append(reference)
+    return False
 
 
 def _expire(reference, is_freed_by_counting):
