@@ -9,6 +9,7 @@ They cover what the build made, and installed packages. A reference whose object
 
 **The tests.** `oracle::lifetimes`, `a_weak_reference_ends_with_its_object`, and the last row of `what_looks_for_generators_and_weak_references_lets_ordinary_programs_run`. The case is `weak-reference-followed-often`.
 
-**What it cost.** Taking the length of a weak container that has changed costs time in proportion to its size: doing so after each of 8,000 additions took 13 s on a busy machine.
+**What it cost.** Taking the length of a weak container that has changed costs time in proportion to its size: doing so after each of 8,000 additions took 8 to 13 s on a busy machine.
+Finding an old object unheld searches all the agent's memory, so doing that thousands of times beside a large heap can still exhaust the fuel.
 
 **What is left.** Y23d, among the known issues.

@@ -248,7 +248,7 @@ def main():
         "for _ in range(5000): next(rows()), any(row for row in rows()), reader.read()",
         "for _ in range(5000): next(enumerate(rows()))",
         "for _ in range(5000): large.append([Reader().read()])",
-        "some = weakref.WeakSet()\n    for _ in range(2000): it = Lease(); it.own = it; some.add(it); len(some)",
+        "some = weakref.WeakSet()\n    for _ in range(3000): it = Lease(); it.own = it; some.add(it); len(some)",
         "many = [rows() for _ in range(300)]; [next(each) for each in many]",
         "cache = weakref.WeakValueDictionary(); cache[1] = Lease(); assert cache.get(1) is None and not cache",
         "large += [Lease() for _ in range(1000)]; some = weakref.WeakSet(large[-1000:]); [len(some) for _ in range(100_000)]",

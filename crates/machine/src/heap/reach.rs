@@ -30,6 +30,9 @@ const PATH_WORK: usize = 2;
 const SHORT_PATH_MAX: usize = 8;
 /// The first item of a weak reference's box.
 const WEAK: Value = Value::name("<weak>");
+/// So many levels of small objects are taken to belong to an object that is asked about.
+const OWN_LEVELS: u8 = 6;
+const OWN_PARTS_MAX: usize = 32;
 const NODES_PER_PAGE: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,6 +76,8 @@ struct Node {
     /// Whether its last path began with it.
     is_top: bool,
     age: Age,
+    /// How many levels of its parts count as asked about with it, since they may lead back to it.
+    levels: u8,
     /// When a path was last followed through it, and when a search last saw it.
     followed: u64,
     seen: u64,
@@ -261,6 +266,7 @@ impl Heap {
         let now = reach.clock;
         let root = loop {
             reach.node(at).followed = now;
+            reach.node(at).levels = if at == id { OWN_LEVELS } else { 0 };
             path.push(at);
             let top = reach.proven_top(at).filter(|_| path.len() > SHORT_PATH_MAX);
             let proof = top.and_then(|top| Some((top, self.lasting_root(reach, top, stack)?)));
@@ -360,10 +366,16 @@ impl Heap {
             work += OPENING_WORK;
             let holder = seen[index as usize].0;
             let Some(object) = self.strong_holder(holder)? else { continue };
-            let end = end.min(part_count(object));
+            let count = part_count(object);
+            let has_own_parts = count <= OWN_PARTS_MAX && is_asked(reach, holder);
+            let levels = if has_own_parts { reach.node(holder).levels } else { 0 };
+            let end = end.min(count);
             let start = end.saturating_sub(PARTS_PER_TURN);
             work += parts(object, start..end, |position, id| {
                 if is_in_scope(reach, id) {
+                    if levels > 0 && reach.node(id).seen != now && !is_asked(reach, id) {
+                        (reach.node(id).followed, reach.node(id).levels) = (asked, levels - 1);
+                    }
                     hold_asked.extend(is_asked(reach, id).then_some(holder));
                     has_all |=
                         see(reach, &mut seen, &mut waiting, id, Some((index, position as u32)));
