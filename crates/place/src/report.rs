@@ -111,6 +111,18 @@ impl Report {
         known
     }
 
+    /// Takes the whole state from a salvaged copy, if that is a newer one of this lost agent.
+    pub(crate) fn take_newer_state(&mut self, copy: &Report) -> bool {
+        let has_none =
+            self.failure.saved.as_ref().is_none_or(|it| it.encoding == Encoding::Arguments);
+        let is_newer =
+            self.agent == copy.agent && self.may_be_stale() && (has_none || self.hops < copy.hops);
+        if is_newer {
+            self.failure.saved = copy.failure.saved.clone();
+        }
+        is_newer
+    }
+
     /// Shows the launch's arguments as the agent's state, for when nothing newer is known.
     pub(crate) fn with_arguments(self, json: &Bytes) -> Report {
         self.with_json(Encoding::Arguments, json.clone())

@@ -302,7 +302,9 @@ impl State {
             Change::Claim { registrar, launch } => self.claim(registrar, launch, events),
             Change::ChooseWitness(place) => self.choose_witness(place, events),
             Change::Salvage { registrar, launches } => self.salvage(registrar, launches, events),
-            Change::SalvageOutcomes { home, salvaged } => self.keep_salvaged(home, *salvaged),
+            Change::SalvageOutcomes { home, salvaged } => {
+                self.keep_salvaged(home, *salvaged, events)
+            }
             Change::Launch(claimed) => self.launch(*claimed, events),
             Change::Start(position) => self.queue.remove(position),
             Change::AnswerJoin { home, launch, to } => {

@@ -178,11 +178,24 @@ impl State {
         commands.collect()
     }
 
-    pub(super) fn keep_salvaged(&mut self, home: PlaceId, salvaged: Salvaged) {
+    pub(super) fn keep_salvaged(
+        &mut self,
+        home: PlaceId,
+        salvaged: Salvaged,
+        events: &mut Vec<Event>,
+    ) {
         let Salvaged { batch, outcomes, agents, .. } = salvaged;
         let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
         for (id, report) in &agents {
             self.loss_recovery.keep_salvaged_agent(key(id), report.clone());
+            let mut is_taken = false;
+            self.with_launch(home, &key(id), events, |launch, _| {
+                is_taken = launch.add_state(report)
+            });
+            let batch = self.homes.get_mut(&home).and_then(|it| it.batches.get_mut(&batch));
+            if let Some(batch) = batch.filter(|_| is_taken) {
+                batch.programs.extend(report.program());
+            }
         }
         let latest = self.time_of_day().after_seconds(CLOCK_ERROR_SECONDS_MAX);
         let Some(home) = self.homes.get_mut(&home).filter(|_| !self.forgotten.contains(&batch))
@@ -196,7 +209,7 @@ impl State {
             }
             keep_outcome(home, key(&found.outcome.id), found);
         }
-        agents.into_iter().for_each(|(id, report)| add_state(home, &key(&id), report));
+        agents.iter().for_each(|(id, report)| add_state(home, &key(id), report));
     }
 
     /// Ends a launch with its salvaged outcome if there is one, and otherwise fails its lost agents.
@@ -267,17 +280,11 @@ fn keep_outcome(home: &mut Home, key: LaunchKey, found: Found) {
     }
 }
 
-/// Gives the report on a lost agent a newer whole state. Readers of results are not shown those, so they see
-/// no change.
-fn add_state(home: &mut Home, key: &LaunchKey, copy: Report) {
+/// Readers of results are not shown whole states, so they see no change.
+fn add_state(home: &mut Home, key: &LaunchKey, copy: &Report) {
     let outcome = home.batch(&key.batch).and_then(|it| it.outcomes.get_with_states(&key.id));
     let Some(mut outcome) = outcome else { return };
-    let is_older = |report: &&mut Report| {
-        let has_none =
-            report.failure.saved.as_ref().is_none_or(|it| it.encoding == Encoding::Arguments);
-        report.agent == copy.agent && report.may_be_stale() && (has_none || report.hops < copy.hops)
-    };
-    let Some(report) = Arc::make_mut(&mut outcome).reports_mut().find(is_older) else { return };
-    report.failure.saved = copy.failure.saved;
-    home.replace_outcome(&key.batch, outcome);
+    if Arc::make_mut(&mut outcome).reports_mut().any(|report| report.take_newer_state(copy)) {
+        home.replace_outcome(&key.batch, outcome);
+    }
 }

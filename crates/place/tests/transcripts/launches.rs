@@ -685,6 +685,31 @@ fn an_outcome_is_restored_although_the_clock_of_its_home_was_far_ahead() {
 }
 
 #[test]
+fn a_lost_child_gets_its_state_from_a_replica_that_returns_while_its_launch_runs_on() {
+    let source = "
+def child():
+    travel('a')
+    found = stock.add('found', 17)
+    sleep(3600)
+    return found
+
+def main(_):
+    spawn(child)
+    sleep(100)
+";
+    let mut world = World::new();
+    launch(&mut world, B, "a", source);
+    world.pass(1.0);
+    let replica = world.state(A).clone();
+    lose(&mut world, &[A]);
+    salvage(&mut world, &replica, 1);
+    assert_eq!(world.summary(B).launches_running, 1);
+    world.pass(100.0);
+    assert_eq!(failures(&outcomes(&mut world, B)[0]), ["PlaceLost"]);
+    assert_eq!(saved_text(&mut world, B, "a", Some(0)), "17");
+}
+
+#[test]
 fn an_ending_that_may_not_have_been_committed_is_a_report_until_another_replica_confirms_it() {
     let mut world = World::new();
     launch(&mut world, A, "a", "def main(_):\n    sleep(5)\n    return 17\n");
