@@ -214,13 +214,15 @@ fn a_first_leader_that_loses_its_unsynced_entries_does_not_count_as_emptied() {
         let sim = &Sim::of(cluster(3, 1), Random::new(seed), Detail::Nothing);
         let told = sim.drive(async {
             sim.world().is_observed = false;
-            sim.world().host(N0).disk.slowness = SECOND / 2;
+            sim.world().host(N0).disk.slowness = SECOND / 20;
             sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
             let last = |node| sim.world().host(node).disk.last_index(PLACE.into());
-            wait_until(sim, "the followers have an entry", || last(N1).min(last(N2)) > 0).await?;
+            wait_until(sim, "a follower has an entry", || last(N1).max(last(N2)) > 0).await?;
             sim.world().hang_disk(N0);
             sim.sleep(SECOND).await;
             require!(last(N0) == 0, "n0 has synced an entry");
+            require!(last(N1).min(last(N2)) > 0, "a follower lacks it");
+            sim.world().host(N1).disk.watermark = Some(Default::default());
             let disk = sim.world().host(N0).disk.durable.clone();
             sim.world().stop(N0, Stop::PowerLost)?;
             sim.world().release_disk(N0);
