@@ -23,6 +23,6 @@ instance where the sender had changed it, which is Y8, and now expects the sende
 **What it cost.** Images, parcels and modules have new versions. A message's objects are looked at once more on arrival. A class that an agent made
 takes about 12 more bytes in its image, and is still copied into each message. A node keeps an index of a program's frozen data once a message has held a top-level instance.
 
-**What is left.** A late module's instance arrives as a copy if the receiver has changed its own.
+**What was left.** An instance that arrived as a copy lost its identity. That is [Y7b](Y7b-aliases.md).
 
 **A gap that was found later.** A top-level `UserString` was taken for a value that cannot change, and came back without its sender's change. The test is `a_top_level_user_string_arrives_with_the_senders_change`.

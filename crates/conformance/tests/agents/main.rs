@@ -269,3 +269,37 @@ def main(): assert waypoint.spawn(change).join() == 'changed'
 ";
     assert!(run_text(source).failures.is_empty());
 }
+
+fn with_late_module(main: &str, late: &str) -> Sources {
+    let files = [("main.py", main), ("late.py", late)];
+    Sources::in_memory("main.py", files.map(|(name, text)| (name.to_owned(), text.to_owned())))
+}
+
+#[test]
+fn an_instance_of_a_late_module_is_the_receivers_own_unless_the_sender_has_changed_it() {
+    let late = "import waypoint
+class Depot:
+    def __init__(self, name): self.name, self.visits, self.neighbours = name, 0, []
+NORTH, SOUTH, LISTED, LOCAL = Depot('north'), Depot('south'), [Depot('east')], [Depot(waypoint.here())]
+NORTH.neighbours.append(SOUTH), SOUTH.neighbours.append(NORTH)
+RATES = {NORTH: 3, LISTED[0]: 4}
+";
+    let main = "from waypoint import spawn, travel
+def choose(change):
+    travel('depot-1')
+    import late
+    late.SOUTH.visits += change
+    return late.NORTH, late.LISTED[0], late.LOCAL[0]
+def main():
+    children = [spawn(choose, change) for change in (0, 5)]
+    import late
+    late.NORTH.visits = late.LISTED[0].visits = 1
+    for child in children:
+        north, east, local = child.join()
+        print(north.visits, north.neighbours[0].visits, east.visits, late.RATES[north], late.RATES[east], local in late.LOCAL)
+";
+    for mode in Mode::ALL {
+        let world = run(&with_late_module(main, late), mode);
+        assert_eq!(world.output, "1 0 1 3 4 False\n0 5 1 3 4 False\n", "{:?}", world.failures);
+    }
+}

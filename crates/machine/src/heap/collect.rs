@@ -187,6 +187,7 @@ impl Heap {
         self.reach.iter_mut().for_each(|reach| reach.retain(is_live));
         self.identities.get_mut().of_objects.retain(|id, _| is_live(id));
         self.identities.get_mut().names.retain(|id, _| is_live(id));
+        self.identities.get_mut().originals.retain(|id, _| is_live(id));
         let count = marks.young.iter().rposition(|is_live| *is_live).map_or(0, |last| last + 1);
         self.young.truncate(count);
         // Only after a spike: a small heap would fill the room again at once.

@@ -83,6 +83,7 @@ impl Heap {
     /// The hash of a small value, or of an object that equals only itself. A class or a function has a name to go by.
     pub fn hash_of_bits(&self, value: Value, demand: Demand) -> Result<Option<i64>> {
         let by_identity = || {
+            let value = self.original(value);
             let identity = match demand {
                 Demand::Any => Some(self.identity(value.as_object()?)),
                 Demand::Existing => self.known_identity(value.as_object()?),

@@ -36,6 +36,8 @@ pub struct Identities {
     pub of_objects: HashMap<Id, Identity>,
     /// The lasting names of the few objects that have one.
     pub names: HashMap<Id, Named>,
+    /// Each alias, with the agent's own object of the same name, which is never collected.
+    pub originals: HashMap<Id, Id>,
     pub generators: Watched,
     /// The last id that was given out, or 0.
     pub last_id: u64,
@@ -60,7 +62,7 @@ impl Heap {
     /// `id(value)`.
     pub fn id_of(&self, value: Value) -> Result<i64> {
         let of_contents = |seed, bytes: &[u8]| id_from_digest(CONTENTS_RANGE, seed, bytes);
-        let id = match value.unpack() {
+        let id = match self.original(value).unpack() {
             Unpacked::Object(id) => self.get(id).map(|_| self.identity(id).id)?,
             Unpacked::Int(number) => of_contents(0, &number.to_le_bytes()),
             Unpacked::Float(number) => of_contents(1, &number.to_le_bytes()),

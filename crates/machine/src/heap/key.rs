@@ -310,7 +310,7 @@ impl Heap {
     fn parts_of_keys_equal(&self, left: Value, right: Value, nesting: u32) -> Result<bool> {
         let mut pending: SmallVec<[(Value, Value); 8]> = smallvec![(left, right)];
         while let Some((left, right)) = pending.pop() {
-            if left == right {
+            if left == right || self.original(left) == self.original(right) {
                 continue;
             }
             if is_simple(left) && is_simple(right) {
@@ -390,7 +390,7 @@ impl Heap {
         if let Some(id) = value.as_object()
             && matches!(self.get_or_tombstone(id)?, Object::Moved)
         {
-            return Ok(Key::Bits(*value));
+            return Ok(Key::Bits(self.original(*value)));
         }
         match self.view(value)? {
             View::Instance(instance) => {
@@ -426,7 +426,8 @@ impl Heap {
             View::FrozenSet(members) => Key::Set(members),
             View::Range(range) => compound(Type::Range, range_parts(range)),
             View::Other(Object::Method { function, receiver }) => {
-                let identity = receiver.as_object().map(|id| Value::int(id.to_bits().into()));
+                let identity = self.original(*receiver).as_object();
+                let identity = identity.map(|id| Value::int(id.to_bits().into()));
                 compound(Type::Method, smallvec![*function, identity.unwrap_or(*receiver)])
             }
             View::List(_) | View::Dict(_) | View::Set(_) => return Err(self.unhashable(value)),
@@ -434,7 +435,7 @@ impl Heap {
             View::Other(Object::Slice { .. } | Object::DictView { .. }) => {
                 return Err(self.unhashable(value));
             }
-            _ => Key::Bits(value),
+            _ => Key::Bits(self.original(value)),
         })
     }
 
@@ -476,7 +477,11 @@ impl Heap {
         let is_by_identity = method.as_object().is_none()
             && NativeId::named("object.__hash__").map(Value::native) == Some(method)
             && self.plain(value)? == value;
-        if is_by_identity { Ok(Key::Bits(value)) } else { Err(Cause::CustomKey.into()) }
+        if is_by_identity {
+            Ok(Key::Bits(self.original(value)))
+        } else {
+            Err(Cause::CustomKey.into())
+        }
     }
 
     fn plain_view_of<'a>(&'a self, instance: &'a Instance) -> Result<View<'a>> {

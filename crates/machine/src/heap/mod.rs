@@ -12,6 +12,7 @@ mod attributes;
 mod buffer;
 mod collect;
 mod dict;
+mod digest;
 mod fuel;
 mod hash;
 mod identity;

@@ -7,6 +7,8 @@
 //! - a message's copy of a frozen instance that the sender has changed, by the address of the original.
 //!
 //! A message holds a copy of such an object together with its name. `image::arrival` lets the receiver use its own.
+//! Where that would lose a change of the sender's, the copy stays, and may become an *alias*: it keeps its own
+//! contents, but counts as its original for `is`, `==`, `id` and `hash`.
 
 use std::collections::VecDeque;
 
@@ -40,6 +42,14 @@ pub struct Named {
     pub is_own: bool,
     /// Whether the receiver of a copy uses its own object only if that has the same contents.
     pub is_data: bool,
+    /// For the agent's own instance of a late module, the digest of what the top level left in it. Otherwise it is 0.
+    pub first_contents: u64,
+}
+
+impl Named {
+    pub fn own(name: Name, is_data: bool) -> Named {
+        Named { name, is_own: true, is_data, first_contents: 0 }
+    }
 }
 
 impl Name {
@@ -59,13 +69,20 @@ impl Name {
 impl Heap {
     pub fn named(&self, object: Id) -> Option<Named> {
         if object.region() == Region::Frozen {
-            return Some(Named { name: Name::of_frozen(object), is_own: true, is_data: true });
+            return Some(Named::own(Name::of_frozen(object), true));
         }
         self.identities.borrow().names.get(&object).copied()
     }
 
     pub fn set_name(&mut self, object: Id, named: Named) {
         self.identities.get_mut().names.insert(object, named);
+    }
+
+    /// The object of which this is an alias, or else the value itself.
+    #[inline]
+    pub fn original(&self, value: Value) -> Value {
+        let Some(id) = value.as_object() else { return value };
+        self.identities.borrow().originals.get(&id).copied().map_or(value, Value::object)
     }
 
     /// Names what the globals of a late module reach, once its top level has run. Returns what it has named.
@@ -77,7 +94,8 @@ impl Heap {
         };
         let mut waiting = VecDeque::from_iter(program.module(module).slots.clone().map(global));
         let (mut seen, mut named) = (HashSet::default(), Vec::new());
-        // A function is the same everywhere if a global or a class holds it. Its position in a list may mean nothing.
+        let (mut instances, mut listed) = (Vec::new(), Vec::new());
+        // An object is the same everywhere if a global or a class holds it. Its position in a list may mean nothing.
         while let Some((value, mut name, is_declared)) = waiting.pop_front() {
             self.charge(1)?;
             let Some(id) = value.as_object().filter(|id| id.region() != Region::Frozen) else {
@@ -92,13 +110,22 @@ impl Heap {
                 _ if earlier.is_some() => None,
                 Object::Function(function) => {
                     let name = name.of_part(function.routine.0.into());
-                    Some(Named { name, is_own: true, is_data: !is_declared })
+                    Some(Named::own(name, !is_declared))
+                }
+                // A function under `functools.cache` is a function like any other, whatever it has cached.
+                Object::Instance(it)
+                    if is_declared
+                        && !self.lacks(it.class, const { Value::name("__is_cache__") }) =>
+                {
+                    Some(Named::own(name, false))
                 }
                 Object::Instance(it) if !self.is_container(it) => {
-                    Some(Named { name, is_own: true, is_data: true })
+                    instances.push(id);
+                    listed.extend((!is_declared).then_some(id));
+                    Some(Named::own(name, true))
                 }
                 // It is never the receiver's own. The name only shows that it is module state, and does not move.
-                Object::Generator(_) => Some(Named { name, is_own: false, is_data: true }),
+                Object::Generator(_) => Some(Named { is_own: false, ..Named::own(name, true) }),
                 _ => None,
             };
             let (mut position, is_class) = (0, matches!(object, Object::Class(_)));
@@ -109,12 +136,24 @@ impl Heap {
                 }
             });
             self.charge(position as usize)?;
-            if let Some(new) = new {
-                self.set_name(id, new);
-                named.push(value);
-            }
+            named.extend(new.map(|new| (id, new)));
         }
-        Ok(named)
+        // So such an instance is named by all that it holds, as well as by its position.
+        let is_older =
+            |id| self.identities.borrow().names.contains_key(&id) || program.is_changeable(id);
+        let (wholes, listed) = (self.digests(&listed, is_older)?, HashSet::from_iter(listed));
+        for (id, mut new) in named.iter().copied() {
+            if listed.contains(&id) {
+                new.name = new.name.of_part(wholes[&id].number);
+            }
+            self.set_name(id, new);
+        }
+        let contents = self.digests_of_contents(&instances)?;
+        for id in instances {
+            let named = self.identities.get_mut().names.entry(id);
+            named.and_modify(|it| it.first_contents = contents[&id].exact().unwrap_or(0));
+        }
+        Ok(named.into_iter().map(|(id, _)| Value::object(id)).collect())
     }
 
     /// The agent's own objects that have these names. It is free of charge, because the work depends on garbage.

@@ -302,6 +302,13 @@ impl Object {
         }
     }
 
+    /// The same, without the hidden buffer of a string, which it has only until it is saved.
+    pub fn for_each_part(&self, visit: impl FnMut(Value)) {
+        if !matches!(self, Object::StrPrefix { .. }) {
+            self.for_each_value(visit);
+        }
+    }
+
     /// The same, for replacing objects with others that are hashed alike or by their identity.
     pub fn for_each_value_mut(&mut self, visit: impl FnMut(&mut Value)) {
         let values: Vec<&mut Value> = match self {

@@ -490,6 +490,33 @@ impl Heap {
         Ok(freed)
     }
 
+    /// The roots, and what they reach through objects that `is_entered`, each after its parts unless it is in a
+    /// cycle with them. It passes over what is in `seen`, and adds to that.
+    pub fn parts_first(
+        &self,
+        roots: impl DoubleEndedIterator<Item = Id>,
+        seen: &mut HashSet<Id>,
+        is_entered: impl Fn(Id) -> bool,
+    ) -> Result<Vec<Id>> {
+        let (mut waiting, mut order) =
+            (Vec::from_iter(roots.rev().map(|id| (id, false))), Vec::new());
+        while let Some((id, has_parts_done)) = waiting.pop() {
+            if has_parts_done {
+                order.push(id);
+            } else if seen.insert(id) {
+                waiting.push((id, true));
+                let (first, mut parts) = (waiting.len(), 0);
+                self.get_or_tombstone(id)?.for_each_part(|part| {
+                    parts += 1;
+                    waiting.extend(part.as_object().filter(|id| is_entered(*id)).zip(Some(false)));
+                });
+                waiting[first..].reverse();
+                self.charge(1 + parts)?;
+            }
+        }
+        Ok(order)
+    }
+
     /// The object in the box in which a weak reference keeps it.
     pub fn weakly_held(&self, value: Value) -> Option<Id> {
         match self.peek(value)? {

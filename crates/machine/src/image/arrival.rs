@@ -81,7 +81,7 @@ impl Machine {
                 note_module(Value::module(ModuleId(module)));
             }
             needs_more |= named.is_some() || heap.has_canonical_form(Value::object(id));
-            has_ids |= heap.known_identity(id).is_some();
+            has_ids |= named.is_some() || heap.known_identity(id).is_some();
         }
         let may_have_stale_hashes =
             has_ids && ids.iter().any(|id| has_custom_keys(heap, Value::object(*id)));
@@ -126,12 +126,12 @@ fn name_object(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         }
     };
     let is_data = machine.heap.class(object)?.is_none();
-    machine.heap.set_name(id, Named { name, is_own: true, is_data });
+    machine.heap.set_name(id, Named::own(name, is_data));
     Ok(Value::NONE)
 }
 
 /// `_take_own(arrived, is_data)` puts the receiver's own objects in place of the copies that have their names:
-/// either the classes and functions, or the data.
+/// either the classes and functions, or the data. Data that has changed stays, as an alias if only its identity makes it equal.
 fn take_own(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [arrived, is_data] = args.exactly()?;
     let heap = &mut machine.heap;
@@ -142,16 +142,26 @@ fn take_own(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let is_due = |named: &Named| !named.is_own && Value::bool(named.is_data) == is_data;
     let copies = Vec::from_iter(copies.filter(|(_, named)| is_due(named)));
     let names = copies.iter().map(|(_, named)| named.name).collect();
-    let mut own = heap.find_named(&names, &machine.stack)?;
+    let own = heap.find_named(&names, &machine.stack)?;
+    let unchanged = heap.unchanged_among(arrived, &copies, &own)?;
     let mut absent = names;
     absent.retain(|name| !own.contains_key(name));
     let (mut replacements, mut verdicts) = (HashMap::default(), HashMap::default());
+    // Two objects must not become one, for they may be members of one set.
+    let (mut taken, mut aliases) = (HashSet::default(), Vec::new());
     for (copy, named) in copies {
         match own.get(&named.name) {
-            Some(&id) if !named.is_data || heap.have_same_contents(copy, id, &mut verdicts)? => {
+            Some(&id)
+                if !taken.contains(&id)
+                    && (!named.is_data
+                        || unchanged.contains(&copy)
+                        || heap.have_same_contents(copy, id, &mut verdicts)?) =>
+            {
                 replacements.insert(copy, id);
-                // Two objects must not become one, for they may be members of one set.
-                own.remove(&named.name);
+                taken.insert(id);
+            }
+            Some(&id) if named.name.maker != Maker::Agent && heap.equals_only_itself(id)? => {
+                aliases.push((copy, id));
             }
             None if named.name.maker == Maker::Agent && absent.remove(&named.name) => {
                 heap.set_name(copy, Named { is_own: true, ..named });
@@ -159,6 +169,9 @@ fn take_own(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
             _ => {}
         }
     }
+    // Replacing each with itself makes the tables that hold it forget how they had indexed it.
+    replacements.extend(aliases.iter().map(|(alias, _)| (*alias, *alias)));
+    heap.identities.get_mut().originals.extend(aliases);
     heap.replace_in(arrived, &replacements).map(|()| Value::NONE)
 }
 
@@ -216,6 +229,51 @@ impl Heap {
         self.list_mut(arrived)?
             .retain(|it| it.as_object().is_some_and(|it| !unreached.contains(&it)));
         Ok(())
+    }
+
+    /// Whether it is an instance that `==` compares by its identity.
+    fn equals_only_itself(&self, id: Id) -> Result<bool> {
+        let Object::Instance(it) = self.get(id)? else { return Ok(false) };
+        Ok((it.payload.is_unbound() || matches!(self.peek(it.payload), Some(Object::Exception(_))))
+            && self.special(Value::object(id), "__eq__")?.is_none())
+    }
+
+    /// The copies of late modules' instances in which, and below which, all is as the receiver's own top level left it.
+    fn unchanged_among(
+        &self,
+        arrived: Value,
+        copies: &[(Id, Named)],
+        own: &HashMap<Name, Id>,
+    ) -> Result<HashSet<Id>> {
+        let first_contents = |named: &Named| {
+            Some(self.named(*own.get(&named.name)?)?.first_contents).filter(|it| *it != 0)
+        };
+        let comparable = copies.iter().filter(|(_, named)| first_contents(named).is_some());
+        let comparable = Vec::from_iter(comparable.map(|(id, _)| *id));
+        if comparable.is_empty() {
+            return Ok(HashSet::default());
+        }
+        let digests = self.digests_of_contents(&comparable)?;
+        let has_changed = |(id, named): &&(Id, Named)| {
+            let contents = digests.get(id).and_then(|it| it.exact());
+            matches!(self.peek(Value::object(*id)), Some(Object::Instance(_) | Object::Function(_)))
+                && (contents.is_none() || contents != first_contents(named))
+        };
+        let mut changed = Vec::from_iter(copies.iter().filter(has_changed).map(|(id, _)| *id));
+        let mut holders = HashMap::<Id, Vec<Id>>::default();
+        for id in self.items(arrived)?.iter().filter_map(|it| it.as_object()) {
+            let object = self.get_or_tombstone(id)?;
+            self.charge_bytes(object.size_bytes())?;
+            object.for_each_part(|part| {
+                part.as_object().into_iter().for_each(|it| holders.entry(it).or_default().push(id));
+            });
+        }
+        let mut unchanged = HashSet::from_iter(comparable);
+        while let Some(id) = changed.pop() {
+            unchanged.remove(&id);
+            changed.extend(holders.remove(&id).unwrap_or_default());
+        }
+        Ok(unchanged)
     }
 
     /// Whether two objects are alike all the way down. `verdicts` has the pairs that have been judged already.

@@ -139,6 +139,7 @@ impl Machine {
         let own = self.heap.identities.get_mut();
         own.of_objects.extend(identities.of_objects);
         own.names.extend(identities.names);
+        own.originals.extend(identities.originals);
         // A copy may be of a class that is about to be replaced, or of module state, which its receiver may drop half way.
         let mut moved = Vec::from_iter(identities.generators.all());
         moved.retain(|(id, watch)| {

@@ -101,7 +101,9 @@ pub(crate) fn read_identities(roots: &mut Decoder) -> error::Result<Identities> 
         };
         let name = Name { maker, number: roots.input.unsigned()? };
         let (is_own, is_data) = (roots.input.flag()?, roots.input.flag()?);
-        identities.names.insert(object, Named { name, is_own, is_data });
+        let first_contents = roots.input.unsigned()?;
+        identities.names.insert(object, Named { name, is_own, is_data, first_contents });
+        identities.originals.extend(roots.value()?.as_object().map(|original| (object, original)));
     }
     Ok(identities)
 }

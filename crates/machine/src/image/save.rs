@@ -204,7 +204,7 @@ impl Machine {
             encoder.routine(position.routine);
             encoder.output.unsigned(position.pc.into());
         }
-        for (number, Named { name, is_own, is_data }) in names {
+        for (number, id, Named { name, is_own, is_data, first_contents }) in names {
             let maker = match name.maker {
                 Maker::Agent => 0,
                 Maker::Build => 1,
@@ -214,6 +214,12 @@ impl Machine {
                 encoder.output.unsigned(field);
             }
             encoder.output.slice(&[(is_own && !is_message).into(), is_data.into()]);
+            encoder.output.unsigned(if is_message { 0 } else { first_contents });
+            let is_held =
+                |it: &Id| it.region() == Region::Frozen || encoder.numbering.get(*it).is_some();
+            let original =
+                identities.originals.get(&id).copied().filter(|it| !is_message && is_held(it));
+            encoder.value(original.map_or(Value::NONE, Value::object));
         }
     }
 
@@ -232,9 +238,9 @@ impl Machine {
     }
 
     /// The lasting names of the objects that were written, with the objects' numbers.
-    fn names_written_by(&self, encoder: &Encoder) -> Vec<(u32, Named)> {
+    fn names_written_by(&self, encoder: &Encoder) -> Vec<(u32, Id, Named)> {
         let (names, queue) = (&self.heap.identities.borrow().names, encoder.numbering.queue());
-        let numbered = |id: &Id| Some((encoder.numbering.get(*id)?, self.heap.named(*id)?));
+        let numbered = |id: &Id| Some((encoder.numbering.get(*id)?, *id, self.heap.named(*id)?));
         let has_name = |id: &&Id| match id.region() {
             Region::Frozen => {
                 let object = self.heap.peek(Value::object(**id));
@@ -248,7 +254,7 @@ impl Machine {
             true => queue.iter().filter(has_name).filter_map(numbered).collect(),
             false => names.keys().filter_map(numbered).collect(),
         };
-        written.sort_unstable_by_key(|(number, _)| *number);
+        written.sort_unstable_by_key(|(number, ..)| *number);
         written
     }
 

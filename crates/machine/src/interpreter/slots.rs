@@ -63,8 +63,8 @@ slots! {
 /// The methods of `object` itself, which ignore the value inside an instance of a data type. They
 /// come first among the natives, so that the shared ones above are what a lookup by name finds.
 pub const OBJECT_NATIVES: &[Native] = &[
-    Native::method("object.itself.__eq__", |_, args| {
-        let [left, right] = args.exactly()?;
+    Native::method("object.itself.__eq__", |machine, args| {
+        let [left, right] = args.exactly()?.map(|it| machine.heap.original(it));
         Ok(if left == right { Value::TRUE } else { Value::NOT_IMPLEMENTED })
     }),
     Native::method("object.itself.__repr__", |machine, args| {

@@ -75,5 +75,5 @@ pub(super) fn is_same_object(heap: &Heap, left: Value, right: Value) -> Result<b
     if left != right && is_traceback(right) && is_traceback(left) {
         return Err(unsupported("comparing tracebacks"));
     }
-    Ok(left == right)
+    Ok(left == right || right.as_object().is_some() && heap.original(left) == heap.original(right))
 }

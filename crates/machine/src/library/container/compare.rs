@@ -169,6 +169,9 @@ fn likeness_of_items<'a>(
     if heap.special(*left, "__eq__")?.is_some() || heap.special(*right, "__eq__")?.is_some() {
         return Ok(Likeness::NeedsProgram);
     }
+    if heap.original(*left) == heap.original(*right) {
+        return Ok(Likeness::Known(true));
+    }
     likeness(heap, heap.plain_view(left)?, heap.plain_view(right)?)
 }
 
@@ -205,7 +208,9 @@ fn likeness<'a>(heap: &'a Heap, left: View<'a>, right: View<'a>) -> Result<Liken
         (
             View::Other(Object::Method { function, receiver }),
             View::Other(Object::Method { function: other_function, receiver: other_receiver }),
-        ) => function == other_function && receiver == other_receiver,
+        ) => {
+            function == other_function && heap.original(*receiver) == heap.original(*other_receiver)
+        }
         _ => match order_of_leaves(heap, left, right)? {
             Some(Order::Known(order)) => order == Some(Ordering::Equal),
             Some(_) => return Ok(Likeness::NeedsProgram),
