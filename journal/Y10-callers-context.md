@@ -9,5 +9,5 @@ locks and of `warnings.catch_warnings` that the traveller's frames were in. An `
 
 **The test.** `tests/agents/caller_keeps_its_context.py`.
 
-**What it cost.** A context variable that `f` sets for good before it hops no longer reaches the caller, as with a thread. A program's own context manager
+**What it cost.** A context variable that `f` set for good before it hopped no longer reached the caller, until [Y10b](Y10b-lasting-changes.md) was fixed. A program's own context manager
 that changes a global is not undone, since a `finally` block runs only once.

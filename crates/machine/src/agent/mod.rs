@@ -5,6 +5,7 @@
 //! say, and until it says so nothing has changed.
 
 mod changes;
+mod departure;
 mod held;
 mod help;
 mod memory;
@@ -28,7 +29,7 @@ pub use request::{
 pub use saved::{Encoding, SavedState};
 
 use crate::error::{Result, fault, raise};
-use crate::heap::{Fuel, Id, Object, View};
+use crate::heap::{Fuel, Id, View};
 use crate::library::modules::json;
 use crate::machine::{Budget, Machine};
 use crate::program::Program;
@@ -165,13 +166,10 @@ impl Machine {
             }
             Answer::Departed => {
                 let moved = self.objects_that_departed()?;
-                let start = self.frames[self.innermost_boundary()].base as usize;
-                let mut methods = self.stack[start..].to_vec();
+                let unfinished = self.unfinished(&moved);
                 self.leave_boundary()?;
                 self.heap.entomb(&moved);
-                // Among these is the `__exit__` of each `with` block that the traveller was in.
-                methods.retain(|it| matches!(self.heap.peek(*it), Some(Object::Method { .. })));
-                self.heap.new_list(methods)?
+                self.list_unfinished(unfinished)?
             }
             Answer::Done => Value::NONE,
             Answer::Missing => Value::EXHAUSTED,

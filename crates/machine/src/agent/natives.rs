@@ -39,6 +39,8 @@ pub const NATIVES: &[Native] = &[
     Native::function("agent.go", go),
     Native::function("agent.me", me),
     Native::function("agent.enclose", enclose),
+    Native::function("agent.instances_reached", super::departure::instances_reached),
+    Native::function("agent.uses_ahead", super::departure::uses_ahead),
     Native::function("agent.spawn", spawn),
     Native::function("agent.serve", serve),
     Native::function("agent.send", send),
@@ -188,7 +190,7 @@ fn me(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 /// `enclose(handle, function, arguments)`: runs the call inside a new boundary, and gives `handle` when it
-/// has ended. If it hops away instead, this gives a list of the bound methods that its frames held.
+/// has ended. If it hops away instead, this gives what it had yet to do: see `departure.rs`.
 fn enclose(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [handle, function, arguments] = args.exactly()?;
     machine.require_agent()?;

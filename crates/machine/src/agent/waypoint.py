@@ -18,12 +18,14 @@ _steady_clock = _native("agent.steady_clock")
 _table = _native("agent.table")
 _new_handle = _native("agent.new_handle")
 _enter = _native("agent.enclose")
+_uses_ahead = _native("agent.uses_ahead")
 _start_server = _native("agent.serve")
 
 _BACKOFF_FIRST_SECONDS = 0.02
 _BACKOFF_LONGEST_SECONDS = 2.0
 # The library's context managers that change module state only for the length of a block.
-_SCOPED = (("_thread", "lock"), ("_thread", "RLock"), ("warnings", "catch_warnings"))
+_SCOPED = (("_thread", "lock"), ("_thread", "RLock"), ("warnings", "catch_warnings"), ("decimal", "_ContextManager"),
+           ("contextlib", "redirect_stdout"), ("contextlib", "redirect_stderr"), ("_contextvars", "_Running"))
 
 
 def random():
@@ -129,8 +131,8 @@ def me():
 def agent(f, /, *args):
     surroundings = _surroundings()
     token = _new_handle()
-    if (methods := _enter(token, f, args)) is not token:
-        _take_back(methods, *surroundings)
+    if (unfinished := _enter(token, f, args)) is not token:
+        _take_back(unfinished, *surroundings)
     return Handle(token)
 
 
@@ -139,21 +141,71 @@ def _surroundings():
     return variables and variables.snapshot(), system and (system.stdout, system.stderr)
 
 
-def _take_back(methods, variables, streams):
-    """The `with` blocks of an agent that has hopped away end at another place. Its caller must not stay inside them."""
-    for method in reversed(methods):
-        try:
-            manager = type(method.__self__)
-        except Moved:
-            continue
-        if (manager.__module__, manager.__name__) in _SCOPED and method.__func__ is manager.__exit__:
-            method(None, None, None)
-    if variables:
-        _modules["_contextvars"].restore(*variables)
-    if streams:
-        _modules["sys"].stdout, _modules["sys"].stderr = streams
+def _take_back(unfinished, variables, streams):
+    """An agent that has hopped away undoes its temporary changes at another place. Its caller must not be left with them."""
     if "_random" in _modules:
         _modules["_random"].after_fork(False)
+    ahead = [position for _, positions, _, _ in unfinished for position in positions]
+    blocks, exits = unfinished.copy(), []
+    while blocks:
+        _list_exits(blocks.pop(0)[2], blocks, exits)
+    is_opaque = False
+    for method in reversed(exits):
+        if method is None or (kind := _kind_of(method)) == ("unittest.mock", "_patch"):
+            is_opaque = True
+        elif kind in _SCOPED and method.__func__ is type(method.__self__).__exit__:
+            method(None, None, None)
+        else:
+            ahead.append(method.__func__)
+
+    def may_use(name, owner=None):
+        return is_opaque or any([owner is None or it is None or it is owner for it in _uses_ahead(ahead, name)])
+
+    if variables:
+        _take_back_variables(unfinished, may_use, *variables)
+    for name, stream in zip(("stdout", "stderr"), streams or ()):
+        if getattr(_modules["sys"], name) is not stream and (may_use(name) or may_use("setattr")):
+            setattr(_modules["sys"], name, stream)
+
+
+def _kind_of(method):
+    try:
+        return type(method.__self__).__module__, type(method.__self__).__name__
+    except Moved:
+        return None
+
+
+def _list_exits(methods, generators, exits):
+    """Adds the methods to `exits`, the outermost first, with the blocks that `contextlib` holds open in place of its own.
+    `None` stands for a callback that could do anything."""
+    for method in methods:
+        kind = _kind_of(method)
+        if kind == ("contextlib", "_GeneratorContextManager"):
+            for at in [at for at, each in enumerate(generators) if each[0] is method.__self__.gen]:
+                _list_exits(generators.pop(at)[2], generators, exits)
+        elif kind == ("contextlib", "ExitStack") and method.__func__ is type(method.__self__).__exit__:
+            for _, callback in method.__self__._exit_callbacks:
+                if type(callback) is type(method):
+                    _list_exits([callback], generators, exits)
+                else:
+                    exits.append(None)
+        else:
+            exits.append(method)
+
+
+def _take_back_variables(unfinished, may_use, context, before, sets_before):
+    """A context variable goes back if the traveller holds a token for that, or if it may still set the variable."""
+    if context._sets == sets_before:
+        return
+    Token = _modules["_contextvars"].Token
+    tokens = _native("agent.instances_reached")(unfinished, Token) if may_use("reset") or _uses_ahead(None, "reset") else []
+    tokens = [token for token in tokens if token._context is context and token._sets >= sets_before]
+    for token in sorted(tokens, key=lambda token: -token._sets):
+        context._put(token.var, token.old_value)
+    for variable, value in list(context._values.items()):
+        if value is not (earlier := before.get(variable, Token.MISSING)) and not any([token.var is variable for token in tokens]):
+            if may_use("setcontext") if variable.name == "decimal_context" else may_use("set", variable):
+                context._put(variable, earlier)
 
 
 def spawn(f, /, *args):

@@ -6,6 +6,8 @@ _ABSENT = object()
 
 
 class Context(_Mapping):
+    _sets = 0  # How often a variable has been set in it.
+
     def __init__(self):
         self._values, self._is_entered = {}, False
 
@@ -28,11 +30,25 @@ class Context(_Mapping):
     def run(self, function, /, *args, **keywords):
         if self._is_entered:
             raise RuntimeError(f"cannot enter context: {self!r} is already entered")
-        outer, _current[0], self._is_entered = _current[0], self, True
-        try:
+        with _Running(self):
             return function(*args, **keywords)
-        finally:
-            _current[0], self._is_entered = outer, False
+
+    def _put(self, variable, value):
+        if value is Token.MISSING:
+            self._values.pop(variable, None)
+        else:
+            self._values[variable] = value
+
+
+class _Running:
+    def __init__(self, context):
+        self.context, self.outer = context, _current[0]
+
+    def __enter__(self):
+        _current[0], self.context._is_entered = self.context, True
+
+    def __exit__(self, *_):
+        _current[0], self.context._is_entered = self.outer, False
 
 
 _current = [Context()]
@@ -43,16 +59,7 @@ def copy_context():
 
 
 def snapshot():
-    return _current[0], _current[0]._values.copy()
-
-
-def restore(context, values):
-    # What is left alone stays shared with the program, and need not travel.
-    if _current[0] is not context:
-        _current[0] = context
-    now = context._values
-    if len(now) != len(values) or any([now.get(variable, _ABSENT) is not value for variable, value in values.items()]):
-        context._values = values
+    return _current[0], _current[0]._values.copy(), _current[0]._sets
 
 
 class Token:
@@ -60,7 +67,7 @@ class Token:
     MISSING = object()
 
     def __init__(self, var, old_value):
-        self.var, self.old_value, self._context = var, old_value, _current[0]
+        self.var, self.old_value, self._context, self._sets = var, old_value, _current[0], _current[0]._sets
 
 
 class ContextVar:
@@ -80,6 +87,7 @@ class ContextVar:
     def set(self, value, /):
         token = Token(self, _current[0]._values.get(self, Token.MISSING))
         _current[0]._values[self] = value
+        _current[0]._sets += 1
         return token
 
     def reset(self, token, /):
@@ -88,7 +96,4 @@ class ContextVar:
         if token.var is not self or token._context is not _current[0]:
             raise ValueError(f"{token!r} was created by a different ContextVar or in a different Context")
         token._context = None
-        if token.old_value is Token.MISSING:
-            del _current[0]._values[self]
-        else:
-            _current[0]._values[self] = token.old_value
+        _current[0]._put(self, token.old_value)

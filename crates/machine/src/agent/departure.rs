@@ -1,0 +1,145 @@
+//! What the caller of an inner agent learns of it once it has hopped away.
+//!
+//! The two shared their module state until then. Some of the traveller's changes were meant to last only until
+//! a block ends, and `waypoint.agent` takes those back. These functions tell it what the traveller had yet to do.
+
+use foldhash::{HashMap, HashSet};
+
+use crate::bytecode::{Constant, Op, Origin};
+use crate::error::Result;
+use crate::heap::{GeneratorState, Id, Object, Position, Region};
+use crate::library::Args;
+use crate::machine::Machine;
+use crate::program::{Program, RoutineId};
+use crate::value::Value;
+
+/// Some frames of a traveller, or one of its generators.
+pub(super) struct Unfinished {
+    generator: Value,
+    positions: Vec<Position>,
+    slots: Vec<Value>,
+}
+
+impl Machine {
+    /// The frames inside the innermost boundary, and then each waiting generator among the objects that left with them.
+    pub(super) fn unfinished(&self, moved: &[Id]) -> Vec<Unfinished> {
+        let frames = &self.frames[self.innermost_boundary()..];
+        let positions = frames.iter().map(|it| it.position()).collect();
+        let slots = self.stack[frames[0].base as usize..].to_vec();
+        let generators = moved.iter().filter_map(|id| match self.heap.get(*id) {
+            Ok(Object::Generator(it)) if it.state == GeneratorState::Suspended => {
+                Some(Unfinished {
+                    generator: Value::object(*id),
+                    positions: vec![Position { routine: it.routine, pc: it.pc }],
+                    slots: it.slots.clone(),
+                })
+            }
+            _ => None,
+        });
+        [Unfinished { generator: Value::NONE, positions, slots }]
+            .into_iter()
+            .chain(generators)
+            .collect()
+    }
+
+    /// A list with a tuple for each: the generator, the positions, the bound methods in the slots, and all the objects
+    /// there. Among the methods is the `__exit__` of each `with` block that is open.
+    pub(super) fn list_unfinished(&mut self, unfinished: Vec<Unfinished>) -> Result<Value> {
+        let mut listed = Vec::new();
+        for Unfinished { generator, positions, mut slots } in unfinished {
+            let number =
+                |it: &Position| Value::int(i64::from(it.routine.0) << 32 | i64::from(it.pc));
+            let positions = self.heap.new_list(positions.iter().map(number).collect())?;
+            slots.retain(|it| it.as_object().is_some());
+            let is_method = |it: &Value| matches!(self.heap.peek(*it), Some(Object::Method { .. }));
+            let methods = self.heap.new_list(slots.iter().copied().filter(is_method).collect())?;
+            let objects = self.heap.new_list(slots)?;
+            listed.push(self.heap.new_tuple(&[generator, positions, methods, objects][..])?);
+        }
+        self.heap.new_list(listed)
+    }
+}
+
+/// `instances_reached(value, class)`: the agent's instances of the class that the value or the module state reaches.
+pub(super) fn instances_reached(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let (heap, [value, class]) = (&mut machine.heap, args.exactly()?);
+    let is_own = |id: Id| id.region() != Region::Frozen;
+    let roots = heap.changes().into_iter().map(|(_, value)| value).chain([value]);
+    let roots = roots.filter_map(Value::as_object).filter(|id| is_own(*id));
+    let reached =
+        heap.parts_first(roots, &mut HashSet::default(), is_own)?.into_iter().map(Value::object);
+    let is_wanted =
+        |it: &Value| matches!(heap.peek(*it), Some(Object::Instance(it)) if it.class == class);
+    let instances = reached.filter(is_wanted).collect();
+    heap.new_list(instances)
+}
+
+/// `uses_ahead(starts, name)` lists the uses of a name in the program's code that may run from those positions or
+/// functions on, or with `None` anywhere. A use is shown as the global whose attribute it is, or else as `None`.
+///
+/// Code is taken to call every function of the program whose name it mentions.
+pub(super) fn uses_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let (heap, [starts, sought]) = (&mut machine.heap, args.exactly()?);
+    let (program, sought) = (heap.program(), heap.str(&sought)?);
+    let is_programs = |id: &RoutineId| {
+        (id.0 as usize) < program.routines.len() && program.module_of(*id).origin == Origin::Program
+    };
+    let whole = |routine| Position { routine, pc: 0 };
+    heap.charge(program.routines.len())?;
+    let mut by_name = HashMap::<&str, Vec<Position>>::default();
+    for id in (0..program.routines.len() as u32).map(RoutineId).filter(is_programs) {
+        by_name.entry(&program.routine(id).code.name).or_default().push(whole(id));
+    }
+    let position = |start: &Value| match (start.as_int(), heap.peek(*start)) {
+        (Some(it), _) => Some(Position { routine: RoutineId((it >> 32) as u32), pc: it as u32 }),
+        (_, Some(Object::Function(it))) => Some(whole(it.routine)),
+        _ => None,
+    };
+    let mut waiting: Vec<Position> = match starts.is_none() {
+        true => by_name.drain().flat_map(|(_, all)| all).collect(),
+        false => heap
+            .items(starts)?
+            .iter()
+            .filter_map(position)
+            .filter(|it| is_programs(&it.routine))
+            .collect(),
+    };
+    waiting.sort_unstable();
+    let mut uses = Vec::new();
+    while let Some(Position { routine, pc }) = waiting.pop() {
+        let ops = &program.routine(routine).code.ops;
+        heap.charge(ops.len())?;
+        for at in pc as usize..ops.len() {
+            let Some(name) = name_in(program, routine, ops[at]) else { continue };
+            waiting.extend(by_name.remove(name).unwrap_or_default());
+            let is_attribute =
+                matches!(ops[at], Op::GetAttr(_) | Op::SetAttr(_) | Op::LoadMethod(_));
+            match ops[at.saturating_sub(1)] {
+                _ if name != sought => {}
+                Op::LoadGlobal(slot) if is_attribute && !heap.global(slot).is_unbound() => {
+                    uses.push(heap.global(slot))
+                }
+                _ => uses.push(Value::NONE),
+            }
+        }
+    }
+    heap.new_list(uses)
+}
+
+fn name_in(program: &Program, routine: RoutineId, op: Op) -> Option<&str> {
+    let code = &program.routine(routine).code;
+    match op {
+        Op::LoadGlobal(slot) => Some(&program.global_names[slot as usize]),
+        Op::LoadLocal(slot) | Op::LoadCell(slot) => Some(&code.locals[slot as usize]),
+        Op::MakeFunction(inner) => Some(&program.routine(RoutineId(inner)).code.name),
+        Op::Const(at) | Op::GetAttr(at) | Op::SetAttr(at) | Op::LoadMethod(at) => {
+            match &code.constants[at as usize] {
+                Constant::Str(name) => Some(name),
+                // The builtin `set` is not the method of that name.
+                Constant::Builtin(name) if name == "setattr" => Some(name),
+                _ => None,
+            }
+        }
+        _ => None,
+    }
+}
