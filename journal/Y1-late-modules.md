@@ -17,7 +17,7 @@ Two things keep the programs that worked before working:
 programs of `tests/oracle/agents.py imports`. The test that expected a late module to print at the build now expects it not to.
 
 **What it cost.** A program with a late module runs its main top level twice at the build. Each agent pays for the top level of a late module that imports
-something, and carries what it made. If that is over the limit of a hop, the module must be imported at a top level.
+something, and carries what it made.
 
 **A gap that was found later.** A large table that imported only `math` had become too large to hop with. The build now runs such a module too, since no program can change `math`, `cmath` or `itertools`.
-The test is `a_late_table_that_imports_only_math_costs_an_agent_nothing`. Other large late modules are Y1b, among the known issues.
+The test is `a_late_table_that_imports_only_math_costs_an_agent_nothing`. Other large late modules are [Y1b](Y1b-twins.md).

@@ -6,6 +6,7 @@
 //! A module of the program that only a function imports is *late*. Its code ships, and its top level runs in
 //! each agent that reaches the `import`, just as it would in Python. An agent has no compiler and no files, so
 //! the build first *rehearses* the late modules in a machine that it throws away, to learn what they ask for.
+//! Large data that they make there ships too, so that an agent which makes the same need not carry it.
 //!
 //! Two kinds of module are run *early*, after the main module's top level, to spare the agents that work:
 //! the library's, and those that can neither see nor change anything outside themselves.
@@ -27,6 +28,8 @@ use crate::{Diagnostics, Sources, generated, standard};
 
 /// What each module of the library adds to the budget, so that a program's small one cannot break it.
 const LIBRARY_BUDGET: Budget = Budget { fuel: 5_000_000, memory_bytes: 1 << 20 };
+/// A cluster accepts little more than this, so a larger program does without the twins of its late modules' data.
+const WITH_TWINS_BYTES_MAX: usize = 29 << 20;
 /// A rehearsal runs no more of the program's own modules once so many have exhausted the budget.
 const RUNAWAYS_MAX: usize = 8;
 /// Besides `import`, these are the ways in which a module can reach something outside itself.
@@ -88,12 +91,13 @@ pub fn compile(file: &str, source: &str) -> Result<Unit, BuildError> {
 pub fn build(sources: &Sources, budget: Budget) -> Result<Built, BuildError> {
     with_deep_stack(|| {
         let mut loader = Loader::new(sources)?;
-        let builder = Builder::finished(&mut loader, budget)?;
-        Ok(Built {
-            modules: builder.freeze()?,
-            has_main: builder.machine.has_main(),
-            output: builder.output,
-        })
+        let mut builder = Builder::finished(&mut loader, budget)?;
+        let mut modules = builder.freeze()?;
+        if modules.iter().map(|it| it.bytes().len()).sum::<usize>() > WITH_TWINS_BYTES_MAX {
+            builder.must_call(&mut loader, "_forget_twins", &[])?;
+            modules = builder.freeze()?;
+        }
+        Ok(Built { modules, has_main: builder.machine.has_main(), output: builder.output })
     })
 }
 
@@ -172,7 +176,11 @@ impl Builder {
         if failing.is_empty() && rehearsal.rehearsed.is_empty() {
             return rehearsal.finish(loader).map(|()| rehearsal);
         }
-        let Builder { machine, added, absent, rehearsed, .. } = rehearsal;
+        let Builder { mut machine, added, absent, rehearsed, .. } = rehearsal;
+        let late = added.iter().filter(|it| rehearsed.contains_key(&it.unit.name));
+        let late = late.filter(|it| !(rehearsed[&it.unit.name] && is_self_contained(it)));
+        let late = BTreeSet::from_iter(late.map(|it| &*it.unit.name));
+        let twins = machine.twins(|name| late.contains(name))?;
         drop(machine);
         loop {
             let mut builder = Builder::started(loader, budget)?;
@@ -182,7 +190,9 @@ impl Builder {
                     for module in &absent {
                         builder.must_call(loader, "_find_or_request", &[module])?;
                     }
-                    return builder.finish(loader).map(|()| builder);
+                    builder.finish(loader)?;
+                    twins.into_iter().try_for_each(|it| builder.machine.add_twins(it))?;
+                    return Ok(builder);
                 }
             };
         }
@@ -320,11 +330,14 @@ impl Builder {
         rehearsed: &BTreeMap<String, bool>,
         failing: &BTreeSet<String>,
     ) -> Result<Option<String>, BuildError> {
+        // They come in the rehearsal's order, so that their constants have the same addresses as there.
         for compiled in added {
-            let name = &compiled.unit.name;
-            if !self.has(name) {
+            if !self.has(&compiled.unit.name) {
                 self.add(compiled.clone())?;
             }
+        }
+        for compiled in added {
+            let name = &compiled.unit.name;
             let function = match rehearsed.get(name) {
                 _ if failing.contains(name) || self.machine.has_run(name) => continue,
                 Some(true) if is_self_contained(compiled) => "_run_early",

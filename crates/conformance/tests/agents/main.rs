@@ -303,3 +303,32 @@ def main():
         assert_eq!(world.output, "1 0 1 3 4 False\n0 5 1 3 4 False\n", "{:?}", world.failures);
     }
 }
+
+#[test]
+fn an_agent_carries_only_what_differs_from_the_rehearsal_of_a_late_module() {
+    let late = "import string, sys
+class Rate:
+    def __init__(self, n): self.code, self.notes = f'{n} {string.ascii_letters * 9}', []
+VAT = sys.vat
+ROWS = [{'a long name for a key': f'{n} {string.ascii_letters}', 'tags': [], 'ids': {n, -n}} for n in range(3000)]
+RATES, MIXED, FIRST = [Rate(n) for n in range(300)], [ROWS[1], [VAT]], ROWS[0]
+READER = iter(ROWS)
+sys.kept.append(ROWS[2])
+";
+    let main = "import sys
+from waypoint import spawn, travel
+sys.vat, sys.kept = 19, []
+def main():
+    sys.vat = 7
+    import late
+    late.FIRST['tags'].append(1), late.RATES[0].notes.append(2), sys.kept[0].clear()
+    late.RATES[1].code = 3
+    travel('depot-1')
+    print([row.get('tags') for row in late.ROWS[:3]], late.MIXED[0] is late.ROWS[1], late.MIXED[1], next(late.READER) is late.FIRST)
+    print([(len(str(it.code)), it.notes) for it in late.RATES[:2]], spawn(lambda: late.RATES[5]).join() is late.RATES[5])
+";
+    let world = run(&with_late_module(main, late), Mode::Plain);
+    let expected = "[[1], [], None] True [7] True\n[(470, [2]), (1, [])] True\n";
+    assert_eq!(world.output, expected, "{:?}", world.failures);
+    assert!(world.hop_bytes[0] < 20_000, "{:?}", world.hop_bytes);
+}

@@ -86,6 +86,8 @@ def _run_top_level(name, module):
         raise
     if not _is_building():
         _made_late[module] = _name_top_level(module)
+        if name in _twins:
+            _take_twins(module, _twins[name])
     # It moves to the end, as in CPython. A module may also have put something else in its place.
     module = _modules[name] = _modules.pop(name)
     return module
@@ -175,7 +177,7 @@ def __import__(name, globals=None, locals=None, fromlist=(), level=0):
     return _import(absolute[:len(absolute) - len(name) + len(name.partition(".")[0])])
 
 
-# The builder calls the next three after the main module's top level.
+# The builder calls the next four after the main module's top level.
 
 
 def _import_early(name):
@@ -193,6 +195,10 @@ def _run_early(name):
     """Runs the top level of a self-contained module, which nobody can see until it is imported."""
     _top_level(_find_module(name))()
     _run_already.add(name)
+
+
+def _forget_twins():
+    _twins.clear()
 
 
 def _note_installed(package_name, /, *names):

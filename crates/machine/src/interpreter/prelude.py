@@ -10,6 +10,7 @@ _finished_modules = set()  # During an early import, the names that had been imp
 _installed_modules = {}  # What was installed in some packages, or under "" in none.
 _classes = []  # Every class that has been made, for `__subclasses__`.
 _made_late = {}  # It keeps alive what the top levels of late modules have named.
+_twins = {}  # For each late module that made much data in its rehearsal, that data.
 _property_docs = {}
 _collector = {"runs": 0, "spared": [], "owes_a_generator": False}  # What `gc.collect` has done, and would have to do.
 _finders = []  # This is `sys.meta_path`.

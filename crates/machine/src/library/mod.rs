@@ -45,7 +45,7 @@ fn tables() -> impl Iterator<Item = &'static [Native]> {
         container::NATIVES,
         modules::NATIVES,
         crate::interpreter::NATIVES,
-        &[crate::agent::NATIVES, crate::image::NATIVES],
+        &[crate::agent::NATIVES, crate::image::NATIVES, crate::module::NATIVES],
     ]
     .into_iter()
     .flatten()

@@ -66,7 +66,7 @@ impl Machine {
     }
 
     /// The prelude keeps `sys.modules` in the order in which the top levels ended.
-    fn unbuilt_in_order(&self) -> Vec<u32> {
+    pub(super) fn unbuilt_in_order(&self) -> Vec<u32> {
         let (program, mut order) = (self.program(), Names::default());
         let imported = program.global(ModuleId::PRELUDE, "_modules");
         let imported = imported.and_then(|modules| self.heap.dict(modules).ok());

@@ -14,11 +14,12 @@
 //! against the very modules that it lists, so equal bytes are never a stale copy.
 //!
 //! `build` is the machine that runs the top levels, `freeze` makes modules of what they left, and `link`
-//! makes a program of modules.
+//! makes a program of modules. `twins` spares an agent the data of a late module.
 
 mod build;
 mod freeze;
 mod link;
+mod twins;
 
 use std::fmt;
 
@@ -27,6 +28,8 @@ use serde::{Deserialize, Serialize};
 
 pub use link::MODULES_MAX;
 pub(crate) use link::Provenance;
+pub(crate) use twins::NATIVES;
+pub use twins::Twins;
 
 use crate::error::Interrupt;
 use crate::image::ImageError;
