@@ -441,13 +441,19 @@ impl Builder {
         self.note_installed(loader)
     }
 
-    /// Lets an agent tell a module that is not installed from one that did not ship.
+    /// Lets an agent tell a module that is not installed from one that did not ship, and from one that a file hides.
     fn note_installed(&mut self, loader: &mut Loader) -> Result<(), BuildError> {
         let packages = self.added.iter().filter(|it| it.defines.contains("__path__"));
         let mut packages = Vec::from_iter(packages.map(|it| it.unit.name.clone()));
         let looks_for_modules =
             |it: &Compiled| computes_imports(it) || it.words().any(|it| it == "find_spec");
-        packages.extend(self.own_modules().any(looks_for_modules).then(String::new));
+        if self.own_modules().any(looks_for_modules) {
+            packages.push(String::new());
+            for name in loader.sources.children("").iter().filter(|it| standard::is_in_cpython(it))
+            {
+                self.must_call(loader, "_find_or_request", &[&generated::hiding_module(name)])?;
+            }
+        }
         for package in packages {
             let mut missing = loader.children(&package);
             missing.retain(|child| !self.has(format!("{package}.{child}").trim_start_matches('.')));

@@ -16,10 +16,32 @@ use crate::{BuildError, Sources};
 const DATA_BYTES_MAX: usize = 16 << 20;
 /// Bounds a walk through a cycle of symbolic links.
 const DATA_FILES_MAX: usize = 10_000;
+/// CPython has these before it looks in any directory, so no file can hide them.
+const BUILT_INTO_CPYTHON: [&str; 14] = [
+    "abc",
+    "atexit",
+    "builtins",
+    "codecs",
+    "errno",
+    "gc",
+    "genericpath",
+    "io",
+    "itertools",
+    "os",
+    "posixpath",
+    "stat",
+    "sys",
+    "time",
+];
 
 /// The module that holds the data files of a package that is in no other.
 pub fn data_module(package: &str) -> String {
     format!("<data of {package}>")
+}
+
+/// The module that exists if one of the program's own files hides this standard module.
+pub fn hiding_module(standard: &str) -> String {
+    format!("<hiding {standard}>")
 }
 
 pub fn compile(module: &str, sources: &Sources) -> Result<Option<Compiled>, BuildError> {
@@ -39,12 +61,16 @@ pub fn compile(module: &str, sources: &Sources) -> Result<Option<Compiled>, Buil
         };
         return source.map(compile).transpose();
     }
+    // The answer to these two questions is whether the module exists.
+    let empty = || unit::compile(&File { origin: Origin::Library, ..file(module, module, "") });
+    if let Some(name) = module.strip_prefix("<hiding ").and_then(|it| it.strip_suffix('>')) {
+        let hider = (!BUILT_INTO_CPYTHON.contains(&name)).then(|| sources.hider_of(name));
+        return hider.flatten().map(|_| empty()).transpose();
+    }
     if let Some(question) = module.strip_prefix("<is ").and_then(|it| it.strip_suffix('>')) {
-        // The answer is whether this module exists.
         let found =
             question.split_once(" in ").filter(|(name, path)| sources.is_also_in(path, name));
-        let empty = File { origin: Origin::Library, ..file(module, module, "") };
-        return found.map(|_| unit::compile(&empty)).transpose();
+        return found.map(|_| empty()).transpose();
     }
     let (mode, source) = match module.split_at_checked("<eval>".len()) {
         Some(("<eval>", source)) => (Mode::Eval, source),

@@ -165,10 +165,7 @@ impl<'a> Loader<'a> {
         for import in compiled.imports.iter().filter(|_| compiled.unit.origin == Origin::Program) {
             let top = package_of(&import.module);
             if !import.may_be_attribute
-                && standard::is_in_cpython(top)
-                && let Some(Located::File(at) | Located::Package(at)) = self.sources.locate(top)
-                && at.is_own()
-                && at.path != self.sources.main().path
+                && let Some(at) = self.sources.hider_of(top)
             {
                 let construct = format!("`{}`, which hides a standard module", at.path);
                 reporter.unsupported(import.at, construct, "rename it");

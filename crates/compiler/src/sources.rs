@@ -177,6 +177,16 @@ impl Sources {
         self.locate_in(&directories, last)
     }
 
+    /// The program's own file that has the name of this standard module, unless it is the main file.
+    pub(crate) fn hider_of(&self, module: &str) -> Option<Location> {
+        match crate::standard::is_in_cpython(module).then(|| self.locate(module))?? {
+            Located::File(at) | Located::Package(at) if at.is_own() => {
+                (at.path != self.main().path).then_some(at)
+            }
+            _ => None,
+        }
+    }
+
     /// Whether a directory that a program has put in `sys.path` has this module, and is not searched anyway.
     pub(crate) fn is_also_in(&self, directory: &str, module: &str) -> bool {
         if let Root::Memory(sent) = &self.roots[0]

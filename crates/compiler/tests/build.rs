@@ -316,3 +316,21 @@ fn a_coding_line_is_followed_or_refused() {
     assert_eq!(result("# coding: cp1252", "e").as_deref(), Some("1"));
     assert_eq!(result("# coding: cp1252", "é"), None);
 }
+
+#[test]
+fn a_computed_import_of_a_standard_module_that_a_file_hides_is_unsupported() {
+    for (main, expected) in [
+        ("importlib.import_module('color' + 'sys')", "hides"),
+        ("import statistics\n__import__('fractions')", "hides"),
+        ("import statistics\ndef main(): importlib.import_module('fractions')", "hides"),
+        ("def main(): importlib.import_module('email.utils')", "hides"),
+        ("gmtime = __import__('time').gmtime\ndef main(): return [gmtime(0)[0]]", "[1970]"),
+    ] {
+        let main = format!("import importlib\n{main}");
+        let hiders =
+            ["colorsys.py", "fractions.py", "email/__init__.py", "time.py"].map(|it| (it, ""));
+        let program = built(&[&[("main.py", &*main)][..], &hiders].concat());
+        let result = program.map_or_else(|error| error.to_string(), |it| result_of(&it));
+        assert!(result.contains(expected), "{main}: {result}");
+    }
+}

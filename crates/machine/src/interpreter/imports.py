@@ -168,6 +168,9 @@ def __import__(name, globals=None, locals=None, fromlist=(), level=0):
     if level < 0 or not (name or level):
         raise ValueError("level must be >= 0" if level else "Empty module name")
     absolute = _absolute_name(name, globals.get("__package__"), level) if level else name
+    # The compiler refuses an `import` statement of such a name.
+    if _find_or_request(f"<hiding {(top := absolute.partition('.')[0])}>"):
+        _unsupported(f"importing `{top}`, a standard module that a file of the program hides,")
     module = _import(absolute)
     for each in fromlist or ():
         for inner in getattr(module, "__all__", ()) if each == "*" else (each,):
