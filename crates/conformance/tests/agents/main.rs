@@ -332,3 +332,45 @@ def main():
     assert_eq!(world.output, expected, "{:?}", world.failures);
     assert!(world.hop_bytes[0] < 20_000, "{:?}", world.hop_bytes);
 }
+
+#[test]
+fn a_change_that_the_receiver_has_too_does_not_make_an_instance_a_copy() {
+    let late = "import dataclasses, datetime, functools
+class Depot:
+    def __init__(self): self.visits, self.notes, self.opened = 0, [], datetime.date(2026, 1, 1)
+@dataclasses.dataclass(frozen=True)
+class Sku:
+    code: int
+    label = functools.cached_property(lambda self: str(self.code))
+NORTH, BOLTS, HANDLERS = Depot(), Sku(1), [(lambda seen: lambda: seen.append(1) or len(seen))([])]
+";
+    let main = "from waypoint import agent, ref, spawn, travel
+class Server:
+    def call(self, function, *args): return function(*args)
+def main():
+    import late
+    early = ref(Server())
+    late.NORTH.visits = 1
+    late.NORTH.notes.append('opened')
+    choose = lambda: hash(late.NORTH.opened) and late.NORTH
+    for child in [spawn(choose), spawn(lambda: spawn(choose).join()), agent(lambda: travel('depot-1') or choose()), spawn(choose)]:
+        child.join().visits += 1
+    print(late.NORTH.visits, spawn(lambda: early.call(lambda it: it.visits, late.NORTH)).join())
+    # Going back to the first contents is a change too.
+    later = ref(Server())
+    late.NORTH.visits, late.NORTH.notes = 0, []
+    print(later.call(lambda it: (it.visits, it.notes), late.NORTH))
+    print(spawn(lambda: late.BOLTS.label and late.BOLTS).join() is late.BOLTS)
+    print(spawn(lambda: late.HANDLERS[0]() and late.HANDLERS[0]).join() in late.HANDLERS)
+";
+    for top_level in ["", "import late\n"] {
+        for mode in Mode::ALL {
+            let world = run(&with_late_module(&format!("{top_level}{main}"), late), mode);
+            assert_eq!(
+                world.output, "5 5\n(0, [])\nTrue\nTrue\n",
+                "{top_level}{:?}",
+                world.failures
+            );
+        }
+    }
+}

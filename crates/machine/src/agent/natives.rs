@@ -80,9 +80,16 @@ impl Machine {
     /// The same for the task of a new agent or server, which starts with a copy of the module state.
     fn pack_task(&mut self, task: Value) -> Result<Bytes> {
         self.require_agent()?;
+        self.note_fork()?;
         let captured = self.capture_task(task)?;
         self.heap.entomb(&captured.moved);
         Ok(captured.bytes)
+    }
+
+    /// For when another agent is about to get a copy of the module state, which is the outermost boundary's.
+    fn note_fork(&mut self) -> Result<()> {
+        let handle = self.bytes(self.anchor(self.frames[0]))?;
+        self.heap.note_fork(&handle)
     }
 
     fn bytes(&self, value: Value) -> Result<Bytes> {
@@ -179,6 +186,9 @@ fn go(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [place] = args.exactly()?;
     if !matches!(machine.heap.plain_view(&place)?, View::Str(_)) {
         return Err(machine.heap.expected("the name of a place, as a str", place));
+    }
+    if machine.has_caller() {
+        machine.note_fork()?;
     }
     machine.request(Request::Go { place: machine.string(place)? })
 }

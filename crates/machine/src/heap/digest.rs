@@ -1,6 +1,6 @@
-//! Digests of data, by which an agent tells whether another has changed an instance that a late module made.
+//! Digests of data, for `names` and `versions`.
 //!
-//! A digest does not depend on addresses, so an object and its copy in a message have the same one.
+//! A digest depends on no address but a frozen object's, so it is the same after a hop, and in another agent.
 
 use foldhash::HashMap;
 use twox_hash::XxHash3_64;
@@ -27,13 +27,11 @@ impl Digest {
 
 impl Heap {
     /// The digests of what these objects hold, down to the next objects that have names.
-    pub fn digests_of_contents(&self, objects: &[Id]) -> Result<HashMap<Id, Digest>> {
-        self.digests(objects, |id| match self.peek(Value::object(id)) {
-            Some(Object::Instance(it)) if id.region() == Region::Frozen => !self.is_container(it),
-            Some(Object::Instance(_) | Object::Function(_) | Object::Class(_)) => {
-                self.named(id).is_some()
-            }
-            _ => false,
+    pub(super) fn digests_of_contents(&self, objects: &[Id]) -> Result<HashMap<Id, Digest>> {
+        self.digests(objects, |id| {
+            self.named(id).is_some()
+                && !matches!(self.peek(Value::object(id)), Some(Object::Generator(_)))
+                || id.region() == Region::Frozen
         })
     }
 

@@ -11,7 +11,7 @@
 use foldhash::HashMap;
 use twox_hash::XxHash3_64;
 
-use super::{Heap, Id, Named, Object, Region, Watched};
+use super::{Heap, Id, Named, Object, Region, Versions, Watched};
 use crate::error::Result;
 use crate::value::{Unpacked, Value};
 
@@ -38,6 +38,7 @@ pub struct Identities {
     pub names: HashMap<Id, Named>,
     /// Each alias, with the agent's own object of the same name, which is never collected.
     pub originals: HashMap<Id, Id>,
+    pub versions: Versions,
     pub generators: Watched,
     /// The last id that was given out, or 0.
     pub last_id: u64,

@@ -13,7 +13,7 @@ use num_bigint::BigInt;
 use num_traits::{FromPrimitive, ToPrimitive};
 use smallvec::{SmallVec, smallvec};
 
-use super::{BYTES_PER_FUEL, Dict, Heap, Instance, Object, View};
+use super::{BYTES_PER_FUEL, Dict, Heap, Id, Instance, Object, View};
 use crate::error::{Cause, Interrupt, Result, raise, type_error, unsupported};
 use crate::library::NativeId;
 use crate::types::Type;
@@ -288,6 +288,16 @@ impl Heap {
             return Ok(left == right);
         }
         self.other_keys_equal(left, right, nesting)
+    }
+
+    /// Whether two instances are the same key by their fields, as two of a frozen dataclass can be.
+    pub fn are_equal_records(&self, left: Id, right: Id) -> Result<bool> {
+        let (left, right) = (Value::object(left), Value::object(right));
+        let is_record = matches!(self.as_key(&right), Ok(Key::Compound(class, _)) if class.as_object().is_some());
+        match is_record.then(|| self.keys_equal(left, right, 0)) {
+            Some(Err(error)) if !error.is_fatal() => Ok(false),
+            verdict => verdict.unwrap_or(Ok(false)),
+        }
     }
 
     fn other_keys_equal(&self, left: Value, right: Value, nesting: u32) -> Result<bool> {

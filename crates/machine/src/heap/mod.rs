@@ -23,6 +23,7 @@ mod names;
 mod object;
 mod reach;
 mod restored;
+mod versions;
 mod view;
 mod watch;
 
@@ -39,6 +40,7 @@ pub use module_state::Changed;
 pub use names::{Maker, Name, Named};
 pub use object::*;
 pub use restored::{Restored, Stored};
+pub use versions::Versions;
 pub use view::View;
 pub use watch::{Watch, Watched};
 

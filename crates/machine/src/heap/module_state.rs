@@ -86,6 +86,12 @@ impl Program {
         from.iter().take_while(move |pair| pair.0 == held).map(|pair| pair.1)
     }
 
+    /// Whether a change to this frozen object can be a change to an instance.
+    pub(super) fn is_held_by_data(&self, id: Id) -> bool {
+        matches!(self.objects.get(id.index()), Some(Object::Instance(_)))
+            || self.holders_of(id).next().is_some()
+    }
+
     /// Whether this is a frozen object of a kind that can change. Constants never are, so what the
     /// verifier has found out about them stays true.
     pub(crate) fn is_changeable(&self, id: Id) -> bool {
@@ -242,7 +248,7 @@ impl Heap {
     }
 
     /// True of an enum's member or a logger, and of a value of the library's that can be hashed, such as a date.
-    fn changes_only_its_caches(&self, value: Value) -> bool {
+    pub(super) fn changes_only_its_caches(&self, value: Value) -> bool {
         let Some(Object::Instance(instance)) = self.peek(value) else { return false };
         let attribute = |name| self.class_attribute(instance.class, name).ok().flatten();
         let is_library = |name: Value| {

@@ -42,13 +42,14 @@ pub struct Named {
     pub is_own: bool,
     /// Whether the receiver of a copy uses its own object only if that has the same contents.
     pub is_data: bool,
-    /// For the agent's own instance of a late module, the digest of what the top level left in it. Otherwise it is 0.
-    pub first_contents: u64,
+    /// For a copy, how new it is: see `versions`. For the agent's own data of a late module, the digest of what the
+    /// top level left in it. It is 0 if neither is known.
+    pub version: u64,
 }
 
 impl Named {
     pub fn own(name: Name, is_data: bool) -> Named {
-        Named { name, is_own: true, is_data, first_contents: 0 }
+        Named { name, is_own: true, is_data, version: 0 }
     }
 }
 
@@ -94,7 +95,7 @@ impl Heap {
         };
         let mut waiting = VecDeque::from_iter(program.module(module).slots.clone().map(global));
         let (mut seen, mut named) = (HashSet::default(), Vec::new());
-        let (mut instances, mut listed) = (Vec::new(), Vec::new());
+        let mut listed = Vec::new();
         // An object is the same everywhere if a global or a class holds it. Its position in a list may mean nothing.
         while let Some((value, mut name, is_declared)) = waiting.pop_front() {
             self.charge(1)?;
@@ -110,6 +111,7 @@ impl Heap {
                 _ if earlier.is_some() => None,
                 Object::Function(function) => {
                     let name = name.of_part(function.routine.0.into());
+                    listed.extend((!is_declared).then_some(id));
                     Some(Named::own(name, !is_declared))
                 }
                 // A function under `functools.cache` is a function like any other, whatever it has cached.
@@ -120,7 +122,6 @@ impl Heap {
                     Some(Named::own(name, false))
                 }
                 Object::Instance(it) if !self.is_container(it) => {
-                    instances.push(id);
                     listed.extend((!is_declared).then_some(id));
                     Some(Named::own(name, true))
                 }
@@ -138,7 +139,7 @@ impl Heap {
             self.charge(position as usize)?;
             named.extend(new.map(|new| (id, new)));
         }
-        // So such an instance is named by all that it holds, as well as by its position.
+        // So such an object is named by all that it holds, as well as by its position.
         let is_older =
             |id| self.identities.borrow().names.contains_key(&id) || program.is_changeable(id);
         let (wholes, listed) = (self.digests(&listed, is_older)?, HashSet::from_iter(listed));
@@ -147,11 +148,6 @@ impl Heap {
                 new.name = new.name.of_part(wholes[&id].number);
             }
             self.set_name(id, new);
-        }
-        let contents = self.digests_of_contents(&instances)?;
-        for id in instances {
-            let named = self.identities.get_mut().names.entry(id);
-            named.and_modify(|it| it.first_contents = contents[&id].exact().unwrap_or(0));
         }
         Ok(named.into_iter().map(|(id, _)| Value::object(id)).collect())
     }

@@ -38,6 +38,11 @@ pub const NATIVES: &[Native] = &[
         let named = machine.heap.name_top_level(module)?;
         machine.heap.new_list(named)
     }),
+    Native::function("_note_first_contents", |machine, args| {
+        let named = machine.heap.items(args.exactly::<1>()?[0])?;
+        let named = Vec::from_iter(named.iter().filter_map(|it| it.as_object()));
+        machine.heap.note_first_contents(&named).map(|()| Value::NONE)
+    }),
     Native::function("_take_own", take_own),
     Native::function("_take_instead", |machine, args| {
         let [arrived, pairs] = args.exactly()?;
@@ -131,7 +136,7 @@ fn name_object(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 /// `_take_own(arrived, is_data)` puts the receiver's own objects in place of the copies that have their names:
-/// either the classes and functions, or the data. Data that has changed stays, as an alias if only its identity makes it equal.
+/// either the classes and functions, or the data. Data that has a change which the receiver lacks stays, if it can as an alias.
 fn take_own(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [arrived, is_data] = args.exactly()?;
     let heap = &mut machine.heap;
@@ -143,7 +148,6 @@ fn take_own(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let copies = Vec::from_iter(copies.filter(|(_, named)| is_due(named)));
     let names = copies.iter().map(|(_, named)| named.name).collect();
     let own = heap.find_named(&names, &machine.stack)?;
-    let unchanged = heap.unchanged_among(arrived, &copies, &own)?;
     let mut absent = names;
     absent.retain(|name| !own.contains_key(name));
     let (mut replacements, mut verdicts) = (HashMap::default(), HashMap::default());
@@ -154,13 +158,13 @@ fn take_own(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
             Some(&id)
                 if !taken.contains(&id)
                     && (!named.is_data
-                        || unchanged.contains(&copy)
+                        || heap.is_as_new_as(id, named.version)
                         || heap.have_same_contents(copy, id, &mut verdicts)?) =>
             {
                 replacements.insert(copy, id);
                 taken.insert(id);
             }
-            Some(&id) if named.name.maker != Maker::Agent && heap.equals_only_itself(id)? => {
+            Some(&id) if named.name.maker != Maker::Agent && heap.may_be_alias(copy, id)? => {
                 aliases.push((copy, id));
             }
             None if named.name.maker == Maker::Agent && absent.remove(&named.name) => {
@@ -231,49 +235,15 @@ impl Heap {
         Ok(())
     }
 
-    /// Whether it is an instance that `==` compares by its identity.
-    fn equals_only_itself(&self, id: Id) -> Result<bool> {
-        let Object::Instance(it) = self.get(id)? else { return Ok(false) };
-        Ok((it.payload.is_unbound() || matches!(self.peek(it.payload), Some(Object::Exception(_))))
-            && self.special(Value::object(id), "__eq__")?.is_none())
-    }
-
-    /// The copies of late modules' instances in which, and below which, all is as the receiver's own top level left it.
-    fn unchanged_among(
-        &self,
-        arrived: Value,
-        copies: &[(Id, Named)],
-        own: &HashMap<Name, Id>,
-    ) -> Result<HashSet<Id>> {
-        let first_contents = |named: &Named| {
-            Some(self.named(*own.get(&named.name)?)?.first_contents).filter(|it| *it != 0)
+    /// Whether `==` can never tell a copy from the receiver's own object, once the two have one identity.
+    fn may_be_alias(&self, copy: Id, own: Id) -> Result<bool> {
+        let Object::Instance(it) = self.get(own)? else {
+            return Ok(matches!(self.get(own)?, Object::Function(_)));
         };
-        let comparable = copies.iter().filter(|(_, named)| first_contents(named).is_some());
-        let comparable = Vec::from_iter(comparable.map(|(id, _)| *id));
-        if comparable.is_empty() {
-            return Ok(HashSet::default());
+        if self.special(Value::object(own), "__eq__")?.is_some() {
+            return self.are_equal_records(copy, own);
         }
-        let digests = self.digests_of_contents(&comparable)?;
-        let has_changed = |(id, named): &&(Id, Named)| {
-            let contents = digests.get(id).and_then(|it| it.exact());
-            matches!(self.peek(Value::object(*id)), Some(Object::Instance(_) | Object::Function(_)))
-                && (contents.is_none() || contents != first_contents(named))
-        };
-        let mut changed = Vec::from_iter(copies.iter().filter(has_changed).map(|(id, _)| *id));
-        let mut holders = HashMap::<Id, Vec<Id>>::default();
-        for id in self.items(arrived)?.iter().filter_map(|it| it.as_object()) {
-            let object = self.get_or_tombstone(id)?;
-            self.charge_bytes(object.size_bytes())?;
-            object.for_each_part(|part| {
-                part.as_object().into_iter().for_each(|it| holders.entry(it).or_default().push(id));
-            });
-        }
-        let mut unchanged = HashSet::from_iter(comparable);
-        while let Some(id) = changed.pop() {
-            unchanged.remove(&id);
-            changed.extend(holders.remove(&id).unwrap_or_default());
-        }
-        Ok(unchanged)
+        Ok(it.payload.is_unbound() || matches!(self.peek(it.payload), Some(Object::Exception(_))))
     }
 
     /// Whether two objects are alike all the way down. `verdicts` has the pairs that have been judged already.

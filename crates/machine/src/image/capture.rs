@@ -64,6 +64,11 @@ impl Machine {
     /// going through the module state.
     fn finish_parcel(&self, encoder: &mut Encoder, changes: &[Value]) -> Result<u32> {
         encoder.trace()?;
+        if encoder.copies_frozen_data
+            && (encoder.changed.get().is_some() || !self.heap.identities.borrow().names.is_empty())
+        {
+            encoder.versions = self.heap.versions_of(encoder.numbering.queue())?;
+        }
         self.write_marks(encoder);
         let (reached, end) = (encoder.numbering.count(), encoder.output.bytes.len());
         encoder.sequence(changes);
@@ -140,6 +145,8 @@ impl Machine {
         own.of_objects.extend(identities.of_objects);
         own.names.extend(identities.names);
         own.originals.extend(identities.originals);
+        own.versions.forks.extend(identities.versions.forks);
+        own.versions.stamped.extend(identities.versions.stamped);
         // A copy may be of a class that is about to be replaced, or of module state, which its receiver may drop half way.
         let mut moved = Vec::from_iter(identities.generators.all());
         moved.retain(|(id, watch)| {

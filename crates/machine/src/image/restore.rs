@@ -92,6 +92,13 @@ pub(crate) fn read_identities(roots: &mut Decoder) -> error::Result<Identities> 
         let (routine, pc) = (roots.routine()?, roots.input.index()?);
         identities.generators.dropped = Some(Position { routine, pc });
     }
+    for _ in 0..roots.input.count()? {
+        identities.versions.forks.push(roots.input.unsigned()?);
+    }
+    for _ in 0..roots.input.count()? {
+        let (name, digest) = (roots.input.unsigned()?, roots.input.unsigned()?);
+        identities.versions.stamped.insert(name, (digest, roots.input.unsigned()?));
+    }
     while !roots.input.rest.is_empty() {
         let object = roots.local()?;
         let maker = match roots.input.index()? {
@@ -101,8 +108,8 @@ pub(crate) fn read_identities(roots: &mut Decoder) -> error::Result<Identities> 
         };
         let name = Name { maker, number: roots.input.unsigned()? };
         let (is_own, is_data) = (roots.input.flag()?, roots.input.flag()?);
-        let first_contents = roots.input.unsigned()?;
-        identities.names.insert(object, Named { name, is_own, is_data, first_contents });
+        let version = roots.input.unsigned()?;
+        identities.names.insert(object, Named { name, is_own, is_data, version });
         identities.originals.extend(roots.value()?.as_object().map(|original| (object, original)));
     }
     Ok(identities)

@@ -7,12 +7,14 @@
 //! it copies. An image of a few large objects therefore sheds its garbage at every save, and one of
 //! many small ones every few dozen saves.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 
 use super::header::{self, Magic};
 use super::{Encoder, ImageError, frames};
 use crate::error::{Cause, Resource, Result};
-use crate::heap::{Heap, Id, Identity, Maker, Named, Object, Region, VALUE_BYTES, Watch};
+use crate::heap::{Heap, Id, Identity, Maker, Named, Object, Region, VALUE_BYTES, Versions, Watch};
 use crate::interpreter::{Unwinding, Unwound};
 use crate::machine::Machine;
 use crate::stack::Frame;
@@ -178,7 +180,10 @@ impl Machine {
         let names = self.names_written_by(encoder);
         let generators = self.generators_written_by(encoder);
         let has_generators = !generators.is_empty() || encoder.dropped_generator.is_some();
-        if written.is_empty() && last_id == 0 && names.is_empty() && !has_generators {
+        let none = Versions::default();
+        let Versions { forks, stamped } = if is_message { &none } else { &identities.versions };
+        let has_more = has_generators || !names.is_empty() || !forks.is_empty();
+        if written.is_empty() && last_id == 0 && !has_more {
             return;
         }
         written.sort_unstable_by_key(|(number, _)| *number);
@@ -191,7 +196,7 @@ impl Machine {
             encoder.output.unsigned(last_id.wrapping_sub(id));
             encoder.output.unsigned(hash ^ Identity::with_id(id).hash);
         }
-        if names.is_empty() && !has_generators {
+        if !has_more {
             return;
         }
         encoder.output.count(generators.len());
@@ -204,7 +209,13 @@ impl Machine {
             encoder.routine(position.routine);
             encoder.output.unsigned(position.pc.into());
         }
-        for (number, id, Named { name, is_own, is_data, first_contents }) in names {
+        encoder.output.count(forks.len());
+        forks.iter().for_each(|stamp| encoder.output.unsigned(*stamp));
+        encoder.output.count(stamped.len());
+        for (name, (digest, stamp)) in BTreeMap::from_iter(stamped) {
+            [name, digest, stamp].into_iter().for_each(|it| encoder.output.unsigned(*it));
+        }
+        for (number, id, Named { name, is_own, is_data, version }) in names {
             let maker = match name.maker {
                 Maker::Agent => 0,
                 Maker::Build => 1,
@@ -214,7 +225,8 @@ impl Machine {
                 encoder.output.unsigned(field);
             }
             encoder.output.slice(&[(is_own && !is_message).into(), is_data.into()]);
-            encoder.output.unsigned(if is_message { 0 } else { first_contents });
+            let sent = || encoder.versions.get(&id).copied().unwrap_or(0);
+            encoder.output.unsigned(if is_message { sent() } else { version });
             let is_held =
                 |it: &Id| it.region() == Region::Frozen || encoder.numbering.get(*it).is_some();
             let original =

@@ -88,6 +88,7 @@ def _run_top_level(name, module):
         _made_late[module] = _name_top_level(module)
         if name in _twins:
             _take_twins(module, _twins[name])
+        _note_first_contents(_made_late[module])
     # It moves to the end, as in CPython. A module may also have put something else in its place.
     module = _modules[name] = _modules.pop(name)
     return module

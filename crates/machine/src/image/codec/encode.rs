@@ -39,6 +39,8 @@ pub struct Encoder<'a> {
     pub copies_frozen_data: bool,
     /// Only for a message that reaches a frozen instance: the frozen data that the sender has changed.
     pub changed: OnceCell<HashSet<Id>>,
+    /// Only for a message: see [`Heap::versions_of`].
+    pub versions: HashMap<Id, u64>,
     /// Only for a whole machine: see [`crate::heap::Watched::dropped`].
     pub dropped_generator: Option<Position>,
     pub(super) heap: &'a Heap,
@@ -66,6 +68,7 @@ impl<'a> Encoder<'a> {
             generators: Vec::new(),
             copies_frozen_data: false,
             changed: OnceCell::new(),
+            versions: HashMap::default(),
             dropped_generator: None,
             heap,
             shapes: ShapeTable::default(),
