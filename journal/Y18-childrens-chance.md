@@ -12,4 +12,4 @@ had made, its caller's generator is unseeded again. Each step of a place gets a 
 **What it cost.** A child that is to draw a known sequence must seed for itself, or be given a `Random`. A step's time can be ahead of the host's by a microsecond for each step of its turn,
 and a timeout of `receive` is longer by as much, so that the agent never sees it end early.
 
-**What is left.** An inner agent that hops keeps a generator that the program seeded, as does its caller, because a hop must not be seen.
+**What is left.** An inner agent that hops keeps a generator that the program seeded, as does its caller, because a hop must not be seen. That is [Y18b](Y18b-travellers-seeds.md).

@@ -7,7 +7,7 @@ use foldhash::{HashMap, HashSet};
 
 use crate::bytecode::{Constant, Op, Origin};
 use crate::error::Result;
-use crate::heap::{GeneratorState, Id, Object, Position, Region};
+use crate::heap::{GeneratorState, Heap, Id, Object, Position, Region};
 use crate::library::Args;
 use crate::machine::Machine;
 use crate::program::{Program, RoutineId};
@@ -81,26 +81,19 @@ pub(super) fn instances_reached(machine: &mut Machine, args: Args<'_>) -> Result
 pub(super) fn uses_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (heap, [starts, sought]) = (&mut machine.heap, args.exactly()?);
     let (program, sought) = (heap.program(), heap.str(&sought)?);
-    let is_programs = |id: &RoutineId| {
-        (id.0 as usize) < program.routines.len() && program.module_of(*id).origin == Origin::Program
-    };
+    let is_programs = |id: &RoutineId| program.module_of(*id).origin == Origin::Program;
     let whole = |routine| Position { routine, pc: 0 };
     heap.charge(program.routines.len())?;
     let mut by_name = HashMap::<&str, Vec<Position>>::default();
     for id in (0..program.routines.len() as u32).map(RoutineId).filter(is_programs) {
         by_name.entry(&program.routine(id).code.name).or_default().push(whole(id));
     }
-    let position = |start: &Value| match (start.as_int(), heap.peek(*start)) {
-        (Some(it), _) => Some(Position { routine: RoutineId((it >> 32) as u32), pc: it as u32 }),
-        (_, Some(Object::Function(it))) => Some(whole(it.routine)),
-        _ => None,
-    };
     let mut waiting: Vec<Position> = match starts.is_none() {
         true => by_name.drain().flat_map(|(_, all)| all).collect(),
         false => heap
             .items(starts)?
             .iter()
-            .filter_map(position)
+            .filter_map(|it| start_of(heap, *it))
             .filter(|it| is_programs(&it.routine))
             .collect(),
     };
@@ -124,6 +117,98 @@ pub(super) fn uses_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value>
         }
     }
     heap.new_list(uses)
+}
+
+/// `globals_ahead(positions)` lists each global that the program's code is bound to read from those positions on,
+/// if nothing is raised and no loop is empty. Each is in a pair with the attribute that is taken from it, or `None`.
+pub(super) fn globals_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let (heap, [starts]) = (&mut machine.heap, args.exactly()?);
+    let program = heap.program().clone();
+    let frames = Vec::from_iter(heap.items(starts)?.iter().filter_map(|it| start_of(heap, *it)));
+    // The hop has succeeded, so in `if go(depot):` it is known whether the call's value is true.
+    let truth_of = |callee: &Position| {
+        let name = &program.routine(callee.routine).code.name;
+        let is_hop = program.module_of(callee.routine).name == "waypoint"
+            && matches!(&**name, "go" | "travel");
+        is_hop.then_some(name == "go")
+    };
+    let resumed = |(at, frame): (usize, &Position)| {
+        (frame.routine, frame.pc as usize + 1, frames.get(at + 1).and_then(truth_of))
+    };
+    let mut waiting = Vec::from_iter(frames.iter().enumerate().map(resumed));
+    let (mut seen, mut pairs) = (HashSet::default(), Vec::new());
+    while let Some((routine, mut at, mut truth)) = waiting.pop() {
+        if !seen.insert((routine.0, at)) || program.module_of(routine).origin != Origin::Program {
+            continue;
+        }
+        let routine = program.routine(routine);
+        let ops = &routine.code.ops;
+        heap.charge(ops.len())?;
+        while let Some(&op) = ops.get(at) {
+            match op {
+                Op::LoadGlobal(slot) if !heap.global(slot).is_unbound() => {
+                    let attribute = match ops.get(at + 1) {
+                        Some(Op::GetAttr(name) | Op::LoadMethod(name)) => {
+                            routine.constants[*name as usize]
+                        }
+                        _ => Value::NONE,
+                    };
+                    if let Some(Object::Function(it)) = heap.peek(heap.global(slot)) {
+                        waiting.push((it.routine, 0, None));
+                    }
+                    pairs.push(heap.new_tuple(&[heap.global(slot), attribute][..])?);
+                }
+                // A comprehension is called as soon as it is made.
+                Op::MakeFunction(inner)
+                    if program.routine(RoutineId(inner)).code.name.ends_with("comp>") =>
+                {
+                    waiting.push((RoutineId(inner), 0, None));
+                }
+                _ => {}
+            }
+            at = next_certain(ops, at, truth);
+            truth = truth.filter(|_| op == Op::Copy(0));
+        }
+    }
+    heap.new_list(pairs)
+}
+
+/// The next op that is bound to run after this one, or else one beyond the end. `truth` is that of the top operand.
+fn next_certain(ops: &[Op], at: usize, truth: Option<bool>) -> usize {
+    // A jump back to the start of a `for` loop leads to its end sooner or later.
+    let target = |at: usize| match ops[at].jump() {
+        Some((to, _)) if to as usize > at => to as usize,
+        Some((to, _)) => match ops[to as usize] {
+            Op::ForIter(end) if end as usize > at => end as usize,
+            _ => ops.len(),
+        },
+        None if ops[at] == Op::Return => ops.len(),
+        None => at + 1,
+    };
+    match (ops[at], truth) {
+        (Op::Jump(_), _) | (Op::JumpIfTrue(_), Some(true)) | (Op::JumpIfFalse(_), Some(false)) => {
+            target(at)
+        }
+        (Op::JumpIfTrue(_) | Op::JumpIfFalse(_), None) => {
+            let (mut inside, mut end) = (at, target(at));
+            while inside < end.min(ops.len()) {
+                (inside, end) = (inside + 1, end.max(target(inside)));
+            }
+            end
+        }
+        (op, _) if op.falls_through() => at + 1,
+        _ => ops.len(),
+    }
+}
+
+/// The position that a number from [`Machine::list_unfinished`] stands for, or the start of a function.
+fn start_of(heap: &Heap, start: Value) -> Option<Position> {
+    let position = match (start.as_int(), heap.peek(start)) {
+        (Some(it), _) => Position { routine: RoutineId((it >> 32) as u32), pc: it as u32 },
+        (_, Some(Object::Function(it))) => Position { routine: it.routine, pc: 0 },
+        _ => return None,
+    };
+    ((position.routine.0 as usize) < heap.program().routines.len()).then_some(position)
 }
 
 fn name_in(program: &Program, routine: RoutineId, op: Op) -> Option<&str> {

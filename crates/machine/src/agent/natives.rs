@@ -41,6 +41,7 @@ pub const NATIVES: &[Native] = &[
     Native::function("agent.enclose", enclose),
     Native::function("agent.instances_reached", super::departure::instances_reached),
     Native::function("agent.uses_ahead", super::departure::uses_ahead),
+    Native::function("agent.globals_ahead", super::departure::globals_ahead),
     Native::function("agent.spawn", spawn),
     Native::function("agent.serve", serve),
     Native::function("agent.send", send),

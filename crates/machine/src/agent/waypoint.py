@@ -143,8 +143,6 @@ def _surroundings():
 
 def _take_back(unfinished, variables, streams):
     """An agent that has hopped away undoes its temporary changes at another place. Its caller must not be left with them."""
-    if "_random" in _modules:
-        _modules["_random"].after_fork(False)
     ahead = [position for _, positions, _, _ in unfinished for position in positions]
     blocks, exits = unfinished.copy(), []
     while blocks:
@@ -161,6 +159,8 @@ def _take_back(unfinished, variables, streams):
     def may_use(name, owner=None):
         return is_opaque or any([owner is None or it is None or it is owner for it in _uses_ahead(ahead, name)])
 
+    if "_random" in _modules:
+        _modules["_random"].after_departure(unfinished[0][1], may_use)
     if variables:
         _take_back_variables(unfinished, may_use, *variables)
     for name, stream in zip(("stdout", "stderr"), streams or ()):

@@ -304,7 +304,7 @@ def _enclose(function, arguments):
 def _spawned(task):
     function, task = _native("agent.unpack")(task)
     if "_random" in _modules:
-        _modules["_random"].after_fork(True)
+        _modules["_random"].after_fork()
     result = (function, function := None)[0](*(task, task := None)[0])
     _native("agent.end")(result)
 

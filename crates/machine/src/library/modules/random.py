@@ -56,8 +56,24 @@ class Random:
         self._state__ = bytearray(b"".join([int.to_bytes(word, 8, "little")[:4] for word in state]))
 
 
-def after_fork(is_child):
-    """Keeps two agents from drawing the same numbers from their copies of the generator behind `random.random`."""
+# These keep two agents from drawing the same numbers from their copies of the generator behind `random.random`.
+
+
+def after_fork():
     shared = getattr(_modules.get("random"), "_inst", None)
-    if shared is not None and shared._state__ is not None and (is_child or shared._is_by_chance__):
+    if shared is not None and shared._state__ is not None:
         shared.seed()
+
+
+def after_departure(positions, may_use):
+    """For the caller of an inner agent that has hopped away, and goes on from those positions."""
+    shared = getattr(module := _modules.get("random"), "_inst", None)
+    if shared is None or shared._state__ is None:
+        return
+    if shared._is_by_chance__:
+        return shared.seed()
+    for value, attribute in _native("agent.globals_ahead")(positions):
+        method = getattr(module, attribute, None) if value is module and attribute else value
+        if _class_of(method) is _class_of(shared.seed) and method.__self__ is shared and method != shared.getstate:
+            # The traveller takes the next numbers, and nobody knows how many. The caller's still follow from the seed.
+            return None if may_use("setstate") else shared.seed(shared.getrandbits(256))
