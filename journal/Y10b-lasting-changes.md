@@ -10,8 +10,8 @@
 1. It leaves, innermost first, the library's `with` blocks that the traveller was in. It now also finds those inside a `@contextmanager` or an `ExitStack`, where a lock
    used to stay held, and `Context.run`, whose context used to stay entered.
 2. It applies each token that the traveller made and still holds, if the program mentions `reset`.
-3. It puts back any other variable or stream only if the code that the traveller has yet to run could set it again. That code is the rest of its frames and generators, the `__exit__` of its
-   own managers, and every function that those name.
+3. It puts back any other variable or stream only if the code that the traveller has yet to run could set it again. That code is the rest of its frames and generators, the closures and
+   bound methods that it holds, and every function that those name. A `localcontext` or a redirection that it holds counts too.
 
 **The test.** `tests/agents/caller_keeps_lasting_changes.py`, whose output is CPython's.
 

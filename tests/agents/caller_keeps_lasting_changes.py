@@ -2,6 +2,7 @@
 
 import contextlib
 import contextvars
+import functools
 import io
 import sys
 import threading
@@ -76,6 +77,8 @@ def in_a_generator():
 
 def in_a_stack():
     with contextlib.ExitStack() as stack:
+        stack.callback(setcontext, getcontext())
+        setcontext(Context(prec=1))
         stack.enter_context(roughly())
         stack.callback(RATE.set, RATE.get())
         RATE.set(1)
@@ -87,13 +90,23 @@ def in_another_context():
         INNER.run(lambda: (RATE.set(3), travel("depot-1")))
 
 
+def by_what_it_holds():
+    undo, stack, add = functools.partial(RATE.set, RATE.get()), contextlib.ExitStack(), [].append
+    RATE.set(1)
+    stack.enter_context(localcontext(prec=1))
+    stack.enter_context(contextlib.redirect_stdout(io.StringIO()))
+    add(travel("depot-1"))
+    undo()
+    stack.close()
+
+
 def redirected():
     sys.stdout = io.StringIO()
     travel("depot-1")
 
 
 def main():
-    for function in first_use, for_good, by_token, by_hand, in_a_generator, in_a_stack, in_another_context:
+    for function in first_use, for_good, by_token, by_hand, in_a_generator, in_a_stack, in_another_context, by_what_it_holds:
         agent(function).join()
         print(function.__name__, RATE.get(), getcontext().prec, LOCK.locked())
     print(INNER.run(RATE.get))

@@ -3,11 +3,13 @@
 //! The two shared their module state until then. Some of the traveller's changes were meant to last only until
 //! a block ends, and `waypoint.agent` takes those back. These functions tell it what the traveller had yet to do.
 
+use std::collections::BTreeSet;
+
 use foldhash::{HashMap, HashSet};
 
 use crate::bytecode::{Constant, Op, Origin};
 use crate::error::Result;
-use crate::heap::{GeneratorState, Heap, Id, Object, Position, Region};
+use crate::heap::{Changed, GeneratorState, Heap, Id, Object, Position, Region};
 use crate::library::Args;
 use crate::machine::Machine;
 use crate::program::{Program, RoutineId};
@@ -60,22 +62,39 @@ impl Machine {
     }
 }
 
-/// `instances_reached(value, class)`: the agent's instances of the class that the value or the module state reaches.
+/// `instances_reached(value, class, with_module_state)`: the instances of a class that the value reaches without
+/// going through a frozen object.
 pub(super) fn instances_reached(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let (heap, [value, class]) = (&mut machine.heap, args.exactly()?);
+    let (heap, [value, class, with_module_state]) = (&mut machine.heap, args.exactly()?);
+    let mut roots = vec![value];
+    for (changed, value) in heap.changes().into_iter().filter(|_| with_module_state == Value::TRUE)
+    {
+        match (changed, heap.peek(value)) {
+            // No value may hold the address of a frozen object's copy.
+            (Changed::Object(_), Some(copy)) => copy.for_each_part(|part| roots.push(part)),
+            _ => roots.push(value),
+        }
+    }
     let is_own = |id: Id| id.region() != Region::Frozen;
-    let roots = heap.changes().into_iter().map(|(_, value)| value).chain([value]);
-    let roots = roots.filter_map(Value::as_object).filter(|id| is_own(*id));
-    let reached =
-        heap.parts_first(roots, &mut HashSet::default(), is_own)?.into_iter().map(Value::object);
-    let is_wanted =
-        |it: &Value| matches!(heap.peek(*it), Some(Object::Instance(it)) if it.class == class);
-    let instances = reached.filter(is_wanted).collect();
+    let roots = roots.into_iter().filter_map(Value::as_object).filter(|id| is_own(*id));
+    let mut reached = heap.parts_first(roots, &mut HashSet::default(), is_own)?;
+    let mut frozen = BTreeSet::new();
+    for id in &reached {
+        heap.get_or_tombstone(*id)?
+            .for_each_part(|it| frozen.extend(it.as_object().filter(|id| !is_own(*id))));
+    }
+    reached.extend(frozen);
+    let mut instances = Vec::new();
+    for id in reached {
+        if heap.get(id).is_ok() && heap.is_subclass(heap.class_of(Value::object(id))?, class)? {
+            instances.push(Value::object(id));
+        }
+    }
     heap.new_list(instances)
 }
 
-/// `uses_ahead(starts, name)` lists the uses of a name in the program's code that may run from those positions or
-/// functions on, or with `None` anywhere. A use is shown as the global whose attribute it is, or else as `None`.
+/// `uses_ahead(starts, name)` lists the uses of a name in the program's code that may run from those positions,
+/// functions or methods on, or with `None` anywhere. A use is shown as the global whose attribute it is, or else as `None`.
 ///
 /// Code is taken to call every function of the program whose name it mentions.
 pub(super) fn uses_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -88,17 +107,27 @@ pub(super) fn uses_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value>
     for id in (0..program.routines.len() as u32).map(RoutineId).filter(is_programs) {
         by_name.entry(&program.routine(id).code.name).or_default().push(whole(id));
     }
-    let mut waiting: Vec<Position> = match starts.is_none() {
-        true => by_name.drain().flat_map(|(_, all)| all).collect(),
-        false => heap
-            .items(starts)?
-            .iter()
-            .filter_map(|it| start_of(heap, *it))
-            .filter(|it| is_programs(&it.routine))
-            .collect(),
-    };
+    let (mut waiting, mut uses) = (Vec::new(), Vec::new());
+    if starts.is_none() {
+        waiting.extend(by_name.drain().flat_map(|(_, all)| all));
+    } else {
+        heap.charge(heap.items(starts)?.len())?;
+        let mut running = HashSet::default();
+        for &start in heap.items(starts)? {
+            let (start, receiver) = match heap.peek(start) {
+                Some(Object::Method { function, receiver }) => (*function, *receiver),
+                _ => (start, Value::NONE),
+            };
+            let Some(position) = start_of(heap, start) else { continue };
+            if start.as_int().is_none() && program.routine(position.routine).code.name == sought {
+                uses.push(receiver);
+            }
+            // The positions come first. A function that is running does not start again just because it is held.
+            let is_new = running.insert(position.routine.0) || start.as_int().is_some();
+            waiting.extend(Some(position).filter(|it| is_new && is_programs(&it.routine)));
+        }
+    }
     waiting.sort_unstable();
-    let mut uses = Vec::new();
     while let Some(Position { routine, pc }) = waiting.pop() {
         let ops = &program.routine(routine).code.ops;
         heap.charge(ops.len())?;

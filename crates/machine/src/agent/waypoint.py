@@ -18,6 +18,7 @@ _steady_clock = _native("agent.steady_clock")
 _table = _native("agent.table")
 _new_handle = _native("agent.new_handle")
 _enter = _native("agent.enclose")
+_reached = _native("agent.instances_reached")
 _uses_ahead = _native("agent.uses_ahead")
 _start_server = _native("agent.serve")
 
@@ -25,7 +26,8 @@ _BACKOFF_FIRST_SECONDS = 0.02
 _BACKOFF_LONGEST_SECONDS = 2.0
 # The library's context managers that change module state only for the length of a block.
 _SCOPED = (("_thread", "lock"), ("_thread", "RLock"), ("warnings", "catch_warnings"), ("decimal", "_ContextManager"),
-           ("contextlib", "redirect_stdout"), ("contextlib", "redirect_stderr"), ("_contextvars", "_Running"))
+           ("contextlib", "redirect_stdout"), ("contextlib", "redirect_stderr"), ("_contextvars", "_Running"),
+           ("threading", "Condition"), ("threading", "Semaphore"), ("threading", "BoundedSemaphore"))
 
 
 def random():
@@ -143,29 +145,36 @@ def _surroundings():
 
 def _take_back(unfinished, variables, streams):
     """An agent that has hopped away undoes its temporary changes at another place. Its caller must not be left with them."""
-    ahead = [position for _, positions, _, _ in unfinished for position in positions]
     blocks, exits = unfinished.copy(), []
     while blocks:
         _list_exits(blocks.pop(0)[2], blocks, exits)
-    is_opaque = False
     for method in reversed(exits):
-        if method is None or (kind := _kind_of(method)) == ("unittest.mock", "_patch"):
-            is_opaque = True
-        elif kind in _SCOPED and method.__func__ is type(method.__self__).__exit__:
+        if _kind_of(method) in _SCOPED and method.__func__ is type(method.__self__).__exit__:
             method(None, None, None)
-        else:
-            ahead.append(method.__func__)
 
     def may_use(name, owner=None):
-        return is_opaque or any([owner is None or it is None or it is owner for it in _uses_ahead(ahead, name)])
+        ahead = [position for _, positions, _, _ in unfinished for position in positions]
+        ahead += _reached(unfinished, type(agent), False) + _reached(unfinished, type(me().join), False)
+        return _is_among(owner, _uses_ahead(ahead, name))
 
     if "_random" in _modules:
         _modules["_random"].after_departure(unfinished[0][1], may_use)
-    if variables:
+    if variables and variables[0]._sets != variables[2]:
         _take_back_variables(unfinished, may_use, *variables)
     for name, stream in zip(("stdout", "stderr"), streams or ()):
-        if getattr(_modules["sys"], name) is not stream and (may_use(name) or may_use("setattr")):
+        if getattr(_modules["sys"], name) is not stream and (
+                may_use(name) or may_use("setattr") or any([it._old_targets for it in _held(unfinished, "contextlib", f"redirect_{name}")])
+                or _held(unfinished, "unittest.mock", "_patch")):
             setattr(_modules["sys"], name, stream)
+
+
+def _is_among(owner, uses):
+    return any([owner is None or it is None or it is owner for it in uses])
+
+
+def _held(unfinished, module, name):
+    """The instances of one of the library's classes that the traveller could use."""
+    return _reached(unfinished, getattr(_modules[module], name), True) if module in _modules else []
 
 
 def _kind_of(method):
@@ -176,36 +185,35 @@ def _kind_of(method):
 
 
 def _list_exits(methods, generators, exits):
-    """Adds the methods to `exits`, the outermost first, with the blocks that `contextlib` holds open in place of its own.
-    `None` stands for a callback that could do anything."""
+    """Adds the methods to `exits`, the outermost first, with the blocks that `contextlib` holds open in place of its own."""
     for method in methods:
         kind = _kind_of(method)
         if kind == ("contextlib", "_GeneratorContextManager"):
             for at in [at for at, each in enumerate(generators) if each[0] is method.__self__.gen]:
                 _list_exits(generators.pop(at)[2], generators, exits)
         elif kind == ("contextlib", "ExitStack") and method.__func__ is type(method.__self__).__exit__:
-            for _, callback in method.__self__._exit_callbacks:
-                if type(callback) is type(method):
-                    _list_exits([callback], generators, exits)
-                else:
-                    exits.append(None)
+            _list_exits([it for _, it in method.__self__._exit_callbacks if type(it) is type(method)], generators, exits)
         else:
             exits.append(method)
 
 
 def _take_back_variables(unfinished, may_use, context, before, sets_before):
     """A context variable goes back if the traveller holds a token for that, or if it may still set the variable."""
-    if context._sets == sets_before:
-        return
-    Token = _modules["_contextvars"].Token
-    tokens = _native("agent.instances_reached")(unfinished, Token) if may_use("reset") or _uses_ahead(None, "reset") else []
-    tokens = [token for token in tokens if token._context is context and token._sets >= sets_before]
+    tokens = [it for it in _held(unfinished, "_contextvars", "Token") if it._context is context and it._sets >= sets_before]
+    resets = tokens and _uses_ahead(None, "reset")
+    tokens = [token for token in tokens if _is_among(token.var, resets)]
     for token in sorted(tokens, key=lambda token: -token._sets):
         context._put(token.var, token.old_value)
     for variable, value in list(context._values.items()):
-        if value is not (earlier := before.get(variable, Token.MISSING)) and not any([token.var is variable for token in tokens]):
-            if may_use("setcontext") if variable.name == "decimal_context" else may_use("set", variable):
-                context._put(variable, earlier)
+        earlier = before.get(variable, _modules["_contextvars"].Token.MISSING)
+        if value is earlier or any([token.var is variable for token in tokens]):
+            continue
+        if variable.name != "decimal_context":
+            is_temporary = may_use("set", variable)
+        else:
+            is_temporary = may_use("setcontext") or any([it.new_context is value for it in _held(unfinished, "_pydecimal", "_ContextManager")])
+        if is_temporary:
+            context._put(variable, earlier)
 
 
 def spawn(f, /, *args):

@@ -74,6 +74,13 @@ def after_departure(positions, may_use):
         return shared.seed()
     for value, attribute in _native("agent.globals_ahead")(positions):
         method = getattr(module, attribute, None) if value is module and attribute else value
-        if _class_of(method) is _class_of(shared.seed) and method.__self__ is shared and method != shared.getstate:
+        if _draws_from(shared, method):
             # The traveller takes the next numbers, and nobody knows how many. The caller's still follow from the seed.
             return None if may_use("setstate") else shared.seed(shared.getrandbits(256))
+
+
+def _draws_from(generator, value):
+    try:
+        return _class_of(value) is _class_of(generator.seed) and value.__self__ is generator and value != generator.getstate
+    except _native("Moved"):
+        return False
