@@ -119,6 +119,7 @@ fn take_twins(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     }
     machine.stack.iter_mut().for_each(|it| *it = replaced(*it, &taken));
     heap.forget_classes();
+    heap.forget_paths();
     Ok(Value::NONE)
 }
 
