@@ -9,5 +9,4 @@ limit on unsettled letters now applies to each owner, so that this holds up nobo
 
 **Test.** `a_launch_that_fills_mailboxes_is_stopped` and the two tests of rows after it in `crates/place/tests/transcripts/room.rs`, and the cases `runaway:full_mailboxes` and `runaway:endless_rows`.
 
-**Cost.** A letter that is put off is sent again. If a launch is being stopped while its home has no memory left at all, its large reports lose their saved states, and
-say so. Otherwise it could never end, and so never be forgotten. Records, states and packets have new fields.
+**Cost.** A letter that is put off is sent again. The first fix dropped the states that a full home had no room for, which [H2b](H2b-states-that-stay.md) has mended. Records, states and packets have new fields.

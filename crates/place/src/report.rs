@@ -31,6 +31,8 @@ pub struct Report {
     pub place: PlaceId,
     pub hops: u64,
     pub trail: Trail,
+    /// The home had no room for the agent's whole state, so `place` keeps it. See `state/left.rs`.
+    pub is_state_left: bool,
 }
 
 impl Outcome {
@@ -70,7 +72,8 @@ pub(crate) fn outcome_bytes(outcome: &Outcome) -> usize {
 
 impl Report {
     pub(crate) fn new(failure: Failure, place: PlaceId, agent: &Boundary) -> Report {
-        Report { agent: agent.agent, failure, place, hops: agent.hops, trail: agent.trail.clone() }
+        let (hops, trail) = (agent.hops, agent.trail.clone());
+        Report { agent: agent.agent, failure, place, hops, trail, is_state_left: false }
     }
 
     /// The size of the agent's whole state, which [`Report::size_bytes`] leaves out.
@@ -170,7 +173,8 @@ impl Report {
             traceback: format!("{kind}: {message}\n"),
             ..Failure::default()
         };
-        Report { agent: AgentId::FIRST, failure, place, hops: 0, trail: Trail::default() }
+        let trail = Trail::default();
+        Report { agent: AgentId::FIRST, failure, place, hops: 0, trail, is_state_left: false }
     }
 }
 

@@ -40,6 +40,8 @@ pub enum InspectQuery {
     /// `SavedState`: a failed agent's whole state, from byte `from` on. The agent is `main`, or else the
     /// child at this position among the launch's reports.
     SavedState { launch: LaunchKey, child: Option<u64>, from: u64 },
+    /// `SavedState`, from the place that a `StateLeft` has named.
+    LeftState { launch: LaunchKey, agent: AgentId, from: u64 },
 
     /// `Waits`, of the agents at this place that still wait for these answers.
     Addressees { prefix: Name, answers: Vec<Undelivered> },
@@ -91,6 +93,8 @@ pub enum View {
     },
     /// A part of the state's bytes, and how many more come after it. `None` if no state was kept.
     SavedState(Option<(SavedState, u64)>),
+    /// The home had no room for this agent's state, which has stayed at this place.
+    StateLeft(PlaceId, AgentId),
 }
 
 /// An agent, as one place knows it.

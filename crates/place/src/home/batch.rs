@@ -10,7 +10,7 @@ use waypoint_machine::{ProgramHash, SavedState};
 use super::launch::Launch;
 use super::outcomes::Outcomes;
 use crate::command::Trust;
-use crate::ids::{Name, Timestamp};
+use crate::ids::{AgentId, Name, Timestamp};
 use crate::report::{Outcome, Report};
 use crate::view::{Failed, Tally, View};
 
@@ -30,6 +30,8 @@ pub struct Batch {
     pub outcomes: Outcomes,
     /// The outcomes that a replica of the lost home may still correct. See `state/salvage.rs`.
     pub provisional: imbl::OrdMap<Name, Trust>,
+    /// By launch and agent: the whole states that other homes had no room for. See `state/left.rs`.
+    left: BTreeMap<(Name, AgentId), SavedState>,
     /// What the batch adds to its home's two ledgers.
     pub counted_bytes: usize,
     pub saved_bytes: usize,
@@ -101,16 +103,38 @@ impl Batch {
         self.children_of_running.values().flatten().take(FAILURES_LISTED_MAX).cloned()
     }
 
-    /// The whole state of a launch's `main`, or of the failed child at this position among its reports.
-    pub fn saved_state(&self, id: &str, child: Option<usize>) -> Option<SavedState> {
+    /// What `read` finds in the report on a launch's `main`, or on the failed child at this position.
+    pub fn read_report<T>(
+        &self,
+        id: &str,
+        child: Option<usize>,
+        read: impl Fn(&Report) -> T,
+    ) -> Option<T> {
         let pick = |main: Option<&Report>, children: &[Report]| {
-            child.map_or(main, |index| children.get(index))?.failure.saved.as_deref().cloned()
+            child.map_or(main, |index| children.get(index)).map(&read)
         };
         if let Some(launch) = self.running.get(id) {
             return pick(launch.main_failure(), launch.failures());
         }
         let outcome = self.outcomes.get_with_states(id)?;
         pick(outcome.result.as_ref().err().map(|report| &**report), &outcome.failures)
+    }
+
+    /// Keeps a state for the launch's home, and returns how many bytes that takes.
+    pub fn keep(&mut self, id: &Name, agent: AgentId, saved: SavedState) -> usize {
+        self.programs_of_failures.extend(saved.needed_program());
+        self.programs.extend(saved.needed_program());
+        let bytes = size_of::<(Name, AgentId, SavedState)>() + saved.bytes.len();
+        self.left.insert((id.clone(), agent), saved);
+        bytes
+    }
+
+    pub fn left_state(&self, id: &Name, agent: AgentId) -> Option<SavedState> {
+        self.left.get(&(id.clone(), agent)).cloned()
+    }
+
+    pub fn left_bytes(&self) -> u64 {
+        self.left.values().map(|saved| saved.bytes.len() as u64).sum()
     }
 
     pub fn tally(&self) -> Tally {

@@ -35,9 +35,6 @@ const KEPT_BYTES_HEADROOM: u64 = 64 << 20;
 /// message.
 const WHOLE_FAILURES_BYTES_MAX: u64 = 128 << 20;
 const GIST_BYTES_MAX: usize = 80;
-/// The saved states of failed children are kept up to this total, which keeps the home's own state well
-/// below what can be sent to a replica. The state of `main` is always kept.
-const SAVED_BYTES_MAX: u64 = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Launch {
@@ -514,7 +511,7 @@ impl Launch {
             let gist = &message[..message.floor_char_boundary(GIST_BYTES_MAX)];
             report.failure = Report::bare(&report.failure.kind, gist, report.place).failure;
         }
-        report.failure.saved = saved.filter(|_| self.saved_bytes < SAVED_BYTES_MAX);
+        report.failure.saved = saved;
         self.saved_bytes += report.saved_bytes() as u64;
         if !report.is_cancellation() {
             effects.failed_children.push(Failed::new(Name::default(), &report, effects.clock));

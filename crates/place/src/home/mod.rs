@@ -228,7 +228,8 @@ impl Home {
     pub fn size_bytes(&self) -> u64 {
         let of_batch = |batch: &Batch| {
             let running = postcard::experimental::serialized_size(&batch.running);
-            batch.outcomes.size_bytes() + running.expect("a launch can be encoded") as u64
+            let running = running.expect("a launch can be encoded") as u64;
+            batch.outcomes.size_bytes() + batch.left_bytes() + running
         };
         let claims = self.claims.size_bytes() + self.copies.size_bytes();
         self.batches.values().map(of_batch).sum::<u64>() + claims

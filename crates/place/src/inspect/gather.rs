@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use waypoint_machine::{Program, ProgramHash};
+use waypoint_machine::{Program, ProgramHash, SavedState};
 
 use super::PendingDump;
 use super::walk::Stop;
@@ -63,6 +63,9 @@ impl<'a> Inspector<'a> {
             InspectQuery::SavedState { launch, child, from } => {
                 self.saved_state(at, &launch, child, from)?
             }
+            InspectQuery::LeftState { launch, agent, from } => {
+                part_of(self.state.left_state(at, &launch, agent)?, from)
+            }
         };
         Ok(PendingDump::new(view))
     }
@@ -112,12 +115,12 @@ impl<'a> Inspector<'a> {
         from: u64,
     ) -> Result<View, Rejection> {
         let batch = self.state.home_for(at, &key.batch)?.batch(&key.batch);
-        let saved = batch.and_then(|it| it.saved_state(&key.id, child.map(|index| index as usize)));
-        Ok(View::SavedState(saved.map(|mut saved| {
-            let mut rest = saved.bytes.split_off(saved.bytes.len().min(from as usize));
-            saved.bytes = rest.split_to(rest.len().min(SAVED_BYTES_MAX));
-            (saved, rest.len() as u64)
-        })))
+        let read = |report: &Report| match report.is_state_left {
+            true => View::StateLeft(report.place, report.agent),
+            false => part_of(report.failure.saved.as_deref().cloned(), from),
+        };
+        let view = batch.and_then(|it| it.read_report(&key.id, child.map(|it| it as usize), read));
+        Ok(view.unwrap_or(View::SavedState(None)))
     }
 
     fn addressees(self, prefix: &str, answers: Vec<Undelivered>) -> View {
@@ -208,6 +211,14 @@ impl<'a> Inspector<'a> {
         });
         View::Sources(fitting.map(|(file, text)| (file.to_owned(), text.to_owned())).collect())
     }
+}
+
+fn part_of(saved: Option<SavedState>, from: u64) -> View {
+    View::SavedState(saved.map(|mut saved| {
+        let mut rest = saved.bytes.split_off(saved.bytes.len().min(from as usize));
+        saved.bytes = rest.split_to(rest.len().min(SAVED_BYTES_MAX));
+        (saved, rest.len() as u64)
+    }))
 }
 
 type Groups = BTreeMap<(Cause, Option<PlaceId>), WaitGroup>;

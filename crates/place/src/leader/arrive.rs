@@ -149,7 +149,7 @@ impl Leader {
         let lacks_witness = kind == CargoKind::Launch
             && message.from == self.draft.state().id
             && context.directory.open_after(message.from).next().is_some();
-        let verdict = match lacks_witness {
+        let mut verdict = match lacks_witness {
             true => Verdict::Refused(RefusalReason::Full),
             false => self.judge(context, message.to, kind, Some(cargo)),
         };
@@ -158,14 +158,14 @@ impl Leader {
             Cargo::Letter(letter) if matches!(**letter, Letter::Copies(_)) => CargoKind::Launch,
             _ => kind,
         };
-        if let Body::Offer { cargo: Cargo::Letter(letter), .. } = &mut message.body
-            && !self.admit_letter(context, message.to, letter)
-        {
-            return;
+        if let Body::Offer { cargo: Cargo::Letter(letter), .. } = &mut message.body {
+            let Some(admitted) = self.admit_letter(context, message.to, letter) else { return };
+            verdict = admitted;
         }
         self.record_verdict(&message, floor, counted_as, verdict);
         match message.body {
-            _ if verdict != Verdict::Accepted => {}
+            // A letter that is refused is read all the same, without its bulk.
+            _ if verdict != Verdict::Accepted && kind != CargoKind::Letter => {}
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
                 self.receive_agent(context, traveller.arrive(message.from));
             }

@@ -14,6 +14,7 @@
 //! | an arrival | It is refused as full. |
 //! | a step | It is discarded, and runs again when there is room. |
 //! | a letter | It gets no verdict, so its source offers it again. |
+//! | a failed agent's state | It stays where the agent failed (`state/left.rs`). |
 //!
 //! Whatever does not grow the place always goes ahead: reads, deletes, cancelling and forgetting.
 //!
@@ -27,16 +28,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use waypoint_machine::TableOperation;
+use waypoint_machine::{RefusalReason, TableOperation};
 
 use super::Leader;
 use crate::cancellation::Cancellation;
+use crate::home::Verdict;
 use crate::host::{Context, Headroom};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, ResidentId};
 use crate::letter::Letter;
-use crate::post::{End, Post, Posts};
-use crate::report::Report;
+use crate::post::{Post, Posts};
 use crate::resident::{Resident, Wait, Wakeup};
 use crate::state::State;
 use crate::step::Effects;
@@ -383,38 +383,57 @@ impl Leader {
         is_at_fault
     }
 
-    /// Decides whether a letter for the home `at` may be read now. It may be changed so that it stops its
-    /// launch, or takes less room.
-    pub(super) fn admit_letter(
-        &mut self,
-        context: Context<'_>,
-        at: PlaceId,
-        letter: &mut Letter,
-    ) -> bool {
-        let (launch, growth) = match &*letter {
+    /// The launch that a letter is from, and what the letter would add, if it can add anything.
+    fn growth_of(&self, letter: &Letter) -> Option<(LaunchKey, Growth)> {
+        match letter {
             Letter::Posts(Posts { launch, posts, .. }) => {
                 // An agent that only waits or ends is never put off, because others may wait for it.
                 let adds = |post: &Post| matches!(post, Post::Send { .. } | Post::Output(_));
                 let ends = posts.iter().any(|post| matches!(post, Post::Ended { .. }));
                 let bytes = net_bytes(letter.size_bytes(), ends || !posts.iter().any(adds));
-                (launch.clone(), Growth { holder: Holder::Owner(launch.owner().into()), bytes })
+                Some((
+                    launch.clone(),
+                    Growth { holder: Holder::Owner(launch.owner().into()), bytes },
+                ))
             }
             Letter::TableCall { launch, table, operation, .. } => {
                 let (TableOperation::Put { key, value }
                 | TableOperation::Add { key, amount: value }) = operation
                 else {
-                    return true;
+                    return None;
                 };
                 let bytes = self.draft.tables().growth_bytes(table, key, Some(value)).max(0) as u64;
-                (launch.clone(), Growth { holder: Holder::Table(table.into()), bytes })
+                Some((launch.clone(), Growth { holder: Holder::Table(table.into()), bytes }))
             }
-            _ => return true,
-        };
+            _ => None,
+        }
+    }
+
+    /// The verdict on a letter for the home `at`, or `None` if it may not be read now. The letter may be
+    /// changed so that it stops its launch, or takes less room.
+    pub(super) fn admit_letter(
+        &mut self,
+        context: Context<'_>,
+        at: PlaceId,
+        letter: &mut Letter,
+    ) -> Option<Verdict> {
+        let (mut verdict, letter_bytes) = (Verdict::Accepted, letter.size_bytes());
+        if let Letter::Posts(posts) = letter
+            && posts
+                .posts
+                .iter()
+                .any(|it| matches!(it, Post::Ended { end, .. } if end.saved_bytes() > 0))
+            && !self.has_room_for(context, posts.launch.owner(), letter_bytes)
+        {
+            posts.take_bulk(RefusalReason::Full);
+            verdict = Verdict::Refused(RefusalReason::Full);
+        }
+        let Some((launch, growth)) = self.growth_of(letter) else { return Some(verdict) };
         let Err(lack) = self.check_growth(context, &growth) else {
             if let Holder::Table(_) = growth.holder {
                 self.shortage.note_rows(&launch, growth.bytes);
             }
-            return true;
+            return Some(verdict);
         };
         let state = self.draft.state();
         let record = state.homes.get(&at).and_then(|home| home.launch(&launch));
@@ -427,17 +446,18 @@ impl Leader {
         if !is_stopping
             && (cancellation.is_none() || !self.is_at_fault(context, &launch, 0, &growth))
         {
-            return false;
+            return None;
         }
         match letter {
-            Letter::Posts(Posts { posts, .. }) => {
+            Letter::Posts(posts) => {
                 let of_place = Headroom::new(PLACE_BYTES_MAX, state.size_bytes());
                 let mut limits = context.room.memory.into_iter().chain([of_place]);
                 if limits.any(|it| it.free_bytes(0) < growth.bytes as i64) {
-                    posts.iter_mut().for_each(|post| shed(post, at));
+                    posts.take_bulk(RefusalReason::TooLarge);
+                    verdict = Verdict::Refused(RefusalReason::TooLarge);
                 }
                 if !is_stopping {
-                    posts.insert(0, Post::OutOfRoom);
+                    posts.posts.insert(0, Post::OutOfRoom);
                 }
             }
             Letter::TableCall { reply_to, .. } => {
@@ -450,7 +470,7 @@ impl Leader {
             }
             _ => {}
         }
-        true
+        Some(verdict)
     }
 }
 
@@ -460,25 +480,4 @@ fn agent_bytes_by_launch(state: &State) -> BTreeMap<LaunchKey, u64> {
         *sizes.entry(resident.terms.launch.clone()).or_default() += resident.size_bytes() as u64;
     }
     sizes
-}
-
-/// The last resort, for a launch that is being stopped while its home has no memory left at all. The home
-/// must read the post, or the launch could never end and be forgotten. So the post loses its bulk.
-fn shed(post: &mut Post, home: PlaceId) {
-    const NOT_KEPT: &str = "its whole state was not kept, because its home had no room for it";
-    if post.size_bytes() as u64 <= SMALL_BYTES_MAX {
-        return;
-    }
-    match post {
-        // Nobody in a launch that is being stopped receives anything.
-        Post::Send { message, .. } => *message = Bytes::new(),
-        Post::Ended { end: End::Failed(report), .. } => {
-            (report.failure.saved, report.failure.help) = (None, Some(NOT_KEPT.to_owned()));
-        }
-        Post::Ended { end, .. } => {
-            let (kind, message) = Cancellation::OutOfRoom.describe();
-            *end = End::Failed(Box::new(Report::bare(kind, message, home)));
-        }
-        _ => {}
-    }
 }

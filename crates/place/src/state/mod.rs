@@ -9,6 +9,7 @@ mod claims;
 mod fence;
 mod launches;
 mod leases;
+mod left;
 mod loss_recovery;
 mod outbox;
 mod queue;
@@ -37,7 +38,7 @@ use crate::cancellation::{Cancellation, Cancellations, Target};
 use crate::command::Document;
 use crate::encoding;
 use crate::encoding::Malformed;
-use crate::home::{Home, Launch};
+use crate::home::{Home, Launch, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
 use crate::launch::KnownLaunch;
 use crate::ledger::{Ledger, Usage};
@@ -296,7 +297,10 @@ impl State {
             Change::Settle { to, sequence, verdict } => match self.outbox.remove(to, sequence) {
                 Some(Item::Hop(id)) => self.settle_hop(id, verdict, events),
                 Some(Item::Launch(claimed)) => self.settle_claim(&claimed, verdict),
-                Some(Item::Letter(letter)) => self.settle_copies(to, &letter, events),
+                Some(Item::Letter(letter)) => match verdict {
+                    Verdict::Accepted => self.settle_copies(to, &letter, events),
+                    Verdict::Refused(reason) => self.keep_bulk(*letter, reason),
+                },
                 None => {}
             },
             Change::Claim { registrar, launch } => self.claim(registrar, launch, events),

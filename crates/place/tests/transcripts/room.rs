@@ -5,10 +5,11 @@ use std::sync::Arc;
 use serde_json::json;
 use waypoint_machine::TableOperation;
 use waypoint_place::{
-    Command, Headroom, LaunchKey, Limits, NewLaunch, Once, PlaceId, Rejection, Reply, Room, Terms,
+    Command, Headroom, InspectQuery, LaunchKey, Limits, NewLaunch, Once, PlaceId, Rejection, Reply,
+    Room, Terms, View,
 };
 
-use crate::world::{A, B, HOME, World, failures, result};
+use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
 const WHOLE_BYTES: u64 = 16 << 20;
 
@@ -251,19 +252,79 @@ def main():
     assert!(world.peak_bytes < WHOLE_BYTES, "a place reached {}", world.peak_bytes);
 }
 
-/// This is an open bug, which the README lists among the known issues.
+fn full_home(at: PlaceId, size_bytes: u64) -> Room {
+    little_memory(at, size_bytes + WHOLE_BYTES * u64::from(at == HOME))
+}
+
+fn inspect(world: &mut World, at: PlaceId, query: InspectQuery) -> Reply {
+    world.ask(at, Command::Inspect(Box::new(query)))
+}
+
+/// The size of the whole state of `main`, which its home must have left at `b`.
+#[track_caller]
+fn left_bytes(world: &mut World) -> Result<u64, Rejection> {
+    let query = InspectQuery::SavedState { launch: the_launch(), child: None, from: 0 };
+    let Reply::View(view) = inspect(world, HOME, query) else { panic!() };
+    let View::StateLeft(B, agent) = *view else { panic!("{view:?}") };
+    match inspect(world, B, InspectQuery::LeftState { launch: the_launch(), agent, from: 0 }) {
+        Reply::View(ref view) if let View::SavedState(Some((part, rest))) = &**view => {
+            Ok(part.bytes.len() as u64 + rest)
+        }
+        Reply::Rejected(rejection) => Err(rejection),
+        other => panic!("its whole state is lost: {other:?}"),
+    }
+}
+
 #[test]
-#[should_panic = "its whole state is lost"]
-fn an_agent_that_is_stopped_while_its_home_has_no_memory_keeps_its_state() {
-    let source = "def main():\n    travel('b')\n    cargo = bytes(1_000_000)\n    sleep(1000)\n";
-    let mut world = World::new();
-    world.launch(Limits::default(), source);
-    world.pass(1.0);
-    world.room =
-        |at, size_bytes| little_memory(at, size_bytes + WHOLE_BYTES * u64::from(at == HOME));
-    world.ask(HOME, Command::Cancel(crate::world::the_launch()));
-    world.pass(10.0);
-    world.room = little_memory;
-    let outcome = world.finish();
-    assert!(outcome.result.as_ref().unwrap_err().failure.help.is_none(), "its whole state is lost");
+fn a_state_that_its_home_has_no_room_for_stays_where_its_agent_ended() {
+    for (end, kind) in [
+        ("sleep(1000)", "Cancelled"),
+        ("raise KeyError", "KeyError"),
+        ("return cargo * 14", "BudgetExceeded"),
+    ] {
+        let source = format!(
+            "def main():\n    travel('b')\n    cargo = 'x' * 10**6\n    sleep(2)\n    {end}\n"
+        );
+        let mut world = World::new();
+        world.launch(Limits::default(), &source);
+        world.pass(1.0);
+        world.room =
+            |at, size_bytes| if at == HOME { full_home(at, size_bytes) } else { Room::default() };
+        world.pass(20.0);
+        world.ask(HOME, Command::Cancel(the_launch()));
+        assert_eq!(failures(&world.finish()), [kind]);
+        assert!(world.state(HOME).size_bytes() < 20_000);
+
+        world.fail_over(B);
+        world.retire(B, A);
+        world.ask(A, Command::Ping);
+        assert!(left_bytes(&mut world).unwrap() >= 1_000_000);
+        assert!(kind == "BudgetExceeded" || !world.state(A).programs().is_empty());
+        assert_eq!(world.ask(A, Command::Forget("batch".into())), Reply::Done);
+        assert_eq!(world.state(A).usage().total_bytes, 0);
+    }
+}
+
+#[test]
+fn a_place_that_has_yet_to_hear_that_it_must_keep_a_state_is_busy() {
+    for is_forgotten in [false, true] {
+        let source =
+            "def main():\n    travel('b')\n    cargo = bytes(10**6)\n    sleep(2)\n    1 / 0\n";
+        let mut world = World::new();
+        world.launch(Limits::default(), source);
+        world.pass(1.0);
+        world.room = full_home;
+        let probe = world.intercept(B, HOME);
+        world.deliver(&probe);
+        let offer = world.intercept(B, HOME);
+        world.severed = Some((HOME, B));
+        world.deliver(&offer);
+        assert_eq!(left_bytes(&mut world), Err(Rejection::Busy));
+        if is_forgotten {
+            world.ask(B, Command::Forget("batch".into()));
+        }
+        world.severed = None;
+        world.pass(10.0);
+        assert_eq!(world.state(B).usage().total_bytes > 1_000_000, !is_forgotten);
+    }
 }

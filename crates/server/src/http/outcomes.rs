@@ -36,7 +36,7 @@ pub fn agent_id(agent: AgentId) -> String {
 }
 
 pub fn report(directory: &Directory, report: &Report) -> api::Report {
-    let Report { agent, failure, place, hops, trail } = report;
+    let Report { agent, failure, place, hops, trail, .. } = report;
     let path = path(directory, trail, *hops, *place);
     let place = directory.name(*place).to_owned();
     let error = Fault {

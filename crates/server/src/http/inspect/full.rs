@@ -59,7 +59,7 @@ impl<'a> Reader<'a> {
         // The turn is taken first, so that only one state is in memory however many are asked for.
         let turn = self.call.gateway.renderer.clone().acquire_owned().await;
         let room_bytes = text_bytes_max().saturating_sub(self.text_bytes as u64);
-        let Some(saved) = self.fetch(child).await? else { return Ok(()) };
+        let Some((saved, keeper)) = self.fetch(child).await? else { return Ok(()) };
         let Some(program) = saved.needed_program() else {
             if saved.bytes.len() as u64 <= room_bytes {
                 self.text_bytes += saved.bytes.len();
@@ -70,7 +70,7 @@ impl<'a> Reader<'a> {
             }
             return Ok(());
         };
-        let program = self.program(program).await?;
+        let program = self.program(program, keeper).await?;
         let is_whole = saved.encoding != Encoding::SomeFrames;
         let (batch, id) = (self.launch.batch.clone(), self.launch.id.clone());
         let rendered = on_a_thread(move || {
@@ -107,33 +107,45 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    /// A saved state never changes, so its parts may come from different leaders.
-    async fn fetch(&self, child: Option<u64>) -> Result<Option<SavedState>, Problem> {
-        let mut bytes = Vec::new();
+    /// Returns the state, and the place that keeps it. A saved state never changes, so its parts may come
+    /// from different leaders.
+    async fn fetch(&self, child: Option<u64>) -> Result<Option<(SavedState, PlaceId)>, Problem> {
+        let (mut bytes, mut keeper, mut left_by) = (Vec::new(), self.home, None);
         loop {
             let (launch, from) = (self.launch.clone(), bytes.len() as u64);
-            let query =
-                Command::Inspect(Box::new(InspectQuery::SavedState { launch, child, from }));
-            let Reply::View(view) = self.call.ask(self.home, query).await? else {
+            let query = match left_by {
+                None => InspectQuery::SavedState { launch, child, from },
+                Some(agent) => InspectQuery::LeftState { launch, agent, from },
+            };
+            let Reply::View(view) =
+                self.call.ask(keeper, Command::Inspect(Box::new(query))).await?
+            else {
                 return Err(unexpected());
             };
-            let View::SavedState(part) = *view else { return Err(unexpected()) };
-            let Some((part, bytes_left)) = part else { return Ok(None) };
-            bytes.extend_from_slice(&part.bytes);
-            if bytes_left == 0 {
-                return Ok(Some(SavedState { bytes: bytes.into(), ..part }));
+            match *view {
+                View::StateLeft(place, agent) if left_by.is_none() => {
+                    (keeper, left_by) = (place, Some(agent))
+                }
+                View::SavedState(None) => return Ok(None),
+                View::SavedState(Some((part, bytes_left))) => {
+                    bytes.extend_from_slice(&part.bytes);
+                    if bytes_left == 0 {
+                        return Ok(Some((SavedState { bytes: bytes.into(), ..part }, keeper)));
+                    }
+                }
+                _ => return Err(unexpected()),
             }
         }
     }
 
     /// All the agents of a launch run the same program.
-    async fn program(&mut self, hash: ProgramHash) -> Result<Arc<Program>, Problem> {
+    async fn program(&mut self, hash: ProgramHash, from: PlaceId) -> Result<Arc<Program>, Problem> {
         if let Some(program) = self.program.as_ref().filter(|program| program.hash() == hash) {
             return Ok(program.clone());
         }
         let deadline = Instant::now() + self.call.timeout;
         let modules = loop {
-            let request = Request::GetProgram { program: hash, from: self.home };
+            let request = Request::GetProgram { program: hash, from };
             match self.call.gateway.node.request(request).await {
                 Response::Program(modules) => break modules,
                 _ if Instant::now() < deadline => sleep(CODE_PAUSE).await,

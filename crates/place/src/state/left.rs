@@ -1,0 +1,95 @@
+//! The whole states that a home has no room for, which stay where their agents ended.
+//!
+//! A home must read the news of an agent's end, or the launch could never end and be forgotten. If the
+//! letter does not fit, the home reads it without its bulk, and its verdict is a refusal. The source, which
+//! held those bytes already, then keeps them until the batch is forgotten. Both places find the bulk with
+//! [`Posts::take_bulk`], so they agree on what it is.
+
+use bytes::Bytes;
+use waypoint_machine::{RefusalReason, SavedState};
+
+use super::{Item, State};
+use crate::cancellation::Cancellation;
+use crate::command::Rejection;
+use crate::ids::{AgentId, LaunchKey, PlaceId};
+use crate::letter::Letter;
+use crate::post::{End, Post, Posts};
+use crate::report::Report;
+
+/// A value or a message up to this size is never part of the bulk.
+const SMALL_BYTES_MAX: usize = 16 << 10;
+
+impl Posts {
+    /// Takes out the whole states of failed agents. `TooLarge` is only for a launch that is being stopped. It
+    /// also drops large messages, and turns each large result into the state of a failed agent.
+    pub(crate) fn take_bulk(&mut self, reason: RefusalReason) -> Vec<(AgentId, SavedState)> {
+        let (place, mut states) = (self.address.place, Vec::new());
+        for post in &mut self.posts {
+            if reason == RefusalReason::TooLarge && post.size_bytes() > SMALL_BYTES_MAX {
+                fail(post, place);
+            }
+            if let Post::Ended { agent, end: End::Failed(report), .. } = post
+                && let Some(saved) = report.failure.saved.take()
+            {
+                (report.place, report.is_state_left) = (place, true);
+                states.push((*agent, *saved));
+            }
+        }
+        states
+    }
+}
+
+fn fail(post: &mut Post, place: PlaceId) {
+    let (kind, message) = Cancellation::OutOfRoom.describe();
+    let report = Report::bare(kind, message, place);
+    match post {
+        // Nobody in a launch that is being stopped receives anything.
+        Post::Send { message, .. } => *message = Bytes::new(),
+        Post::Ended { end, .. } => {
+            let report = match std::mem::replace(end, End::Closed) {
+                End::Json(json) => report.with_result(json),
+                End::Parcel(parcel, program) => report.with_parcel(program, parcel),
+                End::Failed(own) => *own,
+                End::Closed => return,
+            };
+            *end = End::Failed(Box::new(report));
+        }
+        _ => {}
+    }
+}
+
+impl State {
+    /// Applies the refusal of a letter.
+    pub(super) fn keep_bulk(&mut self, letter: Letter, reason: RefusalReason) {
+        let Letter::Posts(mut posts) = letter else { return };
+        let LaunchKey { batch, id } = posts.launch.clone();
+        if self.forgotten.contains(&batch) {
+            return;
+        }
+        let home = self.homes.entry(self.id).or_default();
+        for (agent, saved) in posts.take_bulk(reason) {
+            let bytes = home.batches.entry(batch.clone()).or_default().keep(&id, agent, saved);
+            home.recount(&batch, 0, bytes, bytes);
+        }
+    }
+
+    /// The state that an agent has left at the place `at`. That is busy until it has the home's verdict.
+    pub(crate) fn left_state(
+        &self,
+        at: PlaceId,
+        key: &LaunchKey,
+        agent: AgentId,
+    ) -> Result<Option<SavedState>, Rejection> {
+        let batch = self.home_for(at, &key.batch)?.batch(&key.batch);
+        let saved = batch.and_then(|batch| batch.left_state(&key.id, agent));
+        let is_end = |post: &Post| matches!(post, Post::Ended { agent: it, .. } if *it == agent);
+        let has_end = |(_, _, item): (_, _, &Item)| {
+            matches!(item, Item::Letter(letter) if matches!(&**letter,
+                Letter::Posts(it) if it.launch == *key && it.posts.iter().any(is_end)))
+        };
+        match saved.is_none() && self.outbox.iter().any(has_end) {
+            true => Err(Rejection::Busy),
+            false => Ok(saved),
+        }
+    }
+}
