@@ -11,7 +11,7 @@ use waypoint_machine::{Program, ProgramHash};
 use crate::backstop::Backstop;
 use crate::command::{Reply, Ticket};
 use crate::directory::Directory;
-use crate::hints::{Hint, Hints};
+use crate::hints::{Hint, Hints, Holdings};
 use crate::ids::{Moment, Timestamp};
 use crate::long::Step;
 use crate::message::Message;
@@ -122,6 +122,8 @@ pub enum Output {
     Run(Box<Step>),
     /// Send this to every node, including this one. Delivery need not be reliable.
     Broadcast(Hint),
+    /// Give this to [`Hints::set_holdings`], and withdraw it when the leader is deposed.
+    Holdings(Holdings),
     /// An agent from this place was accepted. The duration runs from the first offer to the verdict,
     /// minus the time for which the verdict was held. It is for display only.
     Hopped(Duration),

@@ -58,7 +58,7 @@ pub use command::{
 pub use delta::{common_prefix, common_suffix};
 pub use directory::{Directory, Listing, Standing};
 pub use encoding::Malformed;
-pub use hints::{Hint, Hints};
+pub use hints::{Hint, Hints, Holding, Holdings};
 pub use home::Verdict;
 pub use host::{Context, Counters, Headroom, MapFreshness, Output, Proposal, Room};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};

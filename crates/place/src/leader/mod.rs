@@ -8,6 +8,7 @@ mod admission;
 mod announce;
 mod answers;
 mod arrive;
+mod blame;
 mod clock;
 mod command;
 mod confirm;
@@ -32,6 +33,7 @@ use waypoint_machine::ProgramHash;
 use self::admission::Admission;
 use self::announce::Announcer;
 use self::answers::PutOff;
+use self::blame::Blame;
 use self::clock::Clock;
 pub use self::clock::SteadyClock;
 use self::command::Watcher;
@@ -74,6 +76,7 @@ pub struct Leader {
     snapshots: scan::Snapshots,
     put_off: PutOff,
     shortage: Shortage,
+    blame: Blame,
     admission: Admission,
     scheduler: Scheduler,
     locks: Locks,
@@ -128,6 +131,7 @@ impl Leader {
             scanned_offers: BTreeSet::new(),
             put_off: PutOff::default(),
             shortage: Shortage::default(),
+            blame: Blame::default(),
             admission: Admission::default(),
             scheduler: Scheduler::new(committed, seed, context.now),
             locks: Locks::default(),
@@ -279,6 +283,7 @@ impl Leader {
                 break;
             }
         }
+        self.survey_holdings(context);
         self.review_witness(context);
         if self.draft.state().is_ready_to_hand_over() {
             // Update the clock first, so that the time left on each timeout is right even if the place

@@ -20,7 +20,7 @@
 //!
 //! A launch is *at fault* if it accounts for much of a large holder that has no room in memory. Once the place
 //! has been short for some seconds, such a launch is stopped, with a report. A lack of disk stops no launch,
-//! because another program may be the cause.
+//! because another program may be the cause. `blame.rs` finds the faults that one place cannot see.
 //!
 //! Innocent launches may each need a little more before any of them can end and free what it holds. So one
 //! of them at a time is *favoured*: its holder may take half of the room that it would otherwise leave.
@@ -32,6 +32,7 @@ use waypoint_machine::{RefusalReason, TableOperation};
 
 use super::Leader;
 use crate::cancellation::Cancellation;
+use crate::hints::Holding;
 use crate::home::Verdict;
 use crate::host::{Context, Headroom};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, ResidentId};
@@ -137,15 +138,21 @@ impl Shortage {
         self.at_fault.remove(&id);
     }
 
-    pub fn note_rows(&mut self, launch: &LaunchKey, bytes: u64) {
+    /// Notes that the launch has made the tables larger by this much, or smaller.
+    pub fn note_rows(&mut self, launch: &LaunchKey, bytes: i64) {
         if bytes == 0 {
             return;
         }
-        *self.writers.entry(launch.clone()).or_default() += bytes;
+        let written = self.writers.entry(launch.clone()).or_default();
+        *written = written.saturating_add_signed(bytes);
         if self.writers.len() > WRITERS_MAX {
             let mean = self.writers.values().sum::<u64>() / WRITERS_MAX as u64;
             self.writers.retain(|_, bytes| *bytes > 2 * mean);
         }
+    }
+
+    pub fn writers(&self) -> impl Iterator<Item = (&LaunchKey, u64)> {
+        self.writers.iter().map(|(launch, bytes)| (launch, *bytes))
     }
 
     pub fn repack(&mut self) {
@@ -311,7 +318,11 @@ impl Leader {
         // A holder that has little is short because of others, unless it asks for more than can ever fit.
         let is_to_blame =
             held_bytes >= whole_bytes / 8 || held_bytes + growth.bytes > whole_bytes * 3 / 4;
-        is_to_blame && own_bytes + growth.bytes > whole_bytes.max(held_bytes) / FAULT_FRACTION
+        let here = Some(self.draft.state().id);
+        let elsewhere_bytes = context.hints.held_bytes(&Holding::Launch(launch.clone()), here);
+        (is_to_blame && own_bytes + growth.bytes > whole_bytes.max(held_bytes) / FAULT_FRACTION)
+            || own_bytes + elsewhere_bytes >= of_nodes / 8
+            || self.blame.is_deadlocked(context, launch, (held_bytes, whole_bytes))
     }
 
     /// Lets some held steps run again, if they now fit or their agents are to stop.
@@ -361,8 +372,12 @@ impl Leader {
         let Some(launch) = state.residents.get(id).map(|it| &it.terms.launch) else { return false };
         let Err(lack) = self.check_step(context, launch, &together) else {
             released.insert(together.holder, together.bytes);
+            self.blame.note_growth(launch);
             return true;
         };
+        if lack == Lack::Memory {
+            self.blame.note_refusal(context.now, launch);
+        }
         if lack != Lack::Memory || earlier.is_some() || !self.shortage.has_lasted(context.now) {
             return false;
         }
@@ -431,10 +446,16 @@ impl Leader {
         let Some((launch, growth)) = self.growth_of(letter) else { return Some(verdict) };
         let Err(lack) = self.check_growth(context, &growth) else {
             if let Holder::Table(_) = growth.holder {
-                self.shortage.note_rows(&launch, growth.bytes);
+                self.shortage.note_rows(&launch, growth.bytes as i64);
+            }
+            if growth.bytes > SMALL_BYTES_MAX {
+                self.blame.note_growth(&launch);
             }
             return Some(verdict);
         };
+        if lack == Lack::Memory {
+            self.blame.note_refusal(context.now, &launch);
+        }
         let state = self.draft.state();
         let record = state.homes.get(&at).and_then(|home| home.launch(&launch));
         let cancellation = state.cancellation_of_launch(&launch).or_else(|| {
@@ -474,7 +495,7 @@ impl Leader {
     }
 }
 
-fn agent_bytes_by_launch(state: &State) -> BTreeMap<LaunchKey, u64> {
+pub fn agent_bytes_by_launch(state: &State) -> BTreeMap<LaunchKey, u64> {
     let mut sizes = BTreeMap::new();
     for (_, resident) in state.residents.iter() {
         *sizes.entry(resident.terms.launch.clone()).or_default() += resident.size_bytes() as u64;

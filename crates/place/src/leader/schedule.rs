@@ -491,7 +491,7 @@ impl Leader {
         let (launch, rows_bytes) = (&resident.terms.launch, self.draft.tables().size_bytes());
         writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));
         self.shortage
-            .note_rows(launch, self.draft.tables().size_bytes().saturating_sub(rows_bytes));
+            .note_rows(launch, self.draft.tables().size_bytes() as i64 - rows_bytes as i64);
         self.shortage.note_step(id);
         let (home, number) = (resident.terms.home, resident.letters_sent);
         let posts = (!posts.is_empty()).then(|| {

@@ -328,3 +328,64 @@ fn a_place_that_has_yet_to_hear_that_it_must_keep_a_state_is_busy() {
         assert_eq!(world.state(B).usage().total_bytes > 1_000_000, !is_forgotten);
     }
 }
+
+/// Each place gets a little, and the last one too little to look guilty.
+#[test]
+fn a_launch_that_is_spread_over_the_places_of_a_node_is_stopped() {
+    for leave in ["spawn(hold, cargo)", "stock.put(str(number), cargo)"] {
+        let source = format!(
+            "
+def hold(cargo):
+    sleep(10_000)
+def main():
+    for number, place in enumerate(['home'] * 12 + ['a'] * 10 + ['b'] * 20):
+        travel(place)
+        cargo = 'x' * 600_000
+        {leave}
+        cargo = None
+        sleep(0.1)
+"
+        );
+        let mut world = World::new();
+        (world.room, world.shares_nodes) = (|at, bytes| little_memory(at, bytes + (2 << 20)), true);
+        world.launch(Limits::default(), &source);
+        assert_eq!(failures(&world.finish())[0], "BudgetExceeded");
+    }
+}
+
+#[test]
+fn small_launches_that_all_wait_for_room_for_ever_are_stopped_and_another_batch_is_not() {
+    let greedy = "
+def main():
+    cargo = []
+    while True:
+        sleep(1)
+        cargo.append(bytes(100_000))
+";
+    let modest = "def main():\n    sleep(10)\n    cargo = bytes(200_000)\n    sleep(1)\n";
+    let mut world = World::new();
+    world.room = little_memory;
+    for id in 0..60 {
+        assert_eq!(launch_as(&mut world, "batch", id, greedy), Reply::Done);
+    }
+    assert_eq!(launch_as(&mut world, "other", 0, modest), Reply::Done);
+    world.pass(120.0);
+    assert_eq!(world.ask(A, Command::Forget("batch".into())), Reply::Done);
+    world.pass(10.0);
+    let results = world.ask(A, Command::Results { batch: "other".into(), from: 0, wait: false });
+    let Reply::Results(results) = results else { panic!() };
+    assert_eq!(result(&results.outcomes[0]), json!(null));
+}
+
+#[test]
+fn launches_wait_for_as_long_as_others_of_their_batch_may_free_the_room() {
+    let source = "def main():\n    sleep(1)\n    cargo = bytes(400_000)\n    sleep(300)\n";
+    let mut world = World::new();
+    world.room = little_memory;
+    for id in 0..60 {
+        assert_eq!(launch_as(&mut world, "batch", id, source), Reply::Done);
+    }
+    world.pass(700.0);
+    assert_eq!(world.summary(A).agents, 0);
+    assert_eq!(world.state(A).usage().saved_bytes, 0, "some have failed");
+}

@@ -42,6 +42,8 @@ pub struct World {
     records: Vec<(PlaceId, Bytes)>,
     /// How much each place's node can hold, as a function of the size of the place.
     pub room: fn(PlaceId, u64) -> Room,
+    /// Whether `room` is given the size of all the places together.
+    pub shares_nodes: bool,
     /// The largest that the committed state of any place has been.
     pub peak_bytes: u64,
     around: Surroundings,
@@ -129,6 +131,7 @@ impl World {
             severed: None,
             records: Vec::new(),
             room: |_, _| Room::default(),
+            shares_nodes: false,
             peak_bytes: 0,
             around: Surroundings {
                 backstop: &(),
@@ -230,10 +233,12 @@ impl World {
     pub fn think(&mut self, at: PlaceId) {
         let size_bytes = self.state(at).size_bytes();
         self.peak_bytes = self.peak_bytes.max(size_bytes);
-        self.around.rooms[at.0 as usize] = (self.room)(at, size_bytes);
+        let of_all = self.places.iter().map(|place| place.state().size_bytes()).sum();
+        let room = (self.room)(at, if self.shares_nodes { of_all } else { size_bytes });
+        self.around.rooms[at.0 as usize] = Room { counted_bytes: size_bytes, ..room };
         let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
         place.advance(context);
-        let mut hints = Vec::new();
+        let (mut hints, mut holdings) = (Vec::new(), None);
         while let Some(output) = place.poll_output() {
             match output {
                 Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
@@ -243,9 +248,11 @@ impl World {
                 Output::Run(step) if self.parks_steps => self.parked.push(*step),
                 Output::Run(step) => place.handle_stepped(context, step.run()),
                 Output::Broadcast(hint) if !self.loses_hints => hints.push(hint),
+                Output::Holdings(newest) => holdings = Some(newest),
                 Output::Broadcast(_) | Output::Hopped(_) | Output::ConfirmMap => {}
             }
         }
+        holdings.into_iter().for_each(|it| self.around.hints.set_holdings(at, it));
         for hint in hints {
             self.around.hints.add(self.around.now, hint);
             self.places.iter_mut().for_each(|place| _ = place.handle_hints(&self.around.hints));

@@ -1,0 +1,117 @@
+//! Finding the launches that are at fault for a lack of memory, when no one place can see that they are.
+//!
+//! A launch may hold a little at each of many places. Or many small launches of one batch may fill a place,
+//! and all wait for more. So while memory is in demand each leader tells its node what it holds for the
+//! largest launches, and for the batches that are *stuck*, and the node adds that up (`hints.rs`). What is stuck
+//! is what the batch cannot free until it gets more room: its launches that have been refused room, and its
+//! failed agents' states.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Leader;
+use crate::hints::{Holding, Holdings};
+use crate::host::{Context, Output};
+use crate::ids::{LaunchKey, Moment, Name};
+
+/// A launch that still waits for room is refused again well within this time.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(10);
+const SURVEY_INTERVAL: Duration = Duration::from_secs(5);
+/// How long no launch of a stuck batch must have got the room that it waited for, before they are stopped.
+const DEADLOCK_TIME: Duration = Duration::from_secs(30);
+const HOLDINGS_MAX: usize = 16;
+
+#[derive(Clone, Default)]
+pub struct Blame {
+    /// When each launch was last refused memory.
+    refused: BTreeMap<LaunchKey, Moment>,
+    /// For each of their batches, when its refusals began, and when it last had one.
+    stalled: BTreeMap<Name, (Moment, Moment)>,
+    /// When the last survey was made, and how large the place was.
+    surveyed: (Moment, u64),
+    holdings: Holdings,
+}
+
+impl Blame {
+    pub fn note_refusal(&mut self, now: Moment, launch: &LaunchKey) {
+        self.refused.insert(launch.clone(), now);
+        let span = self.stalled.entry(launch.batch.clone()).or_insert((now, now));
+        *span = (if now.since(span.1) < REFUSAL_MEMORY { span.0 } else { now }, now);
+    }
+
+    pub fn note_growth(&mut self, launch: &LaunchKey) {
+        if self.refused.remove(launch).is_some() {
+            self.stalled.remove(&launch.batch);
+        }
+    }
+
+    /// Whether the launch's batch will never get more room at this place, where its holder has `held_bytes`.
+    pub fn is_deadlocked(
+        &self,
+        context: Context<'_>,
+        launch: &LaunchKey,
+        (held_bytes, whole_bytes): (u64, u64),
+    ) -> bool {
+        let (stuck, span) = (Holding::Stuck(launch.batch.clone()), self.stalled.get(&launch.batch));
+        span.is_some_and(|(since, _)| context.now.since(*since) >= DEADLOCK_TIME)
+            && self.holdings.get(&stuck).is_some_and(|bytes| *bytes >= held_bytes / 2)
+            && context.hints.held_bytes(&stuck, None) >= whole_bytes / 4
+    }
+}
+
+impl Leader {
+    /// Tells the node what is held here, if that may have changed much.
+    pub(super) fn survey_holdings(&mut self, context: Context<'_>) {
+        let (state, blame, now) = (self.draft.state(), &mut self.blame, context.now);
+        let is_in_demand = context.room.memory.is_some_and(|it| it.free_bytes(28) < 0);
+        let has_any = !blame.holdings.is_empty() || !blame.refused.is_empty();
+        if !is_in_demand && !has_any {
+            return;
+        }
+        let ((then, earlier_bytes), size_bytes) = (blame.surveyed, state.size_bytes());
+        let least_bytes = context.room.share_bytes;
+        if size_bytes.abs_diff(earlier_bytes) <= least_bytes.max(earlier_bytes / 8)
+            && (!has_any || now.since(then) < SURVEY_INTERVAL)
+        {
+            return;
+        }
+        blame.surveyed = (now, size_bytes);
+        blame.refused.retain(|_, last| now.since(*last) < REFUSAL_MEMORY);
+        blame.stalled.retain(|_, (_, last)| now.since(*last) < REFUSAL_MEMORY);
+
+        let mut launches = super::room::agent_bytes_by_launch(state);
+        let records = state.homes.values().flat_map(|home| home.running_from(None));
+        let records = records.map(|(key, record)| (key, record.size_bytes() as u64));
+        let rows = self
+            .shortage
+            .writers()
+            .map(|(key, bytes)| (key.clone(), bytes.min(state.tables.size_bytes())));
+        records.chain(rows).for_each(|(key, bytes)| *launches.entry(key).or_default() += bytes);
+
+        let refused = blame.refused.keys().filter_map(|it| Some((&it.batch, *launches.get(it)?)));
+        let batches = state.homes.values().flat_map(|home| &home.batches);
+        let mut stuck = BTreeMap::<&Name, u64>::new();
+        for (batch, bytes) in refused.chain(batches.map(|(name, it)| (name, it.saved_bytes as u64)))
+        {
+            *stuck.entry(batch).or_default() += bytes;
+        }
+        // A batch that waits here is listed however little it holds, because it may wait at many places.
+        let stuck = stuck
+            .into_iter()
+            .filter(|(it, bytes)| *bytes > least_bytes || blame.stalled.contains_key(*it));
+        let stuck = largest(stuck.map(|(batch, bytes)| (Holding::Stuck(batch.clone()), bytes)));
+        let launches = launches.into_iter().filter(|(_, bytes)| *bytes > least_bytes);
+        let launches = largest(launches.map(|(key, bytes)| (Holding::Launch(key), bytes)));
+        let holdings = Holdings::new(stuck.chain(launches).collect());
+        if holdings != blame.holdings {
+            blame.holdings = holdings.clone();
+            self.outputs.push_back(Output::Holdings(holdings));
+        }
+    }
+}
+
+fn largest(all: impl Iterator<Item = (Holding, u64)>) -> impl Iterator<Item = (Holding, u64)> {
+    let mut all: Vec<_> = all.collect();
+    all.sort_by_key(|(_, bytes)| std::cmp::Reverse(*bytes));
+    all.into_iter().take(HOLDINGS_MAX)
+}
