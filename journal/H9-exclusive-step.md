@@ -11,4 +11,4 @@ with changes to tables that it has read.
 **Test.** In `crates/place/tests/transcripts/sharing.rs`: `a_step_that_runs_again_holds_up_only_writes_to_what_it_has_read` and
 `a_step_that_reads_other_rows_each_time_still_commits`.
 
-**Cost.** A step may run three times or more, where it ran twice. A write to a locked row still waits for the whole step.
+**Cost.** A step may run three times or more, where it ran twice. [H9c](H9c-locks-that-lapse.md) bounds how long a write to a locked row waits.

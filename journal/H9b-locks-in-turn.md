@@ -8,4 +8,4 @@
 
 **Test.** `two_owners_that_lock_a_row_in_turn_do_not_keep_a_writer_from_it`, in `crates/place/tests/transcripts/sharing.rs`.
 
-**Cost.** A long step may wait for another owner's lock on the same row before it runs again. A write to a locked row still waits for one whole step.
+**Cost.** A long step may wait for another owner's lock on the same row before it runs again. [H9c](H9c-locks-that-lapse.md) bounds how long a write waits for one step.

@@ -9,9 +9,14 @@
 //! that a short write waits for, or two tenants could hold it in turn for ever. A tenant holds one lock at a
 //! time, since its steps are likely to conflict with each other.
 //!
+//! A lock *lapses* after a few seconds: from then on it holds back only its own tenant's writes, so that no owner
+//! can make another wait for long. A step that has been overtaken in that way twice gets a *firm* lock, which
+//! does not lapse. An owner's step may spend only the default fuel under one.
+//!
 //! Locks only ensure progress. Every long step is still checked before it commits.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use waypoint_machine::TableOperation;
 
@@ -19,18 +24,33 @@ use super::Input;
 use super::fair::Tenant;
 use crate::command::Command;
 use crate::footprint::Footprint;
-use crate::ids::{Name, ResidentId};
+use crate::ids::{LaunchKey, Moment, Name, ResidentId};
 use crate::letter::Letter;
 use crate::message::{Body, Cargo, Message};
 use crate::tables::Write;
 
 /// Beyond this, an input that should wait goes ahead, and the step that it disturbs runs again.
 const WAITING_INPUT_BYTES_MAX: usize = 64 << 20;
+const LAPSE_TIME: Duration = Duration::from_secs(3);
+const OVERTAKINGS_MAX: u8 = 2;
 
 pub struct Lock {
-    pub id: ResidentId,
-    pub tenant: Tenant,
-    pub rows: Footprint,
+    id: ResidentId,
+    tenant: Tenant,
+    rows: Footprint,
+    lapses_at: Option<Moment>,
+    has_lapsed: bool,
+}
+
+impl Lock {
+    pub fn new(id: ResidentId, tenant: Tenant, rows: Footprint) -> Lock {
+        Lock { id, tenant, rows, lapses_at: None, has_lapsed: false }
+    }
+
+    /// A client has no tenant.
+    fn forbids(&self, writer: Option<Tenant>, table: &str, key: &str) -> bool {
+        (!self.has_lapsed || writer == Some(self.tenant)) && self.rows.has(table, key)
+    }
 }
 
 #[derive(Default)]
@@ -39,6 +59,8 @@ pub struct Locks {
     held: Vec<Lock>,
     /// Those of steps that have met a conflict, and have yet to run again.
     wanted: VecDeque<Lock>,
+    /// How often each step has met a conflict after its lock had lapsed.
+    overtaken: BTreeMap<ResidentId, u8>,
     /// What waits for a lock to be released: long steps, inline steps and inputs.
     waiting_long: Vec<Lock>,
     waiting_inline: Vec<ResidentId>,
@@ -72,27 +94,65 @@ impl Locks {
         })
     }
 
-    pub fn want(&mut self, lock: Lock) {
-        self.wanted.push_back(lock);
-    }
-
     /// Takes the next lock that can be taken. Its step must now be started.
-    pub fn take(&mut self) -> Option<ResidentId> {
+    pub fn take(&mut self, now: Moment) -> Option<ResidentId> {
         let next = self.next_wanted().filter(|_| !self.has_released())?;
-        self.held.extend(self.wanted.remove(next));
+        let lock = self.wanted.remove(next)?;
+        let lapses_at = (!self.is_firm(lock.id)).then_some(now + LAPSE_TIME);
+        self.held.push(Lock { lapses_at, ..lock });
         self.held.last().map(|lock| lock.id)
     }
 
-    /// Widens the resident's lock to the whole of these tables, and returns whether it holds one.
-    pub fn widen(&mut self, id: ResidentId, rows: &Footprint) -> bool {
-        let lock = self.held.iter_mut().find(|lock| lock.id == id);
-        lock.map(|lock| lock.rows.add_tables_of(rows)).is_some()
+    /// Whether the locks that this step gets do not lapse.
+    pub fn is_firm(&self, id: ResidentId) -> bool {
+        self.overtaken.get(&id).is_some_and(|count| *count >= OVERTAKINGS_MAX)
+    }
+
+    pub fn next_deadline(&self) -> Option<Moment> {
+        self.held.iter().filter_map(|lock| lock.lapses_at).min()
+    }
+
+    pub fn advance(&mut self, now: Moment) {
+        if self.next_deadline().is_some_and(|due| due <= now) {
+            for lock in &mut self.held {
+                lock.has_lapsed |= lock.lapses_at.take_if(|due| *due <= now).is_some();
+            }
+            self.retry_waiting();
+        }
+    }
+
+    /// Handles a step whose reads have changed. Returns whether it keeps a lock, and must now be started again.
+    pub fn handle_conflict(&mut self, mut wanted: Lock) -> bool {
+        match self.held.iter_mut().find(|lock| lock.id == wanted.id) {
+            Some(lock) if !lock.has_lapsed => {
+                lock.rows.add_tables_of(&wanted.rows);
+                return true;
+            }
+            Some(lock) => {
+                std::mem::swap(&mut wanted.rows, &mut lock.rows);
+                wanted.rows.add_tables_of(&lock.rows);
+                let count = self.overtaken.entry(wanted.id).or_default();
+                *count = count.saturating_add(1);
+                self.release(wanted.id);
+            }
+            None => {}
+        }
+        self.wanted.push_back(wanted);
+        false
+    }
+
+    pub fn note_step(&mut self, id: ResidentId) {
+        self.overtaken.remove(&id);
     }
 
     /// Releases the resident's lock, if it holds one.
     pub fn release(&mut self, id: ResidentId) {
         let Some(position) = self.held.iter().position(|lock| lock.id == id) else { return };
         self.held.remove(position);
+        self.retry_waiting();
+    }
+
+    fn retry_waiting(&mut self) {
         self.waiting_long.drain(..).rev().for_each(|lock| self.wanted.push_front(lock));
         self.released_inline.extend(self.waiting_inline.drain(..));
         self.released_inputs.extend(self.waiting_inputs.drain(..));
@@ -101,22 +161,26 @@ impl Locks {
     }
 
     /// Whether this resident must wait before it makes these writes.
-    pub fn forbid(&self, id: ResidentId, writes: &[Write]) -> bool {
+    pub fn forbid(&self, id: ResidentId, tenant: Tenant, writes: &[Write]) -> bool {
         let mut older = self.held.iter().take_while(|lock| lock.id != id);
-        older.any(|lock| writes.iter().any(|write| lock.rows.has(&write.table, &write.key)))
+        older.any(|lock| writes.iter().any(|it| lock.forbids(Some(tenant), &it.table, &it.key)))
     }
 
     pub fn hold_back_long(&mut self, lock: Lock) {
         self.waiting_long.push(lock);
     }
 
-    fn is_locked(&self, table: &str, key: &str) -> bool {
-        self.held.iter().any(|lock| lock.rows.has(table, key))
+    fn is_locked(&self, writer: Option<Tenant>, table: &str, key: &str) -> bool {
+        self.held.iter().any(|lock| lock.forbids(writer, table, key))
     }
 
     /// The same as [`Locks::forbid`] for an inline step, which is then held back.
-    pub fn forbid_inline(&mut self, writes: &[Write]) -> bool {
-        let locked = writes.iter().find(|it| self.is_locked(&it.table, &it.key));
+    pub fn forbid_inline(&mut self, launch: &LaunchKey, writes: &[Write]) -> bool {
+        if self.held.is_empty() {
+            return false;
+        }
+        let writer = Some(Tenant::of(launch));
+        let locked = writes.iter().find(|it| self.is_locked(writer, &it.table, &it.key));
         self.awaited_rows.extend(locked.map(|it| (it.table.clone(), it.key.clone())));
         locked.is_some()
     }
@@ -127,7 +191,7 @@ impl Locks {
 
     /// Gives the input back, unless it must wait.
     pub fn admit(&mut self, input: Input) -> Option<Input> {
-        let (table, operations) = table_operations(&input);
+        let (launch, table, operations) = table_operations(&input);
         let mut keys = operations.iter().filter_map(|operation| match operation {
             TableOperation::Put { key, .. }
             | TableOperation::Add { key, .. }
@@ -137,7 +201,10 @@ impl Locks {
         if self.held.is_empty() || self.waiting_input_bytes > WAITING_INPUT_BYTES_MAX {
             return Some(input);
         }
-        let Some(key) = keys.find(|key| self.is_locked(table, key)) else { return Some(input) };
+        let writer = launch.map(Tenant::of);
+        let Some(key) = keys.find(|key| self.is_locked(writer, table, key)) else {
+            return Some(input);
+        };
         self.awaited_rows.insert((table.into(), key.as_str().into()));
         self.waiting_input_bytes += input.size_bytes();
         self.waiting_inputs.push(input);
@@ -157,18 +224,20 @@ impl Locks {
     }
 }
 
-/// The table that an input uses, and what it does there.
-fn table_operations(input: &Input) -> (&str, &[TableOperation]) {
+/// The launch that an input is from, the table that it uses, and what it does there.
+fn table_operations(input: &Input) -> (Option<&LaunchKey>, &str, &[TableOperation]) {
     match input {
         Input::Command { command: Command::Table { name, operations, .. }, .. } => {
-            (name, operations)
+            (None, name, operations)
         }
         Input::Offer(Message {
             body: Body::Offer { cargo: Cargo::Letter(letter), .. }, ..
         }) => match &**letter {
-            Letter::TableCall { table, operation, .. } => (table, std::slice::from_ref(operation)),
-            _ => ("", &[]),
+            Letter::TableCall { launch, table, operation, .. } => {
+                (Some(launch), table, std::slice::from_ref(operation))
+            }
+            _ => (None, "", &[]),
         },
-        _ => ("", &[]),
+        _ => (None, "", &[]),
     }
 }

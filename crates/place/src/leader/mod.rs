@@ -273,6 +273,7 @@ impl Leader {
         }
         self.review_held_steps(context);
         self.review_steps(context);
+        self.locks.advance(context.now);
         for _ in 0..WORK_PER_TURN_MAX / 2 {
             let did_input = self.can_work() && self.take_input(committed, context);
             let did_step = self.can_work() && self.run_next(context);
@@ -405,6 +406,7 @@ impl Leader {
             self.unconfirmed.next_deadline(),
             self.shortage.next_deadline(),
             self.scheduler.next_deadline(),
+            self.locks.next_deadline(),
             start.filter(|_| self.can_work()),
             self.announcer.next_deadline(),
             self.transmitter.next_deadline(),

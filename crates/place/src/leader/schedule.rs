@@ -217,7 +217,7 @@ impl Leader {
         for id in std::mem::take(&mut self.scheduler.woken) {
             self.scheduler.runnable.push(self.tenant_of(id), id);
         }
-        if let Some(id) = self.locks.take() {
+        if let Some(id) = self.locks.take(context.now) {
             self.start_long(context, id, false);
         } else if let Some((id, is_isolated)) = self.scheduler.next_long(|id| {
             let resident = self.draft.state().residents.get(id);
@@ -314,6 +314,7 @@ impl Leader {
             fault: None,
             is_undecodable: false,
             stop: None,
+            has_firm_lock: self.locks.is_firm(id),
         }
     }
 
@@ -359,7 +360,7 @@ impl Leader {
         if self.waits_for_larger_host(context, &effects) {
             return Err(Deferred::Oversized);
         }
-        if self.locks.forbid_inline(&effects.writes) {
+        if self.locks.forbid_inline(&before.terms.launch, &effects.writes) {
             return Err(Deferred::Locked);
         }
         if !effects.posts.is_empty()
@@ -435,16 +436,15 @@ impl Leader {
             self.locks.release(id);
             return self.scheduler.wake(id);
         };
-        let must_wait = self.locks.forbid(id, &effects.writes);
+        let tenant = self.tenant_of(id);
+        let must_wait = self.locks.forbid(id, tenant, &effects.writes);
         if must_wait || !reads.still_hold(self.draft.tables()) {
-            let lock = Lock { id, tenant: self.tenant_of(id), rows: reads.footprint() };
+            let lock = Lock::new(id, tenant, reads.footprint());
             if must_wait {
                 self.locks.release(id);
                 self.locks.hold_back_long(lock);
-            } else if self.locks.widen(id, &lock.rows) {
+            } else if self.locks.handle_conflict(lock) {
                 self.start_long(context, id, false);
-            } else {
-                self.locks.want(lock);
             }
             return;
         }
@@ -493,6 +493,7 @@ impl Leader {
         self.shortage
             .note_rows(launch, self.draft.tables().size_bytes() as i64 - rows_bytes as i64);
         self.shortage.note_step(id);
+        self.locks.note_step(id);
         let (home, number) = (resident.terms.home, resident.letters_sent);
         let posts = (!posts.is_empty()).then(|| {
             resident.letters_sent += 1;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde_json::json;
 use waypoint_machine::TableOperation;
-use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, Once, Reply, Terms};
+use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, Once, Outcome, Reply, Terms};
 
 use crate::world::{A, HOME, World, failures, result, the_launch};
 
@@ -129,4 +129,45 @@ fn two_owners_that_lock_a_row_in_turn_do_not_keep_a_writer_from_it() {
     assert!(world.reply(write).is_some(), "a later lock has overtaken it");
     finish_oldest_step(&mut world);
     assert!(world.parked.is_empty());
+}
+
+/// The step reads a row, which another owner and a client write during each of its tries.
+fn overtake(batch: &str, rounds: u64) -> Arc<Outcome> {
+    let mut world = World::new();
+    world.parks_steps = true;
+    let source = format!(
+        "def main():\n    hot = stock.get('hot', 0)\n    for _ in range({rounds} if hot > 2 else 2000): \
+         bytes(8000)\n    return hot\n"
+    );
+    let launch = world.new_launch(Limits { fuel: 1 << 40, ..Limits::default() }, &source, "[]");
+    let key = LaunchKey { batch: batch.into(), ..the_launch() };
+    let terms = Arc::new(Terms { launch: key, home: A, ..Terms::clone(&launch.terms) });
+    world.submit(NewLaunch { terms, ..launch });
+    world.pass(1.0);
+    add_one(&mut world, "hot");
+    for written in [3, 5] {
+        finish_oldest_step(&mut world);
+        let write = add_one(&mut world, "hot");
+        launch_for_ann(&mut world, &format!("stock.add('hot', 1){}", " ".repeat(written)));
+        world.pass(2.0);
+        assert!(world.reply(write).is_some(), "a client waits for the whole step");
+        assert_eq!(world.row(A, "hot"), Some(json!(written)));
+    }
+    finish_oldest_step(&mut world);
+    let write = add_one(&mut world, "hot");
+    world.pass(10.0);
+    finish_oldest_step(&mut world);
+    assert!(world.parked.is_empty() && world.reply(write).is_some());
+    let results = world.ask(A, Command::Results { batch: batch.into(), from: 0, wait: false });
+    let Reply::Results(mut results) = results else { panic!() };
+    results.outcomes.remove(0)
+}
+
+#[test]
+fn others_wait_only_briefly_for_a_locked_row_and_the_step_still_ends() {
+    assert_eq!(result(&overtake("@bob/batch", 1000)), json!(5));
+    assert_eq!(result(&overtake("batch", 1_500_000)), json!(5));
+    let report = overtake("@bob/batch", 1_500_000).result.clone().unwrap_err();
+    assert_eq!(report.failure.kind, "BudgetExceeded");
+    assert!(report.failure.help.unwrap().contains("sleep(0)"));
 }
