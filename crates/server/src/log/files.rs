@@ -8,9 +8,10 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatvfs};
-use rustix::io::{ReadWriteFlags, preadv2, pwritev, retry_on_intr};
+use rustix::io::{Errno, ReadWriteFlags, preadv2, pwritev, retry_on_intr};
 
 /// Every write begins and ends at a multiple of this. A disk that loses power may spoil the whole
 /// of a block that it was writing, so no block is shared between a synced frame and a later one.
@@ -21,6 +22,8 @@ const PARTS_PER_CALL_MAX: usize = 1024;
 
 /// A longer write is synced in pieces of about this size, so that the disk is seen to make progress.
 const PIECE_BYTES: usize = 8 << 20;
+
+const OUT_OF_FILES_PAUSE: Duration = Duration::from_millis(20);
 
 /// One directory of files. Nothing is durable until it has been synced.
 pub trait Files {
@@ -120,7 +123,7 @@ impl Files for Directory {
     }
 
     fn create(&mut self, name: &str, size_bytes: usize) -> io::Result<()> {
-        let file = File::create(self.path.join(name))?;
+        let file = patiently(|| File::create(self.path.join(name)))?;
         if size_bytes > 0
             && let Err(error) = fallocate(&file, FallocateFlags::empty(), 0, size_bytes as u64)
         {
@@ -211,13 +214,35 @@ fn first_piece<'a, 'b>(slices: &'a [IoSlice<'b>]) -> &'a [IoSlice<'b>] {
 fn keep_open<'a>(
     slot: &'a mut Option<(String, File)>,
     name: &str,
-    open: impl FnOnce() -> io::Result<File>,
+    open: impl Fn() -> io::Result<File>,
 ) -> io::Result<&'a File> {
     let kept = match slot.take().filter(|(open, _)| open == name) {
         Some(kept) => kept,
-        None => (name.to_owned(), open()?),
+        None => (name.to_owned(), patiently(open)?),
     };
     Ok(&slot.insert(kept).1)
+}
+
+/// Waits while the process, or its host, may open no more files. That says nothing about the disk, and ends
+/// when a connection closes. If it lasts, the node treats its disk as hung.
+fn patiently(open: impl Fn() -> io::Result<File>) -> io::Result<File> {
+    let mut has_warned = false;
+    loop {
+        match open() {
+            Err(error)
+                if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) =>
+            {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(
+                        event = "out_of_files",
+                        "the log waits to open a file: {error}. Raise the limit on open files"
+                    );
+                }
+                std::thread::sleep(OUT_OF_FILES_PAUSE);
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 fn open_to_write(path: &Path) -> io::Result<File> {

@@ -5,6 +5,7 @@ mod deduplicated;
 mod disk;
 mod failed_sync;
 mod model;
+mod out_of_files;
 mod pinned;
 mod small_disk;
 
