@@ -177,6 +177,7 @@ impl Files for Directory {
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
         self.close(from);
+        self.close(to);
         fs::rename(self.path.join(from), self.path.join(to))
     }
 

@@ -3,6 +3,7 @@
 //! start.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 use waypoint_node::GroupId;
@@ -26,6 +27,10 @@ impl Location {
     /// The oldest segment that is needed to read the item.
     fn oldest_segment(self) -> u64 {
         self.sources.map_or(self.segment, |sources| sources.oldest_segment)
+    }
+
+    fn segments(self) -> RangeInclusive<u64> {
+        self.oldest_segment()..=self.segment
     }
 
     /// The space that a full copy of the item would take, without deduplication.
@@ -121,10 +126,32 @@ impl Index {
         let items =
             self.by_group.values().flat_map(|it| it.iter().take_while(|it| may_be_old(it.0)));
         let items = items.filter(|(_, location)| location.oldest_segment() <= segment);
-        let mut items: Vec<_> = items.map(|(key, location)| (*key, *location)).collect();
-        items.sort_unstable_by_key(|(_, location)| (location.segment, location.offset));
-        items
+        in_order(items)
     }
+
+    /// The same for the items that may need this very segment.
+    pub fn items_in(&self, segment: u64) -> Vec<(Key, Location)> {
+        in_order(
+            self.by_group.values().flatten().filter(|(_, it)| it.segments().contains(&segment)),
+        )
+    }
+
+    /// The size of those items, for each segment that has any.
+    pub fn bytes_by_segment(&self) -> BTreeMap<u64, usize> {
+        let mut sizes = BTreeMap::new();
+        for location in self.by_group.values().flat_map(BTreeMap::values) {
+            location
+                .segments()
+                .for_each(|it| *sizes.entry(it).or_default() += location.whole_bytes());
+        }
+        sizes
+    }
+}
+
+fn in_order<'a>(items: impl Iterator<Item = (&'a Key, &'a Location)>) -> Vec<(Key, Location)> {
+    let mut items: Vec<_> = items.map(|(key, location)| (*key, *location)).collect();
+    items.sort_unstable_by_key(|(_, location)| (location.segment, location.offset));
+    items
 }
 
 impl Tally {

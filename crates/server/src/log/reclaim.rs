@@ -14,7 +14,9 @@ use waypoint_node::{DiskSpace, GroupId, Room};
 
 use super::deduplicate::read_value;
 use super::files::Files;
-use super::frame::Draft;
+use super::frame::{Draft, Sequence};
+use super::index::Location;
+use super::item::Key;
 use super::segment::Segment;
 use super::{Log, LogError};
 
@@ -158,7 +160,8 @@ impl<F: Files> Log<F> {
         let mut newer_bytes = 0;
         let too_old = self.segments.iter().rposition(|segment| {
             newer_bytes += segment.size_bytes;
-            newer_bytes > reach_bytes || segment.number <= self.space.asked_through
+            newer_bytes > reach_bytes
+                || segment.number <= self.space.asked_through.max(self.hollowed_through)
         });
         self.segments.range(too_old.map_or(0, |position| position + 1)..)
     }
@@ -222,7 +225,7 @@ impl<F: Files> Log<F> {
             self.files.remove(RESERVE_FILE)?;
         }
         self.remove_spares()?;
-        if self.is_mostly_garbage() { self.shrink(|| true) } else { Ok(()) }
+        if self.is_mostly_garbage() { self.shrink(|| true) } else { self.hollow_segments() }
     }
 
     /// Measures the free space. The result is never [`Room::Full`], which only a failed write can
@@ -248,20 +251,35 @@ impl<F: Files> Log<F> {
     /// Copies the live items out of the oldest segment, and frees it. There must be a later
     /// segment.
     fn free_oldest(&mut self) -> Result<(), LogError> {
+        let oldest_needed = self.segments[0].end.max(self.next.oldest_needed);
         let items = self.index.items_through(self.segments[0].number);
+        if let Err(error) = self.copy_forward(items, oldest_needed) {
+            // The caller tries again later, and may then find room.
+            if matches!(error, LogError::Full) {
+                self.hollow_segments()?;
+            }
+            return Err(error);
+        }
+        self.release_unneeded()
+    }
+
+    /// Writes these items again, in a new frame.
+    pub(super) fn copy_forward(
+        &mut self,
+        items: Vec<(Key, Location)>,
+        oldest_needed: Sequence,
+    ) -> Result<(), LogError> {
         // A large write that fails would leave the disk with no space at all.
         let bytes: usize = items.iter().map(|(_, location)| location.whole_bytes()).sum();
         if bytes > GARBAGE_BYTES_MIN && bytes > self.free_bytes()? {
             return Err(LogError::Full);
         }
-        let oldest = &self.segments[0];
         let mut draft = Draft::default();
         for (key, location) in items {
             let (value, bytes) = read_value(&mut self.files, self.segments.iter(), location)?;
             draft.put_again(key, value, bytes);
         }
-        self.append(&[&draft], oldest.end.max(self.next.oldest_needed))?;
-        self.release_unneeded()
+        self.append(&[&draft], oldest_needed).map(drop)
     }
 
     pub(super) fn release_unneeded(&mut self) -> Result<(), LogError> {

@@ -87,3 +87,20 @@ fn a_start_applies_committed_entries_as_it_reads_them() {
     let condensed = stored.condensed.unwrap();
     assert_eq!((condensed.checkpoint_index, condensed.state), (0, state));
 }
+
+#[test]
+fn garbage_is_freed_behind_a_checkpoint_that_another_program_has_left_no_room_to_copy() {
+    let (disk, mut log) = log_on_a_disk_of(100 * MB);
+    for write in [checkpoint(0, 0, 10 * MB), checkpoint(1, 0, 20 * MB), checkpoint(1, 1, 100)] {
+        log.write_and_sync(&[write]).unwrap();
+    }
+    let stored = || open(disk.clone(), &mut Model::new(0)).unwrap().1;
+    let (before, used_bytes) = (stored(), disk.contents().used_bytes());
+    disk.contents().capacity_bytes = Some(used_bytes + MB);
+    for _ in 0..3 {
+        log.measure_room().unwrap();
+        let _ = log.reclaim();
+    }
+    assert!(disk.contents().used_bytes() < 12 * MB);
+    assert!(stored() == before);
+}
