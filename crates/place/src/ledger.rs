@@ -12,6 +12,11 @@ use crate::ids::Name;
 /// of agents, and each of them gets a copy.
 pub const SMALL_ANSWER_BYTES_MAX: usize = 1 << 10;
 
+/// About what a name takes in a tree.
+pub fn name_bytes(name: &str) -> usize {
+    2 * size_of::<Name>() + name.len()
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
     total: u64,
@@ -65,6 +70,8 @@ pub struct Usage {
     pub saved_bytes: u64,
     /// All of the above, and launch records, mailboxes, outcomes, claims and letters.
     pub total_bytes: u64,
+    /// Besides that: leases, and the names of closed batches, which are kept for ever.
+    pub name_bytes: u64,
 }
 
 impl Usage {

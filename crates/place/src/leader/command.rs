@@ -6,10 +6,10 @@ use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
 use super::draft::Held;
-use super::room::Lack;
+use super::room::{self, Lack, Priority};
 use crate::command::{Command, LossRecoveryOrder, Once, Phase, Read, Rejection, Reply, Ticket};
 use crate::host::{Context, Output};
-use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
+use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId, owner_of};
 use crate::letter::Letter;
 use crate::record::{Change, Lifecycle};
 use crate::state::{Recalled, State};
@@ -182,7 +182,16 @@ impl Leader {
             Command::WriteLease { batch, .. } if state.forgotten.contains(&batch) => {
                 return Ok(Reply::Done);
             }
-            Command::WriteLease { batch, lease } => Change::WriteLease { batch, lease },
+            Command::WriteLease { batch, lease } => {
+                // A lease is enough for a batch to exist, and so for its name to be kept for ever.
+                let held_bytes = state.usage_of(owner_of(&batch)).name_bytes;
+                let bytes = state.leases.growth_bytes(&batch, &lease) as u64;
+                match room::check(state, context, Priority::Small, held_bytes, bytes) {
+                    Err(Lack::Memory) if bytes > 0 => return Err(Rejection::ShortOfMemory),
+                    Err(Lack::Disk) if bytes > 0 => return Err(Rejection::ShortOfDisk),
+                    _ => Change::WriteLease { batch, lease },
+                }
+            }
             Command::ListLeases(batch) => return Ok(Reply::Leases(state.leases_of(&batch))),
             Command::KnowsBatch(batch) => return Ok(Reply::KnowsBatch(state.knows_batch(&batch))),
             Command::OpenSession => {

@@ -218,7 +218,8 @@ fn check_room(state: &State, context: Context<'_>, launch: &NewLaunch) -> Result
     let (usage, bytes) = (state.usage_of(launch.terms.launch.owner()), launch.size_bytes() as u64);
     let is_overloaded =
         context.is_short_of_room && usage.load_bytes() + bytes > context.room.share_bytes;
-    match room::check(state, context, Priority::Launch, usage.total_bytes, bytes) {
+    let held_bytes = usage.total_bytes + usage.name_bytes;
+    match room::check(state, context, Priority::Launch, held_bytes, bytes) {
         _ if context.is_short_of_disk => Err(Rejection::ShortOfDisk),
         Err(Lack::Disk) => Err(Rejection::ShortOfDisk),
         Ok(()) if !is_overloaded => Ok(()),

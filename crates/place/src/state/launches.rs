@@ -5,8 +5,9 @@ use super::{Event, Item, Lifecycle, State};
 use crate::cancellation::{Cancellation, Target};
 use crate::command::{ClosedBatches, Rejection, Trust};
 use crate::home::{Batch, Effects, Home, Launch, Loss};
-use crate::ids::{LaunchKey, Name, PlaceId, Timestamp};
+use crate::ids::{LaunchKey, Name, PlaceId, Timestamp, owner_of};
 use crate::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
+use crate::ledger::name_bytes;
 use crate::letter::Letter;
 use crate::post::{Post, Posts};
 use crate::report::Report;
@@ -150,6 +151,7 @@ impl State {
     }
 
     pub(super) fn cancel_batch(&mut self, name: Name, events: &mut Vec<Event>) {
+        self.count_closing(&name);
         self.cancellations.cancelled_batches.insert(name.clone());
         for launch in self.queue.remove_all(|key| key.batch == name) {
             self.abandon(&launch, Cancellation::Requested.describe(), events);
@@ -181,6 +183,7 @@ impl State {
     }
 
     pub(super) fn forget(&mut self, batch: Name, events: &mut Vec<Event>) {
+        self.count_closing(&batch);
         for home in self.homes.values_mut() {
             home.remove_batch(&batch);
             home.claims.forget(&batch);
@@ -241,6 +244,12 @@ impl State {
                     events,
                 );
             }
+        }
+    }
+
+    fn count_closing(&mut self, batch: &Name) {
+        if !self.is_closed(batch) {
+            self.closed_bytes.add(owner_of(batch), name_bytes(batch));
         }
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::State;
 use crate::command::{Lease, LeaseState};
 use crate::ids::{Name, owner_of};
+use crate::ledger::{Ledger, name_bytes};
 
 /// Beyond this many, an owner's lease that was written longest ago is dropped. If owners shared the
 /// limit, one could displace another's live lease, and so make its `results --wait` end early.
@@ -23,9 +24,26 @@ pub struct Leases {
     /// By batch and id, each with the number of the write that stored it.
     all: BTreeMap<(Name, Name), (Lease, u64)>,
     writes: u64,
+    bytes: Ledger,
 }
 
 impl Leases {
+    pub fn bytes(&self) -> &Ledger {
+        &self.bytes
+    }
+
+    /// How much writing this lease would add.
+    pub fn growth_bytes(&self, batch: &Name, lease: &Lease) -> usize {
+        let key = (batch.clone(), lease.id.clone());
+        if self.all.contains_key(&key) { 0 } else { lease_bytes(&key) }
+    }
+
+    fn remove_if(&mut self, is_chosen: impl Fn(&Name, u64) -> bool) {
+        for (key, _) in self.all.extract_if(.., |(batch, _), (_, write)| is_chosen(batch, *write)) {
+            self.bytes.subtract(owner_of(&key.0), lease_bytes(&key));
+        }
+    }
+
     pub fn write(&mut self, batch: Name, lease: Lease) {
         let key = (batch.clone(), lease.id.clone());
         if self.all.get(&key).is_some_and(|(stored, _)| *stored >= lease) {
@@ -37,6 +55,7 @@ impl Leases {
             of_batch.for_each(|(_, (other, _))| other.overtake());
         }
         self.writes += 1;
+        self.bytes.add(owner_of(&batch), self.growth_bytes(&batch, &lease));
         let has_ended = is_ended_by_its_launcher(&lease);
         let earlier = self.all.insert(key, (lease, self.writes));
         if earlier.is_none_or(|(earlier, _)| is_ended_by_its_launcher(&earlier) != has_ended) {
@@ -51,7 +70,7 @@ impl Leases {
         let writes: Vec<u64> = own.map(|(_, (_, write))| *write).collect();
         if writes.len() > LEASES_PER_OWNER_MAX {
             let oldest = writes.into_iter().min();
-            self.all.retain(|_, (_, write)| Some(*write) != oldest);
+            self.remove_if(|_, write| Some(write) == oldest);
         }
     }
 
@@ -61,8 +80,12 @@ impl Leases {
     }
 
     pub fn forget(&mut self, batch: &Name) {
-        self.all.retain(|(name, _), _| name != batch);
+        self.remove_if(|name, _| name == batch);
     }
+}
+
+fn lease_bytes((batch, id): &(Name, Name)) -> usize {
+    name_bytes(batch) + name_bytes(id)
 }
 
 /// Any other lease may have a launcher that is only paused.

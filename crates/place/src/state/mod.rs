@@ -77,6 +77,8 @@ pub struct State {
     /// The place has found that it lost committed data, and has stopped serving.
     pub(crate) is_halted: bool,
     pub(crate) forgotten: imbl::OrdSet<Name>,
+    /// The size of the names of the batches that are cancelled or forgotten.
+    closed_bytes: Ledger,
     /// By batch and holder: until when no new launch is accepted, because the batch may be about to be
     /// forgotten.
     pub(crate) launch_holds: BTreeMap<(Name, u64), Timestamp>,
@@ -148,6 +150,7 @@ impl State {
             loss_recovery: LossRecovery::default(),
             is_halted: false,
             forgotten: imbl::OrdSet::new(),
+            closed_bytes: Ledger::default(),
             launch_holds: BTreeMap::new(),
             is_newcomer: false,
             places_told: PlaceId(0),
@@ -202,7 +205,8 @@ impl State {
 
     /// About how much memory the whole state takes.
     pub fn size_bytes(&self) -> u64 {
-        self.usage().total_bytes + self.tables.size_bytes() + self.sessions.size_bytes()
+        let Usage { total_bytes, name_bytes, .. } = self.usage();
+        total_bytes + name_bytes + self.tables.size_bytes() + self.sessions.size_bytes()
     }
 
     /// What all owners together hold.
@@ -224,6 +228,7 @@ impl State {
             waiting_bytes,
             saved_bytes: homes().map(|home| read(&home.saved_bytes)).sum(),
             total_bytes: agent_bytes + waiting_bytes + of_homes + read(self.outbox.bytes()),
+            name_bytes: read(self.leases.bytes()) + read(&self.closed_bytes),
         }
     }
 

@@ -56,7 +56,7 @@ impl Session {
 
 impl Sessions {
     pub fn size_bytes(&self) -> u64 {
-        self.answer_bytes
+        self.answer_bytes + (self.all.len() * size_of::<(SessionId, Session)>()) as u64
     }
 
     /// Forgets the session that has been idle longest, among those with answers of at least this size.

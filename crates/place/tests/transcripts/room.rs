@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde_json::json;
 use waypoint_machine::TableOperation;
 use waypoint_place::{
-    Command, Headroom, InspectQuery, LaunchKey, Limits, NewLaunch, Once, PlaceId, Rejection, Reply,
-    Room, Terms, View,
+    Command, Headroom, InspectQuery, LaunchKey, Lease, LeaseState, Limits, NewLaunch, Once,
+    PlaceId, Rejection, Reply, Room, Terms, View,
 };
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
@@ -388,4 +388,21 @@ fn launches_wait_for_as_long_as_others_of_their_batch_may_free_the_room() {
     world.pass(700.0);
     assert_eq!(world.summary(A).agents, 0);
     assert_eq!(world.state(A).usage().saved_bytes, 0, "some have failed");
+}
+
+#[test]
+fn leases_and_the_names_of_closed_batches_are_counted_and_bounded() {
+    let mut world = World::new();
+    world.room = |at, size_bytes| little_memory(at, size_bytes + WHOLE_BYTES);
+    let mut open_and_close = |owner: &str, number: usize| {
+        let batch = format!("@{owner}/{number:0200}");
+        let lease = Lease { id: "a".into(), renewal: 0, state: LeaseState::Sending };
+        let reply = world.ask(A, Command::WriteLease { batch: batch.as_str().into(), lease });
+        let close = [Command::CancelBatch, Command::Forget][number % 2];
+        assert_eq!(world.ask(A, close(batch.into())), Reply::Done);
+        reply == Reply::Done
+    };
+    assert!((100..300).contains(&(0..1000).take_while(|it| open_and_close("bob", *it)).count()));
+    assert!(open_and_close("ann", 0));
+    assert!(world.state(A).size_bytes() > 60_000);
 }
