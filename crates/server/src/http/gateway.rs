@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use waypoint_api::{Code, Problem, TIMEOUT_HEADER, name_some};
 use waypoint_config::{ClusterId, Token};
 use waypoint_node::{ClusterMap, Edit, EditError, NodeId, Request, Response};
@@ -160,14 +160,24 @@ impl Call {
         Call { timeout: self.timeout + Duration::from_secs(1), ..self.clone() }
     }
 
-    /// Sends a command to a place, and retries while the place is busy. Rejections become errors.
+    /// Sends a command to a place, and retries while the place is busy. Rejections become errors. A lack of
+    /// room may last, so after half of the timeout the caller is told of it.
     pub async fn ask(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
+        let patient_until = Instant::now() + self.timeout / 2;
         let asking = async {
             loop {
-                match self.send(place, command.clone()).await {
-                    Err(problem) if problem.code == Code::Busy => sleep(BUSY_PAUSE).await,
-                    answered => return answered,
+                let rejection = match self.request(place, command.clone()).await? {
+                    reply @ Reply::Rejected(Rejection::NeedsRoom(_)) => return Ok(reply),
+                    Reply::Rejected(rejection) => rejection,
+                    reply => return Ok(reply),
+                };
+                let lacks_room =
+                    matches!(rejection, Rejection::ShortOfDisk | Rejection::ShortOfMemory);
+                let problem = rejected(self.directory().name(place), rejection);
+                if problem.code != Code::Busy || (lacks_room && Instant::now() >= patient_until) {
+                    return Err(problem);
                 }
+                sleep(BUSY_PAUSE).await;
             }
         };
         timeout(self.timeout, asking).await.map_err(|_| self.unavailable(&[place]))?
@@ -225,14 +235,6 @@ impl Call {
     pub async fn tell_each(&self, places: Vec<PlaceId>, command: Command) -> Result<(), Problem> {
         let replies = self.ask_each(places, command).await?;
         replies.into_iter().try_for_each(|reply| reply.map(drop))
-    }
-
-    async fn send(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
-        match self.request(place, command).await? {
-            reply @ Reply::Rejected(Rejection::NeedsRoom(_)) => Ok(reply),
-            Reply::Rejected(rejection) => Err(rejected(self.directory().name(place), rejection)),
-            reply => Ok(reply),
-        }
     }
 
     /// Gives the place's reply, even if it is a rejection.

@@ -194,13 +194,24 @@ async fn perform(
         None => None,
     };
     let reads = operations.iter().any(|each| !each.is_write());
-    let (name, operations) = (table.into(), operations.into_iter().map(lower).collect());
+    let (name, operations) = (Name::from(table), operations.into_iter().map(lower).collect());
     let (reply, held) = match once {
         None => call.read(place, Read::Table { name, operations }, FREE_BYTES_MAX).await?,
         Some(once) => {
             let room = call.reserve(if reads { PAGE_BYTES } else { 0 }).await;
-            let reply =
-                call.ask(place, Command::Table { name, operations, once: Some(once) }).await?;
+            let write =
+                |operations| Command::Table { name: name.clone(), operations, once: Some(once) };
+            let reply = match call.ask(place, write(operations)).await {
+                // `busy` promises that nothing is done. So an empty write uses up the number, unless a stray
+                // copy of this one has come first.
+                Err(busy) if is_lent && busy.code == Code::Busy => {
+                    match call.ask(place, write(Vec::new())).await? {
+                        Reply::Answers(answers) if answers.is_empty() => return Err(busy),
+                        reply => reply,
+                    }
+                }
+                reply => reply?,
+            };
             // After an error the session is dropped, since its write might still be under way.
             if is_lent {
                 call.gateway.sessions.give_back(place, Once { number: once.number + 1, ..once });
