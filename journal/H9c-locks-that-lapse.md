@@ -10,7 +10,7 @@ does not lapse. An owner's step has only the default fuel for that try, and if t
 
 A step of any length cannot be sure to commit while the rows that it has read are written by others who never wait. So one side must give way, and we chose the step that has asked for more than the default.
 
-**Test.** `others_wait_only_briefly_for_a_locked_row_and_the_step_still_ends`, in `crates/place/tests/transcripts/sharing.rs`, and the case `runaway:locked_row`.
+**Test.** `others_wait_only_briefly_for_a_locked_row_and_the_step_still_ends`, in `crates/place/tests/transcripts/sharing.rs`.
 
 **Cost.** A contended step of over 3 s may run four times. An owner's step that needs more than the default fuel, and whose rows clients or other owners keep writing, now fails where it used to commit.
 The operator's steps never fail in that way, so a write may still wait for the whole of their last try.

@@ -30,7 +30,7 @@ const TELLERS_MAX: usize = 3;
 /// The home's state for announcing cancellations.
 #[derive(Clone, Default)]
 pub struct Announcer {
-    /// Committed cancellations for which no hint has been sent yet.
+    /// Cancellations for which no hint has been sent yet.
     unhinted: Vec<(Target, Cancellation)>,
     next_hint: Moment,
     /// The version of the cancellations that every place has been sent.
@@ -42,7 +42,7 @@ pub struct Announcer {
 }
 
 impl Announcer {
-    pub fn handle_committed_cancellation(&mut self, target: Target, cancellation: Cancellation) {
+    pub fn hint(&mut self, target: Target, cancellation: Cancellation) {
         if self.unhinted.len() < HINTS_MAX {
             self.unhinted.push((target, cancellation));
         }

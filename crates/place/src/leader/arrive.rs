@@ -5,6 +5,7 @@ use waypoint_machine::RefusalReason;
 
 use super::admission::is_crowded;
 use super::draft::Held;
+use super::room::Lack;
 use super::{Input, Leader};
 use crate::home::{Inbound, Known, Verdict};
 use crate::host::{Context, Output};
@@ -89,7 +90,7 @@ impl Leader {
         let state = self.draft.state();
         let has_room = || match cargo {
             Some(cargo @ Cargo::Agent(traveller)) => {
-                self.has_room_for(context, traveller.terms.launch.owner(), cargo.size_bytes())
+                self.lack_for(context, traveller.terms.launch.owner(), cargo.size_bytes()).is_none()
             }
             _ => true,
         };
@@ -153,6 +154,16 @@ impl Leader {
             true => Verdict::Refused(RefusalReason::Full),
             false => self.judge(context, message.to, kind, Some(cargo)),
         };
+        if let Cargo::Agent(traveller) = cargo {
+            let launch = &traveller.terms.launch;
+            if verdict == Verdict::Accepted {
+                self.blame.note_growth(launch);
+            } else if self.lack_for(context, launch.owner(), cargo.size_bytes())
+                == Some(Lack::Memory)
+            {
+                self.blame_arrival(context, launch);
+            }
+        }
         // A witness's copies are counted as part of their launches, and not as letters.
         let counted_as = match cargo {
             Cargo::Letter(letter) if matches!(**letter, Letter::Copies(_)) => CargoKind::Launch,

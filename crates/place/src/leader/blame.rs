@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Leader;
+use crate::cancellation::{Cancellation, Target};
 use crate::hints::{Holding, Holdings};
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name};
@@ -45,6 +46,10 @@ impl Blame {
         }
     }
 
+    fn has_stalled(&self, now: Moment, launch: &LaunchKey) -> bool {
+        self.stalled.get(&launch.batch).is_some_and(|(since, _)| now.since(*since) >= DEADLOCK_TIME)
+    }
+
     /// Whether the launch's batch will never get more room at this place, where its holder has `held_bytes`.
     pub fn is_deadlocked(
         &self,
@@ -52,14 +57,24 @@ impl Blame {
         launch: &LaunchKey,
         (held_bytes, whole_bytes): (u64, u64),
     ) -> bool {
-        let (stuck, span) = (Holding::Stuck(launch.batch.clone()), self.stalled.get(&launch.batch));
-        span.is_some_and(|(since, _)| context.now.since(*since) >= DEADLOCK_TIME)
+        let stuck = Holding::Stuck(launch.batch.clone());
+        self.has_stalled(context.now, launch)
             && self.holdings.get(&stuck).is_some_and(|bytes| *bytes >= held_bytes / 2)
             && context.hints.held_bytes(&stuck, None) >= whole_bytes / 4
     }
 }
 
 impl Leader {
+    /// Notes that an arrival lacks memory. Its agent may try for ever, so a launch that is at fault is stopped.
+    pub(super) fn blame_arrival(&mut self, context: Context<'_>, launch: &LaunchKey) {
+        self.blame.note_refusal(context.now, launch);
+        let held_bytes = context.hints.held_bytes(&Holding::Launch(launch.clone()), None);
+        if self.blame.has_stalled(context.now, launch) && is_much(context, held_bytes) {
+            let target = Target { launch: launch.clone(), agent: None };
+            self.announcer.hint(target, Cancellation::OutOfRoom);
+        }
+    }
+
     /// Tells the node what is held here, if that may have changed much.
     pub(super) fn survey_holdings(&mut self, context: Context<'_>) {
         let (state, blame, now) = (self.draft.state(), &mut self.blame, context.now);
@@ -108,6 +123,11 @@ impl Leader {
             self.outputs.push_back(Output::Holdings(holdings));
         }
     }
+}
+
+/// Whether a launch that holds this much at the places that the node leads is at fault.
+pub fn is_much(context: Context<'_>, held_bytes: u64) -> bool {
+    context.room.memory.is_some_and(|it| held_bytes >= (u64::from(it.whole_mib) << 20) / 8)
 }
 
 fn largest(all: impl Iterator<Item = (Holding, u64)>) -> impl Iterator<Item = (Holding, u64)> {

@@ -368,9 +368,9 @@ impl Leader {
                 Event::Outbound { to, sequence } => {
                     self.outputs.extend(self.transmitter.offer(committed, context, *to, *sequence))
                 }
-                Event::Cancelled(target, cancellation) => self
-                    .announcer
-                    .handle_committed_cancellation(Target::clone(target), *cancellation),
+                Event::Cancelled(target, cancellation) => {
+                    self.announcer.hint(Target::clone(target), *cancellation)
+                }
                 _ => {}
             }
         }

@@ -252,9 +252,9 @@ impl Leader {
         })
     }
 
-    pub(super) fn has_room_for(&self, context: Context<'_>, owner: &str, bytes: usize) -> bool {
+    pub(super) fn lack_for(&self, context: Context<'_>, owner: &str, bytes: usize) -> Option<Lack> {
         let growth = Growth { holder: Holder::Owner(owner.into()), bytes: bytes as u64 };
-        self.check_growth(context, &growth).is_ok()
+        self.check_growth(context, &growth).err()
     }
 
     /// Why a step cannot be recorded now, if it cannot. `before` is the resident that took it.
@@ -321,7 +321,7 @@ impl Leader {
         let here = Some(self.draft.state().id);
         let elsewhere_bytes = context.hints.held_bytes(&Holding::Launch(launch.clone()), here);
         (is_to_blame && own_bytes + growth.bytes > whole_bytes.max(held_bytes) / FAULT_FRACTION)
-            || own_bytes + elsewhere_bytes >= of_nodes / 8
+            || super::blame::is_much(context, own_bytes + elsewhere_bytes)
             || self.blame.is_deadlocked(context, launch, (held_bytes, whole_bytes))
     }
 
@@ -438,7 +438,7 @@ impl Leader {
                 .posts
                 .iter()
                 .any(|it| matches!(it, Post::Ended { end, .. } if end.saved_bytes() > 0))
-            && !self.has_room_for(context, posts.launch.owner(), letter_bytes)
+            && self.lack_for(context, posts.launch.owner(), letter_bytes).is_some()
         {
             posts.take_bulk(RefusalReason::Full);
             verdict = Verdict::Refused(RefusalReason::Full);

@@ -406,3 +406,21 @@ fn leases_and_the_names_of_closed_batches_are_counted_and_bounded() {
     assert!(open_and_close("ann", 0));
     assert!(world.state(A).size_bytes() > 60_000);
 }
+
+#[test]
+fn a_launch_whose_own_agents_keep_its_traveller_out_for_ever_is_stopped() {
+    let source = "
+def hold(cargo):
+    travel('b')
+    sleep(10_000)
+def main():
+    for _ in range(26):
+        spawn(hold, bytes(500_000))
+        sleep(0.1)
+";
+    let mut world = World::new();
+    world.room =
+        |at, bytes| if at == B { little_memory(at, bytes + (6 << 20)) } else { Room::default() };
+    world.launch(Limits::default(), source);
+    assert!(failures(&world.finish()).contains(&"BudgetExceeded"));
+}
