@@ -23,6 +23,7 @@ mod room;
 mod scan;
 mod schedule;
 mod transmit;
+mod window;
 mod witness;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -409,7 +410,7 @@ impl Leader {
             self.locks.next_deadline(),
             start.filter(|_| self.can_work()),
             self.announcer.next_deadline(),
-            self.transmitter.next_deadline(),
+            self.transmitter.next_deadline(now),
             watcher,
             self.inspect_queue.has_work().then_some(now),
         ];

@@ -14,6 +14,7 @@ use waypoint_machine::RefusalReason;
 
 use super::Leader;
 use super::admission::{Destinations, PARTS_PER_AGENT, weight};
+use super::window::Windows;
 use crate::home::Verdict;
 use crate::host::{Context, Output};
 use crate::ids::{Moment, PlaceId, Sequence};
@@ -44,6 +45,9 @@ pub struct Transmitter {
     /// (see `PARTS_PER_AGENT`).
     parts: usize,
     destinations: Destinations,
+    windows: Windows,
+    /// Since when each hop has waited for room in its window. Those are not among the `unsettled`.
+    unoffered: BTreeMap<Key, Moment>,
     /// The places whose last verdict on an agent was that they are full.
     full: BTreeSet<PlaceId>,
     /// The greatest slowdown by which any timer has been stretched.
@@ -86,22 +90,36 @@ impl Transmitter {
         let mut transmitter = Transmitter::default();
         for (to, sequence, item) in committed.outbox.iter() {
             let weight = u16::from(matches!(item, Item::Hop(_)));
-            transmitter.track((to, sequence), Attempts::new(now, weight));
+            if transmitter.admit(committed, (to, sequence), weight, now) {
+                transmitter.track((to, sequence), Attempts::new(now, weight));
+            }
         }
         transmitter
     }
 
     pub fn queueing_agents(&self) -> usize {
-        self.parts.div_ceil(PARTS_PER_AGENT.into())
+        let parts_of = |(to, hops)| usize::from(self.destinations.parts(to, 1)) * hops;
+        (self.parts + self.windows.waiting().map(parts_of).sum::<usize>())
+            .div_ceil(PARTS_PER_AGENT.into())
+    }
+
+    /// Returns whether an item may be offered now. Otherwise it waits for room in its window.
+    fn admit(&mut self, committed: &State, key: Key, weight: u16, since: Moment) -> bool {
+        let Some(Item::Hop(id)) = committed.outbox.get(key.0, key.1) else { return true };
+        let owner = committed.residents.get(*id).map_or("", |it| it.terms.launch.owner());
+        let is_admitted = self.windows.admit(key, owner, weight);
+        self.unoffered.extend((!is_admitted).then_some((key, since)));
+        is_admitted
     }
 
     pub fn offered_for(&self, now: Moment, to: PlaceId, sequence: Sequence) -> Option<Duration> {
-        self.unsettled.get(&(to, sequence)).map(|attempts| now.since(attempts.since))
+        let since = self.unsettled.get(&(to, sequence)).map(|attempts| &attempts.since);
+        since.or(self.unoffered.get(&(to, sequence))).map(|since| now.since(*since))
     }
 
-    pub fn next_deadline(&self) -> Option<Moment> {
+    pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
         let timer = self.timers.first().map(|(due, _)| *due);
-        timer.into_iter().chain(self.untimed_due).min()
+        timer.into_iter().chain(self.untimed_due).chain(self.windows.can_pop().then_some(now)).min()
     }
 
     /// Tracks an offer with a timer of its own.
@@ -139,6 +157,7 @@ impl Transmitter {
     ) -> Option<Output> {
         self.slowdown = self.slowdown.max(context.slowdown);
         let key = (to, sequence);
+        let since = self.unoffered.remove(&key).unwrap_or(context.now);
         let cargo = cargo(committed, key)?;
         if let Cargo::Agent(traveller) = &cargo {
             assert!(!traveller.form.bytes().is_empty(), "an agent is offered without its image");
@@ -148,13 +167,16 @@ impl Transmitter {
             if was_full { WITHOUT_PROBE_TO_FULL_BYTES_MAX } else { WITHOUT_PROBE_BYTES_MAX };
         let is_large = cargo.size_bytes() > without_probe_max;
         let weight = if cargo.kind() == CargoKind::Hop { weight(cargo.size_bytes()) } else { 0 };
+        if !self.admit(committed, key, weight, since) {
+            return None;
+        }
         // A first hop counts at once, or a home could start any number of launches in the transit time.
         let is_in_transit = !context.transit.is_zero()
             && matches!(&cargo, Cargo::Agent(traveller) if traveller.boundary.hops > 0);
         let due =
             context.now + if is_in_transit { context.transit } else { retry_after(context, 1) };
         self.untimed_due = Some(self.untimed_due.map_or(due, |earliest| earliest.min(due)));
-        let (first, probes) = (Attempts::new(context.now, weight), u32::from(is_large));
+        let (first, probes) = (Attempts::new(since, weight), u32::from(is_large));
         self.insert(key, Attempts { due, probes, is_in_transit, ..first });
         let message =
             if is_large { probe(committed, key, &cargo, 1) } else { offer(committed, key, cargo) };
@@ -196,6 +218,10 @@ impl Transmitter {
         if std::mem::replace(&mut self.slowdown, context.slowdown) > context.slowdown {
             self.hasten(context);
         }
+        for _ in 0..RETRIES_PER_TURN_MAX {
+            let Some((to, sequence)) = self.windows.pop() else { break };
+            outputs.extend(self.offer(committed, context, to, sequence));
+        }
         if self.untimed_due.take_if(|due| *due <= now).is_some() {
             self.timers.extend(self.unsettled.iter().map(|(key, attempts)| (attempts.due, *key)));
         }
@@ -212,7 +238,10 @@ impl Transmitter {
                 continue;
             }
             // The item is gone if its destination has been declared lost, which needs no verdict.
-            let Some(cargo) = cargo(committed, key) else { continue };
+            let Some(cargo) = cargo(committed, key) else {
+                self.windows.release(key);
+                continue;
+            };
             let probes = attempts.probes.saturating_add(1);
             let pause = retry_after(context, probes);
             self.destinations.hear_nothing(now, key.0, probes);
@@ -295,6 +324,7 @@ impl Leader {
     ) {
         let now = context.now;
         let Some(attempts) = self.transmitter.untrack((to, sequence)) else { return };
+        self.transmitter.windows.release((to, sequence));
         self.transmitter.destinations.hear_verdict(now, to, attempts.probes, advice.is_impaired);
         let mut witnessed = Vec::new();
         match self.draft.state().outbox.get(to, sequence) {

@@ -6,7 +6,7 @@ use serde_json::json;
 use waypoint_machine::TableOperation;
 use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, Once, Outcome, Reply, Terms};
 
-use crate::world::{A, HOME, World, failures, result, the_launch};
+use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
 /// Launches at `a`, in another owner's batch.
 fn launch_for_ann(world: &mut World, body: &str) {
@@ -170,4 +170,30 @@ fn others_wait_only_briefly_for_a_locked_row_and_the_step_still_ends() {
     let report = overtake("@bob/batch", 1_500_000).result.clone().unwrap_err();
     assert_eq!(report.failure.kind, "BudgetExceeded");
     assert!(report.failure.help.unwrap().contains("sleep(0)"));
+}
+
+#[test]
+fn an_owners_crowd_is_offered_a_few_at_a_time_and_all_of_it_arrives() {
+    let mut world = World::new();
+    let source =
+        "def main():\n    return sum(it.join() for it in [spawn(go, 'b') for _ in range(900)])\n";
+    let launch = world.new_launch(Limits::default(), source, "[]");
+    let key = LaunchKey { batch: "@bob/batch".into(), ..the_launch() };
+    let terms = Arc::new(Terms { launch: key, home: A, ..Terms::clone(&launch.terms) });
+    world.submit(NewLaunch { terms, ..launch });
+    world.work(A);
+    assert_eq!(world.summary(A).in_doubt, 900);
+    assert_eq!(world.wire.iter().filter(|it| it.to == B).count(), 256);
+
+    world.unreachable = Some(B);
+    world.wire.retain(|it| it.to != B);
+    world.fail_over(A);
+    world.pass(5.0);
+    assert_eq!(world.agents_under_way(A), 0, "agents that wait for a silent place are no load");
+    world.unreachable = None;
+    world.pass(5.0);
+    let results =
+        world.ask(A, Command::Results { batch: "@bob/batch".into(), from: 0, wait: false });
+    let Reply::Results(results) = results else { panic!() };
+    assert_eq!(result(&results.outcomes[0]), json!(900));
 }
