@@ -424,3 +424,17 @@ def main():
     world.launch(Limits::default(), source);
     assert!(failures(&world.finish()).contains(&"BudgetExceeded"));
 }
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "a cancel needs room on the disk"]
+fn a_cancel_on_a_full_disk_writes_no_state_again() {
+    let mut world = World::new();
+    world.launch(Limits::default(), "def main():\n    cargo = bytes(10**6)\n    sleep(1000)\n");
+    world.pass(1.0);
+    world.room = |at, size_bytes| little_disk(at, size_bytes + WHOLE_BYTES);
+    let earlier_bytes = world.stored_bytes();
+    world.ask(HOME, Command::Cancel(the_launch()));
+    world.finish();
+    assert!(world.stored_bytes() < earlier_bytes + 100_000, "a cancel needs room on the disk");
+}
