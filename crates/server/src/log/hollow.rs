@@ -15,10 +15,16 @@ const UNFINISHED_FILE: &str = "hollow";
 const GARBAGE_BYTES_MIN: usize = 256 << 10;
 
 impl<F: Files> Log<F> {
+    /// Frees what it can if space is scarce. The log's limit leaves room to wait for checkpoints, and may then be
+    /// the whole disk.
+    pub fn relieve(&mut self) -> Result<(), LogError> {
+        if self.space.is_short || self.is_cramped() { self.hollow_segments() } else { Ok(()) }
+    }
+
     /// Hollows the segments that are mostly garbage, as far as there is room to.
     pub(super) fn hollow_segments(&mut self) -> Result<(), LogError> {
         let needed_bytes = self.index.bytes_by_segment();
-        for position in 1..self.segments.len().saturating_sub(1) {
+        for position in 0..self.segments.len().saturating_sub(1) {
             let segment = &self.segments[position];
             let live_bytes = needed_bytes.get(&segment.number).copied().unwrap_or(0);
             if !segment.is_hollow

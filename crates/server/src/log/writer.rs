@@ -300,6 +300,7 @@ impl<F: Files> Writer<F> {
     }
 
     fn measure_room(&mut self) -> Result<(), LogError> {
+        unless_full(self.log.relieve())?;
         self.measured_at = Instant::now();
         let room = self.log.measure_room()?;
         self.report_room(room);

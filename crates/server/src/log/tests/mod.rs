@@ -45,7 +45,7 @@ fn upkeep(log: &mut Log<impl Files>, model: &mut Model) -> Result<(), LogError> 
         1 => log.add_end_marker()?,
         2..10 => _ = log.measure_room()?,
         10..14 if log.segment_count() > 2 => {
-            log.hollow(model.random.usize(1..log.segment_count() - 1))?
+            log.hollow(model.random.usize(..log.segment_count() - 1))?
         }
         _ => _ = log.ask_for_checkpoints(),
     }

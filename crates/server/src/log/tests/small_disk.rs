@@ -104,3 +104,15 @@ fn garbage_is_freed_behind_a_checkpoint_that_another_program_has_left_no_room_to
     assert!(disk.contents().used_bytes() < 12 * MB);
     assert!(stored() == before);
 }
+
+#[test]
+fn a_log_that_waits_for_a_checkpoint_does_not_keep_the_disk_full_of_old_ones() {
+    let (disk, mut log) = log_on_a_disk_of(16 * MB);
+    log.write_and_sync(&[entry(1, vec![1])]).unwrap();
+    for (group, index) in [(1, 0), (2, 0), (3, 0), (3, 1), (2, 1)] {
+        log.write_and_sync(&[checkpoint(group, index, 3 * MB)]).unwrap();
+    }
+    log.measure_room().unwrap();
+    log.relieve().unwrap();
+    assert!(disk.contents().used_bytes() < 11 * MB);
+}
