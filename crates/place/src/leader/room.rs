@@ -281,13 +281,22 @@ impl Leader {
         let bytes = net_bytes(new_bytes.saturating_sub(old_bytes), is_leaving);
         let growth = Growth { holder: Holder::Owner(after.terms.launch.owner().into()), bytes };
         let lacking = match self.check_step(context, &after.terms.launch, &growth) {
-            Ok(()) => self.lack_for_writes(context, &effects.writes).map(|(_, growth)| growth),
-            Err(_) => Some(growth),
+            Ok(()) if bytes <= SMALL_BYTES_MAX || !self.outruns_disk_accounts(context) => {
+                self.lack_for_writes(context, &effects.writes).map(|(_, growth)| growth)
+            }
+            _ => Some(growth),
         };
         let row_bytes =
             || effects.writes.iter().flat_map(|it| &it.value).map(|it| it.len()).sum::<usize>();
         let is_busy = context.room.is_busy && new_bytes + row_bytes() > BULKY_BYTES_MIN;
         lacking.map(Obstacle::Growth).or(is_busy.then_some(Obstacle::Busy))
+    }
+
+    /// The leaders of other places learn of this one's growth only once it is committed. Until then they count on
+    /// the same free space, so each may take only a part of it.
+    fn outruns_disk_accounts(&self, context: Context<'_>) -> bool {
+        let unseen_bytes = self.draft.uncommitted_bytes() as i64;
+        context.room.disk.is_some_and(|it| unseen_bytes > (it.free_bytes(0) / 8).max(1 << 20))
     }
 
     fn must_stop(&self, context: Context<'_>, id: ResidentId, resident: &Resident) -> bool {

@@ -425,6 +425,23 @@ def main():
     assert!(failures(&world.finish()).contains(&"BudgetExceeded"));
 }
 
+#[test]
+fn a_place_takes_only_a_part_of_a_small_disk_before_the_others_can_know() {
+    let source = "
+def hold():
+    sleep(5)
+    cargo = bytes(100_000)
+    sleep(1)
+def main():
+    for _ in range(60): spawn(hold)
+";
+    let mut world = World::new();
+    world.room = |at, size_bytes| little_disk(at, size_bytes + WHOLE_BYTES / 2);
+    world.launch(Limits::default(), source);
+    assert_eq!(result(&world.finish()), json!(null));
+    assert!(world.peak_uncommitted_bytes < 3 << 19, "{}", world.peak_uncommitted_bytes);
+}
+
 /// This is an open bug, which the README lists among the known issues.
 #[test]
 #[should_panic = "a cancel needs room on the disk"]

@@ -46,6 +46,7 @@ pub struct World {
     pub shares_nodes: bool,
     /// The largest that the committed state of any place has been.
     pub peak_bytes: u64,
+    pub peak_uncommitted_bytes: usize,
     around: Surroundings,
     /// Sent and not yet delivered, oldest first.
     pub wire: VecDeque<Message>,
@@ -133,6 +134,7 @@ impl World {
             room: |_, _| Room::default(),
             shares_nodes: false,
             peak_bytes: 0,
+            peak_uncommitted_bytes: 0,
             around: Surroundings {
                 backstop: &(),
                 now: Moment(0),
@@ -238,6 +240,7 @@ impl World {
         self.around.rooms[at.0 as usize] = Room { counted_bytes: size_bytes, ..room };
         let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
         place.advance(context);
+        self.peak_uncommitted_bytes = self.peak_uncommitted_bytes.max(place.uncommitted_bytes());
         let (mut hints, mut holdings) = (Vec::new(), None);
         while let Some(output) = place.poll_output() {
             match output {
