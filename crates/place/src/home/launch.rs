@@ -281,7 +281,7 @@ impl Launch {
             return false;
         };
         let earlier_bytes = report.saved_bytes() as u64;
-        let is_taken = self.saved_bytes < SAVED_BYTES_MAX && report.take_newer_state(copy);
+        let is_taken = report.take_newer_state(copy);
         self.saved_bytes =
             (self.saved_bytes + report.saved_bytes() as u64).saturating_sub(earlier_bytes);
         is_taken
