@@ -24,6 +24,6 @@ survivors at every stage of a replacement in the metadata group. The cases are `
 - If one of the two goes down during an exclusion, the place waits for it, although the third may have been only paused and has returned. No protocol can avoid that: the replica that remains would
   commit with the third, could lose its disk, and would then be vouched for wrongly.
 - For the same reason, a node that is removed by force while it vouches counts as a bad disk until it has stopped for good or has heard of its removal.
-- A restart within about two seconds of the third's death still has to wait for the third.
+- A restart within about two seconds of the third's death still has to wait for the third. [K2d](K2d-excluding-a-crashed-replica-sooner.md) shortens that.
 - Each group of a node that is down for over 1.5 s makes about four small writes at each survivor. While one link between replicas is cut, its ends each send a small message every 2.4 s for each group.
 - The log has a new kind of item, and the protocol a new message.

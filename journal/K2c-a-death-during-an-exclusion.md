@@ -1,15 +1,36 @@
 # K2c. A node that dies while another is excluded stalls their places, although the excluded one returns.
 
-**This is open.** It is a cost of the fix for [K2](K2-excluding-a-silent-replica.md), and did not happen before that.
+**This is open, and three replicas cannot close it.** It is a cost of the fix for [K2](K2-excluding-a-silent-replica.md), and did not happen before that.
 
 **How it showed.** X was paused for 3.5 s, B was killed, and X went on. A and X were up and had never restarted, but their places had no leader until B returned.
+It also showed if B died just after X had come back from a restart and had recovered.
 
 **The cause.** A and B had excluded X, and A may listen to X again only once B has stopped vouching for A.
 
-**Why it is not fixed.** Suppose that A did go on with X. They confirm a write, X dies, A's disk goes back to a copy from the exclusion, and A and B start. Their disks are now just what they would be if X had been
-dead all along and both had restarted, which is the situation in which K2's fix must serve. Serving here would lose the write, with only one bad disk. So a place can bear one of the two stalls, but not both.
-We chose this one, because it needs a lasting failure *during* another node's short pause or partition, whereas K2 needed only a restart at any time while a node was dead.
+**What is fixed.** X could finish its recovery before it was readmitted, and its questions even made the requests for that void, so that they were repeated after a pause.
+A and B now answer X only once they have readmitted it. And `status` counts a replica that is readmitting a peer as recovering, so `--wait-healthy` waits for it after a pause too.
+So the exclusion of a node that has restarted costs nothing: that node needs B's answer in any case. `status` also names the node that a place waits for, and says what to do.
+
+**Why the rest is not.** Suppose that A did go on with X. They confirm a write, X dies, A's disk goes back to a copy from the exclusion, and A and B start. They are now in just the state that they
+would be in if X had been dead all along and both had restarted, in which K2's fix must serve. Serving here would lose the write, with only one bad disk. That A and X had not restarted
+when they went on does not help, because A's disk goes bad afterwards. Nor can A tell a B that is dead from one that is cut off and still vouches. The test
+`two_replicas_cannot_tell_that_one_of_them_has_served_with_the_excluded_one` in `crates/model` plays both histories, and compares the states.
+
+So from the moment that X falls silent, a place bears either a restart beside it or a death before its return, and never both. We tried or weighed these:
+
+- **Waiting 4 s before excluding a silent node.** We built this. It only moves the border: K2's window grows by as much as this one shrinks, and two tests that restart a node 5 s after a fault failed.
+  With a crash every few minutes, a restart is the likelier second fault, so we took it out again.
+- **A mark outside A's data,** like the watermark. A machine that is restored whole loses that too.
+- **A fourth node as a witness.** Its disk may be bad too, since it is not one of the place's. If it trusts only its memory, a power cut brings K2 back.
+- **The metadata group as a witness.** This looks safe, but we did not build it. Every restart beside an excluded node would then need that group, which hops must not. And it could not protect
+  the metadata group itself, or anything in a cluster of three.
 
 **What to do.** Start B. If B is gone for good, `node remove --force` lets A and X go on. A has every confirmed write, unless its disk is bad too.
 
-**The tests.** The case `known:death-beside-a-paused-node` is expected to fail. So is `a_place_serves_after_a_restart_just_after_a_death` in `sim/src/regressions/stalls.rs`, which shows what is left of K2 itself.
+**The tests.** `a_replica_does_not_recover_before_it_has_been_readmitted` in `replica/tests/exclusion.rs` shows the fix. The case `known:death-beside-a-paused-node`, and
+`a_place_serves_when_a_node_dies_at_the_end_of_a_long_pause_of_another` in `sim/src/regressions/stalls.rs`, are expected to fail.
+
+The operators of the fault tests still have to force some removals, but fewer. The simulator's wait until a stall has lasted for 3 s after the storm, and never force one for a group
+that had excluded the dead node. The harness's forces one for a place without a leader only if an earlier fault may have caused an exclusion, and every other node is up.
+
+**The cost.** The recovery of a node that was excluded takes one more round trip and sync. A node's status has one more number.

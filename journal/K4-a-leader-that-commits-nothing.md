@@ -11,5 +11,10 @@ Its node fails `/readyz` meanwhile. The wait doubles each time, up to 40 s. A ne
 **The tests.** `a_leader_that_loses_large_packets_gives_up_its_place_and_does_not_take_it_back` in `sim/src/regressions/stalls.rs`, and the case `known:leader-that-loses-large-packets`.
 The simulator's lasting cuts may now cut a single lane between replicas.
 
-**The cost.** The protocol has new messages, and a flag in each envelope. A broken node that is its place's preferred leader gets the place back after a minute, and the next large write then waits again.
-A slow transfer in another lane also counts as progress, and so delays the step down until it ends. Both are known issues, with tests in the same file that are expected to fail.
+**Two gaps, closed later.** A broken node that was its place's preferred leader got the place back after a minute, and the next large write waited again. The leader now asks it every minute for a
+sample packet in each lane, of which one is large, and gives it the place only once they have arrived. And a slow transfer in one lane counted as progress in another that was cut. Progress is now reported
+by lane. The tests are `a_leader_that_loses_large_packets_takes_its_place_back_only_once_it_is_mended` and `a_slow_transfer_in_one_lane_does_not_hide_that_another_is_cut`.
+
+The case also failed now and then: the others went on waiting for a leader that had resigned, and elected it again. It now repeats its notice until its term ends.
+
+**The cost.** The protocol has new messages, and a flag in each envelope. The other replicas remember a resignation only until they restart, and a broken node may still win an election. It then resigns again.

@@ -24,7 +24,7 @@ pub struct NodeStatus {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub region: Option<String>,
     pub up: bool,
-    /// How many of its replicas may not vote yet, or wait for a snapshot.
+    /// How many of its replicas may not vote yet, wait for a snapshot, or are readmitting a peer.
     pub recovering: Option<u64>,
     /// It runs, but takes no part in the cluster until its disk has room.
     pub disk_full: bool,

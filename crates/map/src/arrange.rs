@@ -357,6 +357,14 @@ impl ClusterMap {
         self.slot_assignment(place).arrival.is_none() && self.are_others_sound(survey, place, None)
     }
 
+    /// A replica that is cut off from both others never recovers, and they can commit the barriers alone.
+    fn may_hand_on(&self, survey: &Survey, place: PlaceId, node: NodeId) -> bool {
+        let is_spare = self.replicas(place).len() == REPLICAS_MAX
+            && self.report_on(survey, place, node).is_some();
+        self.slot_assignment(place).arrival.is_none()
+            && self.are_others_sound(survey, place, is_spare.then_some(node))
+    }
+
     /// Chooses the next move away from a node that is gone, and returns its first configuration.
     fn next_repair(
         &self,
@@ -374,15 +382,19 @@ impl ClusterMap {
         let wanted = self.slots_wanted();
         let grow_or_hand_on = |place| {
             let replicas = self.replicas(place);
-            let leaving = replicas.iter().position(|node| !self.membership(*node).stays());
-            let slot = (replicas.len() < wanted).then_some(replicas.len()).or(leaving)?;
+            let may_leave = |node: &NodeId| {
+                !self.membership(*node).stays() && self.may_hand_on(survey, place, *node)
+            };
+            let may_grow = replicas.len() < wanted && self.may_begin_move(survey, place);
+            let slot =
+                may_grow.then_some(replicas.len()).or(replicas.iter().position(may_leave))?;
             Some((place, self.move_slot(survey, place, slot, loads)?))
         };
         let sound = || self.groups().filter(|place| self.may_begin_move(survey, *place));
         let mut joining = self.node_ids().filter(|node| {
             self.membership(*node) == Membership::Joining && survey.reports.contains_key(node)
         });
-        sound().find_map(grow_or_hand_on).or_else(|| {
+        self.groups().find_map(grow_or_hand_on).or_else(|| {
             joining.find_map(|node| {
                 let known = sound().filter(|it| self.can_take_replica(survey, *it, node));
                 let known = known.filter(|it| !survey.avoided.contains(&(*it, node)));

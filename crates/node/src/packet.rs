@@ -215,6 +215,12 @@ pub enum Item {
         group: GroupId,
         notice: Notice,
     },
+    /// Shows that this lane of the direct link carries the sender's packets. See `replica/progress.rs`.
+    Sample {
+        group: GroupId,
+        lane: Lane,
+        padding: Bytes,
+    },
 
     /// The sender leads `message.from` in this term.
     Place {
@@ -282,7 +288,7 @@ pub enum Item {
     Metrics(Call, Box<NodeMetrics>),
 
     /// A packet from the receiver is slow to arrive, but its bytes still come. See `net/flows.rs`.
-    Receiving,
+    Receiving(Lane),
     Mark {
         sent_at: Moment,
         lane: Lane,
@@ -360,6 +366,8 @@ pub enum Notice {
     Hears(NodeId),
     /// The sender no longer misses any member.
     HearsAll,
+    /// The leader asks a replica that has resigned to show that its link works again.
+    WantSamples,
 }
 
 /// A message about a silent member of the group. See `exclusion.rs`.
@@ -518,7 +526,7 @@ impl Item {
             Item::Raft { message: RaftMessage::Append { .. }, .. } => Lane::Normal,
             Item::Raft { message: RaftMessage::Snapshot(_), .. } => Lane::Bulk,
             Item::WantReceipt { .. } | Item::CommandProbe { .. } => Lane::Bulk,
-            Item::Mark { lane, .. } => *lane,
+            Item::Mark { lane, .. } | Item::Sample { lane, .. } => *lane,
             Item::Place { message, .. } => match message.body {
                 Body::Offer { .. } | Body::Probe { .. } => by_size(message.cargo_bytes()),
                 Body::Want { .. } | Body::Verdict { .. } => Lane::Control,

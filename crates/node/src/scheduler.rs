@@ -59,6 +59,7 @@ pub struct Scheduler {
     /// The replicas whose disk cannot be relied on yet. One that has caught up stays here until the
     /// given batch of writes is synced, because a power cut would lose its new entries.
     recovering: BTreeMap<GroupId, Option<WriteNumber>>,
+    readmitting: BTreeSet<GroupId>,
 }
 
 struct InputQueue {
@@ -154,6 +155,7 @@ impl Scheduler {
             largest_state_bytes: 0,
             led: BTreeSet::new(),
             recovering: BTreeMap::new(),
+            readmitting: BTreeSet::new(),
         }
     }
 
@@ -193,6 +195,7 @@ impl Scheduler {
         self.recount(queue.summary.load, Totals::default());
         self.led.remove(&id);
         self.recovering.remove(&id);
+        self.readmitting.remove(&id);
         self.ready.retain(|ready| *ready != id);
         self.retained.retain(|retained| retained.group != id);
         writer.purge_persisted(id);
@@ -259,6 +262,10 @@ impl Scheduler {
 
     pub fn recovering(&self) -> impl ExactSizeIterator<Item = GroupId> {
         self.recovering.keys().copied()
+    }
+
+    pub fn readmitting(&self) -> usize {
+        self.readmitting.len()
     }
 
     /// Makes the replica run, if this node has it.
@@ -472,6 +479,10 @@ impl Scheduler {
         {
             self.recovering.remove(&id);
         }
+        match summary.is_readmitting {
+            true => self.readmitting.insert(id),
+            false => self.readmitting.remove(&id),
+        };
         self.recount(before.load, summary.load);
         match (before.leading_term, summary.leading_term) {
             (None, Some(_)) => _ = self.led.insert(id),

@@ -36,6 +36,8 @@ pub struct Settings {
     pub presumed_dead_after: Duration,
     /// How long a peer must be dead before a group's other replicas exclude it. See `exclusion.rs`.
     pub exclude_after: Duration,
+    /// The same if its machine refuses connections, or if one of the others is about to stop.
+    pub exclude_soon_after: Duration,
     /// How long a leader may commit nothing, with no sign of progress, before it steps down. See
     /// `replica/progress.rs`.
     pub stall_after: Duration,
@@ -186,6 +188,7 @@ impl Default for Settings {
             ask_again_after: Duration::from_millis(300),
             presumed_dead_after: Duration::from_secs(10),
             exclude_after: Duration::from_millis(1500),
+            exclude_soon_after: Duration::from_millis(300),
             stall_after: Duration::from_secs(5),
             replace_after: Duration::from_secs(600),
             introduction_interval: Duration::from_secs(3),

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use waypoint_map::{ClusterMap, Incarnation, METADATA_GROUP, NodeId};
 use waypoint_place::{Directory, Moment};
 
+use crate::packet::Lane;
+
 /// A node makes a new one whenever its map or its removals change.
 pub struct Topology {
     pub map: Arc<ClusterMap>,
@@ -29,12 +31,15 @@ pub struct NodeState {
     pub incarnation: Option<Incarnation>,
     /// `None` while the node counts as dead. A node always counts itself as alive.
     pub alive_since: Option<Moment>,
+    /// Whether its machine has refused a connection since its last packet. A firewall can do that too, so
+    /// safety must not depend on it.
+    pub has_crashed: bool,
     pub is_stopping: bool,
     pub is_short_of_disk: bool,
     pub is_disk_hung: bool,
     pub account: crate::account::Account,
-    /// When it last said that a large packet from this node was still arriving.
-    pub receiving_at: Option<Moment>,
+    /// By lane: when it last said that a large packet from this node was still arriving.
+    pub receiving_at: [Option<Moment>; Lane::ALL.len()],
 }
 
 impl Topology {

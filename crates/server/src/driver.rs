@@ -222,7 +222,10 @@ impl Driver {
             }
             Input::RepeatedPing(event, _) => self.handle(now, Input::Transport(event)),
             Input::Transport(Event::Unreachable(peer)) => self.node.handle_unreachable(now, peer),
-            Input::Transport(Event::Arriving(peer)) => self.node.handle_arriving(now, peer),
+            Input::Transport(Event::Refused(peer)) => self.node.handle_refused(now, peer),
+            Input::Transport(Event::Arriving(peer, lane)) => {
+                self.node.handle_arriving(now, peer, lane)
+            }
             Input::Synced(number) => self.node.handle_synced(now, number),
             Input::BatchDone(batch) => self.node.handle_batch_done(now, batch),
             Input::JobDone(done) => {

@@ -1,6 +1,6 @@
 //! `waypoint status`: the cluster in numbers, as JSON or as tables for people.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_client::api::{self, NodeStatus, PlaceStatus};
 
@@ -132,7 +132,25 @@ fn stalls(status: &api::Status, rows_max: usize) -> String {
         let states: Vec<_> = nodes.map(|node| format!("{} {}", node.name, state(node))).collect();
         format!("hops to {} wait, for it has no leader: {}\n", place.name, states.join(", "))
     };
-    status.places.iter().filter(|place| place.leader.is_none()).take(rows_max).map(stall).collect()
+    let leaderless = || status.places.iter().filter(|place| place.leader.is_none());
+    let awaited = leaderless().filter_map(|place| awaited_node(status, place));
+    let advice = BTreeSet::from_iter(awaited).into_iter().map(|name| {
+        format!(
+            "If this lasts, those places need {name}, which may have the only copy of a write, or \
+             failed while another replica was away. Start it. If it is gone for good, run \
+             `waypoint node remove {name}`, which says whether that needs --force\n"
+        )
+    });
+    leaderless().take(rows_max).map(stall).chain(advice.take(rows_max)).collect()
+}
+
+/// The only one of a place's three nodes that is down. The other two may be unable to do without it.
+fn awaited_node<'a>(status: &'a api::Status, place: &PlaceStatus) -> Option<&'a str> {
+    let nodes = status.nodes.iter().filter(|node| place.replicas.contains(&node.name));
+    match nodes.filter(|node| !node.up).collect::<Vec<_>>()[..] {
+        [node] if place.replicas.len() == 3 && !place.halted => Some(&node.name),
+        _ => None,
+    }
 }
 
 fn state(node: &NodeStatus) -> String {
@@ -210,5 +228,15 @@ hops -, refusals -, code fetches - (since each node started)
 hops to depot-1 wait, for it has no leader: n1 down
 ";
         assert_eq!(describe(status, 1), expected);
+    }
+
+    #[test]
+    fn a_place_that_waits_for_one_node_says_what_to_do() {
+        let node = |name: &str, up| NodeStatus { name: name.into(), up, ..NodeStatus::default() };
+        let nodes = vec![node("n0", true), node("n1", false), node("n2", true)];
+        let replicas = nodes.iter().map(|node| node.name.clone()).collect();
+        let places = vec![PlaceStatus { replicas, ..PlaceStatus::default() }];
+        let text = stalls(&api::Status { nodes, places, ..api::Status::default() }, 1);
+        assert!(text.contains("need n1") && text.contains("`waypoint node remove n1`"), "{text}");
     }
 }

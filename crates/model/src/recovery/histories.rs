@@ -170,3 +170,36 @@ fn a_restored_replica_takes_no_answer_from_before_the_restore() {
         assert_eq!(state.has_one_leader_a_term(), flaw.is_none());
     }
 }
+
+/// Why a group cannot both do without an excluded replica and do without the ally of that exclusion.
+///
+/// Nodes 0 and 1 exclude node 2. In one history nothing more happens. In the other, node 1 is silent, and
+/// node 0 commits with node 2 and is then rolled back. Once nodes 0 and 1 have restarted, they are in the
+/// same state in both. So if they serve in the first, as they must, they lose the entry in the second.
+#[test]
+fn two_replicas_cannot_tell_that_one_of_them_has_served_with_the_excluded_one() {
+    let bounds = RecoveryModel { epochs: 0, exclusions: 9, removal: false, ..BOUNDS };
+    let model = RecoveryModel { flaw: Some(Flaw::HearTheExcluded), ..bounds };
+    let force = |state: &mut State, action| *state = model.next_state(state, action).unwrap();
+    let mut quiet = model.init_states().remove(0);
+    force(&mut quiet, Campaign(0));
+    model.exchange(&mut quiet, &[0, 1, 2]);
+    for (from, to) in [(0, 1), (1, 0)] {
+        let message = Message::Propose(Some(2));
+        let packet = Packet { from, to, epoch: 0, message, is_from_earlier_life: false };
+        model.play(&mut quiet, &[Negotiate(packet, Fate::Arrives)]);
+    }
+    let mut busy = quiet.clone();
+    [BackUp(0), Propose(0)].into_iter().for_each(|action| force(&mut busy, action));
+    model.talk(&mut busy, 0, &[2]);
+    [RollBack(0), Crash(1)].into_iter().for_each(|action| force(&mut busy, action));
+    [Crash(0), Crash(1)].into_iter().for_each(|action| force(&mut quiet, action));
+    assert_eq!(quiet.replicas[..2], busy.replicas[..2]);
+    for state in [&mut quiet, &mut busy] {
+        model.exchange(state, &[0, 1]);
+        model.play(state, &[Campaign(1)]);
+        model.exchange(state, &[0, 1]);
+        assert_eq!(state.at(1).role, Role::Leader);
+    }
+    assert!(quiet.has_lost_nothing() && !busy.has_lost_nothing() && busy.bad_disks == 1);
+}

@@ -20,6 +20,8 @@ pub struct Status {
     pub unsettled: Vec<PlaceId>,
     /// Those of them that cannot recover, because more than one of the group's disks is bad.
     pub halted: Vec<(PlaceId, Halt)>,
+    /// How many of its replicas are ending an exclusion. Until then they need their ally.
+    pub readmitting: u64,
     /// The groups that the node leads, including the metadata group. If two nodes claim the same group,
     /// the one with the higher term is right.
     pub led: Vec<LedPlace>,

@@ -23,9 +23,9 @@ pub struct Flows(NodeTable<Flow>);
 
 #[derive(Default)]
 struct Flow {
-    /// When bytes were last known to be moving in either direction, and towards the peer.
+    /// When bytes were last known to be moving in either direction, and towards the peer in each lane.
     moved_at: Option<Moment>,
-    receiving_at: Option<Moment>,
+    receiving_at: [Option<Moment>; Lane::ALL.len()],
     mark_at: Moment,
     /// By lane: when the newest mark that has come back was sent.
     flushed: [Moment; Lane::ALL.len()],
@@ -40,15 +40,15 @@ impl Flows {
         self.0.get_or_default(from).into_iter().for_each(|flow| flow.moved_at = Some(now));
     }
 
-    pub fn note_receiving(&mut self, now: Moment, peer: NodeId) {
+    pub fn note_receiving(&mut self, now: Moment, peer: NodeId, lane: Lane) {
         if let Some(flow) = self.0.get_or_default(peer) {
-            (flow.moved_at, flow.receiving_at) = (Some(now), Some(now));
+            (flow.moved_at, flow.receiving_at[lane as usize]) = (Some(now), Some(now));
         }
     }
 
-    /// When the peer last said that bytes from this node were still arriving.
-    pub fn receiving_at(&self, peer: NodeId) -> Option<Moment> {
-        self.0.get(peer)?.receiving_at
+    /// By lane: when the peer last said that bytes from this node were still arriving.
+    pub fn receiving_at(&self, peer: NodeId) -> [Option<Moment>; Lane::ALL.len()] {
+        self.0.get(peer).map(|flow| flow.receiving_at).unwrap_or_default()
     }
 
     pub fn handle_echo(&mut self, now: Moment, from: NodeId, sent_at: Moment, lane: Lane) {

@@ -90,6 +90,7 @@ struct Neighbour {
     control_heard_at: Option<Moment>,
     /// When it last said that it hears us, while it counts as alive.
     confirmed_at: Option<Moment>,
+    has_crashed: bool,
     slowdown: u8,
     alive_since: Moment,
     control_sent_at: Moment,
@@ -190,15 +191,17 @@ impl Peers {
         let own = NodeState {
             incarnation: Some(self.incarnation),
             alive_since: Some(Moment::default()),
+            has_crashed: false,
             is_stopping: self.is_stopping,
             is_short_of_disk: self.room != Room::Plenty,
             account: self.account,
             is_disk_hung: self.is_disk_hung,
-            receiving_at: None,
+            receiving_at: Default::default(),
         };
         let state_of = |id, neighbour: &Neighbour| NodeState {
             incarnation: neighbour.incarnation,
             alive_since: neighbour.confirmed_at.is_some().then_some(neighbour.alive_since),
+            has_crashed: neighbour.has_crashed,
             is_stopping: neighbour.is_stopping,
             is_short_of_disk: neighbour.is_short_of_disk,
             account: neighbour.account,
@@ -278,6 +281,7 @@ impl Peers {
                 Neighbour { incarnation, window, age_seen, has_met_us, ..Neighbour::default() };
             self.outbox.drop_raft_messages(from);
         }
+        neighbour.has_crashed = false;
         neighbour.age_seen = neighbour.age_seen.max(envelope.age);
         neighbour.slowdown = envelope.slowdown.min(SLOWDOWN_MAX);
         if envelope.is_control {
@@ -373,6 +377,11 @@ impl Peers {
         neighbour.confirmed_at.take().is_some()
     }
 
+    /// Notes that the peer's machine has refused a connection, and returns whether that is news.
+    pub fn note_refused(&mut self, peer: NodeId) -> bool {
+        self.neighbours.get_mut(peer).is_some_and(|it| !replace(&mut it.has_crashed, true))
+    }
+
     /// Whether this node has been paused for so long that a command may have stopped waiting for it.
     /// Commands do not know the node's slowdown, so it plays no part here.
     pub fn was_paused(&self, now: Moment) -> bool {
@@ -455,7 +464,9 @@ impl Peers {
             let is_alive = |id| self.neighbours.get(id).is_some_and(|it| it.confirmed_at.is_some());
             self.overlay.send_through_group(group, is_alive, to, &item, &mut self.outbox);
         }
-        if !item.is_append() {
+        if let Item::Sample { lane, .. } = item {
+            self.outbox.push(to, lane, item, bytes);
+        } else if !item.is_append() {
             let lane = item.lane(bytes, self.settings.bulk_bytes_min);
             self.overlay.send(to, lane, item, bytes, &mut self.outbox);
         } else if let Some(neighbour) = self.neighbours.get_mut(to)

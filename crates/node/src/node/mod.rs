@@ -447,6 +447,7 @@ impl Node {
             recovering: self.count_recovering(),
             unsettled: self.unsettled_groups(),
             halted: self.halted_replicas().collect(),
+            readmitting: self.scheduler.readmitting() as u64,
             led: led.filter_map(|id| self.scheduler.lock(*id)?.led_place()).collect(),
             counters: self.counters,
             programs: self.code.programs().len() as u64,

@@ -8,7 +8,7 @@ use crate::disk::{GroupId, Room};
 use crate::interface::{Output, Response};
 use crate::net::News;
 use crate::now::Now;
-use crate::packet::{Item, Packet};
+use crate::packet::{Item, Lane, Packet};
 use crate::replica::Input;
 
 impl Node {
@@ -90,11 +90,11 @@ impl Node {
 
     /// A packet from the peer has been arriving for a while, and bytes of it still come. Call it a few times
     /// a second for as long as that lasts.
-    pub fn handle_arriving(&mut self, now: Now, peer: NodeId) {
+    pub fn handle_arriving(&mut self, now: Now, peer: NodeId, lane: Lane) {
         self.note_input(now);
         if peer != self.me && self.topology.is_member(peer) {
             self.peers.flows.note_arriving(now.moment, peer);
-            self.peers.send(peer, Item::Receiving);
+            self.peers.send(peer, Item::Receiving(lane));
         }
     }
 
@@ -108,11 +108,23 @@ impl Node {
         }
     }
 
+    /// The peer's machine has refused a connection. Call [`Node::handle_unreachable`] too.
+    pub fn handle_refused(&mut self, now: Now, peer: NodeId) {
+        self.note_input(now);
+        if self.peers.note_refused(peer) {
+            self.wake_replicas_with(peer);
+        }
+    }
+
     pub(super) fn handle_death(&mut self, peer: NodeId) {
         self.counters.neighbours_lost += 1;
         self.health.forget(peer);
         self.router.handle_unreachable(self.now.moment, peer);
-        // Waking the replicas is enough, because their view shows which nodes are alive.
+        self.wake_replicas_with(peer);
+    }
+
+    /// Waking the replicas is enough, because their view shows the state of each node.
+    pub(super) fn wake_replicas_with(&mut self, peer: NodeId) {
         self.groups_with(peer).into_iter().for_each(|id| self.scheduler.wake(id));
     }
 
@@ -170,7 +182,10 @@ impl Node {
             Item::Notice { group, notice } => {
                 self.scheduler.post(group, Input::Notice { from, notice })
             }
-            Item::Receiving => self.peers.flows.note_receiving(now, from),
+            Item::Sample { group, lane, .. } => {
+                self.scheduler.post(group, Input::Sample { from, lane })
+            }
+            Item::Receiving(lane) => self.peers.flows.note_receiving(now, from, lane),
             Item::Mark { sent_at, lane, is_echo: false } => {
                 self.peers.send(from, Item::Mark { sent_at, lane, is_echo: true });
             }

@@ -72,11 +72,16 @@ impl Election {
         if let Some(leader) = raft.leader().filter(|leader| is_ignored(*leader)) {
             raft.forget_leader_if(leader);
         }
+        // In a joint configuration, a leader can lose its quorum while a voter that the others need still hears
+        // it. Only its pre-vote tells that voter that it has stepped down.
+        let mut others = slots.configuration.members().filter(|node| *node != view.me);
+        let is_worth_it =
+            slots.has_quorum(counts) || (slots.configuration.is_joint() && others.any(counts));
         if living_leader(view, raft).is_some()
             || !recovery.is_done()
             || slots.configuration.learner() == Some(view.me)
             || view.node(view.me).is_disk_hung
-            || !slots.has_quorum(counts)
+            || !is_worth_it
         {
             (self.campaign_at, self.failures) = (None, 0);
             return self.step_down_at;

@@ -20,7 +20,7 @@ use super::raft::{Flow, Raft};
 use super::view::View;
 use crate::health::{SAMPLE_MAX, Stopwatch};
 use crate::job::{Purpose, Work};
-use crate::packet::{Item, RaftMessage, Snapshot};
+use crate::packet::{Item, Lane, RaftMessage, Snapshot};
 use crate::timers::backoff;
 
 /// Nothing depends on the partner learning the commit index quickly. The leader therefore waits this
@@ -78,6 +78,11 @@ impl Follower {
     /// The index of the snapshot that is being sent. The follower will need the entries after it.
     pub fn snapshot_index(&self) -> Option<u64> {
         self.snapshot.map(|sending| sending.index)
+    }
+
+    /// The lane by which the follower gets what it is waiting for.
+    pub fn awaited_lane(&self) -> Lane {
+        if self.is_snapshot_in_flight { Lane::Bulk } else { Lane::Normal }
     }
 
     /// Whether the follower needs a snapshot that this node has yet to make.

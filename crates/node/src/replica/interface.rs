@@ -13,7 +13,7 @@ use waypoint_place::{
 use crate::disk::{GroupId, Write};
 use crate::exclusion::Stance;
 use crate::job::{Decoded, Origin, Purpose, Work};
-use crate::packet::{Call, ExclusionMessage, Item, Notice, RaftMessage, Snapshot};
+use crate::packet::{Call, ExclusionMessage, Item, Lane, Notice, RaftMessage, Snapshot};
 use crate::provenance::{History, Provenance};
 use crate::recovery::Answer;
 
@@ -70,6 +70,10 @@ pub enum Input {
     Notice {
         from: NodeId,
         notice: Notice,
+    },
+    Sample {
+        from: NodeId,
+        lane: Lane,
     },
     /// With `is_redirect`, something that the node sent here may have been dropped.
     WhoLeads {
@@ -187,6 +191,8 @@ pub struct RunSummary {
     pub leading_term: Option<u64>,
     /// Whether recovery is over. The disk can be relied on once the writes so far are synced too.
     pub has_caught_up: bool,
+    /// Whether an exclusion is about to end.
+    pub is_readmitting: bool,
     /// The index of the last entry in memory that [`Input::Trim`] could drop, if there is one.
     pub retained_index: Option<u64>,
     pub load: Totals,

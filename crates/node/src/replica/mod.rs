@@ -234,6 +234,7 @@ impl Replica {
             has_backlog: turn.is_some_and(|due| due <= view.now),
             leading_term: self.leading_term(),
             has_caught_up: self.recovery.is_done(),
+            is_readmitting: self.is_readmitting(view),
             retained_index: Some(self.trimmable_index())
                 .filter(|it| self.raft.log().base().index < *it),
             load: Totals {
@@ -287,6 +288,15 @@ impl Replica {
         for (from, question) in std::mem::take(&mut self.questions) {
             let is_busy = self.is_decoding || self.awaited_program(view).is_some();
             let answer = match question {
+                // The peer must not count as recovered while it is still ignored, because somebody might
+                // then stop a node that is needed for its readmission.
+                Question::Recovery { .. }
+                    if !self.listens_to(from) && self.is_readmitting(view) =>
+                {
+                    self.questions.retain(|(earlier, _)| *earlier != from);
+                    self.questions.push((from, question));
+                    continue;
+                }
                 Question::Recovery { epoch, nonce } if epoch == self.outputs.epoch => {
                     let is_learner = self.slots.configuration.learner() == Some(view.me);
                     let answer = self.own_answer(view);

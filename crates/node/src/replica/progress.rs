@@ -2,13 +2,15 @@
 //!
 //! A link may be cut between two replicas only, or may lose only large packets. So the leader times how
 //! long each follower has been behind with no sign of progress. An acknowledgement is such a sign, and so
-//! is the follower's word that bytes are still arriving (`net/flows.rs`), or that it is busy with them.
+//! is the follower's word that bytes are still arriving in the lane that it waits for (`net/flows.rs`), or that
+//! it is busy with them.
 //!
 //! - A leader that can commit nothing *resigns*, if the others are a quorum without it.
 //! - A leader that cannot reach or fill one member hands the leadership to a replica that may do better.
 //! - If a newcomer stays out of reach, the coordinator is told, and cancels the move.
 //!
-//! The other replicas do not give the leadership back for a while. All this affects only availability.
+//! The other replicas do not give the leadership back for a while. One that has resigned must then also get
+//! a *sample* packet through each lane that a leader needs. All this affects only availability.
 
 use std::time::Duration;
 
@@ -18,7 +20,7 @@ use waypoint_place::Moment;
 use super::Replica;
 use super::interface::{Event, Output};
 use super::view::View;
-use crate::packet::{Item, Notice};
+use crate::packet::{Item, Lane, Notice};
 use crate::timers::backoff;
 
 /// These are multiples of `Settings::stall_after`, which is how long a leader waits before it resigns.
@@ -28,6 +30,8 @@ const NEWCOMER_STALLED_AFTER: u32 = 3;
 pub const UNFIT_FOR: u32 = 12;
 /// How many times in each such period the leader looks at a follower that is behind.
 const CHECKS: u32 = 10;
+/// This is more than fits in a jumbo frame.
+static PADDING: [u8; 10_000] = [0; _];
 
 #[derive(Default)]
 pub struct Progress {
@@ -38,12 +42,16 @@ pub struct Progress {
     /// How often this replica has given up the leadership. It waits longer each time, so that work which
     /// is only very slow is finished in the end.
     times_given_up: u32,
+    /// The term in which it has resigned, until that term ends, and when to say so again.
+    resigned: Option<(u64, Moment)>,
 }
 
 /// What this replica has seen of one other member, in this epoch.
 #[derive(Default)]
 pub struct Watch {
     dead_since: Option<Moment>,
+    /// When another replica last said that it hears this member, which seems dead here.
+    heard_elsewhere_at: Option<Moment>,
     /// For how long it has been alive and behind, with no sign of progress.
     stalled_for: Duration,
     was_awaited: bool,
@@ -72,7 +80,8 @@ impl Replica {
                 (&mut self.followers[index], self.raft.progress(node).matched);
             let is_behind = self.raft.is_leader() && matched < self.raft.last_index();
             let is_held_up_here = is_behind && follower.awaits_encoding(&mut self.raft);
-            let (watch, signs) = (&mut follower.watch, (matched, view.node(node).receiving_at));
+            let receiving_at = view.node(node).receiving_at[follower.awaited_lane() as usize];
+            let (watch, signs) = (&mut follower.watch, (matched, receiving_at));
             watch.dead_since = watch.dead_since.or(Some(view.now)).filter(|_| !is_alive);
             if std::mem::replace(&mut watch.signs, signs) != signs || !is_behind {
                 watch.stalled_for = Duration::ZERO;
@@ -83,7 +92,53 @@ impl Replica {
         }
         let is_waiting = self.followers.iter().any(|it| it.watch.was_awaited);
         let check_at = is_waiting.then(|| view.now + period / CHECKS);
-        check_at.into_iter().chain(self.tell_of_the_missing(view)).min()
+        [
+            check_at,
+            self.tell_of_the_missing(view),
+            self.ask_for_samples(view),
+            self.repeat_resignation(view),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+    }
+
+    /// The notice may be lost, or an append that was held up may arrive after it. The others would then go on
+    /// waiting for this replica, and elect it again. Returns when to call it again.
+    fn repeat_resignation(&mut self, view: &View) -> Option<Moment> {
+        self.progress.resigned.take_if(|(term, _)| *term != self.raft.term());
+        let (term, mut due) = self.progress.resigned?;
+        if due <= view.now {
+            due = view.now + view.settings.election_retry;
+            self.progress.resigned = Some((term, due));
+            self.tell_the_others(view, Notice::Resigned { term });
+        }
+        Some(due)
+    }
+
+    /// Returns when to call it again.
+    fn ask_for_samples(&mut self, view: &View) -> Option<Moment> {
+        self.leading_term()?;
+        let living = self.followers.iter().map(|it| it.node).filter(|node| view.is_alive(*node));
+        let due = living.filter_map(|node| {
+            let ask_at = self.transfer.samples_due_at(node)?;
+            if *ask_at <= view.now {
+                *ask_at = view.now + view.settings.stall_after * UNFIT_FOR;
+                let item = Item::Notice { group: self.outputs.group, notice: Notice::WantSamples };
+                self.outputs.push(Output::Send(node, item));
+            }
+            Some(*ask_at)
+        });
+        due.min()
+    }
+
+    /// Only the bulk lane's sample is large. If that is lost it holds up its connection, and the other
+    /// lane carries this follower's answers.
+    fn send_samples(&mut self, to: NodeId) {
+        for (lane, padding) in [(Lane::Normal, &[][..]), (Lane::Bulk, &PADDING)] {
+            let item = Item::Sample { group: self.outputs.group, lane, padding: padding.into() };
+            self.outputs.push(Output::Send(to, item));
+        }
     }
 
     fn stalled_for(&self, node: NodeId) -> Duration {
@@ -92,7 +147,20 @@ impl Replica {
     }
 
     pub(super) fn give_up_if_stalled(&mut self, view: &View) {
-        let limit = backoff(view.settings.stall_after, self.progress.times_given_up);
+        let period = view.settings.stall_after;
+        // A move needs a leader that can fill the newcomer, even if it misses another member. That leader
+        // must be found before the move is cancelled.
+        let newcomer = self.slots.configuration.pending().map(|it| it.node);
+        let limit = match newcomer.map(|node| self.stalled_for(node))
+            >= Some(period * HAND_OVER_AFTER)
+        {
+            true => {
+                let others = self.followers.iter();
+                others.for_each(|it| self.transfer.stop_avoiding(it.node, view.now + period * 2));
+                period
+            }
+            false => backoff(period, self.progress.times_given_up),
+        };
         let awaited = self.followers.iter().map(|it| &it.watch).filter(|it| it.was_awaited);
         let longest = awaited.map(|it| it.stalled_for).max().unwrap_or_default();
         if longest < limit || !self.raft.is_leader() || self.transfer.is_under_way() {
@@ -105,7 +173,16 @@ impl Replica {
         let mut fit = self.transfer.fit_to_lead(view, &self.raft, &self.slots);
         let transferee = fit.find(|node| is_keeping_up(*node));
         drop(fit);
-        let notice = if !can_commit && self.slots.has_quorum(is_well) {
+        let is_heard_elsewhere = |node| {
+            let watches = self.followers.iter().filter(|it| it.node == node).map(|it| &it.watch);
+            watches.filter_map(|it| it.heard_elsewhere_at).any(|at| view.now.since(at) < period)
+        };
+        let can_be_replaced = self.slots.has_quorum(|it| is_well(it) || is_heard_elsewhere(it));
+        // A leader that has committed nothing in its term cannot hand over, but it can vote for another.
+        let is_in_the_way = transferee.is_some() && self.tenure.is_none();
+        let notice = if !can_commit && (can_be_replaced || is_in_the_way) {
+            self.progress.resigned =
+                Some((self.raft.term(), view.now + view.settings.election_retry));
             self.raft.step_down();
             self.election.rest(view.now + view.settings.stall_after * UNFIT_FOR);
             self.outputs.note(Event::Resigned);
@@ -161,12 +238,15 @@ impl Replica {
 
     pub(super) fn handle_notice(&mut self, view: &View, from: NodeId, notice: Notice) {
         let period = view.settings.stall_after;
+        for heard in self.followers.iter_mut().filter(|it| notice == Notice::Hears(it.node)) {
+            heard.watch.heard_elsewhere_at = Some(view.now);
+        }
         let Some(follower) = self.followers.iter_mut().find(|it| it.node == from) else { return };
         match notice {
             Notice::Working => follower.watch.stalled_for = Duration::ZERO,
             Notice::HandingOver => self.transfer.avoid(from, view.now + period * UNFIT_FOR),
             Notice::Resigned { term } => {
-                self.transfer.avoid(from, view.now + period * UNFIT_FOR);
+                self.transfer.await_samples(from, view.now + period * UNFIT_FOR);
                 if term == self.raft.term() {
                     self.raft.forget_leader_if(from);
                 }
@@ -181,11 +261,13 @@ impl Replica {
                     // A move needs a leader that reaches the newcomer, even if it misses another member.
                     if self.slots.configuration.newcomer() == Some(node) {
                         self.transfer.stop_avoiding(from, view.now + period * UNFIT_FOR);
+                        self.transfer.forgive(from);
                     }
                     self.transfer.choose(from);
                 }
             }
             Notice::HearsAll => self.transfer.stop_avoiding(from, view.now + period * 2),
+            Notice::WantSamples => self.send_samples(from),
             Notice::Misses(_) | Notice::Hears(_) => {}
         }
     }

@@ -4,6 +4,15 @@
 //! A replica proposes to exclude a peer that has been dead for a moment, if the other one is alive. That one
 //! agrees only if it misses the same peer, so one broken link excludes nobody. The exclusion ends as soon as
 //! either of them hears the peer again, the peer leaves the group, or the two are no longer a quorum.
+//!
+//! The moment is a trade. Before it, a restart of one of the two makes the group wait for the peer. After it,
+//! a death of one of the two makes the group wait for that one, even if the peer returns. No protocol can
+//! avoid both (`crates/model` shows why), so the replica goes by who is likely to come back:
+//!
+//! - A peer whose machine refuses connections has crashed, and is excluded soon. That costs nothing,
+//!   because it will need the answers of both to recover, and they give those once they have readmitted it.
+//! - A peer that is only silent may be paused or cut off, and able to serve at once when that ends. It gets
+//!   longer, unless this node is about to stop on purpose.
 
 use waypoint_map::NodeId;
 use waypoint_place::Moment;
@@ -63,6 +72,23 @@ impl Replica {
         allies.filter(|ally| self.slots.trusted_peers.contains(ally))
     }
 
+    /// Whether an exclusion is being agreed, so that a restart should wait for a moment.
+    pub fn is_excluding(&self) -> bool {
+        self.talks.wish.is_some()
+            && self.exclusion.is_in_force()
+            && !self.exclusion.promises.vouches
+    }
+
+    /// Whether an exclusion is about to end, because all who must agree to that are alive.
+    pub(super) fn is_readmitting(&self, view: &View) -> bool {
+        let peers = &self.slots.trusted_peers;
+        let mut awaited = peers.iter().filter(|it| self.exclusion.awaits_refusal_from(**it, peers));
+        self.exclusion.is_in_force()
+            && self.talks.wish.is_none()
+            && self.recovery.may_acknowledge()
+            && awaited.all(|peer| view.is_alive(*peer))
+    }
+
     pub(super) fn restart_talks(&mut self) {
         self.exclusion = Exclusion::new(self.exclusion.promises.clone());
         self.talks.answers.clear();
@@ -83,7 +109,12 @@ impl Replica {
         let earlier = talks.missing.filter(|(node, _)| pact_without(*node).is_some());
         let is_the_same = |(node, _): &(NodeId, _)| missing.is_none_or(|it| it.excluded == *node);
         talks.missing = earlier.filter(is_the_same).or(missing.map(|it| (it.excluded, view.now)));
-        let due = talks.missing.map(|(_, since)| since + view.settings.exclude_after);
+        let due = talks.missing.map(|(node, since)| {
+            match view.node(node).has_crashed || view.node(view.me).is_stopping {
+                true => since + view.settings.exclude_soon_after,
+                false => since + view.settings.exclude_after,
+            }
+        });
         let is_due = |pact: &Pact| proposed == Some(pact.excluded) || due <= Some(view.now);
         let wish = match self.exclusion.is_in_force() {
             true => self.exclusion.pact().filter(|it| pact_without(it.excluded) == Some(*it)),

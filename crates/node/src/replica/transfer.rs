@@ -13,6 +13,7 @@ use super::interface::{Output, OutputQueue, Permit};
 use super::raft::{Flow, Raft};
 use super::slots::Slots;
 use super::view::View;
+use crate::packet::Lane;
 use crate::timers::backoff;
 
 #[derive(Default)]
@@ -26,6 +27,9 @@ pub struct Transfer {
     /// catches up in time, and each attempt pauses the place, so the pause between attempts doubles.
     timeouts: u32,
     avoided: BTreeMap<NodeId, Moment>,
+    /// The replicas that have resigned. Each has the time at which to next ask it for samples, and the lanes
+    /// whose samples have yet to arrive.
+    resigned: BTreeMap<NodeId, (Moment, Vec<Lane>)>,
 }
 
 impl Transfer {
@@ -103,8 +107,31 @@ impl Transfer {
             is_stable
                 && is_keeping_up
                 && is_well
+                && !self.resigned.contains_key(node)
                 && self.avoided.get(node).is_none_or(|until| *until <= view.now)
         })
+    }
+
+    /// Gives the node no leadership until its samples have arrived. They are first asked for at this time.
+    pub fn await_samples(&mut self, node: NodeId, ask_at: Moment) {
+        self.resigned.insert(node, (ask_at, vec![Lane::Normal, Lane::Bulk]));
+    }
+
+    pub fn samples_due_at(&mut self, node: NodeId) -> Option<&mut Moment> {
+        self.resigned.get_mut(&node).map(|(ask_at, _)| ask_at)
+    }
+
+    pub fn handle_sample(&mut self, from: NodeId, lane: Lane) {
+        let Some((_, lanes)) = self.resigned.get_mut(&from) else { return };
+        lanes.retain(|it| *it != lane);
+        if lanes.is_empty() {
+            self.forgive(from);
+        }
+    }
+
+    /// Forgets that the node has resigned.
+    pub fn forgive(&mut self, node: NodeId) {
+        self.resigned.remove(&node);
     }
 
     /// Ends the avoidance of the node, unless it was to last beyond this time.

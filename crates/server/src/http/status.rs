@@ -168,7 +168,8 @@ fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Status {
         let is_far_behind =
             |led: &LedPlace| led.far_behind.contains(&node) && !view.unsettled.contains(&led.place);
         let far_behind = leaders.values().filter(|(_, led)| is_far_behind(led)).count() as u64;
-        Some(NodeStatus { recovering: Some(view.recovering + far_behind), ..node_status(view) })
+        let recovering = Some(view.recovering + far_behind + view.readmitting);
+        Some(NodeStatus { recovering, ..node_status(view) })
     };
     let halts = halts(views);
     let halt_of = |place| halts.get(&place).map(|halt| explain(map, place, *halt));

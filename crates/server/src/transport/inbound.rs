@@ -199,7 +199,7 @@ impl<P: Payload> Connection<P> {
             } else if arriving_since.get_or_insert_with(Instant::now).elapsed() >= ARRIVING_INTERVAL
             {
                 arriving_since = Some(Instant::now());
-                (self.shared.sink)(Event::Arriving(self.peer.id));
+                (self.shared.sink)(Event::Arriving(self.peer.id, self.lane));
             }
             match progress {
                 Progress::CaughtUp => {}

@@ -75,9 +75,11 @@ pub enum Event<P = Encoded> {
     /// Keep the receipt until the packets have been handled.
     Packets { from: NodeId, packets: Vec<P>, receipt: Receipt },
     /// A packet from this peer has been arriving for a while, and bytes of it still come.
-    Arriving(NodeId),
+    Arriving(NodeId, Lane),
     /// Packets to or from this peer may have been lost.
     Unreachable(NodeId),
+    /// Nothing listens at this peer's address. This follows an [`Event::Unreachable`].
+    Refused(NodeId),
 }
 
 /// Counts its packets against their lane's allowance until it is dropped. A lane whose allowance is

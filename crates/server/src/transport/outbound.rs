@@ -67,6 +67,9 @@ impl<P: Payload> Link<P> {
             self.log_failure(&error, backoff.is_fresh() || !was_wrong);
             was_wrong = error.kind() == io::ErrorKind::InvalidData;
             self.report_unreachable();
+            if error.kind() == io::ErrorKind::ConnectionRefused {
+                (self.shared.sink)(Event::Refused(self.peer.id));
+            }
             let _ = timeout(backoff.next_wait(), returned).await;
         }
     }

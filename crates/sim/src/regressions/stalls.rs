@@ -1,7 +1,7 @@
 //! Faults that are tolerated, and that once stalled a place or a repair for good.
 
 use futures_util::future::join;
-use waypoint_node::{Lane, METADATA_GROUP, Membership, Request, Settings, Stage};
+use waypoint_node::{Lane, METADATA_GROUP, Membership, Node, Request, Settings, Stage};
 
 use super::*;
 use crate::world::Stop;
@@ -150,6 +150,44 @@ fn a_replica_moves_although_every_possible_leader_misses_some_member() {
             cut(sim, N0, N3);
             sim.sleep(5 * SECOND).await;
             remove(sim, N0).await
+        },
+    );
+}
+
+/// The same, but the leader hears the newcomer, and only fails to get a snapshot to it.
+#[test]
+fn a_replica_moves_although_the_only_leader_that_can_fill_the_newcomer_misses_a_member() {
+    run(
+        || with_default_settings(4, 1),
+        async |sim| {
+            write(sim, PLACE).await;
+            cut(sim, N1, N2);
+            sim.world().network.lasting_cuts.extend([N0, N2].map(|from| (from, N3, Lane::Bulk)));
+            sim.sleep(25 * SECOND).await;
+            edit(sim, Edit::DrainNode(N2)).await?;
+            sim.sleep(60 * SECOND).await;
+            require!(sim.map().replicas(PLACE).contains(&N3), "the replica has not moved");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_replica_that_has_restarted_and_is_cut_off_from_both_others_can_be_moved() {
+    run(
+        || with_default_settings(6, 6),
+        async |sim| {
+            // The coordinator must hear the node, or it would replace it as a silent one.
+            let (map, coordinator) = (sim.map(), coordinator(sim));
+            let place = map.place_ids().find(|it| !map.replicas(*it).contains(&coordinator));
+            let place = place.expect("no node holds every place");
+            let [first, second, leaving] = map.replicas(place)[..] else { unreachable!() };
+            [first, second].into_iter().for_each(|node| cut(sim, node, leaving));
+            sim.sleep(5 * SECOND).await;
+            restart(sim, &[leaving])?;
+            sim.sleep(5 * SECOND).await;
+            require!(status(sim, leaving).unsettled.contains(&place), "it has recovered");
+            remove(sim, leaving).await
         },
     );
 }
@@ -314,8 +352,6 @@ fn a_forced_removal_ends_the_wait_for_an_ally_that_died_during_an_exclusion() {
     );
 }
 
-// The tests from here on show the README's known issues, and are expected to fail.
-
 /// Requires that a write through the node is confirmed in time.
 async fn write_within(sim: &Sim, node: NodeId, bytes: usize, time: Duration) -> Checked {
     let request = Request::Command { place: PLACE, command: large_command(bytes) };
@@ -323,13 +359,11 @@ async fn write_within(sim: &Sim, node: NodeId, bytes: usize, time: Duration) -> 
     Ok(())
 }
 
-#[test]
-#[should_panic(expected = "the write was not confirmed")]
-fn a_place_serves_after_a_restart_just_after_a_death() {
+fn restart_a_second_after(how: Stop) {
     run(
         || with_default_settings(3, 1),
         async |sim| {
-            sim.world().stop(N0, Stop::PowerLost)?;
+            sim.world().stop(N0, how)?;
             sim.sleep(SECOND).await;
             restart(sim, &[N1])?;
             write_within(sim, N2, 1, 30 * SECOND).await
@@ -338,8 +372,119 @@ fn a_place_serves_after_a_restart_just_after_a_death() {
 }
 
 #[test]
-#[should_panic(expected = "it leads again")]
-fn a_leader_that_loses_large_packets_never_takes_its_place_back() {
+fn a_place_serves_after_a_restart_just_after_a_crash() {
+    restart_a_second_after(Stop::Killed);
+}
+
+#[test]
+fn a_place_serves_after_a_planned_restart_just_after_a_power_cut() {
+    run(
+        || with_default_settings(3, 1),
+        async |sim| {
+            sim.world().stop(N0, Stop::PowerLost)?;
+            sim.sleep(SECOND * 14 / 10).await;
+            sim.world().want_stop(N1);
+            let may_stop = || sim.world().host(N1).node().is_some_and(Node::may_stop);
+            wait_until(sim, "it may stop", may_stop).await?;
+            restart(sim, &[N1])?;
+            write_within(sim, N2, 1, 30 * SECOND).await
+        },
+    );
+}
+
+/// Each node is in turn the one that is paused, and each other the one that dies as the pause ends.
+fn die_after_a_pause_of(pause: Duration) {
+    for [paused, dead] in [[N0, N1], [N1, N0], [N2, N1]] {
+        run(
+            || with_default_settings(3, 1),
+            async |sim| {
+                sim.world().pause(paused, pause);
+                sim.sleep(pause).await;
+                sim.world().stop(dead, Stop::Killed)?;
+                write_within(sim, paused, 1, 30 * SECOND).await
+            },
+        );
+    }
+}
+
+#[test]
+fn a_place_serves_when_a_node_dies_at_the_end_of_a_short_pause_of_another() {
+    die_after_a_pause_of(SECOND);
+}
+
+#[test]
+fn a_node_may_die_as_soon_as_another_has_recovered() {
+    for dead in [N0, N1] {
+        run(
+            || with_default_settings(3, 1),
+            async |sim| {
+                sim.world().stop(N2, Stop::Killed)?;
+                sim.sleep(4 * SECOND).await;
+                sim.world().start(N2)?;
+                while sim.world().host(N2).status().is_none_or(|it| it.recovering > 0) {
+                    sim.sleep(SECOND / 10_000).await;
+                }
+                sim.world().stop(dead, Stop::Killed)?;
+                write_within(sim, N2, 1, 30 * SECOND).await
+            },
+        );
+    }
+}
+
+/// The leader loses its quorum, but the replica that is leaving still hears it, and the others need that vote.
+#[test]
+fn a_leader_that_has_stepped_down_in_the_joint_stage_is_not_waited_for() {
+    run(
+        || with_default_settings(4, 1),
+        async |sim| {
+            let leader = coordinator(sim);
+            let leaving = sim.map().members(METADATA_GROUP).filter(|it| *it != leader).last();
+            let leaving = leaving.expect("it has three");
+            let fault = async {
+                while !sim.map().configuration(METADATA_GROUP).is_joint() {
+                    sim.sleep(SECOND / 10_000).await;
+                }
+                let others = sim.nodes().into_iter().filter(|it| ![leader, leaving].contains(it));
+                others.for_each(|node| cut(sim, leader, node));
+            };
+            join(edit(sim, Edit::DrainNode(leaving)), fault).await.0?;
+            let has_left = || !sim.map().replicas(METADATA_GROUP).contains(&leaving);
+            wait_until(sim, "the move has ended", has_left).await
+        },
+    );
+}
+
+/// The fault strikes as soon as any node has the joint configuration.
+#[test]
+fn the_metadata_group_finishes_a_move_whichever_member_dies_in_its_joint_stage() {
+    for member in 0..4 {
+        run(
+            || with_settings(cluster(5, 1), replacing_after(8)),
+            async |sim| {
+                let leaving = sim.map().replicas(METADATA_GROUP)[2];
+                let fault = async {
+                    while !sim.map().configuration(METADATA_GROUP).is_joint() {
+                        sim.sleep(SECOND / 10_000).await;
+                    }
+                    let dead = sim.map().members(METADATA_GROUP).nth(member).expect("it has four");
+                    sim.world().stop(dead, Stop::PowerLost).map(|()| dead)
+                };
+                let (edited, dead) = join(edit(sim, Edit::DrainNode(leaving)), fault).await;
+                let (_, dead) = (edited?, dead?);
+                let holds_nothing = |node| sim.map().groups_at(node).next().is_none();
+                wait_until(sim, "both are replaced", || {
+                    [leaving, dead].into_iter().all(holds_nothing)
+                })
+                .await?;
+                write(sim, METADATA_GROUP).await;
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn a_leader_that_loses_large_packets_takes_its_place_back_only_once_it_is_mended() {
     run(
         || with_default_settings(3, 1),
         async |sim| {
@@ -347,13 +492,27 @@ fn a_leader_that_loses_large_packets_never_takes_its_place_back() {
             write_within(sim, N1, 4000, 8 * SECOND).await?;
             sim.sleep(90 * SECOND).await;
             require!(!leads(sim, N0, PLACE), "it leads again");
+            sim.world().network.narrow.clear();
+            sim.sleep(40 * SECOND).await;
+            require!(leads(sim, N0, PLACE), "it does not lead although its links are mended");
             Ok(())
         },
     );
 }
 
 #[test]
-#[should_panic(expected = "the write was not confirmed")]
+fn a_leader_resigns_if_it_cannot_fill_one_follower_and_does_not_hear_the_other() {
+    run(
+        || with_default_settings(3, 1),
+        async |sim| {
+            cut(sim, N0, N2);
+            sim.world().network.lasting_cuts.insert((N0, N1, Lane::Normal));
+            write_within(sim, N1, 1, 20 * SECOND).await
+        },
+    );
+}
+
+#[test]
 fn a_slow_transfer_in_one_lane_does_not_hide_that_another_is_cut() {
     run(
         || with_default_settings(3, 2),
@@ -365,4 +524,18 @@ fn a_slow_transfer_in_one_lane_does_not_hide_that_another_is_cut() {
             join(sim.ask(N0, slow, 20 * SECOND), writing).await.1
         },
     );
+}
+
+// The tests from here on show the README's known issues, and are expected to fail.
+
+#[test]
+#[should_panic(expected = "the write was not confirmed")]
+fn a_place_serves_after_a_crash_and_restart_just_after_a_power_cut() {
+    restart_a_second_after(Stop::PowerLost);
+}
+
+#[test]
+#[should_panic(expected = "the write was not confirmed")]
+fn a_place_serves_when_a_node_dies_at_the_end_of_a_long_pause_of_another() {
+    die_after_a_pause_of(4 * SECOND);
 }

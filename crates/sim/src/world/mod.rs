@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use waypoint_node::{
-    ClusterMap, Job, NodeId, ReplicaBatch, Request, RequestId, Response, Room, Settings,
+    ClusterMap, Job, Lane, NodeId, ReplicaBatch, Request, RequestId, Response, Room, Settings,
     WriteNumber,
 };
 use waypoint_place::PlaceId;
@@ -88,8 +88,9 @@ enum Local {
 /// What waits for a node's next turn.
 enum Input {
     Packet(NodeId, Bytes),
-    Arriving(NodeId),
+    Arriving(NodeId, Lane),
     Unreachable(NodeId),
+    Refused(NodeId),
     Synced(WriteNumber),
     Batch(ReplicaBatch),
     Job(Job),
@@ -209,6 +210,8 @@ impl World {
             self.give(to, Input::Packet(from, bytes));
         } else if self.host(to).refuses_connections {
             self.break_connection(from, to);
+            let latency = Duration::from_micros(self.pace.packet_us);
+            self.schedule_at(from, latency, Local::Input(Input::Refused(to)));
         }
     }
 

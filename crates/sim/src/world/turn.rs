@@ -84,8 +84,9 @@ impl World {
                     self.log.note(Everything, format_args!("{id} <- {request_id:?} {request:?}"));
                     node.handle_request(now, request_id, request);
                 }
-                Input::Arriving(peer) => node.handle_arriving(now, peer),
+                Input::Arriving(peer, lane) => node.handle_arriving(now, peer, lane),
                 Input::Unreachable(peer) => node.handle_unreachable(now, peer),
+                Input::Refused(peer) => node.handle_refused(now, peer),
                 Input::Synced(number) => node.handle_synced(now, number),
                 Input::Batch(batch) => {
                     batch.run();
@@ -233,7 +234,7 @@ impl World {
         for step in 1..=sending.as_millis() / ARRIVING_INTERVAL.as_millis() {
             if let Some(delay) = copies.first() {
                 let after = *delay - sending + ARRIVING_INTERVAL * step as u32;
-                self.schedule_at(to, after, Local::Input(Input::Arriving(from)));
+                self.schedule_at(to, after, Local::Input(Input::Arriving(from, lane)));
             }
         }
         for delay in copies {

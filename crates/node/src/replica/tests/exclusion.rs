@@ -101,6 +101,31 @@ fn an_excluded_replica_is_not_readmitted_while_the_one_that_vouches_is_down() {
 }
 
 #[test]
+fn a_replica_can_restart_half_a_second_after_another_has_crashed() {
+    let mut group = Group::led_by_first();
+    group.crash(2);
+    group.run_for(500);
+    group.start(1);
+    group.run_for(1000);
+    assert!(group.confirms_a_write());
+}
+
+/// Node 0 misses node 1's consent. If node 2 recovered meanwhile, node 1 could seem safe to stop.
+#[test]
+fn a_replica_does_not_recover_before_it_has_been_readmitted() {
+    let mut group = without_the_third();
+    group.stall_disk(1, true);
+    group.start(2);
+    group.run_for(0);
+    assert!(group.update(0, |it, _| it.allies().count() == 1 && it.questions.len() == 1));
+    group.stall_disk(1, false);
+    group.run_for(0);
+    assert!(group.update(2, |it, _| it.recovery.is_done()));
+    group.kill(1);
+    assert!(group.confirms_a_write());
+}
+
+#[test]
 fn one_broken_link_excludes_nobody() {
     let mut group = Group::led_by_first();
     group.cut(1, 2);

@@ -44,6 +44,8 @@ struct Host {
     map: Option<ClusterMap>,
     /// What the node will find that it has lost, at its next start.
     lost: Option<Position>,
+    /// Whether it refuses connections.
+    has_crashed: bool,
     process: Option<Process>,
 }
 
@@ -87,6 +89,7 @@ impl Group {
     pub fn start(&mut self, node: u32) {
         let id = NodeId(node);
         self.starts += 1;
+        self.host(node).has_crashed = false;
         let (incarnation, seed) = (Incarnation([self.starts; 8]), [self.starts; 32]);
         let stored = self.hosts[&id].disk.groups.get(&PLACE.into()).cloned().unwrap_or_default();
         let state = Replica::stored_state(&self.map, PLACE.into(), &stored).unwrap();
@@ -109,6 +112,11 @@ impl Group {
     /// Cuts the node's power, so that it also loses its unsynced writes.
     pub fn kill(&mut self, node: u32) {
         self.host(node).process = None;
+    }
+
+    /// Ends the node's process, which its peers notice.
+    pub fn crash(&mut self, node: u32) {
+        (self.host(node).process, self.host(node).has_crashed) = (None, true);
     }
 
     /// Makes the node store a map in which the place has this configuration, and opens, reconfigures or
@@ -223,7 +231,12 @@ impl Group {
             let incarnation = host.process.as_ref().map(|process| process.incarnation);
             let is_alive = id == me || (incarnation.is_some() && !self.cuts.contains(&(me, id)));
             let alive_since = is_alive.then_some(Moment::default());
-            NodeState { incarnation, alive_since, ..NodeState::default() }
+            NodeState {
+                incarnation,
+                alive_since,
+                has_crashed: host.has_crashed,
+                ..NodeState::default()
+            }
         };
         let nodes: Vec<_> =
             self.hosts.iter().map(|(id, host)| (*id, state_of(*id, host))).collect();
