@@ -18,6 +18,7 @@
 and `a_replica_that_has_restarted_and_is_cut_off_from_both_others_can_be_moved`.
 
 **The limit.** A place's entries take no detour, so a replica that is cut off from both others is as good as dead to its place. The simulator mends one of the two links if the other two restart before they
-have excluded it, or if one of them is to leave.
+have excluded it. It makes such cuts only in runs in which no member changes. With them, one seed in a few hundred had a leader that never handed over to the replica that reached both
+others. Its cause was not found, and the seed no longer shows it.
 
 **The cost.** A few more pre-votes during a move with a cut link.

@@ -2,6 +2,7 @@
 //! events.
 
 use std::cell::{RefCell, RefMut};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,6 +10,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
+use waypoint_node::exclusion::{Pact, Promises};
 use waypoint_node::{ClusterMap, Membership, NodeId, Request, Response};
 use waypoint_place::PlaceId;
 
@@ -87,6 +89,17 @@ impl Sim {
 
     pub fn now(&self) -> Duration {
         self.world().now()
+    }
+
+    /// Whether the other replicas of the group vouch for each other, and so must do without the node.
+    pub fn is_excluded(&self, group: PlaceId, node: NodeId) -> bool {
+        let (map, world) = (self.map(), self.world());
+        let vouches = |me: NodeId| {
+            let stored = world.hosts[me.0 as usize].disk.durable.groups.get(&group.into());
+            let pacts = BTreeSet::from_iter(Pact::of(&map.configuration(group), me, node));
+            stored.is_some_and(|it| it.exclusion == Promises { pacts, vouches: true })
+        };
+        map.members(group).filter(|it| *it != node).all(vouches)
     }
 
     pub fn is_stormy(&self) -> bool {

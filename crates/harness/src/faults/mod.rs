@@ -135,6 +135,8 @@ struct Focus {
     place: String,
     /// Two or three of its replicas.
     nodes: Vec<usize>,
+    /// Whether a fault or a command of this episode has struck already.
+    has_struck: bool,
 }
 
 /// Kinds are dealt like cards, so that each has its turn even in a short run.
@@ -203,6 +205,7 @@ impl Nemesis {
                 hand.iter().any(|it| it.is_a_command()) && self.operator_rng.u32(..3) == 0;
             for kind in hand {
                 self.strike(kind).await?;
+                self.focus.has_struck = true;
                 let milliseconds = self.rng.u64(BETWEEN_FAULTS_MS);
                 self.wait_ms(milliseconds).await?;
             }
@@ -231,7 +234,7 @@ impl Nemesis {
         nodes.retain(|node| place.replicas.contains(&format!("n{node}")));
         rng.shuffle(&mut nodes);
         nodes.truncate(rng.usize(2..=3));
-        Ok(Focus { place: place.name, nodes })
+        Ok(Focus { place: place.name, nodes, has_struck: false })
     }
 
     fn deal(&mut self) -> Vec<Kind> {

@@ -98,7 +98,7 @@ impl Operator {
                     let force = rng.bool();
                     self.remove_node(node, force, rig);
                     if !force {
-                        self.force_if_held_up(node);
+                        self.force_if_held_up(node, focus.has_struck);
                     }
                 }
                 None => self.add_nodes(rig),
@@ -201,7 +201,10 @@ impl Operator {
 
     /// A replica that has restarted may wait for the dead node until that is removed by force. The command
     /// says so, and this operator knows that the dead node's disk is the only bad one.
-    fn force_if_held_up(&mut self, node: usize) {
+    ///
+    /// A replica that has not restarted may wait too, but only if the node died during an exclusion, which
+    /// needs an earlier fault. And a place that has a second node down is waiting for that one.
+    fn force_if_held_up(&mut self, node: usize, follows_a_fault: bool) {
         self.spawn(|stage, scripts| async move {
             let (name, mut calm_at) = (format!("n{node}"), Instant::now());
             while calm_at.elapsed() < HELD_UP_AFTER {
@@ -210,11 +213,11 @@ impl Operator {
                 if status.nodes.iter().all(|it| it.name != name) {
                     return Finished::Other;
                 }
-                // A replica that had excluded a third may wait for the dead node without having restarted.
                 let mut shared = status.places.iter().filter(|it| it.replicas.contains(&name));
+                let is_led = shared.all(|it| it.leader.is_some()) && status.map_leader.is_some();
+                let is_alone = status.nodes.iter().all(|it| it.up || it.name == name);
                 if status.nodes.iter().all(|it| it.recovering.is_none_or(|count| count == 0))
-                    && shared.all(|it| it.leader.is_some())
-                    && status.map_leader.is_some()
+                    && (is_led || !is_alone || !follows_a_fault)
                 {
                     calm_at = Instant::now();
                 }

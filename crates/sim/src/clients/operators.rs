@@ -18,6 +18,8 @@ use crate::sim::Sim;
 use crate::world::Stop;
 
 const POLL_EVERY: Duration = Duration::from_millis(200);
+/// Once the storm is over, a replica that can recover without the dead node does so within this time.
+const HELD_UP_AFTER: Duration = Duration::from_secs(3);
 
 pub async fn operate(sim: &Sim) -> Checked {
     let (mut client, changes) = (Client::new(sim), sim.scenario.member_changes);
@@ -123,7 +125,7 @@ async fn remove_one_that_dies(sim: &Sim, node: NodeId) -> Checked {
 async fn remove(sim: &Sim, node: NodeId) -> bool {
     let mut client = Client::new(sim);
     sim.tell(format_args!("{node} is to be removed"));
-    let mut is_first_request = true;
+    let (mut is_first_request, mut calm_at) = (true, sim.now());
     while !is_replaced(&sim.map(), node) {
         let statuses = client.statuses().await;
         let is_down = statuses.iter().all(|status| status.node != node);
@@ -142,7 +144,7 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
             sim.tell(format_args!("{node} is not removed: {error}"));
             return false;
         }
-        force_if_told_to(sim, &mut client, node, &statuses).await;
+        force_if_told_to(sim, &mut client, node, &statuses, &mut calm_at).await;
         // Another operator's forced removal can leave this node's replicas with nowhere to go.
         let map = sim.map();
         let was_forced = sim.world().hosts.iter().any(|host| host.is_forced_out);
@@ -156,14 +158,26 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
     true
 }
 
-/// A replica that has restarted keeps waiting for a dead node. The command says so, and this operator
-/// knows that the dead node's disk is the only bad one.
-async fn force_if_told_to(sim: &Sim, client: &mut Client<'_>, node: NodeId, statuses: &[Status]) {
+/// A replica keeps waiting for a dead node that it had no time to exclude, or that was its ally. The command
+/// says so, and this operator knows that the dead node's disk is the only bad one.
+async fn force_if_told_to(
+    sim: &Sim,
+    client: &mut Client<'_>,
+    node: NodeId,
+    statuses: &[Status],
+    calm_at: &mut Duration,
+) {
     let is_dead = sim.world().host(node).is_written_off;
     let at_risk =
         sim.map().groups_at_risk(node, statuses.iter().map(|it| (it.node, &it.unsettled[..])));
-    let is_held_up = statuses.iter().flat_map(|it| &it.unsettled).any(|it| at_risk.contains(it));
-    if is_dead && !sim.is_stormy() && is_held_up {
+    let mut unsettled = statuses.iter().flat_map(|it| &it.unsettled);
+    if !unsettled.any(|it| at_risk.contains(it) && !sim.is_excluded(*it, node)) {
+        *calm_at = sim.now();
+    }
+    if is_dead
+        && (*calm_at).max(sim.scenario.storm) + HELD_UP_AFTER <= sim.now()
+        && !sim.is_stormy()
+    {
         sim.tell(format_args!("{node} is to be removed by force, for the sake of {at_risk:?}"));
         sim.reach("operators: told to force the removal of a dead node");
         sim.world().host(node).is_forced_out = true;

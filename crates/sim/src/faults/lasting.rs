@@ -82,6 +82,13 @@ pub async fn keep_cuts_bearable(sim: &Sim) -> Checked {
                 sim.tell(format_args!("mended after all: {} and {}", link.0, link.1));
             }
         }
+        let is_kept_twice = |place| {
+            let slots = sim.map().replicas(place).to_vec();
+            kept.iter().filter(|(a, b)| slots.contains(a) && slots.contains(b)).count() == 2
+        };
+        if !sim.is_stormy() && sim.map().groups().any(is_kept_twice) {
+            sim.reach("cut for good: a replica from both others");
+        }
         sim.world().network.lasting_cuts.retain(|(from, to, _)| kept.contains(&pair(*from, *to)));
     }
     std::future::pending().await
@@ -97,6 +104,30 @@ fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
         let left: Vec<NodeId> = slots.iter().copied().filter(|node| !is_gone(*node)).collect();
         let cut = broken.iter().filter(|(a, b)| left.contains(a) && left.contains(b));
         cut.count() <= usize::from(left.len() == 3)
+    };
+    // A replica that is cut off from both others is as good as dead, and they need it if they have restarted
+    // before they could exclude it. It also holds up the moves of their slots.
+    let is_done_without = |place: PlaceId, node: NodeId| {
+        let mut others = map.replicas(place).iter().filter(|it| **it != node);
+        let is_unsettled = |it: &NodeId| {
+            sim.world().host(*it).status().is_some_and(|it| it.unsettled.contains(&place))
+        };
+        sim.scenario.member_changes == 0
+            && (sim.is_excluded(place, node) || !others.any(is_unsettled))
+    };
+    let can_serve = |place: PlaceId| {
+        let slots = map.replicas(place);
+        let is_cut_off = |node: &&NodeId| {
+            slots.iter().filter(|it| broken.contains(&pair(**node, **it))).count() == 2
+        };
+        let pair_without = |node| Vec::from_iter(slots.iter().copied().filter(|it| *it != node));
+        match slots.iter().find(is_cut_off) {
+            Some(&node) => {
+                let others = pair_without(node);
+                can_talk(others[0], others[1]) && is_done_without(place, node)
+            }
+            None => has_quorum(slots),
+        }
     };
     // A move needs some node that the group could bear, though not the one that was chosen.
     let can_move = |(place, arrival): (PlaceId, Arrival)| {
@@ -114,7 +145,5 @@ fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
         let has_detour = circle(*a).any(|near| circle(*b).any(|far| can_talk(near, far)));
         has_detour || is_gone(*a) || is_gone(*b)
     };
-    map.groups().all(|place| has_quorum(map.replicas(place)))
-        && map.arrivals().all(can_move)
-        && broken.iter().all(has_way)
+    map.groups().all(can_serve) && map.arrivals().all(can_move) && broken.iter().all(has_way)
 }
