@@ -186,7 +186,7 @@ fn two_replicas_cannot_tell_that_one_of_them_has_served_with_the_excluded_one() 
     model.exchange(&mut quiet, &[0, 1, 2]);
     for (from, to) in [(0, 1), (1, 0)] {
         let message = Message::Propose(Some(2));
-        let packet = Packet { from, to, epoch: 0, message, is_from_earlier_life: false };
+        let packet = quiet.packet(from, to, message);
         model.play(&mut quiet, &[Negotiate(packet, Fate::Arrives)]);
     }
     let mut busy = quiet.clone();
