@@ -149,5 +149,6 @@ impl Transfer {
     pub fn handle_sped_up(&mut self, view: &View) {
         let latest = view.now + view.settings.stall_after * super::UNFIT_FOR;
         self.avoided.values_mut().for_each(|until| *until = latest.min(*until));
+        self.resigned.values_mut().for_each(|(until, _)| *until = latest.min(*until));
     }
 }
