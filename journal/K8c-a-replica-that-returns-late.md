@@ -6,7 +6,7 @@
 **Cause.** Loss recovery cannot wait for a node that may never return, and the stand-in ignored whatever came after it had judged a launch.
 
 **Fix.** An outcome that a stand-in gives for a lost home is provisional, unless one of the launch's agents was seen alive. It records what it rests on (`Trust`), and a replica with
-better evidence replaces it, at the same position in the list, so that a reader still gets each launch once (`place/src/state/salvage.rs`). A late image becomes the whole state of its agent's report.
+better evidence replaces it, at the same position in the list, so that a reader still gets each launch once (`place/src/state/salvage.rs`). A late image becomes the whole state of its agent's report ([K8f](K8f-late-images.md)).
 Replicas that were cut off may end a launch after it was reported as lost. That must not change the report, so the outcome that came first by the time of day is kept.
 
 To withhold the reports until every holder had answered or been removed would have changed no outcome at all. But `declare-lost` would then never finish in its usual use, with three dead nodes.

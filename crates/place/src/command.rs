@@ -398,6 +398,8 @@ pub struct Salvaged {
     /// That of the latest loss. An earlier stand-in, which has been lost too, must not take it.
     pub era: Era,
     pub batch: Name,
+    /// The lost place's steady clock in this replica, which shows how up to date it is.
+    pub clock: Timestamp,
     /// The one program that the states of their failed agents need, if any.
     pub program: Option<ProgramHash>,
     pub outcomes: Vec<Found>,

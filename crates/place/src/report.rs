@@ -116,10 +116,17 @@ impl Report {
 
     /// Takes the whole state from a salvaged copy, if that is a newer one of this lost agent.
     pub(crate) fn take_newer_state(&mut self, copy: &Report) -> bool {
-        let has_none =
-            self.failure.saved.as_ref().is_none_or(|it| it.encoding == Encoding::Arguments);
-        let is_newer =
-            self.agent == copy.agent && self.may_be_stale() && (has_none || self.hops < copy.hops);
+        let is_ahead = match self.failure.saved.as_ref().map(|saved| saved.encoding) {
+            // The agent has ended, so no image is newer, whatever the report says of its hops.
+            _ if self.is_state_left => false,
+            Some(Encoding::Result | Encoding::Parcel) => false,
+            // The caller has made sure that the copy is no older than any other that was salvaged.
+            Some(Encoding::Arguments | Encoding::Task | Encoding::Machine) | None => {
+                copy.hops >= self.hops
+            }
+            Some(_) => copy.hops > self.hops,
+        };
+        let is_newer = self.agent == copy.agent && self.may_be_stale() && is_ahead;
         if is_newer {
             self.failure.saved = copy.failure.saved.clone();
         }

@@ -21,7 +21,7 @@ use self::claims::Claims;
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{Effects, Launch};
 use crate::command::{Found, Rejection, Reply, Results};
-use crate::ids::{Era, LaunchKey, Name, PlaceId, owner_of};
+use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp, owner_of};
 use crate::launch::KnownLaunch;
 use crate::ledger::Ledger;
 use crate::report::outcome_bytes;
@@ -47,6 +47,8 @@ pub struct Home {
     /// At a stand-in: the outcomes that surviving replicas had, until their launches are judged.
     /// See `state/salvage.rs`.
     pub salvaged: BTreeMap<LaunchKey, Found>,
+    /// Of the images that such replicas have sent of each agent, the newest one's hops and its replica's clock.
+    pub newest_images: BTreeMap<(LaunchKey, AgentId), (u64, Timestamp)>,
     /// Batches that the place forgot before it retired. Its successor could not forget them at the
     /// handover, because it still had running launches in them.
     pub forgotten: BTreeSet<Name>,

@@ -37,6 +37,7 @@ const CLOCK_ERROR_SECONDS_MAX: f64 = 2.0;
 /// Divides what is salvaged among commands, each for one home, one batch and one program.
 struct Parts {
     era: Era,
+    clock: Timestamp,
     /// With the size of the last part.
     all: BTreeMap<Address, (Vec<Salvaged>, usize)>,
 }
@@ -53,8 +54,9 @@ impl Parts {
     ) -> &mut Salvaged {
         let (parts, last_bytes) = self.all.entry((home, batch.clone(), program)).or_default();
         if parts.is_empty() || *last_bytes + bytes > PART_BYTES_MAX {
-            let (era, batch) = (self.era, batch.clone());
-            parts.push(Salvaged { era, batch, program, outcomes: Vec::new(), agents: Vec::new() });
+            let (era, clock, batch) = (self.era, self.clock, batch.clone());
+            let (outcomes, agents) = Default::default();
+            parts.push(Salvaged { era, clock, batch, program, outcomes, agents });
             *last_bytes = 0;
         }
         *last_bytes += bytes;
@@ -81,7 +83,8 @@ impl State {
     /// The state after records that may never have been committed. A launch that ends in one of them is
     /// reported as lost, with what it returned or held then.
     pub fn with_doubtful_records<'a>(self, records: impl Iterator<Item = &'a Bytes>) -> State {
-        let mut state = self.clone().with_records(records);
+        // These records must not make the replica seem more up to date than another.
+        let mut state = State { clock: self.clock, ..self.clone().with_records(records) };
         let (kind, message) = Cancellation::HomeLost.describe();
         let lost = Report::bare(kind, message, self.id);
         for (id, home) in &mut state.homes {
@@ -118,7 +121,7 @@ impl State {
         term: u64,
         has_program: impl Fn(ProgramHash) -> bool,
     ) -> Vec<(PlaceId, Command)> {
-        let mut parts = Parts { era: directory.era(), all: BTreeMap::new() };
+        let mut parts = Parts { era: directory.era(), clock: self.clock, all: BTreeMap::new() };
         let is_lost =
             |(id, _): &(&PlaceId, _)| matches!(directory.standing(**id), Standing::Lost { .. });
         for (id, home) in self.homes_held().filter(is_lost) {
@@ -180,25 +183,14 @@ impl State {
 
     pub(super) fn keep_salvaged(
         &mut self,
-        home: PlaceId,
+        at: PlaceId,
         salvaged: Salvaged,
         events: &mut Vec<Event>,
     ) {
-        let Salvaged { batch, outcomes, agents, .. } = salvaged;
+        let Salvaged { clock, batch, outcomes, mut agents, .. } = salvaged;
         let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
-        for (id, report) in &agents {
-            self.loss_recovery.keep_salvaged_agent(key(id), report.clone());
-            let mut is_taken = false;
-            self.with_launch(home, &key(id), events, |launch, _| {
-                is_taken = launch.add_state(report)
-            });
-            let batch = self.homes.get_mut(&home).and_then(|it| it.batches.get_mut(&batch));
-            if let Some(batch) = batch.filter(|_| is_taken) {
-                batch.programs.extend(report.program());
-            }
-        }
         let latest = self.time_of_day().after_seconds(CLOCK_ERROR_SECONDS_MAX);
-        let Some(home) = self.homes.get_mut(&home).filter(|_| !self.forgotten.contains(&batch))
+        let Some(home) = self.homes.get_mut(&at).filter(|_| !self.forgotten.contains(&batch))
         else {
             return;
         };
@@ -209,7 +201,30 @@ impl State {
             }
             keep_outcome(home, key(&found.outcome.id), found);
         }
-        agents.iter().for_each(|(id, report)| add_state(home, &key(id), report));
+        // Replicas come in any order, and some are far behind.
+        agents.retain(|(id, copy)| {
+            let newest = home.newest_images.entry((key(id), copy.agent)).or_default();
+            *newest = (copy.hops, clock).max(*newest);
+            *newest == (copy.hops, clock)
+        });
+        for (id, copy) in agents {
+            self.loss_recovery.keep_salvaged_agent(key(&id), copy.clone());
+            self.add_state(at, &key(&id), copy, events);
+        }
+    }
+
+    /// Gives the report on a lost agent a newer whole state. Readers of results are not shown those, so they
+    /// see no change.
+    fn add_state(&mut self, at: PlaceId, key: &LaunchKey, copy: Report, events: &mut Vec<Event>) {
+        let mut is_taken = false;
+        self.with_launch(at, key, events, |launch, _| is_taken = launch.add_state(&copy));
+        let Some(home) = self.homes.get_mut(&at) else { return };
+        let Some(batch) = home.batches.get_mut(&key.batch) else { return };
+        batch.programs.extend(copy.program().filter(|_| is_taken));
+        let Some(mut outcome) = batch.outcomes.get_with_states(&key.id) else { return };
+        if Arc::make_mut(&mut outcome).reports_mut().any(|report| report.take_newer_state(&copy)) {
+            home.replace_outcome(&key.batch, outcome);
+        }
     }
 
     /// Ends a launch with its salvaged outcome if there is one, and otherwise fails its lost agents.
@@ -277,14 +292,5 @@ fn keep_outcome(home: &mut Home, key: LaunchKey, found: Found) {
     {
         batch.provisional.insert(key.id, found.trust);
         home.replace_outcome(&key.batch, found.outcome);
-    }
-}
-
-/// Readers of results are not shown whole states, so they see no change.
-fn add_state(home: &mut Home, key: &LaunchKey, copy: &Report) {
-    let outcome = home.batch(&key.batch).and_then(|it| it.outcomes.get_with_states(&key.id));
-    let Some(mut outcome) = outcome else { return };
-    if Arc::make_mut(&mut outcome).reports_mut().any(|report| report.take_newer_state(copy)) {
-        home.replace_outcome(&key.batch, outcome);
     }
 }

@@ -729,6 +729,64 @@ fn an_ending_that_may_not_have_been_committed_is_a_report_until_another_replica_
 }
 
 #[test]
+fn a_late_image_does_not_replace_what_its_agent_returned() {
+    let source = "
+def main(order):
+    travel('b')
+    travel('a')
+    print('lost')
+    sleep(2)
+    travel('b')
+    sleep(2)
+    return order and 17
+";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    let replica = world.state(A).clone();
+    world.pass(2.0);
+    world.unreachable = Some(A);
+    world.pass(5.0);
+    lose(&mut world, &[A]);
+    assert_eq!(saved_text(&mut world, A, "a", None), "17");
+    salvage(&mut world, &replica, 1);
+    assert_eq!(saved_text(&mut world, A, "a", None), "17");
+}
+
+#[test]
+fn the_newest_image_is_reported_in_whatever_order_the_replicas_come() {
+    let source = "
+def main(turn):
+    travel('a')
+    turn = 1
+    sleep(2)
+    turn += 1
+    sleep(3600)
+    return turn
+";
+    for (home, is_newest_first) in [(A, false), (A, true), (B, false), (B, true)] {
+        for in_time in 0..=2 {
+            let mut world = World::new();
+            launch(&mut world, home, "a", source);
+            let mut replicas = [1.0, 2.0].map(|seconds| {
+                world.pass(seconds);
+                world.state(A).clone()
+            });
+            replicas.rotate_left(is_newest_first.into());
+            let (early, late) = replicas.split_at(in_time);
+            lose_with(&mut world, &[A], |world, phase| {
+                if phase == Phase::List {
+                    early.iter().for_each(|replica| salvage(world, replica, 1));
+                }
+            });
+            late.iter().for_each(|replica| salvage(&mut world, replica, 1));
+            let state = saved_text(&mut world, home, "a", None);
+            assert_eq!(state, "2", "{home:?}, {is_newest_first}, {in_time}");
+        }
+    }
+}
+
+#[test]
 fn the_arguments_of_a_launch_that_has_ended_outlast_its_registrar() {
     let mut world = World::new();
     launch(&mut world, A, "a", COUNT_A_RUN);
