@@ -1,6 +1,7 @@
 """Finding a program's files. No cluster is needed."""
 
 import gc
+import os
 import time
 import warnings
 from concurrent.futures import ThreadPoolExecutor
@@ -54,6 +55,14 @@ def test_it_leaves_most_of_a_huge_package_for_the_node_to_ask_for(tmp_path, monk
         (tmp_path / f"rules/{name}.py").touch()
     (tmp_path / "main.py").write_text("import rules")
     assert len(Program.from_file(tmp_path / "main.py").files) == 3
+
+
+def test_a_program_may_be_read_from_a_pipe():
+    reader, writer = os.pipe()
+    os.write(writer, b"def main(): pass")
+    os.close(writer)
+    with open(reader):
+        assert Program.from_file(f"/dev/fd/{reader}").files == {str(reader): "def main(): pass"}
 
 
 def test_a_package_beside_the_file_is_read_whole(tmp_path):

@@ -116,7 +116,9 @@ class Program:
     def from_file(cls, path: str | os.PathLike[str]) -> "Program":
         """The file, and the files and packages beside it that it imports, directly or not."""
         # As in CPython, the imports of a symbolic link are looked for beside its target.
-        main = Path(os.path.realpath(path) if os.path.islink(path) else path)
+        # A link to a pipe, such as /dev/stdin, has no target that could be opened.
+        target = os.path.realpath(path)
+        main = Path(target if os.path.islink(path) and os.path.exists(target) else path)
         files: dict[str, str] = {}
         wanted, size = [main], 0
         while wanted and len(files) < GUESSED_FILES_MAX:

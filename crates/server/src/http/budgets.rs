@@ -43,6 +43,13 @@ pub fn top_level_budget(given: api::Limits) -> Budget {
     }
 }
 
+/// The budget of a top level that a node runs. A node builds one program at a time, and cannot stop a build. So an
+/// owner has the default, and even the operator's fuel is bounded, in case the top level never ends.
+pub fn of_build(given: api::Limits, owner: Option<&Owner>) -> Budget {
+    let asked = owner.map_or(top_level_budget(given), |_| Budget::default());
+    Budget { fuel: asked.fuel.min(DEFAULT_CEILINGS.fuel), ..asked }
+}
+
 pub fn ceilings(given: api::Limits) -> Limits {
     Limits {
         fuel: given.fuel.unwrap_or(DEFAULT_CEILINGS.fuel),
@@ -58,5 +65,17 @@ pub fn publish(limits: Limits) -> api::Limits {
         memory_bytes: Some(limits.memory_bytes),
         children: Some(limits.children),
         mailbox: Some(limits.mailbox),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_budget_lets_a_top_level_keep_a_node_from_building_for_ever() {
+        let fuel =
+            |fuel| of_build(api::Limits { fuel: Some(fuel), ..Default::default() }, None).fuel;
+        assert_eq!([200_000_000, u64::MAX].map(fuel), [200_000_000, DEFAULT_CEILINGS.fuel]);
     }
 }

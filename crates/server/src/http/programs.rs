@@ -15,7 +15,7 @@ use waypoint_node::{Request, Response};
 use waypoint_place::unmetered_time;
 
 use super::body::{Payload, check_count, in_proportion, json, on_a_thread};
-use super::budgets::top_level_budget;
+use super::budgets;
 use super::caller::{Caller, check_seal};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
@@ -80,8 +80,7 @@ pub async fn compile_files(call: Call, mut payload: Payload) -> Answered {
     let directories: Vec<SentDirectory> = receiving.await?;
     let own = directories[0].clone().with_searches(searches);
     let sources = Sources::sent(&main, own, &directories[1..]);
-    // A node builds one program at a time, so a longer build would let an owner hold up the others.
-    let budget = call.caller.owner().map_or(top_level_budget(limits), |_| Budget::default());
+    let budget = budgets::of_build(limits, call.caller.owner());
     let modules = build(&call, size, budget, move || Ok(sources)).await;
     let wanted: Vec<Vec<String>> = directories.iter().map(SentDirectory::wanted).collect();
     let searches = directories[0].wanted_searches();
