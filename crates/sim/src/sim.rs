@@ -106,6 +106,11 @@ impl Sim {
         self.now() < self.scenario.storm
     }
 
+    /// Whether faults may have destroyed the last copy of something before it could be salvaged.
+    pub fn has_lost_remains(&self) -> bool {
+        self.world().hosts.iter().any(|host| host.disk.has_lost_remains)
+    }
+
     /// The newest map that any node has had.
     pub fn map(&self) -> Arc<ClusterMap> {
         self.world().newest_map.clone()

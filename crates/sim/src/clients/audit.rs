@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use waypoint_machine::{Answer, TableOperation};
 use waypoint_node::{BlobKey, METADATA_GROUP, NodeId, Request, Response, Status};
-use waypoint_place::{Command, PlaceId, Reply, Summary};
+use waypoint_place::{Command, PlaceId, Rejection, Reply, Summary};
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
 use super::inspector::inspect_at_rest;
@@ -94,6 +94,9 @@ async fn check_salvage(sim: &Sim, ledger: &Ledger) -> Checked {
         let id = launch.id.clone();
         let follow = Command::Follow { launch, from: u64::MAX, notes_from: u64::MAX };
         let reply = client.command(home, follow).await;
+        if reply == Reply::Rejected(Rejection::Lost) && sim.has_lost_remains() {
+            continue;
+        }
         let Reply::Progress { outcome: Some(last), .. } = reply else {
             return Err(format!("{id} had an outcome, and now the answer is {reply:?}"));
         };
@@ -103,7 +106,8 @@ async fn check_salvage(sim: &Sim, ledger: &Ledger) -> Checked {
             sim.reach("loss: a replica that came late has corrected an outcome");
             *first = last;
         } else {
-            let is_excused = losses::has_lost_its_home(&last) && !(is_early && are_clocks_right);
+            let is_safe = is_early && are_clocks_right && !sim.has_lost_remains();
+            let is_excused = losses::has_lost_its_home(&last) && !is_safe;
             require!(is_excused, "the outcome of {id} has changed from {first:?} to {last:?}");
         }
     }

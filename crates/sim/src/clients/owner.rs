@@ -24,6 +24,8 @@ use crate::workloads::{Draw, Ending, Plan};
 
 /// The storm is divided among this many releases of each program.
 const RELEASES: u64 = 3;
+/// How long after the storm an owner still hopes for a replica that may have been destroyed.
+const SALVAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Order {
     pub key: LaunchKey,
@@ -219,6 +221,12 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
         let reply = ask_home(sim, &mut client, order, command).await;
         if is_record_lost(sim, order, &reply) {
             sim.reach("loss: only an old replica knows of a launch");
+            // If no such replica is left, the owner repeats the launch, as the runbook says.
+            if sim.has_lost_remains() && sim.now() > sim.scenario.storm + SALVAGE_TIMEOUT {
+                sim.reach("loss: a launch that had left no trace was repeated");
+                let reply = launch(sim, order, order.home, order.version).await;
+                require!(reply == Reply::Done, "its repeat was answered with {reply:?}");
+            }
             sim.sleep(client.random.millis(100..=1000)).await;
             continue;
         }

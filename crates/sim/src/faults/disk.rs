@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use waypoint_node::{Room, Stored};
+use waypoint_node::{BlobKey, Room, Stored};
+use waypoint_place::Standing;
 
 use super::{Strike, restart};
 use crate::check::{Checked, failover};
@@ -91,8 +92,7 @@ pub async fn stay_down_until_replaced(mut strike: Strike<'_>) -> Checked {
     let is_still_down = sim.world().host(victim).life().is_none();
     if is_still_down && is_within_the_fault_model(&strike) && strike.random.percent(60) {
         let contents = if strike.random.percent(50) { backup } else { Stored::default() };
-        sim.world().host(victim).disk.durable = contents;
-        sim.world().host(victim).disk.is_bad = true;
+        spoil(&strike, contents);
         sim.reach("replacement: a node came back with a bad disk");
     }
     sim.tell(format_args!("{victim} starts"));
@@ -112,8 +112,7 @@ async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
         }
     }
     sim.world().stop(victim, strike.random.pick(&[Stop::Killed, Stop::PowerLost]))?;
-    sim.world().host(victim).disk.durable = contents;
-    sim.world().host(victim).disk.is_bad = true;
+    spoil(&strike, contents);
     sim.tell(format_args!("{victim} stops, and its disk is replaced"));
     if sim.scenario.moves_replicas()
         && sim.world().hosts.iter().filter(|it| it.disk.is_bad).count() > 1
@@ -132,6 +131,17 @@ async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
         restart(sim, victim, Stop::PowerLost, Duration::ZERO).await?;
     }
     Ok(())
+}
+
+fn spoil(strike: &Strike<'_>, contents: Stored) {
+    let (map, mut world) = (strike.sim.map(), strike.sim.world());
+    let disk = &mut world.host(strike.victim).disk;
+    let Stored { groups, blobs, .. } = std::mem::replace(&mut disk.durable, contents);
+    disk.is_bad = true;
+    disk.has_lost_remains |= map.place_ids().any(|place| {
+        matches!(map.standing(place), Some(Standing::Lost { .. }))
+            && (groups.contains_key(&place.into()) || blobs.contains_key(&BlobKey::Salvage(place)))
+    });
 }
 
 /// Of a place's three disks, only one at a time may be bad.
