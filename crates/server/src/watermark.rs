@@ -8,7 +8,7 @@
 //!
 //! A watermark says nothing if it was restored together with the data. That matters to a cluster's only node,
 //! which has no peer to ask. The file system gives such a restore away, because no program can set the time at
-//! which a file was made or last changed. So the watermark holds the time of its own writing, and the file
+//! which a file was made or last changed. So the watermark holds the times of its own making and writing, and the file
 //! `origin` in the data directory holds the time of its own making.
 
 use std::fs::{self, File};
@@ -26,8 +26,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// How far the file's time of change may be from the one in it, when the node itself wrote it.
 const WRITING_MILLIS_MAX: u64 = 250;
 
-/// The cluster, the boot, the time of writing in milliseconds, and the watermark.
-type Contents = (String, Option<String>, i64, Watermark);
+/// The cluster, the boot, when the file was made, the time of writing in milliseconds, and the watermark.
+type Contents = (String, Option<String>, Option<SystemTime>, i64, Watermark);
 
 pub struct WatermarkFile {
     origin_path: PathBuf,
@@ -87,10 +87,10 @@ impl WatermarkFile {
     }
 
     fn is_as_the_node_left_it(&self) -> bool {
-        let Some((_, _, written_at, _)) = self.contents() else { return false };
+        let Some((_, _, made_at, written_at, _)) = self.contents() else { return false };
         fs::metadata(self.path()).is_ok_and(|file| {
             let changed_at = file.ctime() * 1000 + file.ctime_nsec() / 1_000_000;
-            changed_at.abs_diff(written_at) <= WRITING_MILLIS_MAX
+            file.created().ok() == made_at && changed_at.abs_diff(written_at) <= WRITING_MILLIS_MAX
         })
     }
 
@@ -114,7 +114,7 @@ impl WatermarkFile {
             Err(error) if error.kind() == ErrorKind::NotFound => return None,
             read => read.unwrap_or_default(),
         };
-        let Some((cluster, boot, _, mut watermark)) = decode(&bytes) else {
+        let Some((cluster, boot, _, _, mut watermark)) = decode(&bytes) else {
             return Some(Watermark::default());
         };
         watermark.is_exact &= boot.is_some() && boot == self.boot;
@@ -184,45 +184,45 @@ impl WatermarkFile {
         }
     }
 
-    fn encode(&self) -> Vec<u8> {
+    fn encode(&self, file: &File) -> Vec<u8> {
+        let made_at = file.metadata().and_then(|file| file.created()).ok();
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as i64);
-        let contents = (&self.cluster, &self.boot, now, &self.watermark);
+        let contents = (&self.cluster, &self.boot, made_at, now, &self.watermark);
         let mut bytes = postcard::to_stdvec(&contents).expect("writing to a vector cannot fail");
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         bytes
     }
 
     fn try_write(&mut self, must_sync: bool) -> io::Result<()> {
-        let bytes = self.encode();
-        let Some(file) = &self.file else { return self.open_with(&bytes) };
-        file.write_all_at(&bytes, 0)?;
+        let Some(file) = &self.file else { return self.open() };
+        file.write_all_at(&self.encode(file), 0)?;
         // A write that was held up would look like somebody else's.
         let is_late = self.written_at.elapsed() > Duration::from_millis(WRITING_MILLIS_MAX / 2);
         if is_late && !self.watermark.has_peers {
-            file.write_all_at(&self.encode(), 0)?;
+            file.write_all_at(&self.encode(file), 0)?;
         }
         if must_sync { file.sync_data() } else { Ok(()) }
     }
 
-    fn open_with(&mut self, bytes: &[u8]) -> io::Result<()> {
-        match write_durably(&self.usual_path, bytes) {
+    fn open(&mut self) -> io::Result<()> {
+        match self.write_durably(&self.usual_path) {
             Ok(file) => {
                 self.file = Some(file);
                 fs::remove_file(&self.spare_path).map_or(Ok(()), |()| sync_parent(&self.spare_path))
             }
             Err(error) => {
                 self.warn(&error);
-                write_durably(&self.spare_path, bytes).map(|file| self.file = Some(file))
+                self.write_durably(&self.spare_path).map(|file| self.file = Some(file))
             }
         }
     }
-}
 
-fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<File> {
-    let file = File::options().write(true).create(true).truncate(false).open(path)?;
-    file.write_all_at(bytes, 0)?;
-    file.sync_all()?;
-    sync_parent(path).map(|()| file)
+    fn write_durably(&self, path: &Path) -> io::Result<File> {
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        file.write_all_at(&self.encode(&file), 0)?;
+        file.sync_all()?;
+        sync_parent(path).map(|()| file)
+    }
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {
@@ -317,6 +317,28 @@ mod tests {
         fs::write(file.path(), fs::read(file.path()).unwrap()).unwrap();
         assert!(!file.read().unwrap().is_copy);
         fs::remove_file(&origin).and_then(|()| fs::write(&origin, sound)).unwrap();
+        assert!(file.read().unwrap().is_copy);
+    }
+
+    /// The copy's time of change is then as close to the time of writing as the original's.
+    #[test]
+    fn a_copy_that_was_made_just_after_a_write_counts_as_a_copy() {
+        let mut machine = Machine::new();
+        let origin = machine.root.path().join("data/origin");
+        fs::create_dir(origin.parent().unwrap()).unwrap();
+        machine.run(entry_of(1), true);
+        if fs::read(&origin).unwrap().is_empty() {
+            return; // This file system does not say when a file was made.
+        }
+        let file = machine.start();
+        for path in [&*origin, file.path()] {
+            let made_at = || fs::metadata(path).and_then(|file| file.created()).unwrap();
+            let (first, bytes) = (made_at(), fs::read(path).unwrap());
+            // The file system's clock is coarse.
+            while made_at() == first {
+                fs::remove_file(path).and_then(|()| fs::write(path, &bytes)).unwrap();
+            }
+        }
         assert!(file.read().unwrap().is_copy);
     }
 
