@@ -29,7 +29,7 @@ use crate::{Diagnostics, Sources, generated, standard};
 /// What each module of the library adds to the budget, so that a program's small one cannot break it.
 const LIBRARY_BUDGET: Budget = Budget { fuel: 5_000_000, memory_bytes: 1 << 20 };
 /// A cluster accepts little more than this, so a larger program does without the twins of its late modules' data.
-const WITH_TWINS_BYTES_MAX: usize = 29 << 20;
+const WITH_TWINS_BYTES_MAX: usize = (30 << 20) - (32 << 10);
 /// A rehearsal runs no more of the program's own modules once so many have exhausted the budget.
 const RUNAWAYS_MAX: usize = 8;
 /// Besides `import`, these are the ways in which a module can reach something outside itself.

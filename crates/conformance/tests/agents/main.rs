@@ -305,6 +305,113 @@ def main():
 }
 
 #[test]
+fn receiving_from_a_module_that_the_build_ran_early_imports_it() {
+    for sent in ["K", "K()", "f", "[X]", "make()"] {
+        let main = format!(
+            "import sys, waypoint
+def choose():
+    from late import K, X, f, make
+    return {sent}
+def main():
+    child = waypoint.spawn(choose)
+    print('late' in sys.modules)
+    child.join()
+    print('late' in sys.modules)
+"
+        );
+        let late = "class K: pass\nX = K()\ndef f(): pass\ndef make(): return lambda: 1";
+        let world = run(&with_late_module(&main, late), Mode::Plain);
+        assert_eq!(world.output, "False\nTrue\n", "{sent} {:?}", world.failures);
+    }
+}
+
+#[test]
+fn what_a_top_level_binds_after_it_has_left_with_an_inner_agent_is_unsupported() {
+    let late = "import waypoint
+A, RATES = 1, None
+def rates(): return RATES
+waypoint.travel('depot-1')
+B, RATES = 2, [3]
+";
+    for using in ["late.B", "late.RATES", "late.rates()", "hasattr(late, 'B')"] {
+        let main = format!(
+            "import waypoint
+def load():
+    import late
+    return late.B, late.rates
+def main():
+    child = waypoint.agent(load)
+    import late
+    print(late.A, child.join() == (2, late.rates))
+    try: print({using})
+    except Exception: print('caught')
+"
+        );
+        for mode in Mode::ALL {
+            let world = run(&with_late_module(&main, late), mode);
+            assert_eq!(world.output, "1 True\n", "{using} {:?}", world.failures);
+            assert_eq!(world.failures[0].kind, "Unsupported");
+        }
+    }
+}
+
+#[test]
+fn what_comes_back_from_an_agent_that_a_top_level_made_keeps_its_identity() {
+    let late = "from waypoint import agent, spawn, travel
+class Job: pass
+X = Job()
+def both(): return both, X
+def change(job):
+    job.is_done = True
+    return job
+print(spawn(both).join() == (both, X), agent(lambda: travel('depot-1') or both()).join() == (both, X))
+FIRST, LATER, EARLIER = X, spawn(both), []
+X = Job()
+for n in range(3):
+    job = Job()
+    print(spawn(lambda: job).join() is job, (done := spawn(change, job).join()) is job)
+    EARLIER.append((spawn(lambda it: it, job), done))
+job = Job()
+";
+    let main = "from waypoint import spawn, travel
+def main():
+    import late
+    travel('depot-2')
+    print(late.LATER.join() == (late.both, late.FIRST), spawn(late.both).join()[1] is late.X)
+    print([child.join() is done is not late.job for child, done in late.EARLIER])
+";
+    for mode in Mode::ALL {
+        let world = run(&with_late_module(main, late), mode);
+        let expected = "True True\n".repeat(5) + "[True, True, True]\n";
+        assert_eq!(world.output, expected, "{:?}", world.failures);
+    }
+}
+
+#[test]
+fn the_shipped_data_of_a_late_module_can_move() {
+    let late = "import string
+ROWS = [f'{n} {string.ascii_letters * 9}' for n in range(1000)]
+NOTES, COUNTS = [1], {'a': 1}
+HOLDER = {'notes': (NOTES, 2)}
+";
+    let main = "from waypoint import Moved, move, ref, spawn, travel
+def main():
+    import late
+    late.NOTES.append(2)
+    before, notes = id(late.NOTES), move(late.NOTES)
+    print(id(notes) == before, notes is late.NOTES is late.HOLDER['notes'][0])
+    print(spawn(len, notes).join(), ref(late.COUNTS)['a'])
+    travel('depot-1')
+    for gone in late.HOLDER['notes'][0], late.COUNTS:
+        try: len(gone)
+        except Moved: print('moved')
+";
+    let world = run(&with_late_module(main, late), Mode::Plain);
+    assert_eq!(world.output, "True True\n2 1\nmoved\nmoved\n", "{:?}", world.failures);
+    assert!(world.hop_bytes[0] < 20_000, "{:?}", world.hop_bytes);
+}
+
+#[test]
 fn an_agent_carries_only_what_differs_from_the_rehearsal_of_a_late_module() {
     let late = "import string, sys
 class Rate:

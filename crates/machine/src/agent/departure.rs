@@ -11,8 +11,10 @@ use crate::bytecode::{Constant, Op, Origin};
 use crate::error::Result;
 use crate::heap::{Changed, GeneratorState, Heap, Id, Object, Position, Region};
 use crate::library::Args;
+use crate::library::container::length;
 use crate::machine::Machine;
 use crate::program::{Program, RoutineId};
+use crate::stack::Frame;
 use crate::value::Value;
 
 /// Some frames of a traveller, or one of its generators.
@@ -20,6 +22,7 @@ pub(super) struct Unfinished {
     generator: Value,
     positions: Vec<Position>,
     slots: Vec<Value>,
+    empty_loops: Vec<Position>,
 }
 
 impl Machine {
@@ -34,29 +37,100 @@ impl Machine {
                     generator: Value::object(*id),
                     positions: vec![Position { routine: it.routine, pc: it.pc }],
                     slots: it.slots.clone(),
+                    empty_loops: Vec::new(),
                 })
             }
             _ => None,
         });
-        [Unfinished { generator: Value::NONE, positions, slots }]
+        let empty_loops = frames.iter().flat_map(|it| self.empty_loops(it)).collect();
+        [Unfinished { generator: Value::NONE, positions, slots, empty_loops }]
             .into_iter()
             .chain(generators)
             .collect()
     }
 
-    /// A list with a tuple for each: the generator, the positions, the bound methods in the slots, and all the objects
-    /// there. Among the methods is the `__exit__` of each `with` block that is open.
+    /// The loops ahead in a frame of the program's that its variables already show to be empty.
+    fn empty_loops(&self, frame: &Frame) -> Vec<Position> {
+        if self.program().module_of(frame.routine).origin != Origin::Program {
+            return Vec::new();
+        }
+        let ops = &self.program().routine(frame.routine).code.ops;
+        (frame.pc as usize + 1..ops.len())
+            .filter(|at| ops[*at] == Op::GetIter && self.empty_operand(frame, *at).is_some())
+            .filter_map(|at| (at + 1..ops.len()).find(|at| !matches!(ops[*at], Op::MakeCell(_))))
+            .map(|at| Position { routine: frame.routine, pc: at as u32 })
+            .collect()
+    }
+
+    /// Where the operand of the op at `user` begins, if it is going to be empty, or a count below 1.
+    fn empty_operand(&self, frame: &Frame, user: usize) -> Option<usize> {
+        const VIEWS: [&str; 3] = ["items", "keys", "values"];
+        const KEEP_EMPTY: [&str; 6] = ["range", "len", "enumerate", "sorted", "reversed", "list"];
+        let (routine, at) = (self.program().routine(frame.routine), user.checked_sub(1)?);
+        let ops = &routine.code.ops;
+        let before = ops.get(frame.pc as usize + 1..at)?;
+        let name = |at: u32| match &routine.code.constants[at as usize] {
+            Constant::Str(name) | Constant::Builtin(name) => Some(&**name),
+            _ => None,
+        };
+        let local = |slot: u32| self.stack[(frame.base + slot) as usize];
+        let (value, store) = match (before.last(), ops[at]) {
+            (_, Op::Const(at)) => (routine.constants[at as usize], None),
+            (_, Op::LoadLocal(slot)) => (local(slot), Some(Op::StoreLocal(slot))),
+            (_, Op::LoadGlobal(slot)) => (self.heap.global(slot), Some(Op::StoreGlobal(slot))),
+            (_, Op::LoadCell(slot)) => match self.heap.peek(local(slot))? {
+                Object::Cell(value) => (*value, Some(Op::StoreCell(slot))),
+                _ => return None,
+            },
+            (Some(Op::LoadMethod(method)), Op::CallMethod(0))
+                if VIEWS.contains(&name(*method)?) =>
+            {
+                return self.empty_operand(frame, at - 1);
+            }
+            (_, Op::Call(1)) => {
+                let start = self.empty_operand(frame, at)? - 1;
+                let Op::Const(function) = ops[start] else { return None };
+                return KEEP_EMPTY.contains(&name(function)?).then_some(start);
+            }
+            _ => return None,
+        };
+        let only_reads = |user: usize| match (ops[user.saturating_sub(2)], ops[user]) {
+            (_, Op::GetIter | Op::Not | Op::JumpIfTrue(_) | Op::JumpIfFalse(_)) => true,
+            (_, Op::LoadMethod(method)) => name(method).is_some_and(|it| VIEWS.contains(&it)),
+            (Op::Const(function), Op::Call(1)) => {
+                name(function).is_some_and(|it| KEEP_EMPTY.contains(&it))
+            }
+            _ => false,
+        };
+        // Any other use of a container on the way might fill it, and any function might fill a global one.
+        let is_empty = match value.as_int() {
+            Some(count) => count < 1,
+            None => {
+                !value.is_unbound()
+                    && !matches!(ops[at], Op::LoadGlobal(_))
+                    && (at - before.len()..at).all(|it| ops[it] != ops[at] || only_reads(it + 1))
+                    && matches!(length(self, value), Ok(Some(0)))
+            }
+        };
+        (is_empty && !store.is_some_and(|it| before.contains(&it))).then_some(at)
+    }
+
+    /// A list with a tuple for each: the generator, the positions, the bound methods in the slots, all the objects
+    /// there, and the empty loops. Among the methods is the `__exit__` of each `with` block that is open.
     pub(super) fn list_unfinished(&mut self, unfinished: Vec<Unfinished>) -> Result<Value> {
         let mut listed = Vec::new();
-        for Unfinished { generator, positions, mut slots } in unfinished {
+        for Unfinished { generator, positions, mut slots, empty_loops } in unfinished {
             let number =
                 |it: &Position| Value::int(i64::from(it.routine.0) << 32 | i64::from(it.pc));
             let positions = self.heap.new_list(positions.iter().map(number).collect())?;
+            let empty_loops = self.heap.new_list(empty_loops.iter().map(number).collect())?;
             slots.retain(|it| it.as_object().is_some());
             let is_method = |it: &Value| matches!(self.heap.peek(*it), Some(Object::Method { .. }));
             let methods = self.heap.new_list(slots.iter().copied().filter(is_method).collect())?;
             let objects = self.heap.new_list(slots)?;
-            listed.push(self.heap.new_tuple(&[generator, positions, methods, objects][..])?);
+            listed.push(
+                self.heap.new_tuple(&[generator, positions, methods, objects, empty_loops][..])?,
+            );
         }
         self.heap.new_list(listed)
     }
@@ -148,11 +222,13 @@ pub(super) fn uses_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value>
     heap.new_list(uses)
 }
 
-/// `globals_ahead(positions)` lists each global that the program's code is bound to read from those positions on,
-/// if nothing is raised and no loop is empty. Each is in a pair with the attribute that is taken from it, or `None`.
+/// `globals_ahead(positions, empty_loops)` lists each global that the program's code is bound to read from those positions on,
+/// if nothing is raised and no other loop is empty. Each is in a pair with the attribute that is taken from it, or `None`.
 pub(super) fn globals_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let (heap, [starts]) = (&mut machine.heap, args.exactly()?);
+    let (heap, [starts, empty_loops]) = (&mut machine.heap, args.exactly()?);
     let program = heap.program().clone();
+    let empty_loops =
+        BTreeSet::from_iter(heap.items(empty_loops)?.iter().filter_map(|it| start_of(heap, *it)));
     let frames = Vec::from_iter(heap.items(starts)?.iter().filter_map(|it| start_of(heap, *it)));
     // The hop has succeeded, so in `if go(depot):` it is known whether the call's value is true.
     let truth_of = |callee: &Position| {
@@ -170,11 +246,19 @@ pub(super) fn globals_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Val
         if !seen.insert((routine.0, at)) || program.module_of(routine).origin != Origin::Program {
             continue;
         }
+        // A new call of the same function has other variables.
+        let is_resumed = at > 0;
+        let is_empty =
+            |at| is_resumed && empty_loops.contains(&Position { routine, pc: at as u32 });
         let routine = program.routine(routine);
         let ops = &routine.code.ops;
         heap.charge(ops.len())?;
         while let Some(&op) = ops.get(at) {
             match op {
+                Op::ForIter(end) if end as usize > at && is_empty(at) => {
+                    at = end as usize;
+                    continue;
+                }
                 Op::LoadGlobal(slot) if !heap.global(slot).is_unbound() => {
                     let attribute = match ops.get(at + 1) {
                         Some(Op::GetAttr(name) | Op::LoadMethod(name)) => {
@@ -198,6 +282,31 @@ pub(super) fn globals_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Val
             at = next_certain(ops, at, truth);
             truth = truth.filter(|_| op == Op::Copy(0));
         }
+    }
+    heap.new_list(pairs)
+}
+
+/// `imports_ahead(positions)` lists the modules whose top levels are at those positions, the innermost first. Each is
+/// in a pair with the globals that it is bound to set from there on.
+pub(super) fn imports_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let (heap, [starts]) = (&mut machine.heap, args.exactly()?);
+    let (program, mut pairs) = (heap.program().clone(), Vec::new());
+    let frames = Vec::from_iter(heap.items(starts)?.iter().filter_map(|it| start_of(heap, *it)));
+    for Position { routine, pc } in frames.into_iter().rev() {
+        let (linked, running) = (program.module_of(routine), program.routine(routine));
+        if linked.top_level != routine || linked.name.starts_with('<') {
+            continue;
+        }
+        let (ops, mut at, mut names) = (&running.code.ops, pc as usize + 1, Vec::new());
+        heap.charge(ops.len())?;
+        while let Some(op) = ops.get(at) {
+            if let Op::StoreGlobal(slot) = op {
+                names.push(heap.new_str(&*program.global_names[*slot as usize])?);
+            }
+            at = next_certain(ops, at, None);
+        }
+        let names = heap.new_list(names)?;
+        pairs.push(heap.new_tuple(&[Value::module(running.module), names][..])?);
     }
     heap.new_list(pairs)
 }

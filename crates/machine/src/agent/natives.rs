@@ -42,6 +42,7 @@ pub const NATIVES: &[Native] = &[
     Native::function("agent.instances_reached", super::departure::instances_reached),
     Native::function("agent.uses_ahead", super::departure::uses_ahead),
     Native::function("agent.globals_ahead", super::departure::globals_ahead),
+    Native::function("agent.imports_ahead", super::departure::imports_ahead),
     Native::function("agent.spawn", spawn),
     Native::function("agent.serve", serve),
     Native::function("agent.send", send),
@@ -115,7 +116,7 @@ impl Machine {
     }
 
     /// The address of an object that could leave a tombstone.
-    fn movable(&self, value: Value) -> Result<Id> {
+    fn movable(&mut self, value: Value) -> Result<Id> {
         let is_mutable = match self.heap.view(&value)? {
             View::List(_) | View::Dict(_) | View::Set(_) => true,
             View::Bytes(_) => self.heap.is_byte_array(value),
@@ -133,11 +134,11 @@ impl Machine {
             }
             _ => false,
         };
-        if is_mutable
-            && let Some(id) = value.as_object()
-            && id.region() != Region::Frozen
-        {
-            return Ok(id);
+        if is_mutable && let Some(id) = value.as_object() {
+            let own = if id.region() == Region::Frozen { self.thaw_twin(id)? } else { Some(id) };
+            if let Some(own) = own {
+                return Ok(own);
+            }
         }
         let class = self.heap.type_name(value);
         let reason = if is_mutable { "was made by a module's top level" } else { "is immutable" };
@@ -180,7 +181,7 @@ fn mark_to_move(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     machine.require_agent()?;
     let id = machine.movable(value)?;
     machine.heap.marked_to_move.insert(id);
-    Ok(value)
+    Ok(Value::object(id))
 }
 
 fn go(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

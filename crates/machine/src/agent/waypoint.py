@@ -131,6 +131,7 @@ def me():
 
 
 def agent(f, /, *args):
+    _name_before_fork()
     surroundings = _surroundings()
     token = _new_handle()
     if (unfinished := _enter(token, f, args)) is not token:
@@ -151,14 +152,16 @@ def _take_back(unfinished, variables, streams):
     for method in reversed(exits):
         if _kind_of(method) in _SCOPED and method.__func__ is type(method.__self__).__exit__:
             method(None, None, None)
+    for module, names in _native("agent.imports_ahead")(unfinished[0][1]):
+        _give_up_import(module, names)
 
     def may_use(name, owner=None):
-        ahead = [position for _, positions, _, _ in unfinished for position in positions]
+        ahead = [position for _, positions, _, _, _ in unfinished for position in positions]
         ahead += _reached(unfinished, type(agent), False) + _reached(unfinished, type(me().join), False)
         return _is_among(owner, _uses_ahead(ahead, name))
 
     if "_random" in _modules:
-        _modules["_random"].after_departure(unfinished[0][1], may_use)
+        _modules["_random"].after_departure(unfinished[0][1], unfinished[0][4], may_use)
     if variables and variables[0]._sets != variables[2]:
         _take_back_variables(unfinished, may_use, *variables)
     for name, stream in zip(("stdout", "stderr"), streams or ()):
@@ -217,6 +220,7 @@ def _take_back_variables(unfinished, may_use, context, before, sets_before):
 
 
 def spawn(f, /, *args):
+    _name_before_fork()
     return Handle(_native("agent.spawn")((f, args)))
 
 
@@ -271,6 +275,7 @@ class Reference(_Token):
 
 
 def ref(v):
+    _name_before_fork()
     return Reference(_start_server((_serve, (v,)), v))
 
 

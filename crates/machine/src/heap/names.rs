@@ -87,7 +87,15 @@ impl Heap {
     }
 
     /// Names what the globals of a late module reach, once its top level has run. Returns what it has named.
-    pub fn name_top_level(&mut self, module: ModuleId) -> Result<Vec<Value>> {
+    ///
+    /// A top level that makes other agents does so before each too, and `fork` counts those. Whatever is in the list
+    /// `passing` leaves it, and loses its name, if the globals no longer reach it. Such a name is never used again.
+    pub fn name_top_level(
+        &mut self,
+        module: ModuleId,
+        fork: Option<u64>,
+        passing: Value,
+    ) -> Result<Vec<Value>> {
         let (program, maker) = (self.program.clone(), Maker::Module(module.0));
         let global = |slot: u32| {
             let name = Name::new(maker, program.global_names[slot as usize].as_bytes(), 0);
@@ -126,7 +134,9 @@ impl Heap {
                     Some(Named::own(name, true))
                 }
                 // It is never the receiver's own. The name only shows that it is module state, and does not move.
-                Object::Generator(_) => Some(Named { is_own: false, ..Named::own(name, true) }),
+                Object::Generator(_) if fork.is_none() => {
+                    Some(Named { is_own: false, ..Named::own(name, true) })
+                }
                 _ => None,
             };
             let (mut position, is_class) = (0, matches!(object, Object::Class(_)));
@@ -143,9 +153,24 @@ impl Heap {
         let is_older =
             |id| self.identities.borrow().names.contains_key(&id) || program.is_changeable(id);
         let (wholes, listed) = (self.digests(&listed, is_older)?, HashSet::from_iter(listed));
+        let dropped = self.items(passing)?.iter().filter_map(|it| it.as_object());
+        for id in Vec::from_iter(dropped.filter(|id| !seen.contains(id))) {
+            self.identities.get_mut().names.remove(&id);
+        }
+        self.list_mut(passing)?.retain(|it| it.as_object().is_some_and(|id| seen.contains(&id)));
+        let names = self.identities.get_mut().names.values();
+        let taken = names.filter(|it| it.is_own && it.name.maker == maker).map(|it| it.name);
+        let taken = HashSet::from_iter(taken);
         for (id, mut new) in named.iter().copied() {
             if listed.contains(&id) {
                 new.name = new.name.of_part(wholes[&id].number);
+            }
+            if let Some(fork @ 1..) = fork {
+                new.name = new.name.of_part(!fork);
+            }
+            // A global may have held another object at the first fork.
+            while taken.contains(&new.name) {
+                new.name = new.name.of_part(u64::MAX);
             }
             self.set_name(id, new);
         }

@@ -11,6 +11,31 @@ def _name_class(cls, qualified_name):
     namesakes.append(cls)
 
 
+def _name_before_fork():
+    """Another agent is about to get a copy of the late modules that are still being imported, and may send their objects back."""
+    for module in _running_top_levels():
+        if not _is_building():
+            _note_first_contents(_name_so_far(module, False))
+
+
+def _name_so_far(module, has_ended):
+    """What a loop around a `spawn` makes is kept only while the module holds it."""
+    forks, kept, passing = _made_late.get(module) or (0, [], [])
+    named = _name_top_level(module, None if has_ended else forks, passing)
+    (kept if has_ended or not forks else passing).extend(named)
+    _made_late[module] = forks + (not has_ended), kept, passing
+    return named
+
+
+def _keep_named(originals):
+    """The original of an alias must never be collected."""
+    for key in _made_late if originals else ():
+        if type(key) is not tuple:
+            _, kept, passing = _made_late[key]
+            for original in originals:
+                kept += [passing.pop(at) for at in range(len(passing) - 1, -1, -1) if passing[at] is original]
+
+
 def _settle(arrived, modules, may_have_stale_hashes):
     # As with `pickle`, the receiver imports the modules whose code has arrived. Where a step fails, the copy stays as it is.
     for module in modules:
@@ -27,7 +52,7 @@ def _settle(arrived, modules, may_have_stale_hashes):
         except Exception:
             pass
     _take_instead(arrived, pairs)
-    _take_own(arrived, True)
+    _keep_named(_take_own(arrived, True))
     if may_have_stale_hashes:
         _rehash_all(_with_custom_keys(arrived))
     return arrived[0][0]

@@ -12,7 +12,7 @@ use foldhash::{HashMap, HashSet};
 
 use crate::bytecode::Origin;
 use crate::error::{Result, fault};
-use crate::heap::{Heap, Id, Maker, Name, Named, Object, View};
+use crate::heap::{Heap, Id, Maker, Name, Named, Object, Region, View};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::program::ModuleId;
@@ -21,21 +21,20 @@ use crate::value::{Unpacked, Value};
 
 pub const NATIVES: &[Native] = &[
     Native::function("_running_top_level", |machine, _| {
-        machine.heap.charge(machine.frames.len() / FRAMES_PER_FUEL)?;
-        let program = machine.program();
-        let mut modules = machine.frames.iter().rev().filter_map(|frame| {
-            let module = program.routine(frame.routine).module;
-            let linked = program.module(module);
-            (linked.top_level == frame.routine && !linked.name.starts_with('<')).then_some(module)
-        });
-        Ok(modules.next().map_or(Value::NONE, Value::module))
+        Ok(machine.running_top_levels()?.next().unwrap_or(Value::NONE))
+    }),
+    Native::function("_running_top_levels", |machine, _| {
+        let modules = machine.running_top_levels()?.collect();
+        machine.heap.new_list(modules)
     }),
     Native::function("_name_object", name_object),
     Native::function("_name_top_level", |machine, args| {
-        let Unpacked::Module(module) = args.exactly::<1>()?[0].unpack() else {
+        let [module, fork, passing] = args.exactly()?;
+        let Unpacked::Module(module) = module.unpack() else {
             return Err(args.error("needs a module"));
         };
-        let named = machine.heap.name_top_level(module)?;
+        let fork = fork.as_int().map(|it| it as u64);
+        let named = machine.heap.name_top_level(module, fork, passing)?;
         machine.heap.new_list(named)
     }),
     Native::function("_note_first_contents", |machine, args| {
@@ -62,15 +61,34 @@ pub const NATIVES: &[Native] = &[
 const FRAMES_PER_FUEL: usize = 4;
 
 impl Machine {
+    /// The modules whose top levels are on the stack, the innermost first.
+    fn running_top_levels(&self) -> Result<impl Iterator<Item = Value>> {
+        self.heap.charge(self.frames.len() / FRAMES_PER_FUEL)?;
+        let program = self.program();
+        Ok(self.frames.iter().rev().filter_map(move |frame| {
+            let module = program.routine(frame.routine).module;
+            let linked = program.module(module);
+            (linked.top_level == frame.routine && !linked.name.starts_with('<'))
+                .then_some(Value::module(module))
+        }))
+    }
+
     /// Makes the value in a parcel that of the call which waited for it.
     pub(crate) fn deliver_parcel(&mut self, parcel: &Bytes) -> Result<()> {
         let (value, ids) = self.unpack_objects(parcel)?;
         let heap = &self.heap;
         let (mut modules, mut needs_more, mut has_ids) = (BTreeSet::new(), false, false);
-        let mut note_module = |value: Value| {
-            if let Unpacked::Module(module) = value.unpack() {
-                modules.insert(module.0);
+        let run_early = self.program().global(ModuleId::PRELUDE, "_run_already");
+        let run_early = run_early.and_then(|it| match heap.peek(it) {
+            Some(Object::Set(names)) if !names.is_empty() => Some(names),
+            _ => None,
+        });
+        let mut note_module = |value: Value| match value.unpack() {
+            Unpacked::Module(module) => _ = modules.insert(module.0),
+            Unpacked::Object(id) if run_early.is_some() && id.region() == Region::Frozen => {
+                modules.extend(heap.defining_module(value).map(|it| it.0));
             }
+            _ => {}
         };
         note_module(value);
         let of_routine = |routine| Value::module(heap.program().routine(routine).module);
@@ -94,7 +112,9 @@ impl Machine {
             let linked = heap.program().module(*module);
             linked.origin == Origin::Program
                 && !linked.name.starts_with('<')
-                && !self.has_started(*module)
+                && (!self.has_started(*module)
+                    || run_early
+                        .is_some_and(|it| matches!(heap.lookup_str(it, &linked.name), Ok(Some(_)))))
         };
         let modules =
             Vec::from_iter(modules.into_iter().map(ModuleId).filter(is_missing).map(Value::module));
@@ -137,6 +157,7 @@ fn name_object(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 /// `_take_own(arrived, is_data)` puts the receiver's own objects in place of the copies that have their names:
 /// either the classes and functions, or the data. Data that has a change which the receiver lacks stays, if it can as an alias.
+/// It returns the originals of those aliases.
 fn take_own(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [arrived, is_data] = args.exactly()?;
     let heap = &mut machine.heap;
@@ -175,8 +196,10 @@ fn take_own(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     }
     // Replacing each with itself makes the tables that hold it forget how they had indexed it.
     replacements.extend(aliases.iter().map(|(alias, _)| (*alias, *alias)));
+    let originals = aliases.iter().map(|(_, own)| Value::object(*own)).collect();
     heap.identities.get_mut().originals.extend(aliases);
-    heap.replace_in(arrived, &replacements).map(|()| Value::NONE)
+    heap.replace_in(arrived, &replacements)?;
+    heap.new_list(originals)
 }
 
 fn select(heap: &mut Heap, args: Args<'_>, test: fn(&Heap, Value) -> bool) -> Result<Value> {
@@ -205,6 +228,18 @@ fn swap_tables(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 impl Heap {
+    /// The module of a function, of a class, or of an instance's class.
+    fn defining_module(&self, value: Value) -> Option<ModuleId> {
+        let class = match self.peek(value)? {
+            Object::Function(it) => return Some(self.program().routine(it.routine).module),
+            Object::Instance(it) => it.class,
+            Object::Class(_) => value,
+            _ => return None,
+        };
+        let name = self.class_attribute(class, "__module__").ok()??;
+        self.program().module_named(self.str(&name).ok()?)
+    }
+
     /// Replaces objects wherever those that arrived hold them, and drops from the list what is then out of reach.
     fn replace_in(&mut self, arrived: Value, replacements: &HashMap<Id, Id>) -> Result<()> {
         let all = self.items(arrived)?.to_vec();

@@ -196,8 +196,13 @@ impl Machine {
     }
 
     fn load_global(&self, slot: u32) -> Result<Value> {
-        let name = || &self.heap.program().global_names[slot as usize];
-        self.heap.global_or_builtin(slot).ok_or_else(|| name_error(name()))
+        if let Some(value) = self.heap.global_or_builtin(slot) {
+            return Ok(value);
+        }
+        let program = self.heap.program();
+        let name = &program.global_names[slot as usize];
+        self.check_not_half_imported(program.routine(self.frame().routine).module, name)?;
+        Err(name_error(name))
     }
 
     fn build_set(&mut self, count: usize) -> Result<Value> {

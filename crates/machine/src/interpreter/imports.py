@@ -85,13 +85,25 @@ def _run_top_level(name, module):
             _unsupported(f"the module `{name}`, whose import raised {error!r},")
         raise
     if not _is_building():
-        _made_late[module] = _name_top_level(module)
+        named = _name_so_far(module, True)
         if name in _twins:
             _take_twins(module, _twins[name])
-        _note_first_contents(_made_late[module])
+        _note_first_contents(named)
     # It moves to the end, as in CPython. A module may also have put something else in its place.
     module = _modules[name] = _modules.pop(name)
     return module
+
+
+def _give_up_import(module, names_ahead):
+    """The top level has hopped away with an inner agent. What it has yet to bind is `Unsupported` for the caller."""
+    for name in names_ahead:
+        if _module_global(module, name) is not _EXHAUSTED:
+            delattr(module, name)
+    _half_imported[module] = None
+    _note_first_contents(_name_so_far(module, False))
+    package_name, _, last = _module_name(module).rpartition(".")
+    if (package := _modules.get(package_name)) is not None:
+        setattr(package, last, module)
 
 
 def _load_by_finders(name, path):

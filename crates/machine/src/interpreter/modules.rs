@@ -104,6 +104,19 @@ impl Machine {
         }
     }
 
+    /// For a global that a module lacks. CPython's might have it, if the top level left with an inner agent.
+    pub(super) fn check_not_half_imported(&self, id: ModuleId, name: &str) -> Result<()> {
+        if let Some(halves) = self.program().global(ModuleId::PRELUDE, "_half_imported")
+            && self.heap.lookup(self.heap.dict(halves)?, Value::module(id))?.is_some()
+        {
+            let module = &self.program().module(id).name;
+            return Err(unsupported(format!(
+                "`{module}.{name}`, after an inner agent hopped away in that module's top level,"
+            )));
+        }
+        Ok(())
+    }
+
     fn other_globals(&self, module: ModuleId) -> Option<Value> {
         let slot = self.program().module(module).globals.get(OTHER_GLOBALS)?;
         Some(self.heap.global(*slot)).filter(|it| !it.is_unbound())
@@ -154,6 +167,9 @@ impl Machine {
         }
         if let Some(function) = self.global_by_name(id, "__getattr__")? {
             return Ok(Found::Computed { function, arguments: vec![self.heap.new_str(name)?] });
+        }
+        if !name.starts_with("__") || name == "__all__" {
+            self.check_not_half_imported(id, name)?;
         }
         let may_be_a_gap = module.origin == Origin::Library
             && !matches!(name, "__path__" | "__warningregistry__" | "__wrapped__")

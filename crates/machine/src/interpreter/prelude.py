@@ -6,6 +6,7 @@ _absent_modules = set()  # The names that the build looked for and did not find.
 _failed_modules = set()
 _run_already = set()  # The modules whose top levels have run early, and which have yet to be imported.
 _imported_early = {}  # Its keys are modules that are not among their packages' globals.
+_half_imported = {}  # Its keys are modules whose top levels left with an inner agent.
 _finished_modules = set()  # During an early import, the names that had been imported before it.
 _installed_modules = {}  # What was installed in some packages, or under "" in none.
 _classes = []  # Every class that has been made, for `__subclasses__`.

@@ -77,6 +77,37 @@ impl Machine {
         Ok(all)
     }
 
+    /// Gives the agent an object of its own again in place of a twin, so that it can move. It is `None` for any other object.
+    pub(crate) fn thaw_twin(&mut self, twin: Id) -> Result<Option<Id>> {
+        let (tables, mut later) = (self.helper("_twins")?, Vec::new());
+        for (_, twins) in self.heap.dict(tables)?.entries() {
+            let twins = self.heap.items(*twins).unwrap_or_default();
+            self.heap.charge_bytes(twins.len())?;
+            later.extend(twins.iter().filter_map(|it| it.as_object()).skip_while(|it| *it != twin));
+        }
+        // Its holders come after it. A tuple cannot be changed, so it is replaced too.
+        let (heap, mut thawed, mut holders) = (&mut self.heap, HashMap::default(), Vec::new());
+        for id in later {
+            let (object, mut holds_one) = (heap.get_or_tombstone(id)?, false);
+            heap.charge_bytes(object.size_bytes())?;
+            object.for_each_part(|it| holds_one |= replaced(it, &thawed) != it);
+            if id == twin || holds_one && matches!(object, Object::Tuple(_)) {
+                let (own, identity) = (object.clone(), heap.identity(id));
+                let Some(own) = heap.allocate(own)?.as_object() else { continue };
+                heap.identities.get_mut().of_objects.insert(own, identity);
+                thawed.insert(id, own);
+                holders.push(own);
+            } else if holds_one {
+                holders.push(id);
+            }
+        }
+        let Some(&own) = thawed.get(&twin) else { return Ok(None) };
+        for id in holders {
+            heap.get_mut(id)?.for_each_value_mut(|it| *it = replaced(*it, &thawed));
+        }
+        replace_everywhere(self, &thawed).map(|()| Some(own))
+    }
+
     /// Adds them to the program that is being built. It must have the rehearsal's modules, in the same order.
     pub fn add_twins(
         &mut self,
@@ -104,23 +135,28 @@ fn take_twins(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         return Err(args.error("needs a module"));
     };
     let taken = heap.match_twins(module, twins)?;
+    replace_everywhere(machine, &taken).map(|()| Value::NONE)
+}
+
+fn replace_everywhere(machine: &mut Machine, taken: &HashMap<Id, Id>) -> Result<()> {
+    let heap = &mut machine.heap;
     let changes = heap.changes().into_iter().map(|(_, value)| value);
     let roots = machine.stack.iter().copied().chain(changes).filter_map(Value::as_object);
     let is_kept = |id: Id| is_local(id) && !taken.contains_key(&id);
     for id in heap.parts_first(roots.filter(|id| is_kept(*id)), &mut HashSet::default(), is_kept)? {
         let mut holds_one = false;
-        heap.get_or_tombstone(id)?.for_each_part(|it| holds_one |= replaced(it, &taken) != it);
+        heap.get_or_tombstone(id)?.for_each_part(|it| holds_one |= replaced(it, taken) != it);
         if holds_one {
-            heap.get_mut(id)?.for_each_value_mut(|it| *it = replaced(*it, &taken));
+            heap.get_mut(id)?.for_each_value_mut(|it| *it = replaced(*it, taken));
         }
     }
     for slot in 0..heap.program().global_names.len() as u32 {
-        *heap.global_mut(slot)? = replaced(heap.global(slot), &taken);
+        *heap.global_mut(slot)? = replaced(heap.global(slot), taken);
     }
-    machine.stack.iter_mut().for_each(|it| *it = replaced(*it, &taken));
+    machine.stack.iter_mut().for_each(|it| *it = replaced(*it, taken));
     heap.forget_classes();
     heap.forget_paths();
-    Ok(Value::NONE)
+    Ok(())
 }
 
 fn is_local(id: Id) -> bool {

@@ -65,14 +65,14 @@ def after_fork():
         shared.seed()
 
 
-def after_departure(positions, may_use):
+def after_departure(positions, empty_loops, may_use):
     """For the caller of an inner agent that has hopped away, and goes on from those positions."""
     shared = getattr(module := _modules.get("random"), "_inst", None)
     if shared is None or shared._state__ is None:
         return
     if shared._is_by_chance__:
         return shared.seed()
-    for value, attribute in _native("agent.globals_ahead")(positions):
+    for value, attribute in _native("agent.globals_ahead")(positions, empty_loops):
         method = getattr(module, attribute, None) if value is module and attribute else value
         if _draws_from(shared, method):
             # The traveller takes the next numbers, and nobody knows how many. The caller's still follow from the seed.
