@@ -28,8 +28,8 @@ use crate::{Diagnostics, Sources, generated, standard};
 
 /// What each module of the library adds to the budget, so that a program's small one cannot break it.
 const LIBRARY_BUDGET: Budget = Budget { fuel: 5_000_000, memory_bytes: 1 << 20 };
-/// A cluster accepts little more than this, so a larger program does without the twins of its late modules' data.
-const WITH_TWINS_BYTES_MAX: usize = (30 << 20) - (32 << 10);
+/// A cluster accepts little more than this, so a larger program ships only some of the twins of its late modules' data.
+const WITH_TWINS_BYTES_MAX: usize = 29 << 20;
 /// A rehearsal runs no more of the program's own modules once so many have exhausted the budget.
 const RUNAWAYS_MAX: usize = 8;
 /// Besides `import`, these are the ways in which a module can reach something outside itself.
@@ -93,8 +93,14 @@ pub fn build(sources: &Sources, budget: Budget) -> Result<Built, BuildError> {
         let mut loader = Loader::new(sources)?;
         let mut builder = Builder::finished(&mut loader, budget)?;
         let mut modules = builder.freeze()?;
-        if modules.iter().map(|it| it.bytes().len()).sum::<usize>() > WITH_TWINS_BYTES_MAX {
-            builder.must_call(&mut loader, "_forget_twins", &[])?;
+        // Twins differ in size, so each attempt keeps fewer of them than its excess suggests, and the last keeps none.
+        for percent in [95, 80, 50, 0] {
+            let bytes = modules.iter().map(|it| it.bytes().len()).sum::<usize>();
+            if bytes <= WITH_TWINS_BYTES_MAX {
+                break;
+            }
+            let kept = percent * WITH_TWINS_BYTES_MAX / bytes;
+            builder.must_call(&mut loader, "_keep_twins", &[&kept.to_string()])?;
             modules = builder.freeze()?;
         }
         Ok(Built { modules, has_main: builder.machine.has_main(), output: builder.output })

@@ -412,6 +412,37 @@ def main():
 }
 
 #[test]
+fn a_late_module_too_large_to_ship_whole_ships_in_part() {
+    let late = "import string\nROWS = [str(n).ljust(10_000) for n in range(3100)]";
+    let main = "from waypoint import travel
+def main():
+    import late
+    travel('depot-1')
+    print(late.ROWS[0].strip(), late.ROWS[-1].strip())
+";
+    let world = run(&with_late_module(main, late), Mode::Plain);
+    assert_eq!(world.output, "0 3099\n", "{:?}", world.failures);
+    assert!(world.hop_bytes[0] < 4 << 20, "{:?}", world.hop_bytes);
+}
+
+#[test]
+fn a_caller_keeps_its_seed_beside_an_empty_loop_in_a_file_that_imports_a_star() {
+    let world = run_text(
+        "from waypoint import *
+import random
+def draw(count):
+    travel('depot-1')
+    for _ in range(count): random.random()
+def main():
+    random.seed(1)
+    agent(draw, 0)
+    print(random.random() == random.Random(1).random())
+",
+    );
+    assert_eq!(world.output, "True\n");
+}
+
+#[test]
 fn an_agent_carries_only_what_differs_from_the_rehearsal_of_a_late_module() {
     let late = "import string, sys
 class Rate:

@@ -73,6 +73,14 @@ impl Machine {
             Constant::Str(name) | Constant::Builtin(name) => Some(&**name),
             _ => None,
         };
+        // After `import *`, a builtin is an unbound global.
+        let keeps_empty = |function: Op| match function {
+            Op::Const(at) => name(at).is_some_and(|it| KEEP_EMPTY.contains(&it)),
+            Op::LoadGlobal(slot) if self.heap.global(slot).is_unbound() => {
+                KEEP_EMPTY.contains(&&*self.program().global_names[slot as usize])
+            }
+            _ => false,
+        };
         let local = |slot: u32| self.stack[(frame.base + slot) as usize];
         let (value, store) = match (before.last(), ops[at]) {
             (_, Op::Const(at)) => (routine.constants[at as usize], None),
@@ -89,17 +97,14 @@ impl Machine {
             }
             (_, Op::Call(1)) => {
                 let start = self.empty_operand(frame, at)? - 1;
-                let Op::Const(function) = ops[start] else { return None };
-                return KEEP_EMPTY.contains(&name(function)?).then_some(start);
+                return keeps_empty(ops[start]).then_some(start);
             }
             _ => return None,
         };
         let only_reads = |user: usize| match (ops[user.saturating_sub(2)], ops[user]) {
             (_, Op::GetIter | Op::Not | Op::JumpIfTrue(_) | Op::JumpIfFalse(_)) => true,
             (_, Op::LoadMethod(method)) => name(method).is_some_and(|it| VIEWS.contains(&it)),
-            (Op::Const(function), Op::Call(1)) => {
-                name(function).is_some_and(|it| KEEP_EMPTY.contains(&it))
-            }
+            (function, Op::Call(1)) => keeps_empty(function),
             _ => false,
         };
         // Any other use of a container on the way might fill it, and any function might fill a global one.

@@ -213,8 +213,10 @@ def _run_early(name):
     _run_already.add(name)
 
 
-def _forget_twins():
-    _twins.clear()
+def _keep_twins(percent):
+    """Each twin comes after its parts, so the first ones need none of the others."""
+    for name, twins in list(_twins.items()):
+        _twins[name] = twins[:len(twins) * int(percent) // 100]
 
 
 def _note_installed(package_name, /, *names):
