@@ -1,9 +1,11 @@
 //! What the client promises while nodes die and freeze.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
+use tokio::time::timeout;
 use waypoint_client::api::{Code, Json, Launch, Limits, Outcome, Row};
 use waypoint_client::{Client, Error};
 use waypoint_config::Cluster;
@@ -139,24 +141,29 @@ async fn a_forget_that_races_with_a_launch_and_is_refused_has_freed_nothing() {
 
 #[tokio::test]
 async fn writes_apply_once_while_their_node_freezes_and_dies() {
-    const WRITERS: u64 = 8;
-    const WRITES: u64 = 150;
+    const WRITERS: usize = 8;
     let (mut cluster, client) = start(3, 1).await;
+    let (confirmed, goal) = (Cell::new(0), Cell::new(u64::MAX));
     let write = async || {
-        for _ in 0..WRITES {
+        while confirmed.get() < goal.get() {
             client.add("depot-0", "inventory", "n", Json::of(&1).unwrap()).await.unwrap();
+            confirmed.set(confirmed.get() + 1);
         }
     };
     let faults = async {
         wait_for_count(&client, 100).await;
         cluster.pause(0).unwrap();
-        wait_for_count(&client, 400).await;
+        wait_for_count(&client, confirmed.get() + 300).await;
         cluster.resume(0).unwrap();
-        wait_for_count(&client, 700).await;
+        wait_for_count(&client, confirmed.get() + 300).await;
+        // A death before n0 has been readmitted would be a second fault at once (K2c in the journal).
+        client.wait_until_healthy().await.unwrap();
         cluster.kill(1).unwrap();
+        goal.set(confirmed.get() + 500);
     };
-    tokio::join!(future::join_all((0..WRITERS).map(|_| write())), faults);
-    assert_eq!(count(&client).await, WRITERS * WRITES);
+    let all = future::join(future::join_all((0..WRITERS).map(|_| write())), faults);
+    timeout(Duration::from_secs(120), all).await.expect("the writes hang");
+    assert_eq!(count(&client).await, confirmed.get());
 }
 
 #[tokio::test]
