@@ -32,6 +32,12 @@ def roughly():
         yield
 
 
+def in_place():
+    getcontext().prec += 2
+    travel("depot-1")
+    getcontext().prec -= 2
+
+
 def first_use():
     getcontext().prec = 9
     use_rate(7)
@@ -106,7 +112,7 @@ def redirected():
 
 
 def main():
-    for function in first_use, for_good, by_token, by_hand, in_a_generator, in_a_stack, in_another_context, by_what_it_holds:
+    for function in first_use, in_place, for_good, by_token, by_hand, in_a_generator, in_a_stack, in_another_context, by_what_it_holds:
         agent(function).join()
         print(function.__name__, RATE.get(), getcontext().prec, LOCK.locked())
     print(INNER.run(RATE.get))

@@ -151,6 +151,9 @@ def cycle():
 def handle():
     try: fail(started(rows()))
     except KeyError: travel('depot-1'); print('caught')
+def strip():
+    try: fail(started(rows()))
+    except KeyError as error: return error.with_traceback(None)
 ";
     for (body, printed) in [
         ("started(rows()); print('end')", Some("closed end")),
@@ -165,6 +168,7 @@ def handle():
         ),
         ("spawn(started, rows()).join(); print('end')", Some("closed end")),
         ("handle(); print('end')", Some("caught closed end")),
+        ("error = strip(); print('end')", Some("closed end")),
         ("cycle(); sleep(1); print('end')", Some("end")),
         ("drop.calls = 1; spawn(drop, started(rows())).join()", Some("closed dropped")),
         ("BUILT[0].close(); BUILT.clear()", Some("closed")),
@@ -250,6 +254,7 @@ def main():
         "for _ in range(5000): large.append([Reader().read()])",
         "some = weakref.WeakSet()\n    for _ in range(3000): it = Lease(); it.own = it; some.add(it); len(some)",
         "many = [rows() for _ in range(300)]; [next(each) for each in many]",
+        "many = [rows() for _ in range(250)]; [next(each) for each in many]\n    for _ in range(400_000): many.append(many.pop(0))",
         "cache = weakref.WeakValueDictionary(); cache[1] = Lease(); assert cache.get(1) is None and not cache",
         "large += [Lease() for _ in range(1000)]; some = weakref.WeakSet(large[-1000:]); [len(some) for _ in range(100_000)]",
     ] {

@@ -175,10 +175,11 @@ pub(super) fn instances_reached(machine: &mut Machine, args: Args<'_>) -> Result
 /// `uses_ahead(starts, name)` lists the uses of a name in the program's code that may run from those positions,
 /// functions or methods on, or with `None` anywhere. A use is shown as the global whose attribute it is, or else as `None`.
 ///
-/// Code is taken to call every function of the program whose name it mentions.
+/// Code is taken to call every function of the program whose name it mentions. `name=` asks only for assignments to an attribute.
 pub(super) fn uses_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (heap, [starts, sought]) = (&mut machine.heap, args.exactly()?);
     let (program, sought) = (heap.program(), heap.str(&sought)?);
+    let (sought, is_assigned) = (sought.trim_end_matches('='), sought.ends_with('='));
     let is_programs = |id: &RoutineId| program.module_of(*id).origin == Origin::Program;
     let whole = |routine| Position { routine, pc: 0 };
     heap.charge(program.routines.len())?;
@@ -216,7 +217,7 @@ pub(super) fn uses_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value>
             let is_attribute =
                 matches!(ops[at], Op::GetAttr(_) | Op::SetAttr(_) | Op::LoadMethod(_));
             match ops[at.saturating_sub(1)] {
-                _ if name != sought => {}
+                _ if name != sought || is_assigned && !matches!(ops[at], Op::SetAttr(_)) => {}
                 Op::LoadGlobal(slot) if is_attribute && !heap.global(slot).is_unbound() => {
                     uses.push(heap.global(slot))
                 }

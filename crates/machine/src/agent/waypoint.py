@@ -141,10 +141,18 @@ def agent(f, /, *args):
 
 def _surroundings():
     variables, system = _modules.get("_contextvars"), _modules.get("sys")
-    return variables and variables.snapshot(), system and (system.stdout, system.stderr)
+    return variables and variables.snapshot(), system and (system.stdout, system.stderr), _decimal_settings()
 
 
-def _take_back(unfinished, variables, streams):
+def _decimal_settings():
+    """The decimal context if there is one yet, and the settings that it has or will have."""
+    module = _modules.get("_pydecimal")
+    context = module and module._current_context_var.get(None)
+    source = context or module and module.DefaultContext
+    return context, {"prec": source.prec, "rounding": source.rounding} if source else {}
+
+
+def _take_back(unfinished, variables, streams, decimals):
     """An agent that has hopped away undoes its temporary changes at another place. Its caller must not be left with them."""
     blocks, exits = unfinished.copy(), []
     while blocks:
@@ -164,6 +172,12 @@ def _take_back(unfinished, variables, streams):
         _modules["_random"].after_departure(unfinished[0][1], unfinished[0][4], may_use)
     if variables and variables[0]._sets != variables[2]:
         _take_back_variables(unfinished, may_use, *variables)
+    earlier, settings = decimals
+    if (context := _decimal_settings()[0]) and (earlier is None or earlier is context):
+        for name, value in settings.items():
+            # An assignment in a `localcontext` block is to another context.
+            if getattr(context, name) != value and may_use(name + "=") and not may_use("localcontext"):
+                setattr(context, name, value)
     for name, stream in zip(("stdout", "stderr"), streams or ()):
         if getattr(_modules["sys"], name) is not stream and (
                 may_use(name) or may_use("setattr") or any([it._old_targets for it in _held(unfinished, "contextlib", f"redirect_{name}")])

@@ -3,7 +3,7 @@
 //! A search from the roots can tell, and two caches keep the question cheap when it is asked often. The path by which
 //! an object was last found proves that it is still held, for as long as that path lasts. And an object that is newer
 //! than the last complete search can be held only by new objects and by those that have changed since, as in a
-//! generational collector. Both caches are emptied at each step, and affect nothing but the fuel.
+//! generational collector. Both caches are emptied at each step, and affect nothing but the fuel and the limits on it.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -164,6 +164,7 @@ impl Heap {
     /// For the start of a step.
     pub fn forget_paths(&mut self) {
         self.reach = None;
+        self.identities.get_mut().generators.waste = 0;
     }
 
     pub fn knows_paths(&self) -> bool {

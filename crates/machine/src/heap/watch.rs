@@ -28,6 +28,8 @@ pub struct Watched {
     loose: Vec<Id>,
     /// Where one of them waited when it was dropped without being closed.
     pub dropped: Option<Position>,
+    /// The fuel that this step has spent on costly checks since it last found one dropped.
+    pub waste: u64,
 }
 
 impl Watched {

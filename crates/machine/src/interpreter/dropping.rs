@@ -3,7 +3,7 @@
 //! A generator that is suspended inside a `with` or a `finally` is *open*, and must be closed when it is dropped.
 //! Most are *temporaries*, which only a loop holds, and the compiler calls `_drop` where that lets go. Any other is
 //! *loose*: while there is one, the fast tier rests, and after each instruction the machine checks that it is still held.
-//! The rest are those of `contextlib`, those that the build made, and those for which there was no room. Dropping one fails its agent at the end.
+//! The rest are those of `contextlib`, those that the build made, and those for which there was no room or fuel. Dropping one fails its agent at the end.
 
 use std::collections::VecDeque;
 
@@ -40,6 +40,10 @@ pub const NATIVES: &[Native] = &[
 const VALUES_MAX: usize = 256;
 /// The work after an instruction can grow with the number of loose generators.
 const LOOSE_MAX: usize = 256;
+/// What a check costs beyond this much fuel is waste, if it finds nothing dropped.
+const CHECK_FUEL: u64 = 32;
+/// When one step has wasted so much since the last drop, the machine stops watching the loose generators.
+const WASTE_MAX: u64 = 8_000_000;
 
 impl Machine {
     /// Notes a generator that this frame has just made, if it can be open or is a temporary that can hold one that is.
@@ -187,7 +191,16 @@ impl Machine {
             return Ok(Vec::new());
         }
         let loose = self.heap.identities.get_mut().generators.loose().to_vec();
-        self.heap.unheld(None, &loose, &self.stack)
+        let fuel = self.fuel_left();
+        let unheld = self.heap.unheld(None, &loose, &self.stack)?;
+        let waste = fuel.saturating_sub(self.fuel_left()).saturating_sub(CHECK_FUEL);
+        let watched = &mut self.heap.identities.get_mut().generators;
+        watched.waste = if unheld.is_empty() { watched.waste + waste } else { 0 };
+        if watched.waste > WASTE_MAX {
+            watched.waste = 0;
+            loose.into_iter().for_each(|id| watched.insert(id, Watch::Late));
+        }
+        Ok(unheld)
     }
 
     /// Starts to close the loose generators that the last instruction has dropped.

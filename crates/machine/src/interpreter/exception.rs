@@ -109,7 +109,11 @@ impl Machine {
 
     fn set_traceback(&mut self, exception: Value, traceback: Value) -> Result<()> {
         match self.heap.builtin_type_of(traceback)? {
-            Type::None => self.exception_mut(exception)?.traceback.clear(),
+            Type::None => {
+                let exception = self.exception_mut(exception)?;
+                exception.traceback.clear();
+                exception.generators = Value::NONE;
+            }
             Type::Traceback => {
                 let positions = self.positions_in(traceback)?.to_vec();
                 self.heap.grow(positions.len() * VALUE_BYTES)?;
