@@ -31,6 +31,8 @@ pub struct Blame {
     /// When the last survey was made, and how large the place was.
     surveyed: (Moment, u64),
     holdings: Holdings,
+    /// The batch whose agents took the most room at the last survey, and how much.
+    largest_batch: Option<(Name, u64)>,
 }
 
 impl Blame {
@@ -50,6 +52,18 @@ impl Blame {
         self.stalled.get(&launch.batch).is_some_and(|(since, _)| now.since(*since) >= DEADLOCK_TIME)
     }
 
+    /// Whether another batch's agents take more than this here. They may end by themselves, so the launch waits.
+    fn is_outweighed(&self, launch: &LaunchKey, held_bytes: u64) -> bool {
+        let largest = self.largest_batch.as_ref();
+        largest.is_some_and(|(batch, bytes)| *batch != launch.batch && *bytes > held_bytes)
+    }
+
+    /// Whether a launch that holds this much at the places that the node leads is at fault.
+    pub fn holds_much(&self, context: Context<'_>, launch: &LaunchKey, held_bytes: u64) -> bool {
+        context.room.memory.is_some_and(|it| held_bytes >= (u64::from(it.whole_mib) << 20) / 8)
+            && !self.is_outweighed(launch, held_bytes)
+    }
+
     /// Whether the launch's batch will never get more room at this place, where its holder has `held_bytes`.
     pub fn is_deadlocked(
         &self,
@@ -58,9 +72,11 @@ impl Blame {
         (held_bytes, whole_bytes): (u64, u64),
     ) -> bool {
         let stuck = Holding::Stuck(launch.batch.clone());
+        let stuck_bytes = context.hints.held_bytes(&stuck, None);
         self.has_stalled(context.now, launch)
             && self.holdings.get(&stuck).is_some_and(|bytes| *bytes >= held_bytes / 2)
-            && context.hints.held_bytes(&stuck, None) >= whole_bytes / 4
+            && stuck_bytes >= whole_bytes / 4
+            && !self.is_outweighed(launch, stuck_bytes)
     }
 }
 
@@ -69,7 +85,9 @@ impl Leader {
     pub(super) fn blame_arrival(&mut self, context: Context<'_>, launch: &LaunchKey) {
         self.blame.note_refusal(context.now, launch);
         let held_bytes = context.hints.held_bytes(&Holding::Launch(launch.clone()), None);
-        if self.blame.has_stalled(context.now, launch) && is_much(context, held_bytes) {
+        if self.blame.has_stalled(context.now, launch)
+            && self.blame.holds_much(context, launch, held_bytes)
+        {
             let target = Target { launch: launch.clone(), agent: None };
             self.announcer.hint(target, Cancellation::OutOfRoom);
         }
@@ -95,6 +113,11 @@ impl Leader {
         blame.stalled.retain(|_, (_, last)| now.since(*last) < REFUSAL_MEMORY);
 
         let mut launches = super::room::agent_bytes_by_launch(state);
+        let mut by_batch = BTreeMap::<Name, u64>::new();
+        for (launch, bytes) in &launches {
+            *by_batch.entry(launch.batch.clone()).or_default() += bytes;
+        }
+        blame.largest_batch = by_batch.into_iter().max_by_key(|(_, bytes)| *bytes);
         let records = state.homes.values().flat_map(|home| home.running_from(None));
         let records = records.map(|(key, record)| (key, record.size_bytes() as u64));
         let rows = self
@@ -123,11 +146,6 @@ impl Leader {
             self.outputs.push_back(Output::Holdings(holdings));
         }
     }
-}
-
-/// Whether a launch that holds this much at the places that the node leads is at fault.
-pub fn is_much(context: Context<'_>, held_bytes: u64) -> bool {
-    context.room.memory.is_some_and(|it| held_bytes >= (u64::from(it.whole_mib) << 20) / 8)
 }
 
 fn largest(all: impl Iterator<Item = (Holding, u64)>) -> impl Iterator<Item = (Holding, u64)> {

@@ -330,7 +330,7 @@ impl Leader {
         let here = Some(self.draft.state().id);
         let elsewhere_bytes = context.hints.held_bytes(&Holding::Launch(launch.clone()), here);
         (is_to_blame && own_bytes + growth.bytes > whole_bytes.max(held_bytes) / FAULT_FRACTION)
-            || super::blame::is_much(context, own_bytes + elsewhere_bytes)
+            || self.blame.holds_much(context, launch, own_bytes + elsewhere_bytes)
             || self.blame.is_deadlocked(context, launch, (held_bytes, whole_bytes))
     }
 

@@ -329,6 +329,26 @@ fn a_place_that_has_yet_to_hear_that_it_must_keep_a_state_is_busy() {
     }
 }
 
+#[test]
+fn a_report_outlives_the_place_that_kept_its_state() {
+    let source =
+        "def main():\n    travel('b')\n    cargo = bytes(10**6)\n    sleep(2)\n    1 / 0\n";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(1.0);
+    world.room = full_home;
+    world.pass(5.0);
+    world.room = little_memory;
+    assert!(left_bytes(&mut world).is_ok());
+    crate::talk::lose(&mut world, B, A);
+    let outcome = world.finish();
+    assert_eq!(failures(&outcome), ["ZeroDivisionError"]);
+    let agent = outcome.result.as_ref().unwrap_err().agent;
+    let query = InspectQuery::LeftState { launch: the_launch(), agent, from: 0 };
+    let Reply::View(view) = inspect(&mut world, B, query) else { panic!() };
+    assert!(matches!(*view, View::SavedState(None)), "{view:?}");
+}
+
 /// Each place gets a little, and the last one too little to look guilty.
 #[test]
 fn a_launch_that_is_spread_over_the_places_of_a_node_is_stopped() {
@@ -423,6 +443,27 @@ def main():
         |at, bytes| if at == B { little_memory(at, bytes + (6 << 20)) } else { Room::default() };
     world.launch(Limits::default(), source);
     assert!(failures(&world.finish()).contains(&"BudgetExceeded"));
+}
+
+#[test]
+fn a_large_traveller_waits_for_as_long_as_another_batch_fills_its_destination() {
+    let holder = "def main():\n    cargo = bytes(12_000_000)\n    sleep(100)\n";
+    let traveller = "
+def main():
+    travel('home')
+    sleep(1)
+    cargo = bytes(2_500_000)
+    sleep(1)
+    travel('a')
+";
+    let mut world = World::new();
+    (world.room, world.shares_nodes) = (little_memory, true);
+    assert_eq!(launch_as(&mut world, "@ann/batch", 0, holder), Reply::Done);
+    world.launch(Limits::default(), traveller);
+    world.pass(20.0);
+    assert_eq!([HOME, A].map(|at| world.summary(at).agents), [1, 1]);
+    world.pass(90.0);
+    assert_eq!(result(&world.finish()), json!(null));
 }
 
 #[test]
