@@ -11,7 +11,7 @@
 //!
 //! A lock *lapses* after a few seconds: from then on it holds back only its own tenant's writes, so that no owner
 //! can make another wait for long. A step that has been overtaken in that way twice gets a *firm* lock, which
-//! does not lapse. An owner's step may spend only the default fuel under one.
+//! does not lapse, or it might never commit.
 //!
 //! Locks only ensure progress. Every long step is still checked before it commits.
 
@@ -104,7 +104,7 @@ impl Locks {
     }
 
     /// Whether the locks that this step gets do not lapse.
-    pub fn is_firm(&self, id: ResidentId) -> bool {
+    fn is_firm(&self, id: ResidentId) -> bool {
         self.overtaken.get(&id).is_some_and(|count| *count >= OVERTAKINGS_MAX)
     }
 

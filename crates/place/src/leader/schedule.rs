@@ -314,7 +314,6 @@ impl Leader {
             fault: None,
             is_undecodable: false,
             stop: None,
-            has_firm_lock: self.locks.is_firm(id),
         }
     }
 

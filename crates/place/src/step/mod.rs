@@ -53,8 +53,6 @@ pub struct AgentStep {
     pub(crate) is_undecodable: bool,
     /// Only for a long step. The leader sets it when the agent is cancelled, and the step gives up.
     pub(crate) stop: Option<Arc<AtomicBool>>,
-    /// Whether other owners' writes may wait for the whole of this step. See `leader/locks.rs`.
-    pub(crate) has_firm_lock: bool,
 }
 
 /// What an [`AgentStep`] did.

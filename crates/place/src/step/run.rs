@@ -30,10 +30,6 @@ const INLINE_SAVED_BYTES_MAX: usize = 64 << 10;
 const REQUEST_FUEL: u64 = 100;
 const BYTES_PER_FUEL: usize = 8;
 
-const OVERTAKEN: &str = "others kept writing rows that this step reads. They had to wait for its last try, \
-                         which therefore had only the default fuel: call `sleep(0)` between reading the \
-                         rows and the long work";
-
 pub(super) struct Run<'a> {
     pub step: &'a AgentStep,
     pub machine: Machine,
@@ -67,10 +63,7 @@ impl AgentStep {
 }
 
 pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), Dropped> {
-    let terms = &step.resident.terms;
-    let is_capped = step.has_firm_lock && !terms.launch.owner().is_empty();
-    let fuel_max = terms.limits.fuel.min(if is_capped { Budget::default().fuel } else { u64::MAX });
-    let fuel = allowance.min(fuel_max);
+    let fuel = allowance.min(step.resident.terms.limits.fuel);
     let mut effects = step.no_effects();
     let machine = start(step, &mut effects.resident, step.budget(fuel))?;
     let is_inline = allowance < u64::MAX;
@@ -97,12 +90,8 @@ pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), 
     match run.until_wait() {
         Ok(()) => Ok((Effects { writes: run.transaction.into_writes(), ..run.effects }, run.reads)),
         Err(_) if step.is_stopped() => Err(Dropped::Unfinished),
-        Err(_) if run.machine.fuel_left() == 0 && fuel < fuel_max => Err(Dropped::Unfinished),
-        Err(Dropped::Failed(mut failure))
-            if run.machine.fuel_left() == 0 && fuel < terms.limits.fuel =>
-        {
-            failure.help = Some(OVERTAKEN.to_owned());
-            Err(Dropped::Failed(failure))
+        Err(_) if run.machine.fuel_left() == 0 && fuel < step.resident.terms.limits.fuel => {
+            Err(Dropped::Unfinished)
         }
         Err(dropped) => Err(dropped),
     }

@@ -131,8 +131,9 @@ fn two_owners_that_lock_a_row_in_turn_do_not_keep_a_writer_from_it() {
     assert!(world.parked.is_empty());
 }
 
-/// The step reads a row, which another owner and a client write during each of its tries.
-fn overtake(batch: &str, rounds: u64) -> Arc<Outcome> {
+/// The step reads a row, which another owner and a client write during each of its tries. Its last try is
+/// left running.
+fn overtake_twice(batch: &str, rounds: u64) -> World {
     let mut world = World::new();
     world.parks_steps = true;
     let source = format!(
@@ -154,6 +155,11 @@ fn overtake(batch: &str, rounds: u64) -> Arc<Outcome> {
         assert_eq!(world.row(A, "hot"), Some(json!(written)));
     }
     finish_oldest_step(&mut world);
+    world
+}
+
+fn overtake(batch: &str, rounds: u64) -> Arc<Outcome> {
+    let mut world = overtake_twice(batch, rounds);
     let write = add_one(&mut world, "hot");
     world.pass(10.0);
     finish_oldest_step(&mut world);
@@ -167,9 +173,17 @@ fn overtake(batch: &str, rounds: u64) -> Arc<Outcome> {
 fn others_wait_only_briefly_for_a_locked_row_and_the_step_still_ends() {
     assert_eq!(result(&overtake("@bob/batch", 1000)), json!(5));
     assert_eq!(result(&overtake("batch", 1_500_000)), json!(5));
-    let report = overtake("@bob/batch", 1_500_000).result.clone().unwrap_err();
-    assert_eq!(report.failure.kind, "BudgetExceeded");
-    assert!(report.failure.help.unwrap().contains("sleep(0)"));
+    assert_eq!(result(&overtake("@bob/batch", 1_500_000)), json!(5));
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "a write waits for the whole of the last try"]
+fn others_wait_only_briefly_for_a_step_that_they_have_overtaken_twice() {
+    let mut world = overtake_twice("@bob/batch", 1000);
+    let write = add_one(&mut world, "hot");
+    world.pass(10.0);
+    assert!(world.reply(write).is_some(), "a write waits for the whole of the last try");
 }
 
 #[test]
@@ -196,4 +210,43 @@ fn an_owners_crowd_is_offered_a_few_at_a_time_and_all_of_it_arrives() {
         world.ask(A, Command::Results { batch: "@bob/batch".into(), from: 0, wait: false });
     let Reply::Results(results) = results else { panic!() };
     assert_eq!(result(&results.outcomes[0]), json!(900));
+}
+
+#[test]
+fn a_crowd_that_waits_for_its_window_ends_whatever_becomes_of_its_destination() {
+    let fates: [fn(&mut World); 4] = [
+        |world| crate::talk::lose(world, B, A),
+        |world| {
+            world.severed = Some((A, B));
+            world.unreachable = None;
+            world.retire(B, HOME);
+        },
+        |world| {
+            world.unreachable = None;
+            world.set_capacity(B, 0);
+        },
+        |world| {
+            world.unreachable = None;
+            world.ask(A, Command::CancelBatch("@bob/batch".into()));
+        },
+    ];
+    let source = "def main():\n    for _ in range(900): spawn(go, 'b')\n";
+    for (number, fate) in fates.into_iter().enumerate() {
+        let mut world = World::new();
+        world.unreachable = Some(B);
+        let launch = world.new_launch(Limits::default(), source, "[]");
+        let key = LaunchKey { batch: "@bob/batch".into(), ..the_launch() };
+        let terms = Arc::new(Terms { launch: key, home: A, ..Terms::clone(&launch.terms) });
+        world.submit(NewLaunch { terms, ..launch });
+        world.pass(3.0);
+        assert_eq!(world.summary(A).in_doubt, 900);
+        fate(&mut world);
+        world.severed = None;
+        world.pass(30.0);
+        let summary = world.summary(A);
+        assert_eq!([summary.agents, summary.unsettled], [0; 2], "fate {number}");
+        let results =
+            world.ask(A, Command::Results { batch: "@bob/batch".into(), from: 0, wait: false });
+        assert!(matches!(results, Reply::Results(it) if it.outcomes.len() == 1), "fate {number}");
+    }
 }
