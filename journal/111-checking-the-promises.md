@@ -85,3 +85,28 @@ The four cases that failed each found a new bug at that commit:
 
 These were not checked: the full scale of 2,000,000 agents and 1,000 machines; the systemd unit under systemd; peers of different protocols; and the figures under "Sizing".
 Agreement with CPython was checked for only one more program, and the console only for markup in an agent's error. Nothing asserted that images were elided or entries deduplicated.
+
+## The check repeated at ac88eddb
+
+A fourth person, who wrote none of the code, repeated both parts after the next fixes had been merged. They had 12 cores of a machine whose load average was about 50 to 130.
+
+| what ran | runs | passed | faults and changes | HTTP requests | commands | launches |
+|---|--:|--:|--:|--:|--:|--:|
+| Every profile, with new seeds | 36 | 33 | 1,449 | 112,378 | 11,137 | 72,754 |
+| The cases for the other promises and the runbooks | 47 | 46 | 404 | 4,465 | 2,542 | over 5,975 |
+| The same eight of the project's cases | 8 | 7 | | | | |
+
+The judge again caught all 41 falsified histories. Of the four bugs above, the second and the fourth were fixed. The first did not show in its case or in seven runs of its script, but
+[D3d](D3d-a-cancel-fills-the-disks.md) is still open. None of the five failures was a timeout that the load explains.
+
+1. **A first machine that was restored from a copy of its files still lost confirmed writes,** and changed an outcome, although R4b's fix was meant to notice such a restore. A copy of the watermark
+   passed for the original if it was made within 250 ms of a write, and its directory was later renamed into place. A script showed this in three of three runs, and not when it waited 1 s before copying.
+2. **Changing the operator's token still failed an owner's `launch`, and a write of the Python client.** The documents admitted it, but the known issues did not.
+3. **Two profiles showed K2c.** In one, a node died at the end of another's pause. In the other, packets to a node were dropped for 3.5 s, and another node died a full 2 s after that had ended. Both stalls lasted until the dead node returned.
+4. **The case `disks:failed-sync-then-reboot` failed once in its own set-up,** when `fallocate` found less room than the case had just measured. It held in 24 more runs. Its pool is now filled in another way, which was not checked here.
+
+The first two were then fixed, the second only for `launch` ([C20](C20-a-new-operators-token.md); a write that is under way stays open as C20b). Both scripts pass on a build with those fixes.
+In three more runs of the first node's profile on that build, nothing was lost and no answer was wrong. The restored node halted until its peers reached it, as R4b's fix intends.
+The judge still counts that halt against promise 32, and we did not change it.
+
+Nothing else was checked on commits after ac88eddb. The rolling upgrade used one binary on both sides. What the last section lists as not checked was not checked this time either.
