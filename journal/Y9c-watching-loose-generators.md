@@ -15,4 +15,4 @@ has changed, as a generational collector does (`heap/reach.rs`). As in CPython, 
 **What it cost.** On a busy machine, a bare loop over a variable's generator that has a `finally` took 2.8 s for 0.6 s, and a pipeline of three generators 4.1 s for 0.4 s. Dropping 60,000 generators beside 30,000 orders
 and a growing list took 12 s. Each change to an object takes one more branch. The formats of modules and images changed.
 
-**What is left.** Dropping a generator of `contextlib.contextmanager`, one that the build made, or one made while 256 others were watched, is `Unsupported`.
+**What is left.** See [Y9f](Y9f-more-generators-are-watched.md).

@@ -87,10 +87,6 @@ fn what_would_differ_from_cpython_is_unsupported() {
         ("import uses_len\nuses_len.len = 1", "adding the global `uses_len.len`"),
         ("import time\ntry: time.time()\nexcept BaseException: pass", "the clock or chance"),
         ("import uuid\ntry: uuid.uuid4()\nexcept BaseException: pass", "the clock or chance"),
-        (
-            "import contextlib\ndef f():\n try: yield\n finally: pass\ncontextlib.contextmanager(f)().__enter__()",
-            "dropping the generator",
-        ),
         ("import socket\nsocket.socket()", "`socket.socket`, which needs the host"),
         ("async def f(): pass\nf().send(None)", "running an `async def`"),
         ("StopIteration(1).args = ()", "an exception that has fields"),

@@ -148,6 +148,8 @@ def fail(held): raise KeyError
 def cycle():
     owner = []
     owner += started(rows(owner))
+def within(owner):
+    with contextlib.contextmanager(rows)(): yield
 def handle():
     try: fail(started(rows()))
     except KeyError: travel('depot-1'); print('caught')
@@ -172,10 +174,17 @@ def strip():
         ("cycle(); sleep(1); print('end')", Some("end")),
         ("drop.calls = 1; spawn(drop, started(rows())).join()", Some("closed dropped")),
         ("BUILT[0].close(); BUILT.clear()", Some("closed")),
-        ("BUILT.clear()", None),
+        ("BUILT.clear(); print('end')", Some("closed end")),
+        ("travel('depot-1'); drop(BUILT)", Some("closed dropped")),
+        ("held = BUILT.pop(); sleep(1); print('end')", Some("end closed")),
+        ("held = BUILT.pop(); spawn(print, 'child').join()", Some("child closed")),
+        ("spawn(lambda: drop(BUILT)).join(); print('end')", Some("closed dropped end")),
         ("cycle(); gc.collect()", None),
-        ("contextlib.contextmanager(rows)().__enter__(); sleep(1)", None),
-        ("many = [started(rows()) for _ in range(257)]; many = None", None),
+        ("own = []; own += started(within(own)); own = None; print('end')", Some("end")),
+        (
+            "contextlib.contextmanager(rows)().__enter__(); sleep(1); print('end')",
+            Some("closed end"),
+        ),
     ] {
         let source = Sources::single("test.py", &format!("{top_level}def main(): {body}"));
         for mode in Mode::ALL {
@@ -255,6 +264,7 @@ def main():
         "some = weakref.WeakSet()\n    for _ in range(3000): it = Lease(); it.own = it; some.add(it); len(some)",
         "many = [rows() for _ in range(300)]; [next(each) for each in many]",
         "many = [rows() for _ in range(250)]; [next(each) for each in many]\n    for _ in range(400_000): many.append(many.pop(0))",
+        "many = [rows() for _ in range(1000)]; [next(each) for each in many]; many.pop(); many = None",
         "cache = weakref.WeakValueDictionary(); cache[1] = Lease(); assert cache.get(1) is None and not cache",
         "large += [Lease() for _ in range(1000)]; some = weakref.WeakSet(large[-1000:]); [len(some) for _ in range(100_000)]",
     ] {

@@ -129,7 +129,7 @@ impl Heap {
         let first = self.first_dropped_generator(|id| marks.is_live(id));
         let identities = self.identities.get_mut();
         identities.generators.dropped = first;
-        identities.generators.retain(|id| marks.is_live(id));
+        identities.generators.retain(|id| id.region() == Region::Frozen || marks.is_live(id));
     }
 
     fn has_restored(&self) -> bool {

@@ -204,6 +204,7 @@ impl Heap {
         if !self.changes().is_empty() {
             return Err(fault("only a new agent can be given module state"));
         }
+        self.identities.get_mut().generators.has_built = false;
         for &[changed, value] in pairs {
             if let Some(frozen) = changed.as_object() {
                 self.redirect(frozen, value)?;

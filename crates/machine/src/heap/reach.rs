@@ -165,6 +165,7 @@ impl Heap {
     pub fn forget_paths(&mut self) {
         self.reach = None;
         self.identities.get_mut().generators.waste = 0;
+        self.identities.get_mut().generators.checks = 0;
     }
 
     pub fn knows_paths(&self) -> bool {

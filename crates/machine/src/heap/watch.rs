@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 
-use super::{GeneratorState, Heap, Id, Object, Position};
+use super::{GeneratorState, Heap, Id, Object, Position, Region};
 use crate::program::Program;
 
 /// How the machine will learn that a generator has lost its last holder.
@@ -25,7 +25,12 @@ impl Watch {
 #[derive(Debug, Default)]
 pub struct Watched {
     all: HashMap<Id, Watch>,
+    /// It starts with those that the build made, which are not among `all`, and so in no image.
     loose: Vec<Id>,
+    /// Whether those have been listed since the module state was last replaced.
+    pub has_built: bool,
+    /// How often this step has checked on a loose one.
+    pub checks: usize,
     /// Where one of them waited when it was dropped without being closed.
     pub dropped: Option<Position>,
     /// The fuel that this step has spent on costly checks since it last found one dropped.
@@ -49,9 +54,23 @@ impl Watched {
     }
 
     pub fn remove(&mut self, id: Id) {
-        if !self.all.is_empty() && self.all.remove(&id) == Some(Watch::Loose) {
+        if id.region() == Region::Frozen
+            || !self.all.is_empty() && self.all.remove(&id) == Some(Watch::Loose)
+        {
             self.loose.retain(|it| *it != id);
         }
+    }
+
+    pub fn set_built(&mut self, built: Vec<Id>) {
+        self.loose.retain(|id| id.region() != Region::Frozen);
+        self.loose.splice(..0, built);
+        self.has_built = true;
+    }
+
+    /// Makes all but the first few of the loose ones late.
+    pub fn keep_loose(&mut self, count: usize) {
+        let rest = self.loose.drain(count.min(self.loose.len())..);
+        self.all.extend(rest.map(|id| (id, Watch::Late)));
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(&Id) -> bool) {

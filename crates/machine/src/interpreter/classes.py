@@ -288,23 +288,34 @@ class _Slot:
         self.__name__ = name
         setattr(self, "<slot>", name)
 
-    def _table(self, instance, must_be_set):
+    def _key(self, instance, must_be_set):
         name, cls = self.__name__, _class_of(instance)
         if not _inherits(cls, self.__objclass__):
             raise TypeError(f"descriptor '{name}' for '{self.__objclass__.__name__}' objects "
                             f"doesn't apply to a '{cls.__name__}' object")
-        if must_be_set and name not in _slots_of(instance):
+        key = name
+        if _class_attribute(cls, name) is not self:
+            # If a subclass has declared the slot again, the name is the key of that one.
+            slots = [it for each in _mro(cls) if _class_of(it := _class_table(each).get(name)) is _Slot and it.__name__ == name]
+            if slots and slots[0] is not self:
+                key = f"{name} {len(_mro(self.__objclass__))}"
+        if must_be_set and key not in _slots_of(instance):
             raise AttributeError(f"'{cls.__name__}' object has no attribute '{name}'")
-        return _slots_of(instance)
+        return key
 
     def __get__(self, instance, owner=None, /):
-        return self if instance is None else self._table(instance, True)[self.__name__]
+        if instance is None:
+            return self
+        key = self._key(instance, True)
+        return _slots_of(instance)[key]
 
     def __set__(self, instance, value, /):
-        self._table(instance, False)[self.__name__] = value
+        key = self._key(instance, False)
+        _slots_of(instance)[key] = value
 
     def __delete__(self, instance, /):
-        del self._table(instance, True)[self.__name__]
+        key = self._key(instance, True)
+        del _slots_of(instance)[key]
 
     def __repr__(self):
         return f"<member '{self.__name__}' of '{self.__objclass__.__name__}' objects>"

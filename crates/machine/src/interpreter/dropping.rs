@@ -3,7 +3,8 @@
 //! A generator that is suspended inside a `with` or a `finally` is *open*, and must be closed when it is dropped.
 //! Most are *temporaries*, which only a loop holds, and the compiler calls `_drop` where that lets go. Any other is
 //! *loose*: while there is one, the fast tier rests, and after each instruction the machine checks that it is still held.
-//! The rest are those of `contextlib`, those that the build made, and those for which there was no room or fuel. Dropping one fails its agent at the end.
+//! So is an object for whose end a callback waits. The rest are those of `contextlib` that a `with` statement will finish,
+//! and those for which there was no room or fuel. Dropping one fails its agent at the end.
 
 use std::collections::VecDeque;
 
@@ -12,7 +13,7 @@ use foldhash::HashSet;
 use super::Flow;
 use crate::bytecode::{Op, Origin};
 use crate::error::{Result, unsupported};
-use crate::heap::{Id, Object, Region, Watch};
+use crate::heap::{GeneratorState, Id, Object, Region, Watch};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::program::RoutineId;
@@ -26,6 +27,7 @@ pub const NATIVES: &[Native] = &[
         let late = machine.open_generators(Watch::Late);
         if !late.is_empty() {
             machine.check_no_generator_was_dropped()?;
+            machine.heap.identities.get_mut().generators.checks = 0;
             late.into_iter().for_each(|id| machine.watch(id, Watch::Loose));
         }
         Ok(Value::NONE)
@@ -34,12 +36,37 @@ pub const NATIVES: &[Native] = &[
         machine.check_no_generator_was_dropped().map(|()| Value::NONE)
     }),
     Native::function("_unheld_references", unheld_references),
+    // For a context manager's `__enter__`. Only a `with` statement is sure to call `__exit__`.
+    Native::function("_loosen_unless_in_with", |machine, args| {
+        let caller = machine.frames.iter().rev().nth(1);
+        let ops = caller
+            .and_then(|it| machine.program().routine(it.routine).code.ops.get(..=it.pc as usize));
+        if !matches!(ops, Some([.., Op::Unpack(2), Op::Call(0)])) {
+            let generator = args.exactly::<1>()?[0].as_object();
+            generator
+                .filter(|id| machine.watch_of(*id).is_some())
+                .into_iter()
+                .for_each(|id| machine.loosen(id));
+        }
+        Ok(Value::NONE)
+    }),
+    Native::function("_watch_for_end", |machine, args| {
+        let [value] = args.exactly()?;
+        if let Some(id) = value.as_object().filter(|id| id.region() != Region::Frozen)
+            && !matches!(machine.heap.object(value)?, Some(Object::Generator(_) | Object::Class(_)))
+        {
+            machine.watch(id, Watch::Loose);
+        }
+        Ok(Value::NONE)
+    }),
 ];
 
 /// How many values are looked at, in what is dropped, for the generators inside it.
 const VALUES_MAX: usize = 256;
-/// The work after an instruction can grow with the number of loose generators.
+/// The work after an instruction can grow with the number of loose generators. So once a step has
+/// checked on a generator `CHECKS_MAX` times, only `LOOSE_MAX` of them stay loose, and no other objects.
 const LOOSE_MAX: usize = 256;
+const CHECKS_MAX: usize = 10_000_000;
 /// What a check costs beyond this much fuel is waste, if it finds nothing dropped.
 const CHECK_FUEL: u64 = 32;
 /// When one step has wasted so much since the last drop, the machine stops watching the loose generators.
@@ -91,8 +118,36 @@ impl Machine {
         if self.program().routine(generator.routine).code.cleanups.is_empty() {
             return self.heap.identities.get_mut().generators.remove(id);
         }
-        let has_room = self.heap.identities.get_mut().generators.loose().len() < LOOSE_MAX;
-        self.watch(id, if has_room { Watch::Loose } else { Watch::Late });
+        self.watch(id, Watch::Loose);
+    }
+
+    /// Loosens the build's unfinished generators, unless that has been done for this module state.
+    #[inline]
+    pub(super) fn watch_built_generators(&mut self) -> Result<()> {
+        if self.heap.identities.get_mut().generators.has_built {
+            Ok(())
+        } else {
+            self.find_built_generators()
+        }
+    }
+
+    #[cold]
+    fn find_built_generators(&mut self) -> Result<()> {
+        let mut built = Vec::new();
+        if self.program().has_cleanups && !self.at_top_level() {
+            built.extend(self.program().frozen_generators().iter().take(LOOSE_MAX));
+            built.retain(|id| {
+                matches!(self.heap.peek(Value::object(*id)), Some(Object::Generator(it)) if it.state != GeneratorState::Finished)
+            });
+        }
+        if !built.is_empty() {
+            // One that nothing holds yet has stayed with the agent that gave this one its module state.
+            let unheld = self.heap.unheld(None, &built, &self.stack)?;
+            built.retain(|id| !unheld.contains(id));
+            self.heap.forget_proof();
+        }
+        self.heap.identities.get_mut().generators.set_built(built);
+        Ok(())
     }
 
     /// Loosens the temporaries in these values, and returns all the loose generators there.
@@ -187,6 +242,7 @@ impl Machine {
     }
 
     pub(super) fn unheld_generators(&mut self) -> Result<Vec<Id>> {
+        self.watch_built_generators()?;
         if self.heap.is_still_held(None, &self.stack)? {
             return Ok(Vec::new());
         }
@@ -198,7 +254,17 @@ impl Machine {
         watched.waste = if unheld.is_empty() { watched.waste + waste } else { 0 };
         if watched.waste > WASTE_MAX {
             watched.waste = 0;
-            loose.into_iter().for_each(|id| watched.insert(id, Watch::Late));
+            let own = loose.iter().filter(|id| id.region() != Region::Frozen);
+            own.for_each(|id| watched.insert(*id, Watch::Late));
+        }
+        watched.checks += loose.len();
+        if unheld.is_empty() && watched.checks > CHECKS_MAX {
+            watched.keep_loose(LOOSE_MAX);
+            for id in loose {
+                if !matches!(self.heap.peek(Value::object(id)), Some(Object::Generator(_))) {
+                    self.heap.identities.get_mut().generators.remove(id);
+                }
+            }
         }
         Ok(unheld)
     }
@@ -211,17 +277,37 @@ impl Machine {
             return Ok(None);
         }
         let garbage = self.heap.last_holders(&unheld, &self.stack)?;
+        // Late ones may have gone with them. Any that this garbage holds was dropped just now.
+        let is_cheap = self.heap.identities.get_mut().generators.all().len() <= LOOSE_MAX;
+        let mut late = if is_cheap || unheld.len() > 1 {
+            self.open_generators(Watch::Late)
+        } else {
+            Vec::new()
+        };
+        if !late.is_empty() {
+            late = self.heap.unheld(None, &late, &self.stack)?;
+            self.heap.forget_proof();
+        }
         let is_open = |id| self.heap.open_at(id).is_some();
         let mut freed = self.heap.freed_by_counting(&garbage, is_open)?;
         let is_unheld = HashSet::from_iter(unheld.iter().copied());
-        freed.retain(|id| is_unheld.contains(id));
-        let open =
-            Vec::from_iter(freed.iter().filter(|id| is_open(**id)).map(|id| Value::object(*id)));
+        freed.retain(|id| is_unheld.contains(id) || late.binary_search(id).is_ok());
+        let has_callback =
+            |id| !matches!(self.heap.peek(Value::object(id)), Some(Object::Generator(_)));
+        let ended = freed.iter().filter(|id| is_open(**id) || has_callback(**id));
+        let open = Vec::from_iter(ended.map(|id| Value::object(*id)));
         // The others are held by these, which may yet use them. If there are none, they are held by cycles.
         let is_cyclic = open.is_empty() && unheld.iter().any(|id| is_open(*id));
+        let mut of_cycles = HashSet::default();
+        if is_cyclic && !late.is_empty() {
+            // The managers of their `with` statements stay open with them.
+            let is_entered = |id: Id| id.region() != Region::Frozen;
+            self.heap.parts_first(unheld.iter().copied(), &mut of_cycles, is_entered)?;
+            of_cycles.retain(|id| late.binary_search(id).is_ok());
+        }
         let watched = &mut self.heap.identities.get_mut().generators;
         let settled = if open.is_empty() { is_unheld } else { HashSet::from_iter(freed) };
-        watched.retain(|id| !settled.contains(id));
+        watched.retain(|id| !settled.contains(id) && !of_cycles.contains(id));
         if open.is_empty() && !is_cyclic {
             return Ok(None);
         }
@@ -244,7 +330,7 @@ impl Machine {
         }
         let mut open = [Watch::Late, Watch::Temporary].map(|it| self.open_generators(it)).concat();
         if self.program().has_cleanups && !self.at_top_level() {
-            let frozen = self.program().frozen_generators().iter();
+            let frozen = self.program().frozen_generators().iter().skip(LOOSE_MAX);
             open.extend(frozen.filter(|id| self.heap.open_at(**id).is_some()));
         }
         let unheld =

@@ -81,7 +81,10 @@ impl Machine {
         let program = Arc::clone(self.heap.program());
         loop {
             self.heap.fuel.top_up();
-            let outcome = self.run_fast(&program).and_then(|()| self.try_advance(&program));
+            let outcome = self
+                .watch_built_generators()
+                .and_then(|()| self.run_fast(&program))
+                .and_then(|()| self.try_advance(&program));
             if let Some(stop) = self.settle(outcome) {
                 return stop;
             }
@@ -94,7 +97,11 @@ impl Machine {
         let program = Arc::clone(self.heap.program());
         // What holds a generator must be known before an instruction drops it.
         let has_lost_paths = self.has_loose_generators() && !self.heap.knows_paths();
-        let paths = if has_lost_paths { self.unheld_generators().map(drop) } else { Ok(()) };
+        let paths = if has_lost_paths {
+            self.unheld_generators().map(drop)
+        } else {
+            self.watch_built_generators()
+        };
         let outcome = paths.and_then(|()| self.try_advance(&program));
         self.settle(outcome).unwrap_or(Stop::Paused)
     }

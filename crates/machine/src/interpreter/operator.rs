@@ -209,12 +209,13 @@ impl Machine {
         let repeats = is_list && op == BinaryOp::Multiply;
         let extends = is_list && op == BinaryOp::Add && !self.heap.may_override(left)?;
         // A class that a program defines has room for the methods of a sequence, so CPython never repeats the right side.
+        // A sequence of the library's has its method for repeating under the name `_repeat__` too.
         let is_counted = op == BinaryOp::Multiply
             && self.heap.may_override(left)?
             && !is_sequence(self.heap.builtin_type_of(left)?)
-            && is_sequence(self.heap.builtin_type_of(right)?)
-            && !has(right, reflected)?
-            && !has(right, forward)?;
+            && (is_sequence(self.heap.builtin_type_of(right)?) || has(right, "_repeat__")?)
+            && self.heap.special(right, reflected)? == self.heap.special(right, "_repeat__")?
+            && self.heap.special(right, forward)? == self.heap.special(right, "_repeat__")?;
         if is_counted {
             for name in [in_place, forward] {
                 if let Some(value) = self.try_special(left, name, right)? {

@@ -14,6 +14,7 @@ _made_late = {}  # It keeps alive what the top levels of late modules have named
 _twins = {}  # For each late module that made much data in its rehearsal, that data.
 _property_docs = {}
 _collector = {"runs": 0, "spared": [], "owes_a_generator": False}  # What `gc.collect` has done, and would have to do.
+_awaited = {}  # By the id of an object, the boxes of those weak references to it that have callbacks.
 _finders = []  # This is `sys.meta_path`.
 
 
@@ -247,7 +248,25 @@ def _close_dropped(generators, is_any_in_a_cycle):
     while generators:
         # CPython only reports what goes wrong here on its standard error.
         try:
-            _close(generators.pop())
+            if _class_of(generators[-1]) is _class_of(it for it in ()):
+                _close(generators.pop())
+            else:
+                references = _held_references(_awaited.pop(id(generators[-1]), ()))
+                generators.pop()
+                _call_back(references, True)
+        except BaseException:
+            pass
+
+
+def _held_references(boxes):
+    return [box[1] for box in reversed(boxes) if not _unheld_references(box)]
+
+
+def _call_back(references, has_ended):
+    """Runs the callbacks of weak references, if their object is known to have ended or turns out to have."""
+    for reference in references:
+        try:
+            reference._call_back__(has_ended)
         except BaseException:
             pass
 

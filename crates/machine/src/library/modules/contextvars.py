@@ -6,10 +6,11 @@ _ABSENT = object()
 
 
 class Context(_Mapping):
-    _sets = 0  # How often a variable has been set in it.
+    __slots__ = ("_values", "_is_entered", "_sets", "__weakref__")
 
     def __init__(self):
         self._values, self._is_entered = {}, False
+        self._sets = 0  # How often a variable has been set in it.
 
     def __getitem__(self, variable):
         if not isinstance(variable, ContextVar):
@@ -63,6 +64,7 @@ def snapshot():
 
 
 class Token:
+    __slots__ = ("var", "old_value", "_context", "_sets")
     __class_getitem__ = classmethod(_GenericAlias)
     MISSING = object()
 
@@ -71,6 +73,7 @@ class Token:
 
 
 class ContextVar:
+    __slots__ = ("_name", "_default")
     __class_getitem__ = classmethod(_GenericAlias)
     name = property(lambda self: self._name)
 

@@ -133,7 +133,7 @@ class array:
     def __mul__(self, count):
         return _like(self, self._bytes * _index(count))
 
-    __rmul__ = __mul__
+    __rmul__ = _repeat__ = __mul__
 
     def __imul__(self, count):
         self._bytes.__imul__(_index(count))

@@ -186,7 +186,7 @@ class deque:
             return NotImplemented
         return deque.__imul__(deque.__copy__(self), times)
 
-    __rmul__ = __mul__
+    __rmul__ = _repeat__ = __mul__
 
     def __imul__(self, times):
         ring = self._ring__

@@ -46,16 +46,21 @@ fn tally(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     Ok(Value::count(counted))
 }
 
-/// `move_to_end(dict, key, last)`
+/// `move_to_end(dict, key, last)` says whether the key has moved.
 fn move_to_end(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [dict, key, last] = args.exactly()?;
     if !matches!(machine.heap.view(&dict)?, View::Dict(_)) {
         return Err(args.error("needs a dict"));
     }
     let position = machine.find_key(dict, key)?.ok_or_else(|| key_error(key))?;
+    let table = machine.heap.dict_mut(dict)?;
+    table.drop_trailing_holes();
     match last {
-        Value::TRUE => machine.heap.move_to_back(dict, position)?,
-        _ => machine.heap.move_to_front(dict, position)?,
+        Value::TRUE if position + 1 < table.entries().len() => {
+            machine.heap.move_to_back(dict, position)?
+        }
+        Value::FALSE if position > table.start() => machine.heap.move_to_front(dict, position)?,
+        _ => return Ok(Value::FALSE),
     }
-    Ok(Value::NONE)
+    Ok(Value::TRUE)
 }

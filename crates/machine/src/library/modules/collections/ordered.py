@@ -9,17 +9,52 @@ def _unwrapped(view):
     return view._view if isinstance(view, _View) else view
 
 
-class _View:
-    __slots__ = ("_view",)
+def _note_change(ordered):
+    """Counts the changes that the size does not give away. A subclass's `__setattr__` must not see that."""
+    slots = _slots_of(ordered)
+    slots["_changes__"] = slots.get("_changes__", 0) + 1
 
-    def __init__(self, view):
-        self._view = view
+
+class _Iterator:
+    __module__ = "builtins"
+    __slots__ = ("_source", "_entries", "_slots", "_changes", "_size", "_left")
+
+    def __init__(self, ordered, source):
+        self._source, self._entries, self._slots = source, _plain(ordered), _slots_of(ordered)
+        self._size = self._left = len(self._entries)
+        self._changes = self._slots.get("_changes__")
 
     def __iter__(self):
-        return iter(self._view)
+        return self
+
+    def __next__(self):
+        # CPython looks one key ahead, so it does not notice a change after the last.
+        if not self._left:
+            raise StopIteration
+        if self._changes != self._slots.get("_changes__") or self._size != len(self._entries):
+            self._left = 0
+            raise RuntimeError("OrderedDict mutated during iteration")
+        self._left -= 1
+        return next(self._source)
+
+    def __reduce__(self):
+        return self._source.__reduce__()
+
+
+_Iterator.__name__ = _Iterator.__qualname__ = "odict_iterator"
+
+
+class _View:
+    __slots__ = ("_view", "_ordered")
+
+    def __init__(self, ordered, view):
+        self._ordered, self._view = ordered, view
+
+    def __iter__(self):
+        return _Iterator(self._ordered, iter(self._view))
 
     def __reversed__(self):
-        return reversed(self._view)
+        return _Iterator(self._ordered, reversed(self._view))
 
     def __len__(self):
         return len(self._view)
@@ -51,8 +86,22 @@ _Values = _view_class("odict_values", ())
 
 
 class OrderedDict(dict):
+    __slots__ = ("_changes__", "__dict__", "__weakref__")
+
     # With an `__iter__` of its own, as in CPython, `dict` and `**` read it through `keys` and `__getitem__`.
-    __iter__ = dict.__iter__
+    def __iter__(self):
+        return _Iterator(self, iter(_plain(self)))
+
+    def __reversed__(self):
+        return _Iterator(self, reversed(_plain(self)))
+
+    def __delitem__(self, key):
+        dict.__delitem__(self, key)
+        _note_change(self)
+
+    def clear(self):
+        dict.clear(self)
+        _note_change(self)
 
     def __init__(self, other=(), /, **kwargs):
         OrderedDict.update(self, other, **kwargs)
@@ -81,28 +130,34 @@ class OrderedDict(dict):
         return default
 
     def pop(self, key, default=_ABSENT):
-        return dict.pop(self, key) if default is _ABSENT else dict.pop(self, key, default)
+        size = len(_plain(self))
+        value = dict.pop(self, key) if default is _ABSENT else dict.pop(self, key, default)
+        if len(_plain(self)) != size:
+            _note_change(self)
+        return value
 
     def popitem(self, last=True):
         entries = _plain(self)
         if not entries:
             raise KeyError("dictionary is empty")
+        _note_change(self)
         if last:
             return entries.popitem()
         key = next(iter(entries))
         return key, entries.pop(key)
 
     def move_to_end(self, key, last=True):
-        _move_to_end(_plain(self), key, bool(last))
+        if _move_to_end(_plain(self), key, bool(last)):
+            _note_change(self)
 
     def keys(self):
-        return _Keys(dict.keys(self))
+        return _Keys(self, dict.keys(self))
 
     def values(self):
-        return _Values(dict.values(self))
+        return _Values(self, dict.values(self))
 
     def items(self):
-        return _Items(dict.items(self))
+        return _Items(self, dict.items(self))
 
     def copy(self):
         duplicate = type(self)()

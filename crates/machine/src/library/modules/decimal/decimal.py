@@ -221,7 +221,7 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
                 try:
                     result = general(*args, **keywords)
                 finally:
-                    object.__delattr__(context, "_pending")
+                    object.__setattr__(context, "_pending", None)
                 if conditions:
                     raise_if_trapped(context, conditions)
                 return result
@@ -242,7 +242,15 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
     for name in "__floordiv__", "__divmod__":
         _replaces(Decimal, name)(with_quotient_in_range)
 
-    Context._pending = None
+    @_replaces(Context)
+    def __new__(general):
+        def method(cls, /, *args, **keywords):
+            self = general(cls)
+            object.__setattr__(self, "_pending", None)
+            return self
+
+        return method
+
     positions = {1: "_fix exp ln log10 sqrt", 2: "__divmod__ next_toward to_integral_exact", 3: "__pow__ quantize"}
     for position, names in positions.items():
         for name in names.split():
@@ -288,6 +296,8 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
     @_replaces(Context)
     def __setattr__(general):
         def method(self, name, value):
+            if name not in Context.__slots__:
+                return object.__setattr__(self, name, value)
             if name in ("prec", "Emin", "Emax") and isinstance(value, int) and abs(value) > _EXPONENT_MAX:
                 raise (ValueError if abs(value) < 2**63 else OverflowError)(f"{name} is out of range")
             general(self, name, value)
@@ -301,7 +311,7 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
         def method(self):
             # The copy shares the flags, and what is pending.
             twin = object.__new__(Context)
-            twin.__dict__.update(self.__dict__)
+            _slots_of(twin).update(_slots_of(self))
             return twin
 
         return method

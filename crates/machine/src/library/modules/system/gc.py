@@ -8,6 +8,8 @@ def collect(generation=2):
     while _collector["spared"]:
         reference = _collector["spared"].pop()
         reference._box__ = reference._box__[:2]
+    for boxes in list(_awaited.values()):
+        _call_back(_held_references(boxes), False)
     return 0
 
 

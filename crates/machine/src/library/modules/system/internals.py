@@ -3,6 +3,7 @@
 traceback, frame, slot, getset = _native("traceback"), _Frame, _Slot, _ImplicitEntry
 instance = _native("records.instance")
 is_building = _is_building
+loosen_unless_in_with = _loosen_unless_in_with
 
 
 def refusal(construct):

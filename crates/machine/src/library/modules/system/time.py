@@ -35,6 +35,7 @@ process_time = thread_time = _stub_getattr("time")("process_time")
 
 
 class struct_time(tuple):
+    __slots__ = ()
     n_sequence_fields, n_fields, n_unnamed_fields = 9, 11, 0
     __match_args__ = tuple(_FIELDS)
     tm_zone = tm_gmtoff = None
@@ -44,8 +45,8 @@ class struct_time(tuple):
         if not 9 <= len(items) <= 11:
             raise TypeError(f"time.struct_time() takes a sequence of 9 to 11 items ({len(items)} given)")
         self = tuple.__new__(cls, items[:9])
-        self.__dict__.update(dict)
-        self.__dict__.update(zip(("tm_zone", "tm_gmtoff"), items[9:]))
+        _slots_of(self).update(dict)
+        _slots_of(self).update(zip(("tm_zone", "tm_gmtoff"), items[9:]))
         return self
 
     def __setattr__(self, name, value):

@@ -5,6 +5,8 @@ It is emptied when the program uses the reference, if nothing else holds the obj
 
 __name__ = "weakref"
 
+_TIDYING = ("weakref", "_weakrefset", "_threading_local", "logging")
+
 
 def expire(references):
     """Empties those of the weak references in a set or a dict whose objects have ended."""
@@ -83,10 +85,15 @@ class ReferenceType:
 
     def __new__(cls, value, callback=None, /, **_):
         self = object.__new__(cls)
-        if callback is not None and getattr(callback, "__module__", None) not in ("weakref", "_weakrefset"):
+        # Of the standard library's callbacks, only a finalizer does more than tidy a table.
+        is_awaited = callback is not None and (getattr(callback, "__module__", None) not in _TIDYING or hasattr(callback, "detach"))
+        if is_awaited:
             refuse_callback()
         self._box__, self.__callback__ = ("<weak>", _check(value)), callback
         self._made__, self._hash__ = (_current_agent(), _collector["runs"]), None
+        if is_awaited:
+            _awaited.setdefault(id(value), []).append(("<weak>", self))
+            _watch_for_end(value)
         return self
 
     def __init__(self, value, callback=None, /):
@@ -94,6 +101,11 @@ class ReferenceType:
 
     def __call__(self):
         return _follow(self)
+
+    def _call_back__(self, has_ended):
+        # Another agent's callback is left to that agent.
+        if self._made__[0] in (None, _current_agent()):
+            _expire(self, True) if has_ended else _follow(self)
 
     def __hash__(self):
         if self._hash__ is None:
