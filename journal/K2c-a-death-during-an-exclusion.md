@@ -11,6 +11,9 @@ It also showed if B died just after X had come back from a restart and had recov
 A and B now answer X only once they have readmitted it. And `status` counts a replica that is readmitting a peer as recovering, so `--wait-healthy` waits for it after a pause too.
 So the exclusion of a node that has restarted costs nothing: that node needs B's answer in any case. `status` also names the node that a place waits for, and says what to do.
 
+A node that answered `status` while it was still excluded passed for healthy too, unless it needed a snapshot. That happens if another node reaches it and its two peers do not. Its leader now reports it as behind.
+The tests are `a_leader_reports_an_excluded_replica_as_behind_although_it_lacks_no_entry` and `a_node_may_die_as_soon_as_the_statuses_show_that_a_paused_one_is_readmitted`.
+
 **Why the rest is not.** Suppose that A did go on with X. They confirm a write, X dies, A's disk goes back to a copy from the exclusion, and A and B start. They are now in just the state that they
 would be in if X had been dead all along and both had restarted, in which K2's fix must serve. Serving here would lose the write, with only one bad disk. That A and X had not restarted
 when they went on does not help, because A's disk goes bad afterwards. Nor can A tell a B that is dead from one that is cut off and still vouches. The test

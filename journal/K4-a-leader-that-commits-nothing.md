@@ -16,5 +16,6 @@ sample packet in each lane, of which one is large, and gives it the place only o
 by lane. The tests are `a_leader_that_loses_large_packets_takes_its_place_back_only_once_it_is_mended` and `a_slow_transfer_in_one_lane_does_not_hide_that_another_is_cut`.
 
 The case also failed now and then: the others went on waiting for a leader that had resigned, and elected it again. It now repeats its notice until its term ends.
+The test is `a_leader_that_has_resigned_is_replaced_although_its_first_notices_are_lost` in `replica/tests/elections.rs`.
 
 **The cost.** The protocol has new messages, and a flag in each envelope. The other replicas remember a resignation only until they restart, and a broken node may still win an election. It then resigns again.

@@ -11,7 +11,9 @@
 3. A replica that had restarted and was cut off from both others could never recover, and its slot could move only once it had. A leaving replica of three now needs only the other two to be sound,
    as a dead one does. Safety comes from the barriers, as before.
 4. A leader that heard only one follower, and could not get entries to it, never resigned, because it did not count the other follower towards a quorum without it. It now takes the first one's word for that.
-5. A leader that had committed nothing in its term could not hand over, and did not resign because the others needed its vote. It now resigns if another replica is fit to lead. Only a survey has shown this one.
+5. A leader that had committed nothing in its term could not hand over, and did not resign because the others needed its vote. It now resigns if another replica is fit to lead.
+   That was not enough, as `a_leader_that_has_committed_nothing_makes_way_although_its_vote_is_needed` in `replica/tests/membership.rs` showed. The newcomer was not told of the resignation, so it refused
+   its vote to the other replica. And the one that had resigned cut its own rest short when it granted a pre-vote, and was elected again. Both are fixed.
 
 **The tests.** In `sim/src/regressions/stalls.rs`: `a_leader_resigns_if_it_cannot_fill_one_follower_and_does_not_hear_the_other`,
 `a_leader_that_has_stepped_down_in_the_joint_stage_is_not_waited_for`, `a_replica_moves_although_the_only_leader_that_can_fill_the_newcomer_misses_a_member`

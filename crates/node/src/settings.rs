@@ -36,7 +36,7 @@ pub struct Settings {
     pub presumed_dead_after: Duration,
     /// How long a peer must be dead before a group's other replicas exclude it. See `exclusion.rs`.
     pub exclude_after: Duration,
-    /// The same if its machine refuses connections, or if one of the others is about to stop.
+    /// The same if its machine refuses connections.
     pub exclude_soon_after: Duration,
     /// How long a leader may commit nothing, with no sign of progress, before it steps down. See
     /// `replica/progress.rs`.

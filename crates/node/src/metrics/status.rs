@@ -45,7 +45,7 @@ pub struct LedPlace {
     pub place: PlaceId,
     pub term: u64,
     pub summary: Summary,
-    /// The followers that are so far behind that they need a snapshot.
+    /// The followers that are so far behind that they need a snapshot, or that it has excluded.
     pub far_behind: Vec<NodeId>,
 }
 

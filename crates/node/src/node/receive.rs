@@ -124,7 +124,7 @@ impl Node {
     }
 
     /// Waking the replicas is enough, because their view shows the state of each node.
-    pub(super) fn wake_replicas_with(&mut self, peer: NodeId) {
+    fn wake_replicas_with(&mut self, peer: NodeId) {
         self.groups_with(peer).into_iter().for_each(|id| self.scheduler.wake(id));
     }
 

@@ -3,8 +3,8 @@
 //! This is only an optimisation. Nothing is stored for it, the node may be killed at any point, and the
 //! next start goes through recovery like any other. Meanwhile the node serves as usual. It tells its
 //! neighbours that it is stopping, so that they transfer no leadership to it and use no lazy follower
-//! in the groups that they share with it. If a neighbour is dead, the node also has it excluded now, so
-//! that the next start need not wait for it.
+//! in the groups that they share with it. If a neighbour has just fallen silent, the node also waits
+//! until it is back or excluded, so that the next start need not wait for it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,7 +42,6 @@ impl Node {
             stop_at: if has_living_neighbour { now.moment + LINGER } else { now.moment },
             handed: BTreeMap::new(),
         });
-        self.dead_neighbours().into_iter().for_each(|node| self.wake_replicas_with(node));
     }
 
     /// Whether the graceful shutdown had finished at the last call of `advance`.
@@ -54,15 +53,11 @@ impl Node {
         self.stopping.as_ref().map(|stopping| stopping.stop_at.min(stopping.give_up_at))
     }
 
-    fn dead_neighbours(&self) -> Vec<NodeId> {
-        self.peers.neighbours().filter(|node| !self.peers.is_alive(*node)).collect()
-    }
-
     pub(super) fn transfer_leaderships_if_stopping(&mut self) {
         let Some(view) = self.stopping.is_some().then(|| self.view()) else { return };
-        let is_excluding = |id| self.scheduler.lock(id).is_some_and(|it| it.is_excluding());
-        let must_wait =
-            !self.dead_neighbours().is_empty() && self.scheduler.ids().any(is_excluding);
+        let is_excluding = |id| self.scheduler.lock(id).is_some_and(|it| it.is_excluding(&view));
+        let misses_any = self.peers.neighbours().any(|node| !self.peers.is_alive(node));
+        let must_wait = misses_any && self.scheduler.ids().any(is_excluding);
         let Some(stopping) = &mut self.stopping else { return };
         if must_wait {
             stopping.stop_at = self.now.moment + LINGER;

@@ -161,7 +161,10 @@ impl Election {
             self.campaign_at = Some(view.now);
         }
         if recovery.may_vote_for(last) && raft.handle_want_vote(node, term, is_pre_vote, last) {
+            // A replica that has resigned was to wait longer, and would otherwise race the candidate.
+            let rest = self.campaign_at.filter(|_| view.now < self.rests_until);
             self.postpone_campaign(view);
+            self.campaign_at = self.campaign_at.max(rest);
         }
     }
 }

@@ -546,8 +546,10 @@ impl Replica {
 
     pub fn led_place(&self) -> Option<LedPlace> {
         let (place, term) = (self.outputs.group.place(), self.leading_term()?);
-        let is_far_behind =
-            |node: &NodeId| self.raft.progress(*node).matched < self.raft.log().base().index;
+        let is_far_behind = |node: &NodeId| {
+            self.raft.progress(*node).matched < self.raft.log().base().index
+                || self.exclusion.promises.pacts.iter().any(|pact| pact.excluded == *node)
+        };
         let far_behind = self.followers.iter().map(|it| it.node).filter(is_far_behind).collect();
         Some(LedPlace { place, term, summary: self.place.summary(), far_behind })
     }

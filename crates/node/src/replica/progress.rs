@@ -220,8 +220,13 @@ impl Replica {
     }
 
     fn tell_the_others(&mut self, view: &View, notice: Notice) {
-        for &node in self.slots.configuration.replicas.iter().filter(|it| **it != view.me) {
-            if view.is_alive(node) {
+        // A newcomer has no part in transfers, but the next leader may need its vote.
+        let configuration = &self.slots.configuration;
+        let is_concerned = |node: NodeId| {
+            configuration.replicas.contains(&node) || matches!(notice, Notice::Resigned { .. })
+        };
+        for node in configuration.members().filter(|it| *it != view.me) {
+            if view.is_alive(node) && is_concerned(node) {
                 let item = Item::Notice { group: self.outputs.group, notice };
                 self.outputs.push(Output::Send(node, item));
             }

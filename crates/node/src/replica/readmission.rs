@@ -12,7 +12,7 @@
 //! - A peer whose machine refuses connections has crashed, and is excluded soon. That costs nothing,
 //!   because it will need the answers of both to recover, and they give those once they have readmitted it.
 //! - A peer that is only silent may be paused or cut off, and able to serve at once when that ends. It gets
-//!   longer, unless this node is about to stop on purpose.
+//!   longer, and a node that is asked to stop meanwhile waits for the outcome.
 
 use waypoint_map::NodeId;
 use waypoint_place::Moment;
@@ -72,11 +72,19 @@ impl Replica {
         allies.filter(|ally| self.slots.trusted_peers.contains(ally))
     }
 
-    /// Whether an exclusion is being agreed, so that a restart should wait for a moment.
-    pub fn is_excluding(&self) -> bool {
-        self.talks.wish.is_some()
-            && self.exclusion.is_in_force()
-            && !self.exclusion.promises.vouches
+    /// Whether an exclusion is being agreed, or soon will be unless a silent peer returns, so that a restart
+    /// should wait for a moment.
+    pub fn is_excluding(&self, view: &View) -> bool {
+        let moment = view.settings.exclude_soon_after;
+        let is_near = self.talks.missing.is_some_and(|(node, since)| {
+            let pact = Pact::of(&self.slots.configuration, view.me, node);
+            (moment..view.settings.exclude_after + moment).contains(&view.now.since(since))
+                && pact.is_some_and(|it| view.is_alive(it.ally))
+                && !view.node(node).has_crashed
+                && self.recovery.is_done()
+        });
+        let has_begun = self.talks.wish.is_some() && self.exclusion.is_in_force();
+        (is_near || has_begun) && !self.exclusion.promises.vouches
     }
 
     /// Whether an exclusion is about to end, because all who must agree to that are alive.
@@ -109,11 +117,9 @@ impl Replica {
         let earlier = talks.missing.filter(|(node, _)| pact_without(*node).is_some());
         let is_the_same = |(node, _): &(NodeId, _)| missing.is_none_or(|it| it.excluded == *node);
         talks.missing = earlier.filter(is_the_same).or(missing.map(|it| (it.excluded, view.now)));
-        let due = talks.missing.map(|(node, since)| {
-            match view.node(node).has_crashed || view.node(view.me).is_stopping {
-                true => since + view.settings.exclude_soon_after,
-                false => since + view.settings.exclude_after,
-            }
+        let due = talks.missing.map(|(node, since)| match view.node(node).has_crashed {
+            true => since + view.settings.exclude_soon_after,
+            false => since + view.settings.exclude_after,
         });
         let is_due = |pact: &Pact| proposed == Some(pact.excluded) || due <= Some(view.now);
         let wish = match self.exclusion.is_in_force() {

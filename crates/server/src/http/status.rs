@@ -164,7 +164,7 @@ fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Status {
     }
     let of_node = |node: NodeId| {
         let view = views.get(node.0 as usize)?.as_ref()?;
-        // A replica that needs a snapshot is no copy of its place, and may not know that.
+        // A replica that needs a snapshot, or is excluded, is no copy of its place, and may not know that.
         let is_far_behind =
             |led: &LedPlace| led.far_behind.contains(&node) && !view.unsettled.contains(&led.place);
         let far_behind = leaders.values().filter(|(_, led)| is_far_behind(led)).count() as u64;
@@ -239,5 +239,19 @@ fn totals(views: &[Option<waypoint_node::Status>]) -> Totals {
         records: sum(|counters| counters.records),
         elections: sum(|counters| counters.elections),
         snapshots: sum(|counters| counters.snapshots_installed),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waypoint_node::NodeEntry;
+
+    use super::*;
+
+    #[test]
+    fn a_replica_that_is_readmitting_a_peer_counts_as_recovering() {
+        let map = ClusterMap::new(vec![NodeEntry::default()], 1, 100);
+        let view = waypoint_node::Status { readmitting: 1, ..Default::default() };
+        assert_eq!(gather(&map, &[Some(view)]).nodes[0].recovering, Some(1));
     }
 }

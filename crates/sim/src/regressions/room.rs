@@ -78,6 +78,8 @@ fn a_leader_names_the_follower_that_needs_a_snapshot() {
     let scenario = || {
         let mut scenario = cluster(3, 1);
         scenario.settings.retained_age_max = SECOND;
+        // An excluded follower would be named in any case.
+        scenario.settings.exclude_after = 1000 * SECOND;
         scenario
     };
     run(scenario, async |sim| {

@@ -413,6 +413,24 @@ fn a_place_serves_when_a_node_dies_at_the_end_of_a_short_pause_of_another() {
 }
 
 #[test]
+fn a_place_serves_when_a_node_is_stopped_during_a_short_pause_of_another() {
+    for [paused, stopped] in [[N0, N1], [N2, N0], [N2, N1]] {
+        run(
+            || with_default_settings(3, 1),
+            async |sim| {
+                sim.world().pause(paused, SECOND * 17 / 10);
+                sim.sleep(SECOND * 12 / 10).await;
+                sim.world().want_stop(stopped);
+                let may_stop = || sim.world().host(stopped).node().is_none_or(Node::may_stop);
+                wait_until(sim, "it may stop", may_stop).await?;
+                sim.world().stop(stopped, Stop::Killed)?;
+                write_within(sim, paused, 1, 30 * SECOND).await
+            },
+        );
+    }
+}
+
+#[test]
 fn a_node_may_die_as_soon_as_another_has_recovered() {
     for dead in [N0, N1] {
         run(
@@ -422,6 +440,28 @@ fn a_node_may_die_as_soon_as_another_has_recovered() {
                 sim.sleep(4 * SECOND).await;
                 sim.world().start(N2)?;
                 while sim.world().host(N2).status().is_none_or(|it| it.recovering > 0) {
+                    sim.sleep(SECOND / 10_000).await;
+                }
+                sim.world().stop(dead, Stop::Killed)?;
+                write_within(sim, N2, 1, 30 * SECOND).await
+            },
+        );
+    }
+}
+
+/// This is what `status --wait-healthy` waits for. The paused node itself has nothing to recover.
+#[test]
+fn a_node_may_die_as_soon_as_the_statuses_show_that_a_paused_one_is_readmitted() {
+    for dead in [N0, N1] {
+        run(
+            || with_default_settings(3, 1),
+            async |sim| {
+                sim.world().pause(N2, 4 * SECOND);
+                sim.sleep(4 * SECOND).await;
+                let is_awaited = |it: Status| {
+                    it.readmitting > 0 || it.led.iter().any(|led| led.far_behind.contains(&N2))
+                };
+                while [N0, N1].into_iter().any(|node| is_awaited(status(sim, node))) {
                     sim.sleep(SECOND / 10_000).await;
                 }
                 sim.world().stop(dead, Stop::Killed)?;

@@ -2,6 +2,7 @@ use expect_test::expect;
 use waypoint_map::NodeId;
 
 use super::group::Group;
+use crate::packet::{Item, Notice};
 
 #[test]
 fn the_preferred_replica_wins_the_first_election_and_then_the_group_falls_silent() {
@@ -207,4 +208,19 @@ fn a_transferee_is_brought_up_to_date_before_it_is_told_to_campaign() {
         4000 ms: n2 -> n1: append [] after 2.3, commit 3
         4000 ms: n1 -> n2: has 3
     "#]]);
+}
+
+#[test]
+fn a_leader_that_has_resigned_is_replaced_although_its_first_notices_are_lost() {
+    let (mut group, mut notices) = (Group::led_by_first(), 0);
+    group.drop_if(move |from, _, item| match item {
+        Item::Notice { notice: Notice::Resigned { .. }, .. } => {
+            notices += 1;
+            notices <= 2
+        }
+        _ => from == 0 && item.is_append(),
+    });
+    group.write(0);
+    group.run_for(6500);
+    assert!(group.confirms_a_write());
 }

@@ -1,4 +1,5 @@
 use expect_test::expect;
+use waypoint_map::NodeId;
 
 use super::group::Group;
 
@@ -132,4 +133,17 @@ fn one_broken_link_excludes_nobody() {
     group.run_for(5000);
     group.kill(1);
     assert!(group.confirms_a_write());
+}
+
+/// A third node may reach all three, and `status` must not then say that one of the two can be stopped.
+#[test]
+fn a_leader_reports_an_excluded_replica_as_behind_although_it_lacks_no_entry() {
+    let mut group = Group::led_by_first();
+    [0, 1].into_iter().for_each(|node| group.cut(node, 2));
+    let behind = |group: &mut Group| group.update(0, |it, _| it.led_place().unwrap().far_behind);
+    group.run_for(2000);
+    assert_eq!(behind(&mut group), [NodeId(2)]);
+    group.heal();
+    group.run_for(1000);
+    assert_eq!(behind(&mut group), []);
 }

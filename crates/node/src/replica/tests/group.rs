@@ -25,6 +25,8 @@ use crate::topology::{NodeState, Topology};
 
 pub const PLACE: PlaceId = PlaceId(0);
 
+type Filter = dyn FnMut(u32, u32, &Item) -> bool;
+
 pub struct Group {
     now: Moment,
     settings: Arc<Settings>,
@@ -32,6 +34,8 @@ pub struct Group {
     hosts: BTreeMap<NodeId, Host>,
     /// Links that lose everything, in both directions. Each end counts the other as dead.
     cuts: BTreeSet<(NodeId, NodeId)>,
+    /// Picks the items that are lost by other links, given their sender and receiver.
+    is_dropped: Box<Filter>,
     starts: u8,
     calls: u64,
     transcript: String,
@@ -71,6 +75,7 @@ impl Group {
             hosts: map.node_ids().map(|id| (id, Host::default())).collect(),
             map,
             cuts: BTreeSet::new(),
+            is_dropped: Box::new(|_, _, _| false),
             starts: 0,
             calls: 0,
             transcript: String::new(),
@@ -155,6 +160,11 @@ impl Group {
 
     pub fn cut(&mut self, a: u32, b: u32) {
         self.cuts.extend([(NodeId(a), NodeId(b)), (NodeId(b), NodeId(a))]);
+    }
+
+    /// Loses the items that the filter picks, although both ends count each other as alive.
+    pub fn drop_if(&mut self, filter: impl FnMut(u32, u32, &Item) -> bool + 'static) {
+        self.is_dropped = Box::new(filter);
     }
 
     pub fn heal(&mut self) {
@@ -331,6 +341,7 @@ impl Group {
     }
 
     fn send(&mut self, from: NodeId, to: NodeId, item: Item) {
+        let is_dropped = (self.is_dropped)(from.0, to.0, &item);
         let (text, input) = match item {
             Item::Raft { epoch, term, message, clock, history, .. } => (
                 describe_message(term, &message),
@@ -360,7 +371,8 @@ impl Group {
             }
             _ => return,
         };
-        let is_lost = self.cuts.contains(&(from, to)) || self.hosts[&to].process.is_none();
+        let is_lost =
+            is_dropped || self.cuts.contains(&(from, to)) || self.hosts[&to].process.is_none();
         self.note(from, &format!("-> {to}: {text}{}", if is_lost { " (lost)" } else { "" }));
         if !is_lost {
             self.give(to.0, input);

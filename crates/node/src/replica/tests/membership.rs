@@ -2,6 +2,7 @@ use expect_test::expect;
 use waypoint_map::{Arrival, Barrier, Configuration, NodeId, Stage};
 
 use super::group::Group;
+use crate::packet::{Item, Notice};
 
 const HELD_BY_THE_NEWCOMER: Option<Barrier> = Some(Barrier { is_at_newcomer: true });
 
@@ -282,4 +283,26 @@ fn a_restarted_voter_waits_for_the_learner_but_need_not_catch_up_with_it() {
         5000 ms: n3 -> n1: term 1, log ends at 0.0
         5000 ms: n1 has recovered
     "#]]);
+}
+
+/// Node 0 is elected, but cannot fill the newcomer. Node 2 can, and needs the votes of both. The newcomer
+/// misses the first notices, and node 0 must not be elected again meanwhile.
+#[test]
+fn a_leader_that_has_committed_nothing_makes_way_although_its_vote_is_needed() {
+    let mut group = group_after(&stages()[..2]);
+    group.update(0, |replica, _| replica.transfer_leadership(NodeId(1)));
+    group.run_for(1000);
+    let mut notices = 0;
+    group.drop_if(move |from, to, item| match item {
+        Item::Notice { notice: Notice::Resigned { .. }, .. } if to == 3 => {
+            notices += 1;
+            notices <= 3
+        }
+        _ => (from, to) == (0, 3) && item.is_append(),
+    });
+    group.kill(1);
+    group.run_for(1000);
+    assert!(group.update(0, |it, _| it.raft.is_leader() && it.tenure.is_none()));
+    group.run_for(7000);
+    assert!(group.confirms_a_write());
 }
