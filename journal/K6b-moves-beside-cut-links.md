@@ -23,4 +23,12 @@ and `a_replica_that_has_restarted_and_is_cut_off_from_both_others_can_be_moved`.
 have excluded it. It makes such cuts only in runs in which no member changes. With them, one seed in a few hundred had a leader that never handed over to the replica that reached both
 others. Its cause was not found, and the seed no longer shows it.
 
+**A later survey with those cuts and with member changes** stalled in 6 of 1,200 seeds.
+
+- In two, the old replica was excluded but still reached the coordinator, and the newcomer had yet to recover in the joint stage. The other two ignore it there, so it never could. Such a move is now cancelled
+  and begun again. The test is `a_replica_that_is_cut_off_from_both_others_moves_although_the_newcomer_restarts`.
+- **In three, which are still open,** the newcomer had taken the slot before it was filled. It heard both others, but a lane was cut, and it is replaced only if it says that it hears neither.
+  `a_dead_replica_is_replaced_elsewhere_if_no_snapshot_reaches_the_first_newcomer` is expected to fail. No fix has been tried.
+- In one, a move was cancelled and begun again beside several cuts. Its cause was not found.
+
 **The cost.** A few more pre-votes during a move with a cut link.

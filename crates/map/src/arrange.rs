@@ -315,6 +315,7 @@ impl ClusterMap {
             Stage::Joint if !is_newcomer_sound && others.any(|it| survey.silent.contains(&it)) => {
                 cancelled
             }
+            Stage::Joint if self.is_newcomer_shut_out(survey, place, arrival) => cancelled,
             // A restarted voter would wait for the learner's answer. In the metadata group it would then be
             // too late to cancel.
             _ if survey.silent.contains(&node)
@@ -325,6 +326,16 @@ impl ClusterMap {
             _ => return,
         };
         self.configure(place, next);
+    }
+
+    /// Whether the leader has nothing more for a newcomer that has yet to recover, while the old replica is in
+    /// service. If the others have excluded that one, they will fill the newcomer only as a learner.
+    fn is_newcomer_shut_out(&self, survey: &Survey, place: PlaceId, arrival: Arrival) -> bool {
+        let report = |node| self.report_on(survey, place, node);
+        let mut barriers = self.reports_on(survey, place).filter_map(|it| it.barriers.get(&place));
+        barriers.any(|barrier| barrier.is_at_newcomer)
+            && report(arrival.node).is_some_and(|it| it.unsettled.contains(&place))
+            && arrival.from.and_then(report).is_some()
     }
 
     /// Whether the stage's barrier is committed, and either the newcomer has its copy or there is no

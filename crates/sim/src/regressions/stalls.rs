@@ -192,6 +192,33 @@ fn a_replica_that_has_restarted_and_is_cut_off_from_both_others_can_be_moved() {
     );
 }
 
+/// The other two have excluded the old replica, so they ignore the newcomer too while it has a vote.
+#[test]
+fn a_replica_that_is_cut_off_from_both_others_moves_although_the_newcomer_restarts() {
+    run(
+        || with_default_settings(6, 6),
+        async |sim| {
+            let (map, coordinator) = (sim.map(), coordinator(sim));
+            let place = map.place_ids().find(|it| !map.replicas(*it).contains(&coordinator));
+            let place = place.expect("no node holds every place");
+            let [first, second, leaving] = map.replicas(place)[..] else { unreachable!() };
+            [first, second].into_iter().for_each(|node| cut(sim, node, leaving));
+            sim.sleep(5 * SECOND).await;
+            let fault = async {
+                while !sim.map().configuration(place).is_joint() {
+                    sim.sleep(SECOND / 10_000).await;
+                }
+                let newcomer = sim.map().configuration(place).newcomer().expect("it is joint");
+                sim.world().stop(newcomer, Stop::Killed)?;
+                sim.sleep(SECOND / 2).await;
+                sim.world().start(newcomer)
+            };
+            let (removed, restarted) = join(remove(sim, leaving), fault).await;
+            restarted.and(removed)
+        },
+    );
+}
+
 #[test]
 fn a_move_to_a_node_that_no_replica_can_reach_is_tried_elsewhere() {
     run(
@@ -578,4 +605,25 @@ fn a_place_serves_after_a_crash_and_restart_just_after_a_power_cut() {
 #[should_panic(expected = "the write was not confirmed")]
 fn a_place_serves_when_a_node_dies_at_the_end_of_a_long_pause_of_another() {
     die_after_a_pause_of(4 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the newcomer keeps a slot that it cannot fill")]
+fn a_dead_replica_is_replaced_elsewhere_if_no_snapshot_reaches_the_first_newcomer() {
+    run(
+        || with_settings(cluster(5, 1), replacing_after(8)),
+        async |sim| {
+            sim.world().stop(N2, Stop::PowerLost)?;
+            let newcomer = || sim.map().configuration(PLACE).newcomer();
+            while newcomer().is_none() {
+                sim.sleep(SECOND / 10_000).await;
+            }
+            let first = newcomer().expect("the move has begun");
+            sim.world().network.lasting_cuts.extend([N0, N1].map(|from| (from, first, Lane::Bulk)));
+            sim.sleep(120 * SECOND).await;
+            let is_stuck = status(sim, first).unsettled.contains(&PLACE);
+            require!(!is_stuck, "the newcomer keeps a slot that it cannot fill");
+            Ok(())
+        },
+    );
 }
