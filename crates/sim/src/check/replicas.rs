@@ -42,7 +42,12 @@ impl Replicas {
             if before == Some((life, index)) {
                 continue;
             }
-            require!(before < Some((life, index)), "{id} went back to {index} of {place:?}");
+            // A node may delete a learner and make an empty one within one turn, which hides the gap.
+            let is_new = index == 0 && node.map().configuration(place).learner() == Some(id);
+            require!(
+                before < Some((life, index)) || is_new,
+                "{id} went back to {index} of {place:?}"
+            );
             if self.states.range((place, index)..=(place, u64::MAX)).next().is_none() {
                 let may_be_dropped =
                     self.retired.contains(&place) || node.map().slot_assignment(place).epoch > 0;
