@@ -62,8 +62,13 @@ fn first_id_of_build(built: u32) -> u64 {
 impl Heap {
     /// `id(value)`.
     pub fn id_of(&self, value: Value) -> Result<i64> {
+        self.own_id_of(self.original(value))
+    }
+
+    /// Like `id`, but an alias has one of its own.
+    pub fn own_id_of(&self, value: Value) -> Result<i64> {
         let of_contents = |seed, bytes: &[u8]| id_from_digest(CONTENTS_RANGE, seed, bytes);
-        let id = match self.original(value).unpack() {
+        let id = match value.unpack() {
             Unpacked::Object(id) => self.get(id).map(|_| self.identity(id).id)?,
             Unpacked::Int(number) => of_contents(0, &number.to_le_bytes()),
             Unpacked::Float(number) => of_contents(1, &number.to_le_bytes()),

@@ -20,6 +20,10 @@ pub const NATIVES: &[Native] = &[
         machine.heap.charge(ID_FUEL)?;
         machine.heap.id_of(args.exactly::<1>()?[0]).map(Value::int)
     }),
+    Native::function("_own_id", |machine, args| {
+        machine.heap.charge(ID_FUEL)?;
+        machine.heap.own_id_of(args.exactly::<1>()?[0]).map(Value::int)
+    }),
     // The last native of a name is the one that a lookup finds, so this one is reached only by its full name.
     Native::method("object.by_fields.__hash__", |machine, args| {
         machine.delegate("_hash_of_fields", &args.exactly::<1>()?)

@@ -4,6 +4,7 @@ traceback, frame, slot, getset = _native("traceback"), _Frame, _Slot, _ImplicitE
 instance = _native("records.instance")
 is_building = _is_building
 loosen_unless_in_with = _loosen_unless_in_with
+own_id = _own_id
 
 
 def refusal(construct):
