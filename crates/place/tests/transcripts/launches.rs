@@ -620,7 +620,7 @@ fn outcomes_on_a_surviving_replica_do_not_change() {
 }
 
 /// Sends what a replica of a lost place has, given the last term in its log.
-fn salvage(world: &mut World, replica: &State, term: u64) {
+pub fn salvage(world: &mut World, replica: &State, term: u64) {
     for (to, command) in replica.salvage_outcomes(world.directory(), term, |_| true) {
         assert_eq!(world.ask(to, command), Reply::Done);
     }
@@ -869,4 +869,54 @@ fn an_unreplicated_registrar_does_without_a_witness_until_one_answers() {
     world.unreachable = None;
     world.pass(30.0);
     assert_eq!(world.state(A).known_launches().count(), 1);
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "its image was dropped"]
+fn a_launch_that_is_first_named_after_the_loss_recovery_is_reported_with_its_image() {
+    let source = "def main(order):\n    order = 19\n    sleep(3600)\n    return order\n";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    let replica = world.state(A).clone();
+    lose(&mut world, &[REGISTRAR, A]);
+    // A node sends the outcomes and images first, and then the names.
+    salvage(&mut world, &replica, 1);
+    for (to, command) in replica.salvage_launches(world.directory()) {
+        assert_eq!(world.ask(to, command), Reply::Done);
+    }
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
+    assert_eq!(saved_text(&mut world, A, "a", None), "19", "its image was dropped");
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "the report has been replaced"]
+fn a_launch_that_was_reported_as_lost_stays_so_when_its_stand_in_is_lost_too() {
+    use Phase::{Fence, Judge, List, Part, Report, Watch};
+    let [mut world, mut cut_off] = [(); 2].map(|()| World::new());
+    for each in [&mut world, &mut cut_off] {
+        launch(each, A, "a", "def main(_): sleep(100)");
+    }
+    lose(&mut world, &[A]);
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
+    [&mut world, &mut cut_off].into_iter().for_each(|each| each.pass(100.0));
+
+    let (stand_in, era) = (world.state(B).clone(), Era(2));
+    for place in [A, B] {
+        world.set_standing(place, Standing::Lost { successor: REGISTRAR, era });
+    }
+    for phase in [Fence, Watch, List, Part, Report, Judge] {
+        if phase == List {
+            salvage(&mut world, &stand_in, 1);
+        }
+        let (lost, batches) = (vec![(A, REGISTRAR), (B, REGISTRAR)], Vec::new());
+        let order = LossRecoveryOrder { era, phase, lost, registrars: 1, batches };
+        world.work(REGISTRAR);
+        world.ask(REGISTRAR, Command::LossRecovery(order));
+        world.pass(3.0);
+    }
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
+    salvage(&mut world, cut_off.state(A), 1);
+    assert!(outcomes(&mut world, A)[0].result.is_err(), "the report has been replaced");
 }

@@ -445,10 +445,7 @@ def main():
     assert!(failures(&world.finish()).contains(&"BudgetExceeded"));
 }
 
-#[test]
-fn a_large_traveller_waits_for_as_long_as_another_batch_fills_its_destination() {
-    let holder = "def main():\n    cargo = bytes(12_000_000)\n    sleep(100)\n";
-    let traveller = "
+const LARGE_TRAVELLER: &str = "
 def main():
     travel('home')
     sleep(1)
@@ -456,10 +453,14 @@ def main():
     sleep(1)
     travel('a')
 ";
+
+#[test]
+fn a_large_traveller_waits_for_as_long_as_another_batch_fills_its_destination() {
+    let holder = "def main():\n    cargo = bytes(12_000_000)\n    sleep(100)\n";
     let mut world = World::new();
     (world.room, world.shares_nodes) = (little_memory, true);
     assert_eq!(launch_as(&mut world, "@ann/batch", 0, holder), Reply::Done);
-    world.launch(Limits::default(), traveller);
+    world.launch(Limits::default(), LARGE_TRAVELLER);
     world.pass(20.0);
     assert_eq!([HOME, A].map(|at| world.summary(at).agents), [1, 1]);
     world.pass(90.0);
@@ -495,4 +496,39 @@ fn a_cancel_on_a_full_disk_writes_no_state_again() {
     world.ask(HOME, Command::Cancel(the_launch()));
     world.finish();
     assert!(world.stored_bytes() < earlier_bytes + 100_000, "a cancel needs room on the disk");
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "the traveller was stopped"]
+fn a_large_traveller_waits_for_as_long_as_smaller_batches_fill_its_destination() {
+    let holder = "def main():\n    cargo = bytes(2_000_000)\n    sleep(100)\n";
+    let mut world = World::new();
+    (world.room, world.shares_nodes) = (little_memory, true);
+    for number in 0..6 {
+        assert_eq!(launch_as(&mut world, &format!("batch-{number}"), 0, holder), Reply::Done);
+    }
+    world.launch(Limits::default(), LARGE_TRAVELLER);
+    world.pass(110.0);
+    assert!(!failures(&world.finish()).contains(&"BudgetExceeded"), "the traveller was stopped");
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "the state was not salvaged"]
+fn a_state_that_was_left_at_a_lost_place_is_salvaged() {
+    let source =
+        "def main():\n    travel('b')\n    cargo = bytes(10**6)\n    sleep(2)\n    1 / 0\n";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(1.0);
+    world.room = full_home;
+    world.pass(5.0);
+    world.room = little_memory;
+    assert!(left_bytes(&mut world).is_ok());
+    let replica = world.state(B).clone();
+    crate::talk::lose(&mut world, B, A);
+    crate::launches::salvage(&mut world, &replica, 1);
+    let held_bytes = [HOME, A].map(|at| world.state(at).usage().total_bytes);
+    assert!(held_bytes.iter().any(|it| *it > 1_000_000), "the state was not salvaged");
 }

@@ -67,8 +67,8 @@ fn a_learner_does_not_keep_entries_whose_loss_has_been_accepted() {
     );
 }
 
-#[test]
-fn a_move_is_not_cancelled_while_its_newcomer_may_have_the_last_copy() {
+/// Kills every voter during a move, and requires that the learner keeps its copy.
+fn kill_the_voters(is_learner_down: bool) {
     run(
         || cluster(9, 2),
         async |sim| {
@@ -81,9 +81,26 @@ fn a_move_is_not_cancelled_while_its_newcomer_may_have_the_last_copy() {
                 |node: &NodeId| !status(sim, *node).unsettled.contains(&METADATA_GROUP);
             wait_until(sim, "they recover", || MAP_KEEPERS.iter().all(has_recovered)).await?;
             sim.world().stop(N0, Stop::Killed)?;
+            if is_learner_down {
+                sim.world().stop(learner, Stop::Killed)?;
+                sim.sleep(60 * SECOND).await;
+                sim.world().start(learner)?;
+            }
             sim.sleep(60 * SECOND).await;
             require!(last_index(sim, learner) > 0, "the last copy has been deleted");
             Ok(())
         },
     );
+}
+
+#[test]
+fn a_move_is_not_cancelled_while_its_newcomer_may_have_the_last_copy() {
+    kill_the_voters(false);
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "the last copy has been deleted"]
+fn a_move_is_not_cancelled_while_a_silent_newcomer_may_have_the_last_copy() {
+    kill_the_voters(true);
 }

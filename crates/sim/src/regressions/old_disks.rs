@@ -207,6 +207,30 @@ fn machines_that_are_all_installed_afresh_with_a_later_description_do_not_begin_
     );
 }
 
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "they serve an empty place"]
+fn machines_that_are_all_installed_afresh_with_the_first_description_do_not_begin_a_place_again() {
+    run(
+        || cluster(9, 9),
+        async |sim| {
+            sim.world().is_observed = false;
+            let (place, first) = (PlaceId(4), sim.map());
+            write(sim, place).await;
+            let nodes = first.replicas(place);
+            for &node in nodes {
+                sim.world().stop(node, Stop::PowerLost)?;
+                sim.world().host(node).disk = Default::default();
+                sim.world().host(node).first_map = Some(first.clone());
+            }
+            nodes.iter().try_for_each(|node| sim.world().start(*node))?;
+            let written = sim.at_most(30 * SECOND, write(sim, place)).await;
+            require!(written.is_none(), "they serve an empty place");
+            Ok(())
+        },
+    );
+}
+
 /// n0 leads, and its followers commit its first entry before it has synced that. Its disk is not bad.
 #[test]
 fn a_first_leader_that_loses_its_unsynced_entries_does_not_count_as_emptied() {
