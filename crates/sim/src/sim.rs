@@ -107,8 +107,11 @@ impl Sim {
     }
 
     /// Whether faults may have destroyed the last copy of something before it could be salvaged.
+    /// Whatever was committed is on two disks, so one spoiled disk is no excuse.
     pub fn has_lost_remains(&self) -> bool {
-        self.world().hosts.iter().any(|host| host.disk.has_lost_remains)
+        let hosts = &self.world().hosts;
+        hosts.iter().any(|host| host.disk.has_lost_remains)
+            && hosts.iter().filter(|host| host.disk.was_spoiled).count() > 1
     }
 
     /// The newest map that any node has had.

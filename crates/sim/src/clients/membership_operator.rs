@@ -140,6 +140,7 @@ async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
     for node in &victims {
         sim.tell(format_args!("{node} is to be removed"));
         sim.world().host(*node).disk.is_bad = true;
+        sim.world().host(*node).disk.was_spoiled = true;
         sim.world().host(*node).is_written_off = true;
         if client.random.percent(60) {
             sim.world().stop(*node, Stop::PowerLost)?;

@@ -109,6 +109,7 @@ async fn remove_one_that_dies(sim: &Sim, node: NodeId) -> Checked {
         sim.reach("operators: dead node removed");
         sim.world().stop(node, Stop::PowerLost)?;
         sim.world().host(node).disk.is_bad = true;
+        sim.world().host(node).disk.was_spoiled = true;
         sim.world().host(node).is_written_off = true;
         if remove(sim, node).await {
             sim.world().host(node).disk.is_bad = false;

@@ -137,7 +137,7 @@ fn spoil(strike: &Strike<'_>, contents: Stored) {
     let (map, mut world) = (strike.sim.map(), strike.sim.world());
     let disk = &mut world.host(strike.victim).disk;
     let Stored { groups, blobs, .. } = std::mem::replace(&mut disk.durable, contents);
-    disk.is_bad = true;
+    (disk.is_bad, disk.was_spoiled) = (true, true);
     disk.has_lost_remains |= map.place_ids().any(|place| {
         matches!(map.standing(place), Some(Standing::Lost { .. }))
             && (groups.contains_key(&place.into()) || blobs.contains_key(&BlobKey::Salvage(place)))

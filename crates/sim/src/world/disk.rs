@@ -23,6 +23,8 @@ pub struct Disk {
     /// Whether the disk has lost synced data, and its node has not yet reported that it has
     /// recovered.
     pub is_bad: bool,
+    /// Whether it has ever been bad.
+    pub was_spoiled: bool,
     /// Whether it has been spoiled while it held a lost place's replica, which nothing rebuilds.
     pub has_lost_remains: bool,
     /// How far each place's committed entries reached on this disk before the loss. Recovery must
