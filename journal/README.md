@@ -112,6 +112,8 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [15](15-baseline.md) | The first measurements, against which later ones are compared. | |
 | [37](37-the-cost-around-a-place.md) | The CPU cost of the network, the log and the allocator. | The allocator, by [94](94-jemalloc.md). |
 | [110](110-replicas-on-any-thread.md) | A node runs its replicas on any of its threads. Fixing each to one thread was tried and removed. | |
+| [112](112-auditing-the-tests.md) | What became of each test that had been eased to fit a bug. | |
+| [113](113-tests-that-failed-by-chance.md) | Tests that failed only now and then, and why. | |
 | [90](90-what-a-hop-costs-its-places.md) | Where a hop's CPU goes within the places, and what did not reduce it. | |
 | [40](40-balance.md) | Moving leaders away from busy nodes. | In part by [50](50-separate-machines.md): slow machines now get less work. |
 | [93](93-one-health-tracker.md) | One tracker says whether a node is healthy, slow or overloaded. | |
@@ -161,49 +163,64 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 ## Bugs
 
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. [The cases](../tests/cases/README.md) use the same numbers.
-[Entry 111](111-checking-the-promises.md) records the checks of the promises under load. [Entry 112](112-auditing-the-tests.md) says what became of the tests that had been eased.
+[Entry 111](111-checking-the-promises.md) records the checks of the promises under load.
 
 | bug | what happened |
 |---|---|
 | [C2](C2-launch-before-its-lease.md) | `results --wait` exited 0 with outcomes missing when a few idle nodes were dead. |
 | [C3](C3-load-over-a-slow-link.md) | `table load` never ended over a slow link. |
 | [C4](C4-slow-bodies.md) | An owner could stop all writes with 21 slow connections, even after its token was revoked. |
-| [C5](C5-small-requests-take-gigabytes.md) | Small requests took gigabytes of a node's memory (also L10). |
-| [C6](C6-strangers.md) | Anybody could shut out every client, or stop a node, with no token (also D12). |
+| [C5](C5-small-requests-take-gigabytes.md) | (L10). Small requests took gigabytes of a node's memory. |
+| [C6](C6-strangers.md) | (D12). Anybody could shut out every client, or stop a node, with no token. |
 | [C6b](C6b-strangers-at-both-ports.md) | Under a low limit on files, strangers at both of a node's ports could still take all of them. |
 | [C7](C7-run-forgets-first.md) | `waypoint run` forgot its batch before it had shown the outcome. |
 | [C8](C8-python-leaves-out-files.md) | The Python client left out files that the program imports. |
 | [C8b](C8b-python-misses-the-search-path.md) | From Python, a program that adds a directory to `sys.path` ran without the module that is there. |
 | [C8c](C8c-resource-paths.md) | A package's data file was not found if its path had `.`, `..` or a doubled slash. |
+| [C8d](C8d-odd-files.md) | Some programs still meant one thing under `waypoint launch`, and another under the Python client or CPython. |
+| [C8e](C8e-a-top-level-that-never-ends.md) | With a large budget, a top level that never ended could stop every node from building programs. |
 | [C11](C11-token-in-clear-text.md) | On loopback, the token went in clear text to whoever listened on a node's port. |
 | [C12](C12-data-readable-by-all.md) | Every user of the machine could read a node's data. |
 | [C13](C13-python-retries-for-ever.md) | The Python client retried for ever on a slow top level, and on a body that was too large. |
 | [C14](C14-stranger-at-an-address.md) | A stranger at a dead node's address failed every command. |
 | [C16](C16-sessions-expire-in-a-pause.md) | Pausing one node left a write's fate unknown, if others were writing too. |
-| [C17](C17-dump-and-load.md) | A table that the cluster had accepted could not be dumped, or its dump could not be loaded (also L11, D11). |
+| [C17](C17-dump-and-load.md) | (L11, D11). A table that the cluster had accepted could not be dumped, or its dump could not be loaded. |
 | [C17b](C17b-dumps-keep-old-rows.md) | Dumps kept up to 64 old copies of a table in a leader's memory. |
 | [C18](C18-refused-forget-frees.md) | A `forget` that was refused as `still_running` could have freed outcomes. |
 | [C18b](C18b-launch-into-a-half-forgotten-batch.md) | A launch could get into a batch whose `forget` had been interrupted, and its outcome could never be read. |
 | [C19](C19-revocation-never-confirmed.md) | After a node was removed, no revocation was ever confirmed. |
+| [C20](C20-a-new-operators-token.md) | Changing the operator's token failed an owner's running `launch` (C20b, for writes, is open). |
 | [D1](D1-a-failed-sync-and-the-page-cache.md) | After a failed sync the node trusted the page cache, and the next reboot lost its log. |
 | [D2](D2-memory-at-a-start.md) | A node needed several times more memory to start than to run. |
 | [D3](D3-full-of-its-own-data.md) | A cluster that filled its own disks was stuck for good. |
+| [D3b](D3b-garbage-behind-a-checkpoint.md) | On a disk that another program had filled, one large checkpoint kept the log from freeing anything. |
+| [D3c](D3c-a-full-place-seemed-silent.md) | A write to a place whose disks were full was told that the place had not answered. |
+| [D3d](D3d-a-cancel-fills-the-disks.md) | Large agents could fill small disks completely, and a cancel then took their places down. |
 | [D4](D4-log-fills-a-small-disk.md) | The log filled a small disk although the data did not grow. |
 | [D5](D5-oversized-place.md) | A place over 4,000 MiB silently ran on two copies. |
 | [D6](D6-flipped-bit.md) | One flipped bit in one `cluster.json` deleted a place from every node. |
+| [D6b](D6b-addresses-before-the-first-start.md) | An address that one machine had edited before the first start entered the map. |
 | [D7](D7-freed-but-short.md) | Deleting freed no disk while anything wrote to the place. |
 | [D10](D10-only-copy-cut-short.md) | The only node started from a log that had lost its end, and said nothing. |
+| [D12b](D12b-the-log-is-out-of-files.md) | A node stopped if its log could not open a file because the process, or the host, had too many open. |
 | [H1](H1-agents-that-keep-spawning.md) | A launch whose agents kept spawning took the cluster down for good. |
 | [H1b](H1b-launches-that-wait-for-each-other.md) | Small launches that each needed a little more room waited for each other for ever. |
+| [H1c](H1c-spread-thinly.md) | A launch that was spread over many places, or a batch of small greedy launches, waited for ever at the limit of memory. |
+| [H1d](H1d-waiting-for-another-batch.md) | The fix of H1c stopped a launch that was only waiting for another batch to end. |
 | [H2](H2-messages-and-rows.md) | Unread messages, or rows, grew until the cluster was down for good. |
+| [H2b](H2b-states-that-stay.md) | A failed agent's whole state was dropped when its home had no memory left. |
+| [H2c](H2c-leases-and-names.md) | Leases, sessions and the names of closed batches were in no account of memory. |
 | [H3](H3-shared-versions.md) | Saving the state of one failed agent killed each node that led its place. |
 | [H4](H4-program-versions.md) | Each version of a program held its own copy of every module, and nothing counted them. |
 | [H5](H5-upload-that-prints.md) | An upload of 93 bytes killed the node that built it. |
 | [H6](H6-whole-state-as-text.md) | `inspect --full` on one failed agent killed the nodes that were asked. |
 | [H7](H7-spare-capacity.md) | Short strings kept the room of the long ones that they were cut from. |
 | [H8](H8-endless-children.md) | One launch of endless loops stopped every other owner's long steps at its place. |
+| [H8b](H8b-a-crowd-of-hops.md) | One owner's crowd of hopping agents kept another owner's hops in doubt for a minute. |
 | [H9](H9-exclusive-step.md) | A long step that had met a conflict closed its place for as long as it ran. |
 | [H9b](H9b-locks-in-turn.md) | Two owners whose long steps locked one row in turn could keep a writer from it for ever. |
+| [H9c](H9c-locks-that-lapse.md) | A write to a locked row waited for the whole of another owner's long step. |
+| [H9d](H9d-the-last-try.md) | The fix of H9c failed a valid agent because others wrote a row that it had read. |
 | [H10](H10-unpaid-work.md) | Work that cost no fuel restarted nodes, or stalled them. |
 | [H11](H11-moved-view.md) | One view of a dict that had moved hid a failed agent's whole state. |
 | [H12](H12-last-fuel.md) | An error on the last of the fuel was reported as a fault of the machine. |
@@ -211,25 +228,34 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K2](K2-excluding-a-silent-replica.md) | One dead node and one restart stalled a place for good, and could stop all repair. |
 | [K2b](K2b-exclusions-that-stalled-a-group.md) | An exclusion could itself stall a group or a move for good. |
 | [K2c](K2c-a-death-during-an-exclusion.md) | A node that dies while another is excluded stalls their places, although the excluded one returns. |
-| [K3](K3-paused-launcher.md) | After a launcher was paused for 8 s, `results --wait` exited 0 with outcomes missing (also C9). |
+| [K2d](K2d-excluding-a-crashed-replica-sooner.md) | A restart within two seconds of another node's crash stalled their places. |
+| [K3](K3-paused-launcher.md) | (C9). After a launcher was paused for 8 s, `results --wait` exited 0 with outcomes missing. |
 | [K3b](K3b-paused-launcher-is-overlooked.md) | A paused launcher could still go unnoticed, by a reader or by itself. |
 | [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
 | [K5](K5-recovery-through-the-third-replica.md) | One cut link and two restarts stalled a place whose three nodes were all up. |
 | [K6](K6-moves-that-make-no-progress.md) | A move over a cut link never ended, and 64 such moves stopped all repair. |
+| [K6b](K6b-moves-beside-cut-links.md) | Cut links could still stall a move, or a group in its joint stage, for good. |
 | [K7](K7-wrong-clock-after-restart.md) | `sleep(3600)` returned after 6 s if all nodes restarted and one clock was wrong. |
 | [K7b](K7b-a-lone-clock.md) | On a cluster of one node, a sleep still ended early if the clock was wrong after a restart. |
 | [K8](K8-salvage.md) | `declare-lost` deleted the last sound copy of a place, and turned results that had been read into failures. |
 | [K8b](K8b-deposed-leaders-entries.md) | Salvage gave launches results from steps that a deposed leader had never committed. |
+| [K8c](K8c-a-replica-that-returns-late.md) | The outcomes on a replica that was down during `declare-lost` never reached their owner. |
+| [K8d](K8d-a-restarted-leaders-entries.md) | Salvage gave a launch the result of an uncommitted step, if the deposed leader had restarted. |
 | [K8e](K8e-large-salvage.md) | The outcomes on a large surviving replica still turned into `PlaceLost`. |
+| [K8f](K8f-late-images.md) | A late replica's image could replace a newer state. |
+| [K8g](K8g-wiped-before-salvage.md) | The simulator waited for ever for a replica that its own faults had destroyed. |
+| [K8h](K8h-gaps-in-salvage.md) | K8i, K8j. Three gaps in salvage, which are still open. |
 | [K9](K9-handover-can-be-called-off.md) | Losing a successor also gave up the retiring place, whose disks were sound. |
 | [K10](K10-witnesses.md) | After one place was lost, launches vanished, `results` failed for ever, and new launches were refused. |
 | [K10b](K10b-fixture-without-a-witness.md) | In the Python fixture, a launch or a cancel hung while every other place was unreachable. |
+| [K10c](K10c-a-place-that-was-alone.md) | `results` exited 1 after one loss, if every open place that was left had been added later. |
 | [K11](K11-failed-states.md) | Failed agents' states filled the nodes' memory, and nothing refused. |
 | [K13](K13-colliding-keys.md) | Keys that were chosen to collide made the backstop restart every node. |
 | [K13b](K13b-fuel-and-the-seed.md) | The random seed of a dict's index could change a step's fuel, and with it `now()`. |
 | [K14](K14-new-place-left-out.md) | `places()` and `table dump` left out a new place, and succeeded. |
 | [K15](K15-nothing-is-sent-again-while-it-moves.md) | Code and forwarded commands were sent many times over a slow link. |
 | [K16](K16-forgotten-name-reopens.md) | A forgotten batch ran again. |
+| [K16b](K16b-two-losses-at-once.md) | Two `declare-lost` commands at once could give up the last places that knew the closed batches' names. |
 | [L1](L1-waiting-launches-never-start.md) | Waiting launches could fill a node's memory allowance, and then none of them ever started. |
 | [L2](L2-copies-of-one-answer.md) | Children that read one large value killed all three replicas. |
 | [L3](L3-retire-then-lose.md) | `place retire` and `place declare-lost` waited for each other for ever. |
@@ -238,6 +264,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [L5b](L5b-late-births.md) | A child that was spawned late in a loss recovery was stopped with no report. |
 | [L6](L6-whole-state.md) | The whole state of a failed agent lacked whatever no named variable showed. |
 | [L6b](L6b-frames-behind-a-handler.md) | A whole state still lacked the frames behind a handler that waits, and the servers of a launch in which only a child failed. |
+| [L6c](L6c-a-server-that-a-failed-child-used.md) | A server that a failed child had only called was closed with no report. |
 | [L7](L7-smaller-node.md) | A failover to a node with less memory threw a sleeping agent's state away. |
 | [L8](L8-dropped-output.md) | A launch was `done` although part of its output had been dropped. |
 | [L9](L9-boundaries.md) | An agent could be reported as failed and also go on at its destination (also C10). |
@@ -246,51 +273,75 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [P1](P1-result-after-a-gap.md) | A result that was safe at a healthy place was thrown away, if the agent had printed a line before its home was lost. |
 | [P1b](P1b-output-around-a-loss.md) | Output was dropped if its agent then waited for a lost home, and `run` skipped or tore the output that survived. |
 | [P2](P2-whole-arguments.md) | When a home was lost, the arguments that were all that was left of a launch were cut to 1,000 bytes. |
+| [P2b](P2b-arguments-after-two-losses.md) | A launch that had ended lost its arguments with its registrar. |
 | [P3](P3-reports-without-state.md) | Some `PlaceLost` reports had no state at all. |
 | [P4](P4-timers-after-a-slowdown.md) | After a few short pauses, a hop stayed in doubt for up to 28 s although every fault had ended. |
 | [R1](R1-tokens-erased.md) | Replacing a machine as the runbook says erased every owner's token (also C1). |
 | [R3](R3-second-history.md) | Nodes that started without their disks began a second history, which overwrote the true one (also D9). |
 | [R3b](R3b-a-watermark-ahead-of-a-sound-disk.md) | A crash could leave a sound disk behind its watermark, and a read-only directory left a node without one. |
+| [R3c](R3c-machines-installed-afresh.md) | Machines that were installed afresh began a place again, or all answered 503 with no way on. |
 | [R4](R4-first-node.md) | The first node of a cluster that grew from one served alone, corrupted the others, or could not rejoin (also D13). |
 | [R4b](R4b-whole-first-machine-restored.md) | The first machine of a cluster that grew from one confirmed writes alone after it was restored whole. |
 | [R5](R5-lost-region.md) | After a region was lost, the map could never be edited again. |
 | [R6](R6-healthy-too-soon.md) | `status --wait-healthy` returned while an emptied node held nothing. |
 | [R7](R7-fetching-many-programs.md) | A replica never caught up if its place's programs took over a minute to fetch. |
 | [R8](R8-revoked-token-works-again.md) | A revoked token worked again (also K12). |
+| [R8b](R8b-confirmed-before-it-was-synced.md) | A revocation was confirmed before the nodes had synced it. |
 | [R9](R9-old-machines.md) | Old machines that started again passed for the cluster. |
 | [R10](R10-two-empty-disks.md) | With two empty disks, a place dropped its last confirmed writes and said nothing. |
+| [R10b](R10b-halts-during-a-move.md) | Bad disks during a move deleted a place's last copy, or left its learner with entries that the place had lost. |
+| [R10c](R10c-a-first-entry-that-its-leader-lacked.md) | A place halted with one bad disk, because its first leader had lost an entry that it had not synced. |
 | [R11](R11-old-disk-after-refounding.md) | A restored node stalled a metadata group that had been founded again. |
 | [R12](R12-forgotten-handover.md) | A handover that a new metadata group had forgotten got stuck, or lost launch records. |
 | [R13](R13-concurrent-node-adds.md) | Two `node add` commands at once gave a node the other's certificate (also C15). |
 | [R14](R14-restored-with-its-memory.md) | A machine that was restored with its memory voted with its old log. |
 | [R14b](R14b-a-pause-is-no-restore.md) | A node that was paused just as another died stalled their places for good. |
+| [R14c](R14c-answers-from-before-the-restore.md) | A restored replica could recover on answers from before its snapshot. |
 | [S1](S1-islands.md) | Nodes that shared places only with each other never caught up on the map. |
 | [S2](S2-a-cut-link-at-the-coordinator.md) | One cut link at the coordinator stopped the repair of a dead node's places. |
 | [S3](S3-the-end-of-a-slowdown.md) | When the coordinator's slowdown ended, it took every node for silent and cancelled every move. |
+| [S3b](S3b-avoidance-outlasts-a-slowdown.md) | A preferred leader got its place back only four minutes after the faults had ended. |
 | [S4](S4-detours-for-large-packets.md) | A hop stayed in doubt for ever if links lost only large packets, although a detour worked. |
 | [X1](X1-cancel-outlives-home.md) | A cancel that exited 0 was forgotten if the launch's home was then lost. |
 | [X2](X2-fuel-clock.md) | With much fuel, `now()` ran hours ahead and then went back. |
 | [X2b](X2b-watching-the-clock.md) | After the fix of X2, a long computation that watched the clock never saw it pass half a second. |
 | [Y1](Y1-late-modules.md) | A module that a function imports ran at the build, whether or not the program reached it (also Y2 and Y3). |
+| [Y1b](Y1b-twins.md) | An agent that had imported a late module with over 16 MiB of data could not hop. |
+| [Y1c](Y1c-late-modules-and-other-agents.md) | Late modules gave wrong answers where they met other agents. |
 | [Y5](Y5-dataclass-keys.md) | Dataclasses that differed were one key, if a field was a property or a descriptor. |
 | [Y6](Y6-cache-over-a-decorator.md) | A cache around a decorated function skipped the decorator. |
 | [Y7](Y7-lasting-names.md) | After a message, a class, an enum's member or a time zone was another object (also Y4, Y8 and Y16). |
+| [Y7b](Y7b-aliases.md) | An instance of a late module, or one whose sender had changed it, lost its identity in a message. |
+| [Y7c](Y7c-copies-of-aliases.md) | `copy.deepcopy` and `pickle` gave every alias of an instance the contents of the first. |
 | [Y9](Y9-dropped-generators.md) | Leaving a loop early never ran the generator's `finally` or `with`. |
 | [Y9b](Y9b-searches-for-generators.md) | Looking for dropped generators exhausted the fuel of programs that had worked. |
+| [Y9c](Y9c-watching-loose-generators.md) | A generator that was dropped in an unusual way was not closed. |
+| [Y9d](Y9d-costly-watching.md) | Watching many generators used up the fuel of programs that dropped none. |
+| [Y9f](Y9f-more-generators-are-watched.md) | Dropping a generator of the build's, of `contextmanager`, or beyond the first 256 stopped its agent. |
 | [Y10](Y10-callers-context.md) | An inner agent that hopped inside `with localcontext()` left its caller with that precision. |
+| [Y10b](Y10b-lasting-changes.md) | What an inner agent had set for good before it hopped was put back for its caller. |
+| [Y10d](Y10d-precision-restored-by-hand.md) | A precision that an inner agent restored by hand after its hop stayed changed for its caller. |
 | [Y11](Y11-reserved-key.md) | One odd key made a whole batch's results and a whole table unreadable. |
+| [Y11b](Y11b-reserved-key-with-escapes.md) | Input that spelled the reserved key with an escape was refused. |
 | [Y12](Y12-reflected-operators.md) | `3 * x` and `sum` ignored the reflected methods of a subclass of `float`. |
 | [Y13](Y13-frozen-slots-copied.md) | A frozen dataclass with slots could not be copied or unpickled. |
 | [Y14](Y14-subclasses-of-c-classes.md) | A subclass of `Decimal` changed its value by how it printed. |
+| [Y14c](Y14c-state-of-library-objects.md) | The objects of `itertools` and other C modules showed their state, and `count *= [1]` was accepted (also Y12b). |
+| [Y14d](Y14d-four-small-differences.md) | Four small differences from CPython were silent. |
 | [Y15](Y15-clock-at-a-top-level.md) | A top level could catch the refusal of the clock, and carry on with a fallback. |
 | [Y17](Y17-subclasses-as-json.md) | A result or a row ignored what a subclass of `dict` or `list` said that it held. |
 | [Y18](Y18-childrens-chance.md) | Children drew the same "random" numbers. |
+| [Y18b](Y18b-travellers-seeds.md) | Inner agents that hopped drew the same numbers from a seeded generator. |
 | [Y19](Y19-datetime-as-in-c.md) | `datetime` differed from CPython's. |
 | [Y20](Y20-the-library-of-3-11.md) | Standard modules came from other releases of Python. |
 | [Y21](Y21-slots-are-descriptors.md) | A slot was not a descriptor. |
 | [Y22](Y22-questions-about-the-host.md) | Questions about the host got a false answer. |
+| [Y22b](Y22b-hidden-modules.md) | A computed import gave the standard module that one of the program's files hides. |
 | [Y23](Y23-recursion-and-weak-references.md) | `setrecursionlimit` was ignored, and weak references never died. |
 | [Y23b](Y23b-lowered-limits-and-weak-caches.md) | A lowered recursion limit was ignored, and a weak cache was `Unsupported`. |
+| [Y23c](Y23c-weak-references-end.md) | A weak reference went on giving an object that nothing else held. |
+| [Y23d](Y23d-callbacks-on-time.md) | In an installed package, `weakref.finalize` never ran. |
 | [Y24](Y24-match-in-exec.md) | A `match` that binds a name, in text given to `exec`, panicked the compiler. |
 | [Y25](Y25-smaller-differences.md) | Several smaller things differed from CPython. |
 | [Y25b](Y25b-failed-imports-and-coding-lines.md) | A failed import kept its globals, and a `coding` line was ignored. |
+| [Y25b](Y25b-more-small-differences.md) | More small differences, in dates, slots, dataclasses and subclasses (also Y19b and Y21b). |
