@@ -24,6 +24,8 @@ pub struct Provenance {
     /// How far the log may once have reached, from when the replica was found to lack entries until it has
     /// recovered. It is the zero position for a new replica, and once the operator has accepted the loss.
     pub lost: Option<Position>,
+    /// Whether the operator has accepted the loss, until the replica has recovered.
+    pub is_accepted: bool,
 }
 
 #[derive(

@@ -274,7 +274,7 @@ impl Replica {
             self.ask_at = view.now + view.settings.ask_again_after;
             let (group, epoch) = (self.outputs.group, self.outputs.epoch);
             for peer in peers.filter(|peer| view.is_alive(**peer) || !is_connecting) {
-                let (nonce, has_accepted_loss) = (view.nonce, self.has_accepted_loss(view));
+                let (nonce, has_accepted_loss) = (view.nonce, self.outputs.provenance.is_accepted);
                 let question = Item::Question { group, epoch, nonce, has_accepted_loss };
                 self.outputs.push(Output::Send(*peer, question));
             }

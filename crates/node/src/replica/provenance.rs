@@ -34,7 +34,7 @@ impl Replica {
         };
         let mut provenance = stored.provenance;
         // A loss that the operator has accepted stays accepted.
-        if provenance.lost != Some(Position::default()) {
+        if !provenance.is_accepted {
             provenance.lost = provenance.lost.max(lost);
         }
         // A lone replica cannot ask whether its disk is old. If it is, the group has gone on elsewhere.
@@ -72,7 +72,8 @@ impl Replica {
         // Recovery does not ask a peer that is excluded, but that peer's history still counts.
         let others = self.other_histories.iter().filter(|(node, _)| view.is_alive(**node));
         let others = others.map(|(node, &history)| {
-            let provenance = Provenance { history, lost: Some(Position::default()) };
+            let provenance =
+                Provenance { history, lost: Some(Position::default()), is_accepted: false };
             (*node, Answer { provenance, ..Answer::default() })
         });
         let answers = others.chain(self.recovery.answers()).chain([(view.me, own)]).collect();
@@ -118,15 +119,9 @@ impl Replica {
     pub(super) fn accept_loss(&mut self, view: &View) {
         if self.halt.is_some() && self.outputs.provenance.lost.is_some() {
             let lost = Some(Position::default());
-            self.set_provenance(Provenance { lost, ..self.outputs.provenance });
+            self.set_provenance(Provenance { lost, is_accepted: true, ..self.outputs.provenance });
             self.begin_recovery(view);
         }
-    }
-
-    /// A newcomer stores the same as a replica whose loss was accepted, but has lost nothing.
-    pub(super) fn has_accepted_loss(&self, view: &View) -> bool {
-        self.outputs.provenance.lost == Some(Position::default())
-            && self.slots.configuration.newcomer() != Some(view.me)
     }
 
     /// Takes in the history that came with a message, and returns whether Raft may see the message.
@@ -159,7 +154,7 @@ impl Replica {
     /// Call this once Raft's writes have been handed over, because a loss must not be forgotten before the
     /// entries that make it good are stored.
     pub(super) fn advance_provenance(&mut self) {
-        let Provenance { mut history, lost } = self.outputs.provenance;
+        let Provenance { mut history, lost, is_accepted } = self.outputs.provenance;
         if history.id != 0 && self.raft.commit() > 0 {
             let reach =
                 if self.raft.held_by_all() > 0 { Reach::HeldByAll } else { Reach::Committed };
@@ -168,6 +163,7 @@ impl Replica {
         self.set_provenance(Provenance {
             history,
             lost: lost.filter(|_| !self.recovery.is_done()),
+            is_accepted: is_accepted && !self.recovery.is_done(),
         });
     }
 

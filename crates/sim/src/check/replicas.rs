@@ -18,6 +18,8 @@ pub struct Replicas {
     checked: BTreeMap<(PlaceId, NodeId), (u64, u64)>,
     /// The places that some node's map, and so a committed map, shows as retired or lost.
     retired: BTreeSet<PlaceId>,
+    /// The places at which an operator has accepted a loss.
+    pub accepted_losses: BTreeSet<PlaceId>,
 }
 
 impl Replicas {
@@ -42,8 +44,10 @@ impl Replicas {
             if before == Some((life, index)) {
                 continue;
             }
-            // A node may delete a learner and make an empty one within one turn, which hides the gap.
-            let is_new = index == 0 && node.map().configuration(place).learner() == Some(id);
+            // After an accepted loss, a node deletes its learner and makes an empty one within one turn.
+            let is_new = index == 0
+                && self.accepted_losses.contains(&place)
+                && node.map().configuration(place).learner() == Some(id);
             require!(
                 before < Some((life, index)) || is_new,
                 "{id} went back to {index} of {place:?}"

@@ -184,6 +184,9 @@ impl World {
         request: Request,
         timeout: Duration,
     ) -> oneshot::Receiver<Response> {
+        if let Request::AcceptLoss { place, .. } = request {
+            self.replicas.accepted_losses.insert(place);
+        }
         let (sender, receiver) = oneshot::channel();
         self.requests_sent += 1;
         let id = RequestId(self.requests_sent);

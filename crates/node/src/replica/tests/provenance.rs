@@ -2,6 +2,7 @@ use waypoint_map::Position;
 
 use super::group::{Group, PLACE};
 use crate::halt::Halt;
+use crate::packet::Item;
 use crate::provenance::ANY_POSITION;
 use crate::replica::Input;
 
@@ -24,6 +25,37 @@ fn halts(group: &mut Group) -> [Option<Halt>; 3] {
 
 fn applied(group: &mut Group) -> [u64; 3] {
     [0, 1, 2].map(|node| group.update(node, |replica, _| replica.applied().0))
+}
+
+/// Gives the node the disk that it would have had just after it came to the group as a newcomer.
+fn restore_a_newcomers_disk(group: &mut Group, node: u32, lost: Option<Position>) {
+    group.empty(node, lost);
+    let stored = group.disk(node).groups.entry(PLACE.into()).or_default();
+    stored.provenance.lost = Some(Position::default());
+}
+
+#[test]
+fn a_voter_with_its_disk_from_when_it_was_new_does_not_say_that_a_loss_was_accepted() {
+    let mut group = group_with_a_write();
+    restore_a_newcomers_disk(&mut group, 1, None);
+    group.drop_if(|_, _, item| {
+        assert!(!matches!(item, Item::Question { has_accepted_loss: true, .. }));
+        false
+    });
+    restart(&mut group, &[1]);
+    assert_eq!((halts(&mut group), applied(&mut group)), ([None; 3], [2; 3]));
+}
+
+#[test]
+fn a_disk_from_when_a_voter_was_new_does_not_hide_a_loss() {
+    let mut group = group_with_a_write();
+    group.empty(0, Some(ANY_POSITION));
+    restore_a_newcomers_disk(&mut group, 1, Some(ANY_POSITION));
+    restart(&mut group, &[0, 1, 2]);
+    assert_eq!(halts(&mut group), [Some(Halt::MayBeBehind); 3]);
+    group.give(1, Input::AcceptLoss);
+    group.run_for(3000);
+    assert_eq!(halts(&mut group), [None; 3]);
 }
 
 #[test]
