@@ -170,8 +170,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [C2](C2-launch-before-its-lease.md) | `results --wait` exited 0 with outcomes missing when a few idle nodes were dead. |
 | [C3](C3-load-over-a-slow-link.md) | `table load` never ended over a slow link. |
 | [C4](C4-slow-bodies.md) | An owner could stop all writes with 21 slow connections, even after its token was revoked. |
-| [C5](C5-small-requests-take-gigabytes.md) | (L10). Small requests took gigabytes of a node's memory. |
-| [C6](C6-strangers.md) | (D12). Anybody could shut out every client, or stop a node, with no token. |
+| [C5](C5-small-requests-take-gigabytes.md) | Small requests took gigabytes of a node's memory (also L10). |
+| [C6](C6-strangers.md) | Anybody could shut out every client, or stop a node, with no token (also D12). |
 | [C6b](C6b-strangers-at-both-ports.md) | Under a low limit on files, strangers at both of a node's ports could still take all of them. |
 | [C7](C7-run-forgets-first.md) | `waypoint run` forgot its batch before it had shown the outcome. |
 | [C8](C8-python-leaves-out-files.md) | The Python client left out files that the program imports. |
@@ -184,7 +184,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [C13](C13-python-retries-for-ever.md) | The Python client retried for ever on a slow top level, and on a body that was too large. |
 | [C14](C14-stranger-at-an-address.md) | A stranger at a dead node's address failed every command. |
 | [C16](C16-sessions-expire-in-a-pause.md) | Pausing one node left a write's fate unknown, if others were writing too. |
-| [C17](C17-dump-and-load.md) | (L11, D11). A table that the cluster had accepted could not be dumped, or its dump could not be loaded. |
+| [C17](C17-dump-and-load.md) | A table that the cluster had accepted could not be dumped, or its dump could not be loaded (also L11, D11). |
 | [C17b](C17b-dumps-keep-old-rows.md) | Dumps kept up to 64 old copies of a table in a leader's memory. |
 | [C18](C18-refused-forget-frees.md) | A `forget` that was refused as `still_running` could have freed outcomes. |
 | [C18b](C18b-launch-into-a-half-forgotten-batch.md) | A launch could get into a batch whose `forget` had been interrupted, and its outcome could never be read. |
@@ -229,7 +229,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K2b](K2b-exclusions-that-stalled-a-group.md) | An exclusion could itself stall a group or a move for good. |
 | [K2c](K2c-a-death-during-an-exclusion.md) | A node that dies while another is excluded stalls their places, although the excluded one returns. |
 | [K2d](K2d-excluding-a-crashed-replica-sooner.md) | A restart within two seconds of another node's crash stalled their places. |
-| [K3](K3-paused-launcher.md) | (C9). After a launcher was paused for 8 s, `results --wait` exited 0 with outcomes missing. |
+| [K3](K3-paused-launcher.md) | After a launcher was paused for 8 s, `results --wait` exited 0 with outcomes missing (also C9). |
 | [K3b](K3b-paused-launcher-is-overlooked.md) | A paused launcher could still go unnoticed, by a reader or by itself. |
 | [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
 | [K5](K5-recovery-through-the-third-replica.md) | One cut link and two restarts stalled a place whose three nodes were all up. |
@@ -244,7 +244,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K8e](K8e-large-salvage.md) | The outcomes on a large surviving replica still turned into `PlaceLost`. |
 | [K8f](K8f-late-images.md) | A late replica's image could replace a newer state. |
 | [K8g](K8g-wiped-before-salvage.md) | The simulator waited for ever for a replica that its own faults had destroyed. |
-| [K8h](K8h-gaps-in-salvage.md) | K8i, K8j. Three gaps in salvage, which are still open. |
+| [K8h](K8h-gaps-in-salvage.md) | Three gaps in salvage, which are still open (also K8i, K8j). |
 | [K9](K9-handover-can-be-called-off.md) | Losing a successor also gave up the retiring place, whose disks were sound. |
 | [K10](K10-witnesses.md) | After one place was lost, launches vanished, `results` failed for ever, and new launches were refused. |
 | [K10b](K10b-fixture-without-a-witness.md) | In the Python fixture, a launch or a cancel hung while every other place was unreachable. |
