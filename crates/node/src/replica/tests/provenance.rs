@@ -58,6 +58,17 @@ fn a_disk_from_when_a_voter_was_new_does_not_hide_a_loss() {
     assert_eq!(halts(&mut group), [None; 3]);
 }
 
+/// What remains of R10d, which is among the known issues.
+#[test]
+#[should_panic(expected = "the loss went unnoticed")]
+fn a_disk_from_when_a_voter_was_new_does_not_hide_a_loss_even_without_watermarks() {
+    let mut group = group_with_a_write();
+    group.empty(0, None);
+    restore_a_newcomers_disk(&mut group, 1, None);
+    restart(&mut group, &[0, 1, 2]);
+    assert_eq!(halts(&mut group), [Some(Halt::MayBeBehind); 3], "the loss went unnoticed");
+}
+
 #[test]
 fn two_empty_disks_halt_the_group_until_the_loss_is_accepted_even_without_watermarks() {
     for lost in [Some(ANY_POSITION), None] {
