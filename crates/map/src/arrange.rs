@@ -44,6 +44,8 @@ pub struct Report {
     pub removed: BTreeSet<NodeId>,
     /// The groups in which the node has a replica that has not finished recovery.
     pub unsettled: BTreeSet<PlaceId>,
+    /// Those of them whose replicas have no entries, or are known to have lost some.
+    pub lacking: BTreeSet<PlaceId>,
     /// The groups that the node leads, and in which it has committed the barrier of the current epoch.
     pub barriers: BTreeMap<PlaceId, Barrier>,
     /// The groups whose newcomers are cut off, as their leaders or the newcomers themselves see it.
@@ -289,18 +291,15 @@ impl ClusterMap {
         let is_removed = |member| self.membership(member) == Membership::Removed;
         let is_newcomer_sound = self.is_sound(survey, place, node);
         let mut others = current.members().filter(|member| Some(*member) != from);
+        let has_a_copy =
+            |voter| survey.reports.get(voter).is_some_and(|it| !it.lacking.contains(&place));
         let next = match stage {
             Stage::Recovering if is_newcomer_sound => {
                 Configuration { arrival: None, ..current.clone() }
             }
             Stage::Recovering => return,
             // Cancelling would delete what may be the last copy, and help no replica.
-            _ if survey.reports.contains_key(&node)
-                && !current.replicas.iter().any(|it| survey.reports.contains_key(it))
-                && !self.must_give_up_slots(node) =>
-            {
-                return;
-            }
+            _ if !current.replicas.iter().any(has_a_copy) && !is_removed(node) => return,
             _ if current.members().any(is_removed) || self.must_give_up_slots(node) => cancelled,
             _ if self.reports_on(survey, place).any(|it| it.stalled.contains(&place)) => cancelled,
             Stage::Learning if self.may_advance(survey, place, arrival) => {
@@ -628,6 +627,23 @@ mod tests {
         let nodes = nine_nodes().nodes;
         assert!(ClusterMap::new(nodes.clone(), 3, 1).lacks_its_share(NodeId(8)));
         assert!(!ClusterMap::new(nodes, 9, 1).lacks_its_share(NodeId(8)));
+    }
+
+    #[test]
+    fn only_a_voter_or_a_forced_removal_ends_a_move_whose_newcomer_may_have_the_last_copy() {
+        let (place, node, mut map) = (PlaceId(0), NodeId(8), nine_nodes());
+        let voter = map.replicas(place)[0];
+        map.configure(place, map.with_learner(place, node, Some(voter)));
+        map.down.insert(node);
+        let is_cancelled = |survey: Survey| {
+            let mut next = map.clone();
+            next.arrange(&survey);
+            next.configuration(place).newcomer().is_none()
+        };
+        assert!(!is_cancelled(Survey::default()));
+        assert!(is_cancelled(Survey { removed: [node].into(), ..Survey::default() }));
+        let reports = [(voter, Report::default())].into();
+        assert!(is_cancelled(Survey { reports, ..Survey::default() }));
     }
 
     #[test]

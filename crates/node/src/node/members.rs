@@ -153,12 +153,15 @@ impl Node {
             let moving = self.topology.map.arrivals().map(|(place, _)| place);
             moving.filter(|place| trouble_of(*place) == Some(trouble)).collect()
         };
+        let is_lacking =
+            |id: &GroupId| self.scheduler.lock(*id).is_some_and(|it| it.may_lack_entries());
         let report = Report {
             unheard: moves_that_are(Trouble::Unheard),
             stalled: moves_that_are(Trouble::Stalled),
             map_version: self.topology.map.version,
             removed: self.topology.removed.clone(),
             unsettled: self.scheduler.recovering().map(GroupId::place).collect(),
+            lacking: self.scheduler.recovering().filter(is_lacking).map(GroupId::place).collect(),
             barriers: self.topology.map.arrivals().filter_map(barrier_of).collect(),
             long_down: self.long_down().collect(),
             has_salvage: !self.salvage.is_empty(),

@@ -182,6 +182,11 @@ impl Replica {
         self.halt.filter(|_| !self.recovery.is_done())
     }
 
+    /// A replica with no entries cannot know that it has lost some until all its peers have answered.
+    pub fn may_lack_entries(&self) -> bool {
+        !self.has_entries() || self.outputs.provenance.lost > Some(self.raft.last_position())
+    }
+
     pub fn has_entries(&self) -> bool {
         self.raft.last_index() > 0
     }

@@ -67,8 +67,9 @@ fn a_learner_does_not_keep_entries_whose_loss_has_been_accepted() {
     );
 }
 
-/// Kills every voter during a move, and requires that the learner keeps its copy.
-fn kill_the_voters(is_learner_down: bool) {
+/// Kills every voter during a move, and requires that the learner keeps its copy. The `emptied` voters come
+/// back without their data.
+fn kill_the_voters(is_learner_down: bool, emptied: &[NodeId]) {
     run(
         || cluster(9, 2),
         async |sim| {
@@ -83,6 +84,10 @@ fn kill_the_voters(is_learner_down: bool) {
             sim.world().stop(N0, Stop::Killed)?;
             if is_learner_down {
                 sim.world().stop(learner, Stop::Killed)?;
+                for node in emptied {
+                    sim.world().host(*node).disk.durable = Stored::default();
+                    sim.world().start(*node)?;
+                }
                 sim.sleep(60 * SECOND).await;
                 sim.world().start(learner)?;
             }
@@ -95,12 +100,16 @@ fn kill_the_voters(is_learner_down: bool) {
 
 #[test]
 fn a_move_is_not_cancelled_while_its_newcomer_may_have_the_last_copy() {
-    kill_the_voters(false);
+    kill_the_voters(false, &[]);
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "the last copy has been deleted"]
 fn a_move_is_not_cancelled_while_a_silent_newcomer_may_have_the_last_copy() {
-    kill_the_voters(true);
+    kill_the_voters(true, &[]);
+}
+
+#[test]
+fn a_move_is_not_cancelled_for_the_sake_of_voters_that_have_lost_their_copies() {
+    kill_the_voters(true, &[N2]);
+    kill_the_voters(true, &[N0, N1, N2]);
 }
