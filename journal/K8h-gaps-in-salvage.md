@@ -1,9 +1,8 @@
-# K8h, K8i, K8j. Three gaps in salvage, which are still open
+# K8i, K8j. Two gaps in salvage, which are still open
 
 We found them by reading `place/src/state/salvage.rs`, and then reproduced each in a transcript that is expected to fail. No fix has been tried.
 
 | bug | how it shows | cause, by reading | test |
 |---|---|---|---|
-| K8h | A launch that is first named after the loss recovery is reported with only its arguments. | A node sends images before names. After the loss recovery, an image whose launch has no record yet is not kept. | `a_launch_that_is_first_named_after_the_loss_recovery_is_reported_with_its_image` |
 | K8i | A state that [H2b](H2b-states-that-stay.md) left at a place is lost with that place, although a replica has it. | Salvage sends only outcomes and live agents. | `a_state_that_was_left_at_a_lost_place_is_salvaged` |
 | K8j | After its stand-in is lost too, a `PlaceLost` report is replaced by a later ending on a replica that was cut off. | The second stand-in dates the report by its own judgement, so that ending seems to have come first. | `a_launch_that_was_reported_as_lost_stays_so_when_its_stand_in_is_lost_too` |

@@ -47,6 +47,8 @@ pub struct Home {
     /// At a stand-in: the outcomes that surviving replicas had, until their launches are judged.
     /// See `state/salvage.rs`.
     pub salvaged: BTreeMap<LaunchKey, Found>,
+    /// The agents that such replicas had, until their launches are judged.
+    pub salvaged_agents: BTreeMap<LaunchKey, BTreeMap<AgentId, Report>>,
     /// Of the images that such replicas have sent of each agent, the newest one's hops and its replica's clock.
     pub newest_images: BTreeMap<(LaunchKey, AgentId), (u64, Timestamp)>,
     /// Batches that the place forgot before it retired. Its successor could not forget them at the
@@ -88,6 +90,11 @@ impl Home {
     /// and claims of the launches that left a trace elsewhere, but there may have been others.
     pub fn may_lack_launches_of(&self, batch: &Name) -> bool {
         matches!(&self.loss, Loss::Of(batches) if batches.contains(batch))
+    }
+
+    /// Whether the launch may have been here before the loss, although nothing has named it so far.
+    pub fn may_yet_learn_of(&self, key: &LaunchKey) -> bool {
+        self.loss != Loss::None && !self.has_record_of(key)
     }
 
     /// The answer for a launch of which there is no record or claim here.
@@ -142,6 +149,7 @@ impl Home {
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
         let reports = self.salvaged.values().flat_map(|found| found.outcome.reports());
+        let reports = reports.chain(self.salvaged_agents.values().flat_map(BTreeMap::values));
         let of_batches = self.batches.values().flat_map(|batch| batch.programs.iter().copied());
         of_batches.chain(reports.filter_map(Report::program))
     }

@@ -3,7 +3,7 @@
 
 use super::{Event, Item, Lifecycle, State};
 use crate::cancellation::{Cancellation, Target};
-use crate::command::{ClosedBatches, Rejection, Trust};
+use crate::command::{ClosedBatches, Rejection};
 use crate::home::{Batch, Effects, Home, Launch, Loss};
 use crate::ids::{LaunchKey, Name, PlaceId, Timestamp, owner_of};
 use crate::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
@@ -50,7 +50,7 @@ impl State {
         batch.programs.insert(launch.terms.program);
         if self.loss_recovery.is_lost(home) && self.loss_recovery.is_lost(registrar) {
             self.abandon(&launch, ("PlaceLost", MAY_HAVE_RUN), events);
-            self.allow_correction(home, key, Trust::Unknown);
+            self.add_salvaged(home, key, events);
         } else if self.cancellations.cancelled_batches.contains(&key.batch) {
             self.abandon(&launch, Cancellation::Requested.describe(), events);
         } else if self.loss_recovery.is_lost(home) {
@@ -189,6 +189,7 @@ impl State {
             home.claims.forget(&batch);
             home.copies.forget(&batch);
             home.salvaged.retain(|key, _| key.batch != batch);
+            home.salvaged_agents.retain(|key, _| key.batch != batch);
             home.newest_images.retain(|(key, _), _| key.batch != batch);
             home.forgotten.remove(&batch);
         }

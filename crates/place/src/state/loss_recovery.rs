@@ -20,7 +20,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::ProgramHash;
 
 use super::{Event, Item, State};
 use crate::command::{LossRecoveryOrder, Phase};
@@ -29,7 +28,6 @@ use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Sequence};
 use crate::launch::KnownLaunch;
 use crate::letter::Letter;
 use crate::post::{LiveAgent, LiveAgents};
-use crate::report::Report;
 use crate::resident::{Resident, Wait, Wakeup};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,8 +43,6 @@ pub struct LossRecovery {
     parting: BTreeSet<(LaunchKey, AgentId)>,
     /// The batches that have taken a step here, or that had a launch record here during a `Report`.
     batches: BTreeSet<Name>,
-    /// The agents that surviving replicas of the lost places had, until `Judge`. See `salvage.rs`.
-    pub(super) salvaged_agents: BTreeMap<LaunchKey, Vec<Report>>,
 }
 
 impl LossRecovery {
@@ -73,17 +69,9 @@ impl LossRecovery {
         self.reached >= (order.era, order.phase)
     }
 
-    pub(super) fn keep_salvaged_agent(&mut self, launch: LaunchKey, report: Report) {
-        if self.reached < (self.era, Phase::Judge) {
-            let reports = self.salvaged_agents.entry(launch).or_default();
-            if !reports.contains(&report) {
-                reports.push(report);
-            }
-        }
-    }
-
-    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        self.salvaged_agents.values().flatten().filter_map(Report::program)
+    /// Whether the launches have yet to be judged for the latest loss.
+    pub(super) fn is_judgement_due(&self) -> bool {
+        self.reached < (self.era, Phase::Judge)
     }
 
     pub fn batches(&self) -> Vec<Name> {
@@ -268,7 +256,11 @@ impl State {
             let place = if self.loss_recovery.is_lost(home) { home } else { latest };
             self.judge_launch(home, &key, place, events);
         }
-        self.loss_recovery.salvaged_agents.clear();
+        for home in self.homes.values_mut() {
+            let mut agents = std::mem::take(&mut home.salvaged_agents);
+            agents.retain(|key, _| home.may_yet_learn_of(key));
+            home.salvaged_agents = agents;
+        }
     }
 }
 

@@ -198,8 +198,7 @@ impl State {
         let of_residents = self.residents.iter().map(|(_, resident)| resident.terms.program);
         let of_homes = self.homes_held().flat_map(|(_, home)| home.programs());
         let on_their_way = self.queue.programs().chain(self.outbox.programs());
-        let on_their_way =
-            on_their_way.chain(self.witness.programs()).chain(self.loss_recovery.programs());
+        let on_their_way = on_their_way.chain(self.witness.programs());
         of_residents.chain(of_homes).chain(on_their_way).collect()
     }
 

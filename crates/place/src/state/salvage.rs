@@ -4,7 +4,8 @@
 //! stand-in keeps the outcomes that it is sent, and gives each to its launch when the loss recovery
 //! judges that launch. An outcome alone never creates a launch, because it may come from an entry that
 //! was never committed. In the same way, each home keeps the images of its agents that were at the lost
-//! place, for their reports.
+//! place, for their reports. A launch that no other place knew of is named, and so judged, only after the
+//! loss recovery. Its outcome and its images wait for that.
 //!
 //! Loss recovery cannot wait for a node that is down, because it may never return. So an outcome that it
 //! gives in the name of a lost home is *provisional*: a replica that comes later may correct it to the
@@ -207,8 +208,12 @@ impl State {
             *newest = (copy.hops, clock).max(*newest);
             *newest == (copy.hops, clock)
         });
+        for (id, copy) in &agents {
+            if self.loss_recovery.is_judgement_due() || home.may_yet_learn_of(&key(id)) {
+                home.salvaged_agents.entry(key(id)).or_default().insert(copy.agent, copy.clone());
+            }
+        }
         for (id, copy) in agents {
-            self.loss_recovery.keep_salvaged_agent(key(&id), copy.clone());
             self.add_state(at, &key(&id), copy, events);
         }
     }
@@ -236,7 +241,7 @@ impl State {
         events: &mut Vec<Event>,
     ) {
         let salvaged = self.homes.get_mut(&home).and_then(|home| home.salvaged.remove(key));
-        let agents = self.loss_recovery.salvaged_agents.remove(key).unwrap_or_default();
+        let agents = self.take_salvaged_agents(home, key);
         if let Some(batch) = self.homes.get_mut(&home).and_then(|it| it.batches.get_mut(&key.batch))
         {
             batch.programs.extend(agents.iter().filter_map(Report::program));
@@ -256,8 +261,21 @@ impl State {
         }
     }
 
+    fn take_salvaged_agents(&mut self, home: PlaceId, key: &LaunchKey) -> Vec<Report> {
+        let agents = self.homes.get_mut(&home).and_then(|home| home.salvaged_agents.remove(key));
+        agents.unwrap_or_default().into_values().collect()
+    }
+
+    /// Gives what has been salvaged to a launch that was reported as lost without being judged.
+    pub(super) fn add_salvaged(&mut self, home: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
+        self.allow_correction(home, key, Trust::Unknown);
+        for copy in self.take_salvaged_agents(home, key) {
+            self.add_state(home, key, copy, events);
+        }
+    }
+
     /// Makes the launch's outcome provisional, if it has one.
-    pub(super) fn allow_correction(&mut self, home: PlaceId, key: &LaunchKey, trust: Trust) {
+    fn allow_correction(&mut self, home: PlaceId, key: &LaunchKey, trust: Trust) {
         let Some(home) = self.homes.get_mut(&home) else { return };
         let batch = home.batches.get_mut(&key.batch);
         let Some(batch) = batch.filter(|it| it.outcomes.contains(&key.id)) else { return };

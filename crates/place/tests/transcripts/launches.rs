@@ -871,22 +871,54 @@ fn an_unreplicated_registrar_does_without_a_witness_until_one_answers() {
     assert_eq!(world.state(A).known_launches().count(), 1);
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "its image was dropped"]
 fn a_launch_that_is_first_named_after_the_loss_recovery_is_reported_with_its_image() {
+    let source = "
+def child(order):
+    sleep(3600)
+    return order
+
+def main(order):
+    order = 19
+    spawn(child, 20)
+    sleep(3600)
+    return order
+";
+    for is_in_time in [false, true] {
+        let mut world = World::new();
+        launch(&mut world, A, "a", source);
+        let replica = world.state(A).clone();
+        // A node sends the outcomes and images first, and the names once the loss recovery is over.
+        lose_with(&mut world, &[REGISTRAR, A], |world, phase| {
+            if is_in_time && phase == Phase::List {
+                salvage(world, &replica, 1);
+            }
+        });
+        if !is_in_time {
+            salvage(&mut world, &replica, 1);
+        }
+        for (to, command) in replica.salvage_launches(world.directory()) {
+            assert_eq!(world.ask(to, command), Reply::Done);
+        }
+        assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"; 2]);
+        assert_eq!(saved_text(&mut world, A, "a", None), "19", "its image was dropped");
+        assert_eq!(saved_text(&mut world, A, "a", Some(0)), "20");
+        assert_eq!(world.ask(B, Command::Forget("batch".into())), Reply::Done);
+        assert!(world.state(B).programs().is_empty());
+    }
+}
+
+#[test]
+fn a_launch_that_is_repeated_before_it_is_named_is_reported_with_its_image() {
     let source = "def main(order):\n    order = 19\n    sleep(3600)\n    return order\n";
     let mut world = World::new();
     launch(&mut world, A, "a", source);
     let replica = world.state(A).clone();
     lose(&mut world, &[REGISTRAR, A]);
-    // A node sends the outcomes and images first, and then the names.
     salvage(&mut world, &replica, 1);
-    for (to, command) in replica.salvage_launches(world.directory()) {
-        assert_eq!(world.ask(to, command), Reply::Done);
-    }
+    launch(&mut world, A, "a", source);
     assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
-    assert_eq!(saved_text(&mut world, A, "a", None), "19", "its image was dropped");
+    assert_eq!(saved_text(&mut world, A, "a", None), "19");
 }
 
 /// This is an open bug, which the README lists among the known issues.
