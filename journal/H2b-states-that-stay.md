@@ -10,5 +10,5 @@ launch stopped. The limit of 1 GiB on the states of a launch's children is gone 
 
 **Test.** `a_state_that_its_home_has_no_room_for_stays_where_its_agent_ended` and the test after it, in `crates/place/tests/transcripts/room.rs`. The case `runaway:states_beyond_their_home`.
 
-**Cost.** Such a state can be read only while the place that keeps it is up, and is lost with that place. It counts towards what the place can hand over when it retires.
+**Cost.** Such a state can be read only while the place that keeps it is up, and is lost with that place unless a replica [is salvaged](K8i-states-left-at-a-lost-place.md). It counts towards what the place can hand over when it retires.
 Reports, states and inspect queries have new fields.

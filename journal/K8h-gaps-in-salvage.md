@@ -1,8 +1,7 @@
-# K8i, K8j. Two gaps in salvage, which are still open
+# K8j. A gap in salvage, which is still open
 
 We found them by reading `place/src/state/salvage.rs`, and then reproduced each in a transcript that is expected to fail. No fix has been tried.
 
 | bug | how it shows | cause, by reading | test |
 |---|---|---|---|
-| K8i | A state that [H2b](H2b-states-that-stay.md) left at a place is lost with that place, although a replica has it. | Salvage sends only outcomes and live agents. | `a_state_that_was_left_at_a_lost_place_is_salvaged` |
 | K8j | After its stand-in is lost too, a `PlaceLost` report is replaced by a later ending on a replica that was cut off. | The second stand-in dates the report by its own judgement, so that ending seems to have come first. | `a_launch_that_was_reported_as_lost_stays_so_when_its_stand_in_is_lost_too` |

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{Answer, ProgramHash, TableOperation};
+use waypoint_machine::{Answer, ProgramHash, SavedState, TableOperation};
 
-use crate::ids::{Era, LaunchKey, Name, PlaceId, SessionId, Timestamp};
+use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, SessionId, Timestamp};
 use crate::launch::{KnownLaunch, NewLaunch};
 use crate::report::{Outcome, Report, outcome_bytes};
 use crate::tables::answer_bytes;
@@ -405,6 +405,8 @@ pub struct Salvaged {
     pub outcomes: Vec<Found>,
     /// The reports on the agents that were there, each with the id of its launch.
     pub agents: Vec<(Name, Report)>,
+    /// The whole states that it kept for other homes, likewise. See `state/left.rs`.
+    pub left: Vec<(Name, AgentId, SavedState)>,
 }
 
 /// An outcome that a replica of a lost place has.
@@ -430,7 +432,8 @@ pub enum Trust {
 impl Salvaged {
     pub(crate) fn size_bytes(&self) -> usize {
         let agents = self.agents.iter().map(|(_, it)| it.size_bytes() + it.saved_bytes());
-        self.outcomes.iter().map(|found| found.outcome.size_bytes()).chain(agents).sum()
+        let left = self.left.iter().map(|(.., saved)| saved.bytes.len());
+        self.outcomes.iter().map(|found| found.outcome.size_bytes()).chain(agents).chain(left).sum()
     }
 }
 

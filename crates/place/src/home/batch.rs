@@ -120,8 +120,11 @@ impl Batch {
         pick(outcome.result.as_ref().err().map(|report| &**report), &outcome.failures)
     }
 
-    /// Keeps a state for the launch's home, and returns how many bytes that takes.
+    /// Keeps a state for the launch's home, and returns how many more bytes that takes.
     pub fn keep(&mut self, id: &Name, agent: AgentId, saved: SavedState) -> usize {
+        if self.left.contains_key(&(id.clone(), agent)) {
+            return 0;
+        }
         self.programs_of_failures.extend(saved.needed_program());
         self.programs.extend(saved.needed_program());
         let bytes = size_of::<(Name, AgentId, SavedState)>() + saved.bytes.len();
@@ -131,6 +134,10 @@ impl Batch {
 
     pub fn left_state(&self, id: &Name, agent: AgentId) -> Option<SavedState> {
         self.left.get(&(id.clone(), agent)).cloned()
+    }
+
+    pub fn left_states(&self) -> impl Iterator<Item = (Name, AgentId, SavedState)> {
+        self.left.iter().map(|((id, agent), saved)| (id.clone(), *agent, saved.clone()))
     }
 
     pub fn left_bytes(&self) -> u64 {

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::ProgramHash;
+use waypoint_machine::{ProgramHash, SavedState};
 
 pub use self::batch::Batch;
 pub use self::claims::Claim;
@@ -119,6 +119,12 @@ impl Home {
         batch.saved_bytes = batch.saved_bytes.saturating_sub(earlier.saved_bytes());
         self.saved_bytes.subtract(owner_of(name), earlier.saved_bytes());
         self.recount(name, earlier.stored_bytes(), bytes, saved_bytes);
+    }
+
+    /// Keeps a state that the launch's own home had no room for.
+    pub fn keep_left(&mut self, key: &LaunchKey, agent: AgentId, saved: SavedState) {
+        let bytes = self.batches.entry(key.batch.clone()).or_default().keep(&key.id, agent, saved);
+        self.recount(&key.batch, 0, bytes, bytes);
     }
 
     pub fn remove_batch(&mut self, name: &Name) {

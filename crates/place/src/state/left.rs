@@ -62,15 +62,34 @@ impl State {
     /// Applies the refusal of a letter.
     pub(super) fn keep_bulk(&mut self, letter: Letter, reason: RefusalReason) {
         let Letter::Posts(mut posts) = letter else { return };
-        let LaunchKey { batch, id } = posts.launch.clone();
-        if self.forgotten.contains(&batch) {
+        if self.forgotten.contains(&posts.launch.batch) {
             return;
         }
         let home = self.homes.entry(self.id).or_default();
         for (agent, saved) in posts.take_bulk(reason) {
-            let bytes = home.batches.entry(batch.clone()).or_default().keep(&id, agent, saved);
-            home.recount(&batch, 0, bytes, bytes);
+            home.keep_left(&posts.launch, agent, saved);
         }
+    }
+
+    /// Every state that a home may expect to find here, with the place that the home would ask for it. A letter
+    /// that has no verdict here may have been refused already, so its bulk counts too.
+    pub(super) fn left_states(&self) -> Vec<(PlaceId, LaunchKey, AgentId, SavedState)> {
+        let mut all = Vec::new();
+        for (at, home) in self.homes_held() {
+            for (name, batch) in &home.batches {
+                let key = |id| LaunchKey { batch: name.clone(), id };
+                all.extend(batch.left_states().map(|(id, agent, it)| (*at, key(id), agent, it)));
+            }
+        }
+        for (_, _, item) in self.outbox.iter() {
+            if let Item::Letter(letter) = item
+                && let Letter::Posts(posts) = &**letter
+            {
+                let bulk = posts.clone().take_bulk(RefusalReason::TooLarge).into_iter();
+                all.extend(bulk.map(|(agent, it)| (self.id, posts.launch.clone(), agent, it)));
+            }
+        }
+        all
     }
 
     /// The state that an agent has left at the place `at`. That is busy until it has the home's verdict.

@@ -5,7 +5,8 @@
 //! judges that launch. An outcome alone never creates a launch, because it may come from an entry that
 //! was never committed. In the same way, each home keeps the images of its agents that were at the lost
 //! place, for their reports. A launch that no other place knew of is named, and so judged, only after the
-//! loss recovery. Its outcome and its images wait for that.
+//! loss recovery. Its outcome and its images wait for that. The stand-in also takes over the states that
+//! were left at the lost place (`left.rs`).
 //!
 //! Loss recovery cannot wait for a node that is down, because it may never return. So an outcome that it
 //! gives in the name of a lost home is *provisional*: a replica that comes later may correct it to the
@@ -56,8 +57,8 @@ impl Parts {
         let (parts, last_bytes) = self.all.entry((home, batch.clone(), program)).or_default();
         if parts.is_empty() || *last_bytes + bytes > PART_BYTES_MAX {
             let (era, clock, batch) = (self.era, self.clock, batch.clone());
-            let (outcomes, agents) = Default::default();
-            parts.push(Salvaged { era, clock, batch, program, outcomes, agents });
+            let (outcomes, agents, left) = Default::default();
+            parts.push(Salvaged { era, clock, batch, program, outcomes, agents, left });
             *last_bytes = 0;
         }
         *last_bytes += bytes;
@@ -123,9 +124,8 @@ impl State {
         has_program: impl Fn(ProgramHash) -> bool,
     ) -> Vec<(PlaceId, Command)> {
         let mut parts = Parts { era: directory.era(), clock: self.clock, all: BTreeMap::new() };
-        let is_lost =
-            |(id, _): &(&PlaceId, _)| matches!(directory.standing(**id), Standing::Lost { .. });
-        for (id, home) in self.homes_held().filter(is_lost) {
+        let is_lost = |id| matches!(directory.standing(id), Standing::Lost { .. });
+        for (id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
             for (batch, mut found) in outcomes_of(home, term) {
                 let mut program = found.outcome.reports().find_map(Report::program);
                 if program.take_if(|program| !has_program(*program)).is_some() {
@@ -143,6 +143,13 @@ impl State {
                 let bytes = report.size_bytes() + report.saved_bytes();
                 let part = parts.with_room(*home, &launch.batch, Some(*program), bytes);
                 part.agents.push((launch.id.clone(), report));
+            }
+        }
+        for (at, launch, agent, saved) in self.left_states() {
+            let program = saved.needed_program();
+            if is_lost(at) && program.is_none_or(&has_program) {
+                let part = parts.with_room(at, &launch.batch, program, saved.bytes.len());
+                part.left.push((launch.id, agent, saved));
             }
         }
         let all = parts.all.into_iter();
@@ -188,7 +195,7 @@ impl State {
         salvaged: Salvaged,
         events: &mut Vec<Event>,
     ) {
-        let Salvaged { clock, batch, outcomes, mut agents, .. } = salvaged;
+        let Salvaged { clock, batch, outcomes, mut agents, left, .. } = salvaged;
         let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
         let latest = self.time_of_day().after_seconds(CLOCK_ERROR_SECONDS_MAX);
         let Some(home) = self.homes.get_mut(&at).filter(|_| !self.forgotten.contains(&batch))
@@ -202,6 +209,7 @@ impl State {
             }
             keep_outcome(home, key(&found.outcome.id), found);
         }
+        left.into_iter().for_each(|(id, agent, saved)| home.keep_left(&key(&id), agent, saved));
         // Replicas come in any order, and some are far behind.
         agents.retain(|(id, copy)| {
             let newest = home.newest_images.entry((key(id), copy.agent)).or_default();

@@ -513,22 +513,29 @@ fn a_large_traveller_waits_for_as_long_as_smaller_batches_fill_its_destination()
     assert!(!failures(&world.finish()).contains(&"BudgetExceeded"), "the traveller was stopped");
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "the state was not salvaged"]
 fn a_state_that_was_left_at_a_lost_place_is_salvaged() {
     let source =
         "def main():\n    travel('b')\n    cargo = bytes(10**6)\n    sleep(2)\n    1 / 0\n";
-    let mut world = World::new();
-    world.launch(Limits::default(), source);
-    world.pass(1.0);
-    world.room = full_home;
-    world.pass(5.0);
-    world.room = little_memory;
-    assert!(left_bytes(&mut world).is_ok());
-    let replica = world.state(B).clone();
-    crate::talk::lose(&mut world, B, A);
-    crate::launches::salvage(&mut world, &replica, 1);
-    let held_bytes = [HOME, A].map(|at| world.state(at).usage().total_bytes);
-    assert!(held_bytes.iter().any(|it| *it > 1_000_000), "the state was not salvaged");
+    for has_verdict in [true, false] {
+        let mut world = World::new();
+        world.launch(Limits::default(), source);
+        world.pass(1.0);
+        world.room = full_home;
+        world.intercept(B, HOME);
+        let behind = world.state(B).clone();
+        world.pass(5.0);
+        world.room = little_memory;
+        let bytes = left_bytes(&mut world).unwrap();
+        let replica = if has_verdict { world.state(B).clone() } else { behind };
+        crate::talk::lose(&mut world, B, A);
+        for _ in 0..2 {
+            crate::launches::salvage(&mut world, &replica, 1);
+            assert_eq!(left_bytes(&mut world), Ok(bytes));
+            assert_eq!(world.state(A).usage().total_bytes / bytes, 1);
+        }
+        assert!(!world.state(A).programs().is_empty());
+        assert_eq!(world.ask(A, Command::Forget("batch".into())), Reply::Done);
+        assert_eq!(world.state(A).usage().total_bytes, 0);
+    }
 }
