@@ -413,9 +413,33 @@ pub struct Salvaged {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Found {
     pub outcome: Arc<Outcome>,
+    pub evidence: Evidence,
+}
+
+/// What decides between two outcomes of one launch whose home is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Evidence {
     pub trust: Trust,
-    /// By the lost place's time of day.
+    /// By the time of day of the place where the launch ended.
     pub ended_at: Timestamp,
+    /// When a stand-in first gave the launch a provisional outcome. It is the end of time if none has.
+    pub judged_at: Timestamp,
+}
+
+impl Evidence {
+    pub(crate) fn new(trust: Trust, ended_at: Timestamp) -> Evidence {
+        Evidence { trust, ended_at, judged_at: Timestamp(u64::MAX) }
+    }
+
+    /// Takes in the evidence for another outcome, and returns whether that one is to be believed. An ending
+    /// that came after the first judgement is not, whichever of the two knows of that judgement.
+    pub(crate) fn yield_to(&mut self, other: Evidence) -> bool {
+        let judged_at = self.judged_at.min(other.judged_at);
+        let rank = |it: &Evidence| (it.ended_at <= judged_at, it.trust);
+        let is_better = rank(&other) > rank(self);
+        *self = Evidence { judged_at, ..if is_better { other } else { *self } };
+        is_better
+    }
 }
 
 /// What an outcome of a lost home rests on. Of two for one launch, the greater is believed.
@@ -427,6 +451,8 @@ pub enum Trust {
     Doubtful,
     /// It is in a log whose last entry has this term.
     Logged(u64),
+    /// The same in the log of a stand-in, where the launch ran on after its home's log had ceased to count.
+    Continued(u64),
 }
 
 impl Salvaged {

@@ -9,7 +9,7 @@ use waypoint_machine::{ProgramHash, SavedState};
 
 use super::launch::Launch;
 use super::outcomes::Outcomes;
-use crate::command::Trust;
+use crate::command::Evidence;
 use crate::ids::{AgentId, Name, Timestamp};
 use crate::report::{Outcome, Report};
 use crate::view::{Failed, Tally, View};
@@ -29,7 +29,7 @@ pub struct Batch {
     programs_of_failures: BTreeSet<ProgramHash>,
     pub outcomes: Outcomes,
     /// The outcomes that a replica of the lost home may still correct. See `state/salvage.rs`.
-    pub provisional: imbl::OrdMap<Name, Trust>,
+    pub provisional: imbl::OrdMap<Name, Evidence>,
     /// By launch and agent: the whole states that other homes had no room for. See `state/left.rs`.
     left: BTreeMap<(Name, AgentId), SavedState>,
     /// What the batch adds to its home's two ledgers.

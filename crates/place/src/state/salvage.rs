@@ -12,7 +12,8 @@
 //! gives in the name of a lost home is *provisional*: a replica that comes later may correct it to the
 //! outcome that the launch had first. Replicas that are cut off may also run on, and end a launch that has
 //! already been reported as lost. That report came first, so it stays. Only the time of day can tell the
-//! two cases apart, and a wrong clock can at worst make the cluster keep the other of the two.
+//! two cases apart, and a wrong clock can at worst make the cluster keep the other of the two. The
+//! time of the first report is salvaged with it, so all this still holds if the stand-in is lost in turn.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,9 +23,9 @@ use waypoint_machine::{Encoding, ProgramHash, SavedState};
 
 use super::{Event, State};
 use crate::cancellation::Cancellation;
-use crate::command::{Command, Found, Salvaged, Trust};
+use crate::command::{Command, Evidence, Found, Salvaged, Trust};
 use crate::directory::{Directory, Standing};
-use crate::home::{Home, Launch};
+use crate::home::{Home, Launch, Loss};
 use crate::ids::{Era, LaunchKey, Name, PlaceId, Timestamp};
 use crate::launch::{KnownLaunch, Terms};
 use crate::report::{Outcome, Report};
@@ -96,9 +97,10 @@ impl State {
                     (sure.batch(&name), home.batches.entry(name.clone()).or_default());
                 let from = sure.map_or(0, |it| it.outcomes.len());
                 let doubtful: Vec<_> = batch.outcomes.with_states_from(from).collect();
-                batch
-                    .provisional
-                    .extend(doubtful.iter().map(|it| (it.id.clone(), Trust::Doubtful)));
+                for Outcome { id, .. } in doubtful.iter().map(|it| &**it) {
+                    let ended_at = batch.outcomes.ended_at(id).unwrap_or_default();
+                    batch.provisional.insert(id.clone(), Evidence::new(Trust::Doubtful, ended_at));
+                }
                 for outcome in doubtful.into_iter().map(Arc::unwrap_or_clone) {
                     let report = match outcome.result {
                         Ok(json) => lost.clone().with_result(json),
@@ -204,8 +206,8 @@ impl State {
         };
         for mut found in outcomes {
             // A time in the future comes from a wrong clock, and must not count against the outcome.
-            if found.ended_at > latest {
-                found.ended_at = Timestamp::default();
+            if found.evidence.ended_at > latest {
+                found.evidence.ended_at = Timestamp::default();
             }
             keep_outcome(home, key(&found.outcome.id), found);
         }
@@ -254,7 +256,7 @@ impl State {
         {
             batch.programs.extend(agents.iter().filter_map(Report::program));
         }
-        let trust = salvaged.as_ref().map_or(Trust::Unknown, |found| found.trust);
+        let evidence = salvaged.as_ref().map(|found| found.evidence);
         let mut may_have_ended = false;
         self.with_launch(home, key, events, |launch, effects| {
             may_have_ended = launch.is_rebuilt() && !launch.was_seen_alive();
@@ -265,7 +267,7 @@ impl State {
             launch.judge(lost_place, effects)
         });
         if may_have_ended {
-            self.allow_correction(home, key, trust);
+            self.allow_correction(home, key, evidence);
         }
     }
 
@@ -276,18 +278,23 @@ impl State {
 
     /// Gives what has been salvaged to a launch that was reported as lost without being judged.
     pub(super) fn add_salvaged(&mut self, home: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
-        self.allow_correction(home, key, Trust::Unknown);
+        self.allow_correction(home, key, None);
         for copy in self.take_salvaged_agents(home, key) {
             self.add_state(home, key, copy, events);
         }
     }
 
     /// Makes the launch's outcome provisional, if it has one.
-    fn allow_correction(&mut self, home: PlaceId, key: &LaunchKey, trust: Trust) {
+    fn allow_correction(&mut self, home: PlaceId, key: &LaunchKey, evidence: Option<Evidence>) {
+        let now = self.time_of_day();
+        let Evidence { trust, ended_at, judged_at } =
+            evidence.unwrap_or(Evidence::new(Trust::Unknown, Timestamp::default()));
+        let evidence =
+            Evidence { trust, ended_at: ended_at.min(now), judged_at: judged_at.min(now) };
         let Some(home) = self.homes.get_mut(&home) else { return };
         let batch = home.batches.get_mut(&key.batch);
         let Some(batch) = batch.filter(|it| it.outcomes.contains(&key.id)) else { return };
-        batch.provisional.insert(key.id.clone(), trust);
+        batch.provisional.insert(key.id.clone(), evidence);
         if let Some(found) = home.salvaged.remove(key) {
             keep_outcome(home, key.clone(), found);
         }
@@ -296,11 +303,15 @@ impl State {
 
 /// The outcomes at a home, each with its batch, in a log whose last entry has this term.
 fn outcomes_of(home: &Home, term: u64) -> impl Iterator<Item = (&Name, Found)> {
+    let trust = if home.loss == Loss::None { Trust::Logged(term) } else { Trust::Continued(term) };
     let ended = home.batches.iter().flat_map(move |(name, batch)| {
         batch.outcomes.with_states_from(0).map(move |outcome| {
-            let trust = batch.provisional.get(&outcome.id).copied().unwrap_or(Trust::Logged(term));
             let ended_at = batch.outcomes.ended_at(&outcome.id).unwrap_or_default();
-            (name, Found { outcome, trust, ended_at })
+            let provisional = batch.provisional.get(&outcome.id).copied();
+            (
+                name,
+                Found { outcome, evidence: provisional.unwrap_or(Evidence::new(trust, ended_at)) },
+            )
         })
     });
     ended.chain(home.salvaged.iter().map(|(key, found)| (&key.batch, found.clone())))
@@ -309,14 +320,13 @@ fn outcomes_of(home: &Home, term: u64) -> impl Iterator<Item = (&Name, Found)> {
 /// Keeps an outcome until its launch is judged, or corrects a provisional one with it.
 fn keep_outcome(home: &mut Home, key: LaunchKey, found: Found) {
     if !home.has_record_of(&key) || home.launch(&key).is_some_and(Launch::is_rebuilt) {
-        if home.salvaged.get(&key).is_none_or(|earlier| earlier.trust < found.trust) {
-            home.salvaged.insert(key, found);
+        let kept = home.salvaged.entry(key).or_insert_with(|| found.clone());
+        if kept.evidence.yield_to(found.evidence) {
+            kept.outcome = found.outcome;
         }
     } else if let Some(batch) = home.batches.get_mut(&key.batch)
-        && batch.provisional.get(&key.id).is_some_and(|trust| *trust < found.trust)
-        && batch.outcomes.ended_at(&key.id).is_some_and(|judged_at| found.ended_at <= judged_at)
+        && batch.provisional.get_mut(&key.id).is_some_and(|it| it.yield_to(found.evidence))
     {
-        batch.provisional.insert(key.id, found.trust);
         home.replace_outcome(&key.batch, found.outcome);
     }
 }

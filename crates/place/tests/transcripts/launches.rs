@@ -921,26 +921,21 @@ fn a_launch_that_is_repeated_before_it_is_named_is_reported_with_its_image() {
     assert_eq!(saved_text(&mut world, A, "a", None), "19");
 }
 
-/// This is an open bug, which the README lists among the known issues.
-#[test]
-#[should_panic = "the report has been replaced"]
-fn a_launch_that_was_reported_as_lost_stays_so_when_its_stand_in_is_lost_too() {
+/// Loses `b`, which stands in for `a`. The loss recovery gets only the first `in_time` of the replicas, each with
+/// its term. Returns the outcome once the others have come too.
+fn lose_the_stand_in(
+    world: &mut World,
+    replicas: &[(&State, u64)],
+    in_time: usize,
+) -> Arc<Outcome> {
     use Phase::{Fence, Judge, List, Part, Report, Watch};
-    let [mut world, mut cut_off] = [(); 2].map(|()| World::new());
-    for each in [&mut world, &mut cut_off] {
-        launch(each, A, "a", "def main(_): sleep(100)");
-    }
-    lose(&mut world, &[A]);
-    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
-    [&mut world, &mut cut_off].into_iter().for_each(|each| each.pass(100.0));
-
-    let (stand_in, era) = (world.state(B).clone(), Era(2));
+    let (era, (early, late)) = (Era(2), replicas.split_at(in_time));
     for place in [A, B] {
         world.set_standing(place, Standing::Lost { successor: REGISTRAR, era });
     }
     for phase in [Fence, Watch, List, Part, Report, Judge] {
         if phase == List {
-            salvage(&mut world, &stand_in, 1);
+            early.iter().for_each(|(replica, term)| salvage(world, replica, *term));
         }
         let (lost, batches) = (vec![(A, REGISTRAR), (B, REGISTRAR)], Vec::new());
         let order = LossRecoveryOrder { era, phase, lost, registrars: 1, batches };
@@ -948,7 +943,62 @@ fn a_launch_that_was_reported_as_lost_stays_so_when_its_stand_in_is_lost_too() {
         world.ask(REGISTRAR, Command::LossRecovery(order));
         world.pass(3.0);
     }
-    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
-    salvage(&mut world, cut_off.state(A), 1);
-    assert!(outcomes(&mut world, A)[0].result.is_err(), "the report has been replaced");
+    late.iter().for_each(|(replica, term)| salvage(world, replica, *term));
+    outcomes(world, A).remove(0)
+}
+
+/// Whether the replica of `a` or of its stand-in comes first, and how many of the two come in time.
+const ORDERS: [(usize, usize); 6] = [(0, 0), (0, 1), (0, 2), (1, 0), (1, 1), (1, 2)];
+
+#[test]
+fn a_launch_that_was_reported_as_lost_stays_so_when_its_stand_in_is_lost_too() {
+    for (first, in_time) in ORDERS {
+        let [mut world, mut cut_off] = [(); 2].map(|()| World::new());
+        for each in [&mut world, &mut cut_off] {
+            launch(each, A, "a", "def main(_): sleep(100)");
+        }
+        lose(&mut world, &[A]);
+        assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
+        [&mut world, &mut cut_off].into_iter().for_each(|each| each.pass(100.0));
+        let stand_in = world.state(B).clone();
+        let mut replicas = [(&stand_in, 1), (cut_off.state(A), 1)];
+        replicas.rotate_left(first);
+        let outcome = lose_the_stand_in(&mut world, &replicas, in_time);
+        assert_eq!(failures(&outcome), ["PlaceLost"], "{first}, {in_time}");
+    }
+}
+
+#[test]
+fn a_launch_that_had_ended_gets_its_outcome_back_although_its_stand_in_is_lost_too() {
+    for (first, in_time) in ORDERS {
+        let mut world = World::new();
+        launch(&mut world, A, "a", COUNT_A_RUN);
+        let (before, home) = (outcomes(&mut world, A), world.state(A).clone());
+        lose(&mut world, &[A]);
+        let stand_in = world.state(B).clone();
+        let mut replicas = [(&stand_in, 1), (&home, 1)];
+        replicas.rotate_left(first);
+        assert_eq!(lose_the_stand_in(&mut world, &replicas, in_time), before[0]);
+    }
+}
+
+#[test]
+fn an_outcome_that_a_stand_in_saw_come_about_is_believed_whatever_the_lost_homes_term() {
+    let source = "def main(_):\n    travel('home')\n    sleep(100)\n    return stock.get('k')\n";
+    for (first, in_time) in ORDERS {
+        let [mut world, mut cut_off] = [(); 2].map(|()| World::new());
+        for each in [&mut world, &mut cut_off] {
+            launch(each, A, "a", source);
+            each.pass(1.0);
+        }
+        cut_off.ask(A, Command::Cancel(LaunchKey { id: "a".into(), ..the_launch() }));
+        assert_eq!(failures(&outcomes(&mut cut_off, A)[0]), ["Cancelled"]);
+        lose(&mut world, &[A]);
+        world.pass(100.0);
+        let (before, stand_in) = (outcomes(&mut world, A), world.state(B).clone());
+        assert!(before[0].result.is_ok());
+        let mut replicas = [(&stand_in, 1), (cut_off.state(A), 9)];
+        replicas.rotate_left(first);
+        assert_eq!(lose_the_stand_in(&mut world, &replicas, in_time), before[0]);
+    }
 }
