@@ -27,8 +27,10 @@ others. Its cause was not found, and the seed no longer shows it.
 
 - In two, the old replica was excluded but still reached the coordinator, and the newcomer had yet to recover in the joint stage. The other two ignore it there, so it never could. Such a move is now cancelled
   and begun again. The test is `a_replica_that_is_cut_off_from_both_others_moves_although_the_newcomer_restarts`.
-- **In three, which are still open,** the newcomer had taken the slot before it was filled. It heard both others, but a lane was cut, and it is replaced only if it says that it hears neither.
-  `a_dead_replica_is_replaced_elsewhere_if_no_snapshot_reaches_the_first_newcomer` is expected to fail. No fix has been tried.
+- In three, the newcomer had taken the slot before it was filled. It heard both others, but a lane was cut, and it was replaced only if it said that it heard neither.
+  The leader now reports its lack of progress in the last stage too, and the slot moves on. If that move is cancelled as well, another begins in the same edit, because the map would otherwise
+  forget that the slot has to move. That goes on for a minute, which is as long as the coordinator remembers a stall. If no node could be filled by then, the place has two copies until a link is mended.
+  The tests are `a_dead_replica_is_replaced_elsewhere_if_no_snapshot_reaches_the_first_newcomer`, which was expected to fail, and the one after it.
 - In one, a move was cancelled and begun again beside several cuts. Its cause was not found.
 
-**The cost.** A few more pre-votes during a move with a cut link.
+**The cost.** A few more pre-votes during a move with a cut link. A newcomer that has its slot, and shows no progress for 15 s, is given up for another node.

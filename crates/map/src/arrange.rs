@@ -274,19 +274,25 @@ impl ClusterMap {
     }
 
     /// Whether the slot is to move without its node's help. That includes a newcomer that has the slot, and
-    /// is cut off from the replicas from which it should recover.
+    /// is cut off from the replicas from which it should recover, or cannot be filled by them.
     fn is_slot_to_be_replaced(&self, survey: &Survey, place: PlaceId, node: NodeId) -> bool {
         let is_stranded = self.configuration(place).newcomer() == Some(node)
-            && self.report_on(survey, place, node).is_some_and(|it| it.stalled.contains(&place))
-            && self.are_others_sound(survey, place, Some(node));
+            && self.reports_on(survey, place).any(|it| it.stalled.contains(&place))
+            && self.is_alone_unsettled(survey, place, node);
         is_stranded || self.is_to_be_replaced(survey, node)
+    }
+
+    /// Whether the node is up and has yet to recover, while the other replicas are sound.
+    fn is_alone_unsettled(&self, survey: &Survey, place: PlaceId, node: NodeId) -> bool {
+        self.report_on(survey, place, node).is_some_and(|it| it.unsettled.contains(&place))
+            && self.are_others_sound(survey, place, Some(node))
     }
 
     /// Takes a move to its next stage, or ends or cancels it, if the reports call for
     /// that.
     fn advance_move(&mut self, survey: &Survey, place: PlaceId, arrival: Arrival) {
         let (current, epoch) = (self.configuration(place), self.next_epoch());
-        let cancelled = Configuration { epoch, arrival: None, ..current.clone() };
+        let cancelled = self.after_cancelling(survey, place, arrival);
         let Arrival { node, from, stage } = arrival;
         let is_removed = |member| self.membership(member) == Membership::Removed;
         let is_newcomer_sound = self.is_sound(survey, place, node);
@@ -325,6 +331,20 @@ impl ClusterMap {
             _ => return,
         };
         self.configure(place, next);
+    }
+
+    /// The configuration that follows if the move is cancelled. A slot that was leaving a stranded newcomer goes
+    /// straight to another node, because the map would otherwise forget that it has to move.
+    fn after_cancelling(&self, survey: &Survey, place: PlaceId, arrival: Arrival) -> Configuration {
+        let is_stranded = |node: &NodeId| {
+            arrival.from == Some(*node)
+                && survey.avoided.contains(&(place, *node))
+                && self.is_alone_unsettled(survey, place, *node)
+        };
+        let slot = self.replicas(place).iter().position(is_stranded);
+        let next = slot.and_then(|slot| self.move_slot(survey, place, slot, &self.loads()));
+        let epoch = self.next_epoch();
+        next.unwrap_or(Configuration { epoch, arrival: None, ..self.configuration(place) })
     }
 
     /// Whether the leader has nothing more for a newcomer that has yet to recover, while the old replica is in

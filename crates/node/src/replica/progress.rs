@@ -7,7 +7,7 @@
 //!
 //! - A leader that can commit nothing *resigns*, if the others are a quorum without it.
 //! - A leader that cannot reach or fill one member hands the leadership to a replica that may do better.
-//! - If a newcomer stays out of reach, the coordinator is told, and cancels the move.
+//! - If a newcomer stays out of reach, the coordinator is told, and cancels the move or moves the slot on.
 //!
 //! The other replicas do not give the leadership back for a while. One that has resigned must then also get
 //! a *sample* packet through each lane that a leader needs. All this affects only availability.
@@ -150,7 +150,7 @@ impl Replica {
         let period = view.settings.stall_after;
         // A move needs a leader that can fill the newcomer, even if it misses another member. That leader
         // must be found before the move is cancelled.
-        let newcomer = self.slots.configuration.pending().map(|it| it.node);
+        let newcomer = self.slots.configuration.newcomer();
         let limit = match newcomer.map(|node| self.stalled_for(node))
             >= Some(period * HAND_OVER_AFTER)
         {
@@ -278,7 +278,7 @@ impl Replica {
     }
 
     /// A newcomer must be heard by the leader, and must hear at least one of the replicas that stay. Once it has
-    /// its slot only its own word counts, because a newcomer that is down is then waited for like any replica.
+    /// its slot the leader tells only of a lack of progress, because one that is down is waited for like any replica.
     pub fn trouble_with_move(&self, view: &View) -> Option<Trouble> {
         let (arrival, period) = (self.slots.configuration.arrival?, view.settings.stall_after);
         let is_newcomer = arrival.node == view.me;
@@ -288,10 +288,14 @@ impl Replica {
             false => node == arrival.node && is_pending && self.raft.is_leader(),
         };
         let needed = self.followers.iter().filter(|it| is_needed(it.node));
+        if self.stalled_for(arrival.node) >= period * NEWCOMER_STALLED_AFTER
+            && self.raft.is_leader()
+        {
+            return Some(Trouble::Stalled);
+        }
         let dead_since = needed.map(|it| it.watch.dead_since.unwrap_or(view.now)).max()?;
         let is_heard = self.followers.iter().any(|it| is_needed(it.node) && view.is_alive(it.node));
-        let is_stalled = view.now.since(dead_since) >= period * NEWCOMER_UNHEARD_AFTER
-            || self.stalled_for(arrival.node) >= period * NEWCOMER_STALLED_AFTER;
+        let is_stalled = view.now.since(dead_since) >= period * NEWCOMER_UNHEARD_AFTER;
         is_stalled.then_some(Trouble::Stalled).or((!is_heard).then_some(Trouble::Unheard))
     }
 }

@@ -593,6 +593,43 @@ fn a_slow_transfer_in_one_lane_does_not_hide_that_another_is_cut() {
     );
 }
 
+/// Lets no snapshot reach the first few nodes that are chosen to replace a dead replica.
+fn replace_a_dead_replica_beside(unreachable_count: usize) {
+    run(
+        || with_settings(cluster(4 + unreachable_count as u32, 1), replacing_after(8)),
+        async |sim| {
+            sim.world().stop(N2, Stop::PowerLost)?;
+            let mut unfit = vec![N2];
+            let newcomer = || sim.map().configuration(PLACE).newcomer();
+            while unfit.len() <= unreachable_count {
+                if let Some(node) = newcomer().filter(|it| !unfit.contains(it)) {
+                    let cuts = [N0, N1].map(|from| (from, node, Lane::Bulk));
+                    sim.world().network.lasting_cuts.extend(cuts);
+                    unfit.push(node);
+                }
+                sim.sleep(SECOND / 10_000).await;
+            }
+            sim.sleep(120 * SECOND).await;
+            for node in sim.map().members(PLACE) {
+                let is_stuck =
+                    unfit.contains(&node) || status(sim, node).unsettled.contains(&PLACE);
+                require!(!is_stuck, "the newcomer keeps a slot that it cannot fill");
+            }
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_dead_replica_is_replaced_elsewhere_if_no_snapshot_reaches_the_first_newcomer() {
+    replace_a_dead_replica_beside(1);
+}
+
+#[test]
+fn a_dead_replica_is_replaced_elsewhere_if_no_snapshot_reaches_the_second_newcomer_either() {
+    replace_a_dead_replica_beside(2);
+}
+
 // The tests from here on show the README's known issues, and are expected to fail.
 
 #[test]
@@ -605,25 +642,4 @@ fn a_place_serves_after_a_crash_and_restart_just_after_a_power_cut() {
 #[should_panic(expected = "the write was not confirmed")]
 fn a_place_serves_when_a_node_dies_at_the_end_of_a_long_pause_of_another() {
     die_after_a_pause_of(4 * SECOND);
-}
-
-#[test]
-#[should_panic(expected = "the newcomer keeps a slot that it cannot fill")]
-fn a_dead_replica_is_replaced_elsewhere_if_no_snapshot_reaches_the_first_newcomer() {
-    run(
-        || with_settings(cluster(5, 1), replacing_after(8)),
-        async |sim| {
-            sim.world().stop(N2, Stop::PowerLost)?;
-            let newcomer = || sim.map().configuration(PLACE).newcomer();
-            while newcomer().is_none() {
-                sim.sleep(SECOND / 10_000).await;
-            }
-            let first = newcomer().expect("the move has begun");
-            sim.world().network.lasting_cuts.extend([N0, N1].map(|from| (from, first, Lane::Bulk)));
-            sim.sleep(120 * SECOND).await;
-            let is_stuck = status(sim, first).unsettled.contains(&PLACE);
-            require!(!is_stuck, "the newcomer keeps a slot that it cannot fill");
-            Ok(())
-        },
-    );
 }
