@@ -630,6 +630,32 @@ fn a_dead_replica_is_replaced_elsewhere_if_no_snapshot_reaches_the_second_newcom
     replace_a_dead_replica_beside(2);
 }
 
+#[test]
+fn a_newcomer_that_has_its_slot_is_not_given_up_while_its_snapshots_are_moving() {
+    run(
+        || with_settings(cluster(5, 5), replacing_after(8)),
+        async |sim| {
+            let places: Vec<_> =
+                sim.map().groups_at(N2).filter(|it| *it != METADATA_GROUP).collect();
+            for place in &places {
+                Client::new(sim).command(*place, large_command(3_000_000)).await;
+            }
+            sim.sleep(25 * SECOND).await;
+            sim.world().network.bytes_per_second = 50_000;
+            sim.world().stop(N2, Stop::PowerLost)?;
+            let has_left = || sim.map().groups_at(N2).next().is_none();
+            wait_until(sim, "the newcomers have their slots", has_left).await?;
+            let assignments =
+                || Vec::from_iter(places.iter().map(|it| sim.map().slot_assignment(*it)));
+            let before = assignments();
+            require!(before.iter().all(|it| it.arrival.is_some()), "the copies were too quick");
+            sim.sleep(40 * SECOND).await;
+            require!(assignments() == before, "a slot has moved on");
+            Ok(())
+        },
+    );
+}
+
 // The tests from here on show the README's known issues, and are expected to fail.
 
 #[test]
