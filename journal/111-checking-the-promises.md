@@ -109,4 +109,19 @@ The first two were then fixed, the second only for `launch` ([C20](C20-a-new-ope
 In three more runs of the first node's profile on that build, nothing was lost and no answer was wrong. The restored node halted until its peers reached it, as R4b's fix intends.
 The judge still counts that halt against promise 32, and we did not change it.
 
-Nothing else was checked on commits after ac88eddb. The rolling upgrade used one binary on both sides. What the last section lists as not checked was not checked this time either.
+The rolling upgrade used one binary on both sides. What the last section lists as not checked was not checked this time either.
+
+## The check repeated at 38d381c5
+
+Both parts ran once more on the commit that was released, with the seeds 405666 to 405701.
+
+| what ran | runs | passed | faults and changes | HTTP requests | commands | launches |
+|---|--:|--:|--:|--:|--:|--:|
+| Every profile | 36 | 32 | 1,575 | 126,737 | 12,143 | 84,566 |
+| The cases for the other promises and the runbooks | 47 | 46 | 407 | 4,465 | 2,457 | over 5,865 |
+
+- Two profiles showed K2c. In one of them, the death came 1 s after a cut had ended.
+- The first node's profile failed because the judge counted the halt that R4b's fix intends.
+- In the profile of large agents, two batches had not ended 75 s after the last fault. Their launches waited for memory until old batches were forgotten.
+- The case that failed showed C20b.
+- The case for steps that hang is counted as passed, but checked nothing, for lack of a debug binary.
