@@ -8,7 +8,8 @@
 Loss recovery judges no launch until each node that had a replica has done so, or has been silent for 3 s. A replica may not know which of its last entries were committed, so all count. Where two replicas differ,
 the more up-to-date log wins, and an outcome is ignored if one of its launch's agents was seen alive. The replica's agents are reported with their images. `declare-lost` refuses a place that still serves, unless it is given `--force`.
 
-**Tests.** `the_last_copy_of_a_lost_place_keeps_its_outcomes_and_its_rows` in `cluster/lost.rs`, and `outcomes_on_a_surviving_replica_do_not_change` and the test after it in `transcripts/launches.rs`.
+**Tests.** `the_last_copy_of_a_lost_place_keeps_its_outcomes_and_its_rows` in `cluster/lost.rs`, and `outcomes_on_a_surviving_replica_do_not_change` and
+`an_agent_on_a_surviving_replica_is_reported_with_its_state_wherever_its_home_is` in `transcripts/launches.rs`.
 
 **Cost.** `declare-lost` takes about 7 s longer for a place whose nodes are down. Scripts that give up a healthy place need `--force`. The formats of the log, packets and the map change.
 

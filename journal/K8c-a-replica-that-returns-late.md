@@ -11,7 +11,8 @@ Replicas that were cut off may end a launch after it was reported as lost. That 
 
 To withhold the reports until every holder had answered or been removed would have changed no outcome at all. But `declare-lost` would then never finish in its usual use, with three dead nodes.
 
-**Tests.** `a_replica_that_returns_after_the_loss_recovery_restores_its_outcomes_and_states` and the three tests after it in `transcripts/launches.rs`, and
+**Tests.** `a_replica_that_returns_after_the_loss_recovery_restores_its_outcomes_and_states`, the two tests after it and
+`an_ending_that_may_not_have_been_committed_is_a_report_until_another_replica_confirms_it` in `transcripts/launches.rs`, and
 `an_outcome_that_was_read_comes_back_with_the_leader_whenever_that_returns` in `sim/src/regressions/salvage.rs`. With `--losses`, the simulator now reads the outcomes of lost homes again at the end.
 
 **Cost.** While the node is down, its outcomes still read `PlaceLost`, so a reader may see them change twice. Each outcome is stored with a time. If the lost place's clock was ahead of the

@@ -10,6 +10,7 @@ uncaught exception was itself subject to the recursion limit.
 checks for room before it asks for a handle, and the reporting frame ignores the limit. A cancel is announced even if only servers are left,
 since an altered library can make one that never asks for a call.
 
-**Test.** In `crates/place/tests/transcripts/`: the last three tests of `boundaries.rs`.
+**Test.** In `crates/place/tests/transcripts/boundaries.rs`: `a_boundary_at_the_recursion_limit_never_harms_its_caller`,
+`a_machine_whose_boundaries_are_not_those_of_its_place_fails_where_it_is` and `a_server_that_never_takes_a_call_can_be_cancelled`.
 
 **Cost.** One pass over the frames for each step.

@@ -6,6 +6,6 @@
 
 **Fix.** The witness of [K10](K10-witnesses.md) has them, in all three cases.
 
-**Tests.** The four on witnesses in `transcripts/launches.rs`. The harness's check `LossReports` now covers launches whose home was lost.
+**Tests.** `a_launch_is_reported_with_all_its_arguments_whichever_one_place_knew_of_it` and the three tests of witnesses after it, in `transcripts/launches.rs`. The harness's check `LossReports` now covers launches whose home was lost.
 
 **Cost.** See K10.
