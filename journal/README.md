@@ -324,6 +324,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y10](Y10-callers-context.md) | An inner agent that hopped inside `with localcontext()` left its caller with that precision. |
 | [Y10b](Y10b-lasting-changes.md) | What an inner agent had set for good before it hopped was put back for its caller. |
 | [Y10d](Y10d-precision-restored-by-hand.md) | A precision that an inner agent restored by hand after its hop stayed changed for its caller. |
+| [Y10e](Y10e-stored-setattr.md) | A stream that an inner agent restored through a stored `setattr` stayed redirected for its caller. |
 | [Y11](Y11-reserved-key.md) | One odd key made a whole batch's results and a whole table unreadable. |
 | [Y11b](Y11b-reserved-key-with-escapes.md) | Input that spelled the reserved key with an escape was refused. |
 | [Y12](Y12-reflected-operators.md) | `3 * x` and `sum` ignored the reflected methods of a subclass of `float`. |

@@ -9,4 +9,4 @@
 **The test.** `in_place` in `tests/agents/caller_keeps_lasting_changes.py`.
 
 **What it cost.** A few instructions for each call of `agent`. It is a judgement like the others of Y10c, so a later assignment that is no undoing also takes the change back.
-A stream that is restored through `stack.callback(setattr, sys, "stdout", old)` is still not taken back, though it was before the fix of Y10b.
+A stream that is restored through `stack.callback(setattr, sys, "stdout", old)` is [Y10e](Y10e-stored-setattr.md).

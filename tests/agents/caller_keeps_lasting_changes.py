@@ -106,13 +106,31 @@ def by_what_it_holds():
     stack.close()
 
 
-def redirected():
+def by_a_stored_setattr():
+    with contextlib.ExitStack() as stack:
+        stack.callback(setattr, sys, "stdout", sys.stdout)
+        stack.callback(setattr, getcontext(), "prec", getcontext().prec)
+        sys.stdout, getcontext().prec = io.StringIO(), 1
+        travel("depot-1")
+
+
+def by_a_partial():
+    undo = functools.partial(setattr, sys, "stdout", sys.stdout)
     sys.stdout = io.StringIO()
     travel("depot-1")
+    undo()
+
+
+def redirected():
+    sys.stdout = io.StringIO()
+    undo = functools.partial(setattr, Reduced(), "token", None)
+    travel("depot-1")
+    undo()
 
 
 def main():
-    for function in first_use, in_place, for_good, by_token, by_hand, in_a_generator, in_a_stack, in_another_context, by_what_it_holds:
+    for function in (first_use, in_place, for_good, by_token, by_hand, in_a_generator, in_a_stack, in_another_context, by_what_it_holds,
+                     by_a_stored_setattr, by_a_partial):
         agent(function).join()
         print(function.__name__, RATE.get(), getcontext().prec, LOCK.locked())
     print(INNER.run(RATE.get))

@@ -15,7 +15,7 @@ use crate::library::container::length;
 use crate::machine::Machine;
 use crate::program::{Program, RoutineId};
 use crate::stack::Frame;
-use crate::value::Value;
+use crate::value::{Unpacked, Value};
 
 /// Some frames of a traveller, or one of its generators.
 pub(super) struct Unfinished {
@@ -157,16 +157,20 @@ pub(super) fn instances_reached(machine: &mut Machine, args: Args<'_>) -> Result
     let is_own = |id: Id| id.region() != Region::Frozen;
     let roots = roots.into_iter().filter_map(Value::as_object).filter(|id| is_own(*id));
     let mut reached = heap.parts_first(roots, &mut HashSet::default(), is_own)?;
-    let mut frozen = BTreeSet::new();
+    let (mut frozen, mut candidates) = (BTreeSet::new(), Vec::new());
     for id in &reached {
-        heap.get_or_tombstone(*id)?
-            .for_each_part(|it| frozen.extend(it.as_object().filter(|id| !is_own(*id))));
+        heap.get_or_tombstone(*id)?.for_each_part(|it| match it.unpack() {
+            Unpacked::Object(id) if !is_own(id) => _ = frozen.insert(id),
+            Unpacked::Native(_) | Unpacked::ShortStr(_) => candidates.push(it),
+            _ => {}
+        });
     }
     reached.extend(frozen);
+    candidates.extend(reached.into_iter().filter(|id| heap.get(*id).is_ok()).map(Value::object));
     let mut instances = Vec::new();
-    for id in reached {
-        if heap.get(id).is_ok() && heap.is_subclass(heap.class_of(Value::object(id))?, class)? {
-            instances.push(Value::object(id));
+    for candidate in candidates {
+        if heap.is_subclass(heap.class_of(candidate)?, class)? {
+            instances.push(candidate);
         }
     }
     heap.new_list(instances)

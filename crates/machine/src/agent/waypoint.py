@@ -168,6 +168,11 @@ def _take_back(unfinished, variables, streams, decimals):
         ahead += _reached(unfinished, type(agent), False) + _reached(unfinished, type(me().join), False)
         return _is_among(owner, _uses_ahead(ahead, name))
 
+    def holds_setter(name):
+        """Whether a call such as `setattr(owner, name, old)` may be stored, as in an `ExitStack` or a `partial`."""
+        return (any([it.__name__ in ("setattr", "__setattr__") for it in _reached(unfinished, type(setattr), True)])
+                and name in [it for it in _reached(unfinished, str, True) if type(it) is str])
+
     if "_random" in _modules:
         _modules["_random"].after_departure(unfinished[0][1], unfinished[0][4], may_use)
     if variables and variables[0]._sets != variables[2]:
@@ -176,12 +181,12 @@ def _take_back(unfinished, variables, streams, decimals):
     if (context := _decimal_settings()[0]) and (earlier is None or earlier is context):
         for name, value in settings.items():
             # An assignment in a `localcontext` block is to another context.
-            if getattr(context, name) != value and may_use(name + "=") and not may_use("localcontext"):
+            if getattr(context, name) != value and (may_use(name + "=") or holds_setter(name)) and not may_use("localcontext"):
                 setattr(context, name, value)
     for name, stream in zip(("stdout", "stderr"), streams or ()):
         if getattr(_modules["sys"], name) is not stream and (
                 may_use(name) or may_use("setattr") or any([it._old_targets for it in _held(unfinished, "contextlib", f"redirect_{name}")])
-                or _held(unfinished, "unittest.mock", "_patch")):
+                or _held(unfinished, "unittest.mock", "_patch") or holds_setter(name)):
             setattr(_modules["sys"], name, stream)
 
 
