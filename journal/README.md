@@ -316,6 +316,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y7](Y7-lasting-names.md) | After a message, a class, an enum's member or a time zone was another object (also Y4, Y8 and Y16). |
 | [Y7b](Y7b-aliases.md) | An instance of a late module, or one whose sender had changed it, lost its identity in a message. |
 | [Y7c](Y7c-copies-of-aliases.md) | `copy.deepcopy` and `pickle` gave every alias of an instance the contents of the first. |
+| [Y7d](Y7d-the-memo-is-a-dict.md) | The memo that an alias's `__deepcopy__` received was not a dict. |
 | [Y9](Y9-dropped-generators.md) | Leaving a loop early never ran the generator's `finally` or `with`. |
 | [Y9b](Y9b-searches-for-generators.md) | Looking for dropped generators exhausted the fuel of programs that had worked. |
 | [Y9c](Y9c-watching-loose-generators.md) | A generator that was dropped in an unusual way was not closed. |

@@ -5,7 +5,7 @@ Both gave `[2, 3]` before the fix of Y7b.
 
 **The cause.** That fix made a changed copy an alias, which has the `id` of the receiver's own instance. The memos of both modules go by `id`.
 
-**The fix.** The memos now go by `_own_id`, which is `id` except that an alias has its own (`copy.patch` and `pickle.patch`). An alias's `__deepcopy__` gets a view of the memo in
+**The fix.** The memos now go by `_own_id`, which is `id` except that an alias has its own (`copy.patch` and `pickle.patch`). An alias's `__deepcopy__` gets [a memo](Y7d-the-memo-is-a-dict.md) in
 which `id(self)` stands for the alias, so `memo[id(self)] = new` still ends a cycle. An alias that a program has put in the memo as its own copy is still shared.
 
 **The test.** `tests/agents/aliases_are_copied_apart.py`.

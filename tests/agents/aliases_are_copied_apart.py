@@ -11,10 +11,12 @@ class Tally:
 
 class CopiesItself(Tally):
     def __deepcopy__(self, memo):
+        assert type(memo) is dict and dict(memo) == memo
         if id(self) in memo:
             return memo[id(self)]
         new = memo[id(self)] = CopiesItself()
         vars(new).update(copy.deepcopy(vars(self), memo))
+        assert memo.copy()[id(self)] is new
         return new
 
 
@@ -36,3 +38,6 @@ def main():
             travel("depot-1")
         shared = copy.deepcopy([two], {id(two): two})[0]
         print(shared.count, shared is two, id(two) == id(own))
+        two.next, three.next, own.next = three, own, two
+        ring = copy.deepcopy(two)
+        print(ring.count, ring.next.count, ring.next.next.count, ring.next.next.next is ring, ring.next.itself is ring.next)
