@@ -11,5 +11,4 @@ Before the fix of Y9c each took under a second. Also, `error.with_traceback(None
 
 **What it cost.** Dropping a generator that is no longer watched is `Unsupported`. The three programs now finish, but took 4 to 9 s on a busy machine.
 
-**What is left.** Y9e, among the known issues. `_made_late` keeps alive all that a late module's top level has named, a changed copy of one of the build's objects counts as a root even when nothing holds it,
-and an exception keeps the generators of the frames that it has left, but not of the frame that caught it.
+**What is left.** See [Y9e](Y9e-holders-of-generators.md).

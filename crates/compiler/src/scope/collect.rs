@@ -4,7 +4,7 @@ use ruff_python_ast::visitor::{self, Visitor};
 use ruff_python_ast::{self as ast, Expr, ExprContext, Pattern, Stmt};
 use ruff_text_size::{Ranged, TextRange};
 
-use waypoint_machine::bytecode::Origin;
+use waypoint_machine::bytecode::{CAUGHT, Origin};
 
 use super::{CLASS_CELL, Holds, MODULE, Scope, ScopeId, ScopeKind, Scopes};
 use crate::diagnostic::Reporter;
@@ -328,6 +328,12 @@ impl Collector<'_, '_> {
 
 impl<'t> Visitor<'t> for Collector<'_, '_> {
     fn visit_stmt(&mut self, statement: &'t Stmt) {
+        if matches!(statement, Stmt::Try(_) | Stmt::With(_))
+            && self.origin == Origin::Program
+            && self.scope().kind == ScopeKind::Function
+        {
+            self.hidden(CAUGHT.trim_start_matches('.'));
+        }
         match statement {
             Stmt::FunctionDef(def) => {
                 def.decorator_list.iter().for_each(|each| self.visit_decorator(each));

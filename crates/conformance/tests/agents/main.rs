@@ -156,6 +156,15 @@ def handle():
 def strip():
     try: fail(started(rows()))
     except KeyError as error: return error.with_traceback(None)
+def attempt(held):
+    try: raise KeyError
+    except KeyError as error: travel('depot-1'); return error
+class Job:
+    def __init__(self, errors):
+        held = started(rows())
+        try: raise KeyError
+        except KeyError as error: errors.append(error)
+BOXES = [[], [], started(rows())]
 ";
     for (body, printed) in [
         ("started(rows()); print('end')", Some("closed end")),
@@ -171,6 +180,25 @@ def strip():
         ("spawn(started, rows()).join(); print('end')", Some("closed end")),
         ("handle(); print('end')", Some("caught closed end")),
         ("error = strip(); print('end')", Some("closed end")),
+        (
+            "error = attempt(started(rows())); print('kept'); del error; print('end')",
+            Some("kept closed end"),
+        ),
+        ("agent(lambda: [attempt(started(rows()))]).join(); print('end')", Some("closed end")),
+        ("attempt(started(rows())); print('end')", Some("closed end")),
+        (
+            "errors = []; Job(errors); sleep(1); print('kept'); drop(errors)",
+            Some("kept closed dropped"),
+        ),
+        ("held = started(rows()); error = attempt(held); drop(held)", Some("closed dropped")),
+        ("held = started(rows()); spawn(id, attempt(held)).join(); list(held[0])", Some("closed")),
+        ("BOXES[1] += started(rows()); sleep(1); del BOXES[1]; print('end')", Some("closed end")),
+        ("BOXES[2].append(1); BOXES.pop(); print('end')", Some("closed end")),
+        ("BOXES[0] += started(rows(BOXES[0])); del BOXES[0]; print('end')", Some("end")),
+        (
+            "box = BOXES.pop(0); box += started(rows()); spawn(print, 'child').join(); agent(travel, 'depot-1').join(); print('end')",
+            Some("child end closed"),
+        ),
         ("cycle(); sleep(1); print('end')", Some("end")),
         ("drop.calls = 1; spawn(drop, started(rows())).join()", Some("closed dropped")),
         ("BUILT[0].close(); BUILT.clear()", Some("closed")),
@@ -261,6 +289,7 @@ def main():
         "for _ in range(5000): next(rows()), any(row for row in rows()), reader.read()",
         "for _ in range(5000): next(enumerate(rows()))",
         "for _ in range(5000): large.append([Reader().read()])",
+        "def attempt():\n        held = Reader(); held.read()\n        try: raise KeyError\n        except KeyError as error: return error\n    errors = [attempt() for _ in range(3000)]; errors = None",
         "some = weakref.WeakSet()\n    for _ in range(3000): it = Lease(); it.own = it; some.add(it); len(some)",
         "many = [rows() for _ in range(300)]; [next(each) for each in many]",
         "many = [rows() for _ in range(250)]; [next(each) for each in many]\n    for _ in range(400_000): many.append(many.pop(0))",
@@ -288,6 +317,35 @@ def main(): assert waypoint.spawn(change).join() == 'changed'
 fn with_late_module(main: &str, late: &str) -> Sources {
     let files = [("main.py", main), ("late.py", late)];
     Sources::in_memory("main.py", files.map(|(name, text)| (name.to_owned(), text.to_owned())))
+}
+
+#[test]
+fn a_generator_of_a_late_module_is_closed_where_it_is_dropped() {
+    let late = "import waypoint
+def rows():
+    try: yield waypoint.here()
+    finally: print('closed')
+class Feed:
+    def __init__(self): self.source = rows(); next(self.source)
+OPEN, FEED = [rows()], Feed()
+next(OPEN[0])
+";
+    for (body, printed) in [
+        ("late.OPEN.clear()", "closed end"),
+        ("travel('depot-1'); late.FEED = None", "closed end"),
+        ("spawn(lambda: late.OPEN.clear()).join()", "closed end"),
+        ("held = late.OPEN.pop(); spawn(print, 'child').join()", "child end closed"),
+        ("assert spawn(lambda: late.FEED).join() is late.FEED", "end"),
+    ] {
+        let main = format!(
+            "from waypoint import spawn, travel\ndef main(): import late; {body}; print('end')"
+        );
+        for mode in Mode::ALL {
+            let world = run(&with_late_module(&main, late), mode);
+            assert!(world.failures.is_empty(), "{body}: {:?}", world.failures);
+            assert_eq!(world.output.trim_end().replace('\n', " "), printed, "{body}");
+        }
+    }
 }
 
 #[test]

@@ -122,3 +122,6 @@ pub enum Constant {
     /// The bits of the real part and of the imaginary part.
     Complex([u64; 2]),
 }
+
+/// A local of each function that can catch an exception. The machine keeps in it what such an exception holds of the frame.
+pub const CAUGHT: &str = ".except";

@@ -47,7 +47,7 @@ enum Scope {
     /// It skips old objects, and takes the changed ones for roots. So it can find what is no longer held.
     New,
     Own,
-    /// What the build made too.
+    /// What the build made too. The others take the copy of a frozen object for a root, even if nothing holds that.
     All,
 }
 
@@ -222,13 +222,43 @@ impl Heap {
             self.charge(self.search(&mut reach, &mut unheld, stack, Scope::New, asked)?)?;
             sought.retain(|id| !unheld.contains(id));
         }
-        if !sought.is_empty() {
-            let scope = if sought.iter().any(is_frozen) { Scope::All } else { Scope::Own };
-            self.charge(self.search(&mut reach, &mut sought, stack, scope, asked)?)?;
+        if sought.iter().any(is_frozen) {
+            self.charge(self.search(&mut reach, &mut sought, stack, Scope::All, asked)?)?;
+        } else if !sought.is_empty() {
+            let mut found =
+                Vec::from_iter(members.iter().filter(|id| sought.contains(id)).copied());
+            self.charge(self.search(&mut reach, &mut sought, stack, Scope::Own, asked)?)?;
+            found.retain(|id| !sought.contains(id));
+            unheld.extend(self.held_only_by_dropped_copies(&mut reach, &found, stack)?);
         }
         self.reach = Some(reach);
         unheld.extend(sought);
         Ok(members.iter().copied().filter(|id| unheld.contains(id)).collect())
+    }
+
+    /// Of what a search has just found, that which only frozen objects hold that have themselves been dropped.
+    fn held_only_by_dropped_copies(
+        &self,
+        reach: &mut Reach,
+        found: &[Id],
+        stack: &[Value],
+    ) -> Result<HashSet<Id>> {
+        reach.clock += 1;
+        let (asked, mut doubtful) = (reach.clock, Vec::new());
+        for id in found {
+            if let (top, None) = self.follow_path(reach, *id, stack)? {
+                doubtful.push((*id, top));
+            }
+        }
+        // The frozen holders are nearer to the globals, and so are quicker to find.
+        let mut sought = HashSet::from_iter(doubtful.iter().map(|(_, top)| *top));
+        if !sought.is_empty() {
+            self.charge(self.search(reach, &mut sought, stack, Scope::All, asked)?)?;
+        }
+        // A search that has missed one has seen all that is held.
+        let is_missed = |id| reach.get(id).is_none_or(|it| it.seen != reach.clock);
+        doubtful.retain(|(id, top)| sought.contains(top) && is_missed(*id));
+        Ok(doubtful.into_iter().map(|(id, _)| id).collect())
     }
 
     /// Removes from `sought` the objects that are held. It is free of charge, and leaves the caches alone.
@@ -245,12 +275,18 @@ impl Heap {
     }
 
     fn lasting_root(&self, reach: &Reach, id: Id, stack: &[Value]) -> Option<Root> {
-        reach.get(id)?.root.filter(|root| self.root(*root, stack) == Some(id))
+        let is_copy = |root: &Root| matches!(root, Root::Module(Changed::Object(_)));
+        reach.get(id)?.root.filter(|root| !is_copy(root) && self.root(*root, stack) == Some(id))
     }
 
     /// The object that last held this one, if it still does. It adds to `work`.
     fn lasting_holder(&self, reach: &Reach, id: Id, work: &mut usize) -> Option<Id> {
-        let (holder, position) = reach.get(id)?.holder?;
+        let node = reach.get(id)?;
+        // A copy lasts for as long as its frozen object is held.
+        if let Some(Root::Module(Changed::Object(frozen))) = node.root {
+            return (self.module_state.copy_of(frozen) == Some(id)).then_some(frozen);
+        }
+        let (holder, position) = node.holder?;
         let (object, position) = (self.peek(Value::object(holder))?, position as usize);
         let mut is_there = false;
         *work += PATH_WORK + parts(object, position..position + 1, |_, part| is_there = part == id);
@@ -300,7 +336,9 @@ impl Heap {
         let first = if scope == Scope::Near { stack.len().saturating_sub(NEAR_SLOTS) } else { 0 };
         let mut roots = Vec::from_iter((first..stack.len()).rev().map(Root::Slot));
         if scope != Scope::Near {
-            roots.extend(self.changes().into_iter().map(|(changed, _)| Root::Module(changed)));
+            let changes = self.changes().into_iter().map(|(changed, _)| changed);
+            let is_root = |it: &Changed| scope != Scope::All || matches!(it, Changed::Global(_));
+            roots.extend(changes.filter(is_root).map(Root::Module));
         }
         if scope == Scope::All {
             let slots = 0..self.program.globals.len() as u32;

@@ -20,10 +20,11 @@ def _name_before_fork():
 
 def _name_so_far(module, has_ended):
     """What a loop around a `spawn` makes is kept only while the module holds it."""
-    forks, kept, passing = _made_late.get(module) or (0, [], [])
+    forks, kept, passing = _made_late[module][1] if module in _made_late else (0, [], [])
     named = _name_top_level(module, None if has_ended else forks, passing)
     (kept if has_ended or not forks else passing).extend(named)
-    _made_late[module] = forks + (not has_ended), kept, passing
+    # The box of a weak reference keeps them from the collector, but does not count as a holder.
+    _made_late[module] = "<weak>", (forks + (not has_ended), kept, passing)
     return named
 
 
@@ -31,7 +32,7 @@ def _keep_named(originals):
     """The original of an alias must never be collected."""
     for key in _made_late if originals else ():
         if type(key) is not tuple:
-            _, kept, passing = _made_late[key]
+            _, kept, passing = _made_late[key][1]
             for original in originals:
                 kept += [passing.pop(at) for at in range(len(passing) - 1, -1, -1) if passing[at] is original]
 

@@ -45,7 +45,7 @@ impl Machine {
     /// holds copies of the top-level data that the value reaches.
     pub(crate) fn capture_value(&self, value: Value) -> Result<Captured> {
         let mut encoder = self.encoder(Magic::Parcel);
-        encoder.copies_frozen_data = true;
+        (encoder.copies_frozen_data, encoder.leaves_frames) = (true, true);
         encoder.value(value);
         let reached = self.finish_parcel(&mut encoder, &[])?;
         self.heap.charge(encoder.changed.get().map_or(0, |changed| changed.len()))?;
@@ -55,6 +55,7 @@ impl Machine {
     /// A parcel that holds the task of a new agent, and the module state that it starts with.
     pub(crate) fn capture_task(&self, task: Value) -> Result<Captured> {
         let mut encoder = self.encoder(Magic::Parcel);
+        encoder.leaves_frames = true;
         encoder.value(task);
         let reached = self.finish_parcel(&mut encoder, &self.heap.changes_as_values())?;
         self.finish_capture(encoder, reached, &HashSet::default())
@@ -150,7 +151,7 @@ impl Machine {
         // A copy may be of a class that is about to be replaced, or of module state, which its receiver may drop half way.
         let mut moved = Vec::from_iter(identities.generators.all());
         moved.retain(|(id, watch)| {
-            !own.names.contains_key(id) && (changes.is_empty() || **watch == Watch::Loose)
+            if changes.is_empty() { !own.names.contains_key(id) } else { **watch == Watch::Loose }
         });
         moved.sort_unstable();
         moved.into_iter().for_each(|(id, watch)| own.generators.insert(*id, *watch));

@@ -11,13 +11,13 @@ use std::collections::VecDeque;
 use foldhash::HashSet;
 
 use super::Flow;
-use crate::bytecode::{Op, Origin};
+use crate::bytecode::{CAUGHT, Op, Origin};
 use crate::error::{Result, unsupported};
-use crate::heap::{GeneratorState, Id, Object, Region, Watch};
+use crate::heap::{GeneratorState, Id, Object, Region, VALUE_BYTES, Watch};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::program::RoutineId;
-use crate::stack::Role;
+use crate::stack::{Frame, Role};
 use crate::value::Value;
 
 pub const NATIVES: &[Native] = &[
@@ -67,6 +67,8 @@ const VALUES_MAX: usize = 256;
 /// checked on a generator `CHECKS_MAX` times, only `LOOSE_MAX` of them stay loose, and no other objects.
 const LOOSE_MAX: usize = 256;
 const CHECKS_MAX: usize = 10_000_000;
+/// Beyond so many loose generators, a caught exception keeps none. Those of a long list of errors would lose their watch.
+const CAUGHT_MAX: usize = 32;
 /// What a check costs beyond this much fuel is waste, if it finds nothing dropped.
 const CHECK_FUEL: u64 = 32;
 /// When one step has wasted so much since the last drop, the machine stops watching the loose generators.
@@ -140,13 +142,14 @@ impl Machine {
                 matches!(self.heap.peek(Value::object(*id)), Some(Object::Generator(it)) if it.state != GeneratorState::Finished)
             });
         }
-        if !built.is_empty() {
+        self.heap.identities.get_mut().generators.set_built(built);
+        let loose = self.heap.identities.get_mut().generators.loose().to_vec();
+        if !loose.is_empty() {
             // One that nothing holds yet has stayed with the agent that gave this one its module state.
-            let unheld = self.heap.unheld(None, &built, &self.stack)?;
-            built.retain(|id| !unheld.contains(id));
+            let unheld = HashSet::from_iter(self.heap.unheld(None, &loose, &self.stack)?);
+            self.heap.identities.get_mut().generators.retain(|id| !unheld.contains(id));
             self.heap.forget_proof();
         }
-        self.heap.identities.get_mut().generators.set_built(built);
         Ok(())
     }
 
@@ -232,6 +235,62 @@ impl Machine {
             kept.reverse();
             kept.push(self.exception_mut(exception)?.generators);
             self.exception_mut(exception)?.generators = self.heap.new_tuple(kept)?;
+        }
+        Ok(())
+    }
+
+    /// The slot of the top frame that stands for the frame in the exceptions that it has caught.
+    fn caught_slot(&self) -> Option<usize> {
+        let frame = self.frame();
+        let locals = &self.program().routine(frame.routine).code.locals;
+        Some(frame.base as usize + locals.iter().position(|it| it == CAUGHT)?)
+    }
+
+    /// CPython's traceback also holds the frame that catches. The exception gets a list, which is filled when that frame ends.
+    pub(super) fn note_catcher(&mut self, exception: Value) -> Result<()> {
+        let Some(slot) = self.caught_slot().filter(|_| self.program().has_cleanups) else {
+            return Ok(());
+        };
+        if self.stack[slot].as_object().is_none() {
+            self.stack[slot] = self.heap.new_list(Vec::new())?;
+        }
+        let kept = [self.stack[slot], self.exception_mut(exception)?.generators];
+        self.exception_mut(exception)?.generators = self.heap.new_tuple(kept)?;
+        Ok(())
+    }
+
+    /// For the end of the top frame. The exceptions that it has caught keep those of its variables that hold generators.
+    pub(super) fn leave_generators_to_caught(&mut self) -> Result<()> {
+        if !(1..=CAUGHT_MAX).contains(&self.heap.identities.get_mut().generators.loose().len()) {
+            return Ok(());
+        }
+        let Some(slot) = self.caught_slot().filter(|it| self.stack[*it].as_object().is_some())
+        else {
+            return Ok(());
+        };
+        // A list is emptied from its end.
+        let count = self.program().routine(self.frame().routine).code.locals.len();
+        let variables = self.stack[self.frame().base as usize..][..count].iter().rev().copied();
+        let kept = Vec::from_iter(variables.filter(|it| !self.watched_in(&[*it]).is_empty()));
+        self.heap.grow(kept.len() * VALUE_BYTES)?;
+        *self.heap.list_mut(self.stack[slot])? = kept;
+        Ok(())
+    }
+
+    /// For a value that the top frame returns. If it is an agent's result, the exceptions in it leave without their frames.
+    pub(super) fn release_generators_of_result(&mut self, value: Value) -> Result<()> {
+        let is_result = matches!(self.frames[..], [.., Frame { role: Role::Boundary, .. }, _]);
+        if !is_result || !self.has_loose_generators() || self.at_top_level() {
+            return Ok(());
+        }
+        let is_own = |id: Id| id.region() != Region::Frozen;
+        let roots = value.as_object().into_iter().filter(|id| is_own(*id));
+        for id in self.heap.parts_first(roots, &mut HashSet::default(), is_own)? {
+            if matches!(self.heap.peek(Value::object(id)), Some(Object::Exception(_)))
+                && let Object::Exception(exception) = self.heap.get_mut(id)?
+            {
+                exception.generators = Value::NONE;
+            }
         }
         Ok(())
     }

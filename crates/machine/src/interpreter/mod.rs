@@ -205,6 +205,8 @@ impl Machine {
             }
             return Ok(Some(Stop::Built));
         }
+        self.leave_generators_to_caught()?;
+        self.release_generators_of_result(value)?;
         let (role, anchor) = self.pop_frame();
         match role {
             Role::Answer => {

@@ -265,6 +265,7 @@ impl Machine {
             }
             self.remember_frame();
             self.unwind_generators(exception, self.frame().base as usize)?;
+            self.leave_generators_to_caught()?;
             if let (Role::Generator, generator) = self.pop_frame() {
                 self.finish_generator(generator)?;
                 exception = self.escaping_generator(exception)?;
@@ -293,6 +294,7 @@ impl Machine {
             pc = handler.target;
         };
         self.unwind_generators(exception, height)?;
+        self.note_catcher(exception)?;
         let operands = &mut self.unwound.latest.operands;
         let room = OPERANDS_KEPT - operands.len();
         operands.extend(self.stack.iter().skip(height).take(room));

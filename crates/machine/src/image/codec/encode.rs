@@ -37,6 +37,8 @@ pub struct Encoder<'a> {
     pub generators: Vec<(Id, GeneratorState)>,
     /// Only for a message: see [`Heap::is_sent_by_value`].
     pub copies_frozen_data: bool,
+    /// Only for a message or a task: an exception goes without the generators that its traceback holds.
+    pub leaves_frames: bool,
     /// Only for a message that reaches a frozen instance: the frozen data that the sender has changed.
     pub changed: OnceCell<HashSet<Id>>,
     /// Only for a message: see [`Heap::versions_of`].
@@ -67,6 +69,7 @@ impl<'a> Encoder<'a> {
             share: None,
             generators: Vec::new(),
             copies_frozen_data: false,
+            leaves_frames: false,
             changed: OnceCell::new(),
             versions: HashMap::default(),
             dropped_generator: None,

@@ -191,7 +191,7 @@ impl Encoder<'_> {
 
     fn exception(&mut self, exception: &Exception) {
         self.values(&[exception.arguments, exception.cause, exception.context]);
-        self.value(if self.copies_frozen_data { Value::NONE } else { exception.generators });
+        self.value(if self.leaves_frames { Value::NONE } else { exception.generators });
         self.output.byte(exception.suppress_context.into());
         self.output.count(exception.traceback.len());
         for position in &exception.traceback {
