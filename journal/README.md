@@ -347,6 +347,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y23b](Y23b-lowered-limits-and-weak-caches.md) | A lowered recursion limit was ignored, and a weak cache was `Unsupported`. |
 | [Y23c](Y23c-weak-references-end.md) | A weak reference went on giving an object that nothing else held. |
 | [Y23d](Y23d-callbacks-on-time.md) | In an installed package, `weakref.finalize` never ran. |
+| [Y23e](Y23e-more-callbacks-on-time.md) | A package's finalizer waited for `gc.collect()` if a top level had made its object, or if that was a generator. |
 | [Y24](Y24-match-in-exec.md) | A `match` that binds a name, in text given to `exec`, panicked the compiler. |
 | [Y25](Y25-smaller-differences.md) | Several smaller things differed from CPython. |
 | [Y25b](Y25b-failed-imports-and-coding-lines.md) | A failed import kept its globals, and a `coding` line was ignored. |

@@ -10,4 +10,4 @@
 
 **What it cost.** The fast tier rests while such an object lives. The standard library's callbacks that only tidy its tables are not watched.
 
-**What is left.** An object that the build made (`finalizer-of-a-top-level-object`), a generator, and one of thousands that has [lost its watch](Y9f-more-generators-are-watched.md) wait for `gc.collect()`. No finalizer runs at exit.
+**What is left.** See [Y23e](Y23e-more-callbacks-on-time.md).

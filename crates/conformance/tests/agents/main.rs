@@ -6,7 +6,7 @@ mod world;
 
 use std::sync::Arc;
 
-use waypoint_compiler::Sources;
+use waypoint_compiler::{SentDirectory, Sources};
 use waypoint_conformance::{Mode, programs_in, repository_path};
 use waypoint_machine::{Budget, Program};
 use world::World;
@@ -268,6 +268,42 @@ def main():
     ] {
         let failures = run_text(&format!("{top_level}    {body}\n")).failures;
         assert!(failures.is_empty(), "{body}: {failures:?}");
+    }
+}
+
+#[test]
+fn a_packages_finalizer_runs_where_its_object_is_dropped() {
+    let package = "import weakref
+def leased(it): weakref.finalize(it, print, 'released'); return it
+";
+    let top_level = "from leases import leased
+from waypoint import spawn, travel
+class Lease: pass
+def rows():
+    try: yield 1
+    finally: print('closed')
+HELD, PLAIN = [leased(Lease())], [Lease()]
+";
+    let directory = |name: &str, text: &str| {
+        SentDirectory::new([(name.to_owned(), text.into())].into(), Default::default())
+    };
+    for (body, printed) in [
+        ("pass", "end"),
+        ("HELD.clear()", "released end"),
+        ("HELD[0].used = True; travel('depot-1'); HELD.clear(); travel('depot-0')", "released end"),
+        ("it = HELD.pop(); spawn(print, 'child').join()", "child end released"),
+        ("leased(PLAIN[0]); print('kept'); PLAIN.clear()", "kept released end"),
+        ("it = leased(rows()); next(it); del it", "released closed end"),
+        ("it = leased(rows()); list(it); travel('depot-1'); del it", "closed released end"),
+        ("leased(it for it in ())", "released end"),
+    ] {
+        let main = directory("main.py", &format!("{top_level}def main(): {body}; print('end')"));
+        let sources = Sources::sent("main.py", main, &[directory("leases.py", package)]);
+        for mode in Mode::ALL {
+            let world = run(&sources, mode);
+            assert!(world.failures.is_empty(), "{body}: {:?}", world.failures);
+            assert_eq!(world.output.trim_end().replace('\n', " "), printed, "{body}");
+        }
     }
 }
 

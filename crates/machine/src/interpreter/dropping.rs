@@ -13,10 +13,10 @@ use foldhash::HashSet;
 use super::Flow;
 use crate::bytecode::{CAUGHT, Op, Origin};
 use crate::error::{Result, unsupported};
-use crate::heap::{GeneratorState, Id, Object, Region, VALUE_BYTES, Watch};
+use crate::heap::{Dict, GeneratorState, Heap, Id, Object, Region, VALUE_BYTES, Watch};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
-use crate::program::RoutineId;
+use crate::program::{ModuleId, RoutineId};
 use crate::stack::{Frame, Role};
 use crate::value::Value;
 
@@ -52,10 +52,13 @@ pub const NATIVES: &[Native] = &[
     }),
     Native::function("_watch_for_end", |machine, args| {
         let [value] = args.exactly()?;
-        if let Some(id) = value.as_object().filter(|id| id.region() != Region::Frozen)
-            && !matches!(machine.heap.object(value)?, Some(Object::Generator(_) | Object::Class(_)))
-        {
-            machine.watch(id, Watch::Loose);
+        match value.as_object() {
+            _ if matches!(machine.heap.object(value)?, Some(Object::Class(_))) => {}
+            Some(id) if id.region() == Region::Frozen => {
+                machine.heap.identities.get_mut().generators.has_built = false;
+            }
+            Some(id) => machine.watch(id, Watch::Loose),
+            None => {}
         }
         Ok(Value::NONE)
     }),
@@ -107,6 +110,15 @@ impl Machine {
         self.heap.forget_proof();
     }
 
+    /// For a generator that has finished. A callback may still wait for it to be dropped.
+    pub(super) fn stop_watching(&mut self, generator: Value) {
+        if let Some(id) = generator.as_object()
+            && !(self.has_loose_generators() && self.is_awaited(id))
+        {
+            self.heap.identities.get_mut().generators.remove(id);
+        }
+    }
+
     fn watch_of(&self, id: Id) -> Option<Watch> {
         self.heap.identities.borrow().generators.all().get(&id).copied()
     }
@@ -123,7 +135,7 @@ impl Machine {
         self.watch(id, Watch::Loose);
     }
 
-    /// Loosens the build's unfinished generators, unless that has been done for this module state.
+    /// Loosens the build's unfinished generators and its objects that callbacks wait for, unless that has been done for this module state.
     #[inline]
     pub(super) fn watch_built_generators(&mut self) -> Result<()> {
         if self.heap.identities.get_mut().generators.has_built {
@@ -142,6 +154,11 @@ impl Machine {
                 matches!(self.heap.peek(Value::object(*id)), Some(Object::Generator(it)) if it.state != GeneratorState::Finished)
             });
         }
+        let awaited = self.awaited().flat_map(|table| table.iter());
+        let awaited = awaited.filter_map(|(_, boxes)| self.awaited_by(boxes));
+        built.extend(awaited.filter(|id| id.region() == Region::Frozen).take(LOOSE_MAX));
+        built.sort_unstable();
+        built.dedup();
         self.heap.identities.get_mut().generators.set_built(built);
         let loose = self.heap.identities.get_mut().generators.loose().to_vec();
         if !loose.is_empty() {
@@ -151,6 +168,28 @@ impl Machine {
             self.heap.forget_proof();
         }
         Ok(())
+    }
+
+    /// The prelude's table of the weak references that have callbacks.
+    fn awaited(&self) -> impl Iterator<Item = &Dict> {
+        let table = self.program().global(ModuleId::PRELUDE, "_awaited");
+        table.and_then(|table| self.heap.dict(table).ok()).into_iter()
+    }
+
+    /// The object of an entry in that table, unless it has ended or is a class, which never ends.
+    fn awaited_by(&self, boxes: Value) -> Option<Id> {
+        let mut references =
+            self.heap.items(boxes).ok()?.iter().filter_map(|it| self.heap.weakly_held(*it));
+        let target = references.find_map(|it| target_of(&self.heap, Value::object(it)));
+        target.filter(|id| !matches!(self.heap.peek(Value::object(*id)), Some(Object::Class(_))))
+    }
+
+    /// Whether a callback waits for the end of an object.
+    fn is_awaited(&self, id: Id) -> bool {
+        self.heap.known_identity(id).is_some_and(|it| {
+            let key = Value::int(it.id as i64);
+            self.awaited().any(|table| matches!(self.heap.lookup(table, key), Ok(Some(_))))
+        })
     }
 
     /// Loosens the temporaries in these values, and returns all the loose generators there.
@@ -351,9 +390,7 @@ impl Machine {
         let mut freed = self.heap.freed_by_counting(&garbage, is_open)?;
         let is_unheld = HashSet::from_iter(unheld.iter().copied());
         freed.retain(|id| is_unheld.contains(id) || late.binary_search(id).is_ok());
-        let has_callback =
-            |id| !matches!(self.heap.peek(Value::object(id)), Some(Object::Generator(_)));
-        let ended = freed.iter().filter(|id| is_open(**id) || has_callback(**id));
+        let ended = freed.iter().filter(|id| is_open(**id) || self.is_awaited(**id));
         let open = Vec::from_iter(ended.map(|id| Value::object(*id)));
         // The others are held by these, which may yet use them. If there are none, they are held by cycles.
         let is_cyclic = open.is_empty() && unheld.iter().any(|id| is_open(*id));
@@ -408,6 +445,11 @@ impl Machine {
     }
 }
 
+fn target_of(heap: &Heap, reference: Value) -> Option<Id> {
+    let instance = heap.instance(reference).ok()??;
+    heap.dict(instance.attributes).ok()?.iter().find_map(|(_, it)| heap.weakly_held(it))
+}
+
 /// `_unheld_references(references)`, for a weak reference's box, or a set or dict with weak references in it. Gives each
 /// reference whose object nothing holds, with whether counting would have freed that, which it does not in a cycle.
 fn unheld_references(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -416,15 +458,11 @@ fn unheld_references(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     if group.is_none() || heap.is_still_held(group, &machine.stack)? {
         return Ok(Value::NONE);
     }
-    let target = |reference: Value| {
-        let instance = heap.instance(reference).ok()??;
-        heap.dict(instance.attributes).ok()?.iter().find_map(|(_, it)| heap.weakly_held(it))
-    };
     let mut references = match heap.peek(container) {
         Some(Object::Set(table) | Object::Dict(table)) => {
             heap.charge(table.entries().len() / 4)?;
             let parts = table.iter().flat_map(|(key, value)| [key, value]);
-            Vec::from_iter(parts.filter_map(|it| Some((it, target(it)?))))
+            Vec::from_iter(parts.filter_map(|it| Some((it, target_of(heap, it)?))))
         }
         _ => Vec::from_iter(heap.weakly_held(container).map(|id| (container, id))),
     };

@@ -126,8 +126,7 @@ impl Machine {
 
     /// Its frame has been popped.
     pub(crate) fn finish_generator(&mut self, generator: Value) -> Result<()> {
-        let watched = &mut self.heap.identities.get_mut().generators;
-        generator.as_object().into_iter().for_each(|id| watched.remove(id));
+        self.stop_watching(generator);
         let generator = generator_mut(self.heap.object_mut(generator)?)?;
         generator.state = GeneratorState::Finished;
         generator.slots = Vec::new();

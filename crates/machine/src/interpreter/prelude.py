@@ -248,10 +248,11 @@ def _close_dropped(generators, is_any_in_a_cycle):
     while generators:
         # CPython only reports what goes wrong here on its standard error.
         try:
+            references = _awaited and _held_references(_awaited.pop(id(generators[-1]), ()))
             if _class_of(generators[-1]) is _class_of(it for it in ()):
+                _call_back(references, True)
                 _close(generators.pop())
             else:
-                references = _held_references(_awaited.pop(id(generators[-1]), ()))
                 generators.pop()
                 _call_back(references, True)
         except BaseException:
