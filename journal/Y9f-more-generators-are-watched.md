@@ -11,4 +11,4 @@ Any number may be loose until a step has made 10 million checks. Those that then
 
 **What it cost.** The fast tier rests while an `ExitStack` holds such a manager, and while a top level's generator with a cleanup is unfinished. Watching thousands can add some seconds to a step.
 
-**What is left.** Dropping by itself a generator that has lost its watch is still `Unsupported` (`one-of-thousands-dropped`). Each check costs time in proportion to the number that are watched, so there must be a limit.
+**What is left.** See [Y9g](Y9g-crowded-generators.md).

@@ -272,6 +272,31 @@ def main():
 }
 
 #[test]
+fn one_of_thousands_of_generators_is_closed_when_it_leaves_its_container() {
+    let source = "import waypoint
+CLOSED = []
+def rows(number):
+    try: yield
+    finally: CLOSED.append(number)
+def main():
+    many = [rows(number) for number in range(6000)]
+    [next(each) for each in many]
+    by_name = {'one': [many.pop(5000)], 'other': many.pop(4000)}
+    del many[3000]
+    many[2000] = None
+    many.pop(1000)
+    many.remove(many[500])
+    del by_name['one']
+    assert CLOSED == [3000, 2000, 1000, 500, 5000], CLOSED
+    waypoint.travel('depot-1')
+    while many: many.pop(0)
+    assert len(CLOSED) == 5999
+";
+    let failures = run_text(source).failures;
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+#[test]
 fn a_packages_finalizer_runs_where_its_object_is_dropped() {
     let package = "import weakref
 def leased(it): weakref.finalize(it, print, 'released'); return it

@@ -14,11 +14,13 @@ pub enum Watch {
     Temporary,
     /// It looks after every instruction.
     Loose,
+    /// There were too many loose ones. It is late, unless it is seen to leave its container.
+    Crowded,
 }
 
 impl Watch {
     /// The order is part of the format.
-    pub const ALL: [Watch; 3] = [Watch::Late, Watch::Temporary, Watch::Loose];
+    pub const ALL: [Watch; 4] = [Watch::Late, Watch::Temporary, Watch::Loose, Watch::Crowded];
 }
 
 /// The unfinished generators that have cleanups or are temporaries.
@@ -27,7 +29,9 @@ pub struct Watched {
     all: HashMap<Id, Watch>,
     /// It starts with those that the build made, which are not among `all`, and so in no image.
     loose: Vec<Id>,
-    /// Whether those have been listed since the module state was last replaced.
+    /// How many are crowded.
+    crowded: usize,
+    /// Whether the build's have been listed since the module state was last replaced.
     pub has_built: bool,
     /// How often this step has checked on a loose one.
     pub checks: usize,
@@ -47,16 +51,22 @@ impl Watched {
         &self.loose
     }
 
+    #[inline]
+    pub fn is_crowded(&self) -> bool {
+        self.crowded > 0
+    }
+
     pub fn insert(&mut self, id: Id, watch: Watch) {
         self.remove(id);
         self.all.insert(id, watch);
         self.loose.extend((watch == Watch::Loose).then_some(id));
+        self.crowded += usize::from(watch == Watch::Crowded);
     }
 
     pub fn remove(&mut self, id: Id) {
-        if id.region() == Region::Frozen
-            || !self.all.is_empty() && self.all.remove(&id) == Some(Watch::Loose)
-        {
+        let watch = if self.all.is_empty() { None } else { self.all.remove(&id) };
+        self.crowded -= usize::from(watch == Some(Watch::Crowded));
+        if id.region() == Region::Frozen || watch == Some(Watch::Loose) {
             self.loose.retain(|it| *it != id);
         }
     }
@@ -67,15 +77,28 @@ impl Watched {
         self.has_built = true;
     }
 
-    /// Makes all but the first few of the loose ones late.
-    pub fn keep_loose(&mut self, count: usize) {
-        let rest = self.loose.drain(count.min(self.loose.len())..);
-        self.all.extend(rest.map(|id| (id, Watch::Late)));
+    /// Makes all but the first few and the last few of the loose ones crowded.
+    pub fn keep_loose(&mut self, first: usize, last: usize) {
+        let end = self.loose.len().saturating_sub(last);
+        let rest = self.loose.drain(first.min(end)..end);
+        self.crowded += rest.len();
+        self.all.extend(rest.map(|id| (id, Watch::Crowded)));
+    }
+
+    /// Makes all late that are loose or crowded, but for the build's.
+    pub fn give_up(&mut self) {
+        self.all
+            .values_mut()
+            .filter(|it| **it != Watch::Temporary)
+            .for_each(|it| *it = Watch::Late);
+        self.loose.retain(|id| id.region() == Region::Frozen);
+        self.crowded = 0;
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(&Id) -> bool) {
         self.all.retain(|id, _| is_kept(id));
         self.loose.retain(is_kept);
+        self.crowded = self.all.values().filter(|it| **it == Watch::Crowded).count();
     }
 }
 

@@ -14,11 +14,12 @@ use super::Flow;
 use crate::bytecode::{CAUGHT, Op, Origin};
 use crate::error::{Result, unsupported};
 use crate::heap::{Dict, GeneratorState, Heap, Id, Object, Region, VALUE_BYTES, Watch};
+use crate::library::container::position;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
-use crate::program::{ModuleId, RoutineId};
+use crate::program::{ModuleId, Routine, RoutineId};
 use crate::stack::{Frame, Role};
-use crate::value::Value;
+use crate::value::{Unpacked, Value};
 
 pub const NATIVES: &[Native] = &[
     Native::function("_drop", |machine, args| machine.drop_iterator(args.exactly::<1>()?[0])),
@@ -70,6 +71,9 @@ const VALUES_MAX: usize = 256;
 /// checked on a generator `CHECKS_MAX` times, only `LOOSE_MAX` of them stay loose, and no other objects.
 const LOOSE_MAX: usize = 256;
 const CHECKS_MAX: usize = 10_000_000;
+/// So many of the latest stay loose besides. The others are *crowded*. One of those is loose again when it is taken out of
+/// a container, unless as many checks again have found nothing dropped.
+const LATEST_MAX: usize = 16;
 /// Beyond so many loose generators, a caught exception keeps none. Those of a long list of errors would lose their watch.
 const CAUGHT_MAX: usize = 32;
 /// What a check costs beyond this much fuel is waste, if it finds nothing dropped.
@@ -336,7 +340,57 @@ impl Machine {
 
     #[inline]
     pub(super) fn has_loose_generators(&mut self) -> bool {
-        !self.heap.identities.get_mut().generators.loose().is_empty()
+        let watched = &self.heap.identities.get_mut().generators;
+        !watched.loose().is_empty() || watched.is_crowded()
+    }
+
+    /// Runs an instruction while some generators are crowded. Any that it takes out of a container become loose.
+    #[cold]
+    pub(super) fn execute_watching(&mut self, routine: &Routine, op: Op) -> Result<Flow> {
+        if self.heap.identities.get_mut().generators.checks > 2 * CHECKS_MAX {
+            return self.execute(routine, op);
+        }
+        let (mut pops, mut removed) = (false, None);
+        match op {
+            Op::SetItem | Op::DeleteItem => removed = self.item_at(self.peek(1), self.peek(0)),
+            Op::Call(_) | Op::CallMethod(_) => {
+                if let Unpacked::Native(callee) = self.peek(op.effect().pops as usize - 1).unpack()
+                {
+                    let name = callee.get().name;
+                    pops = name.contains("pop");
+                    removed = (name.ends_with("remove") || name.ends_with("discard"))
+                        .then(|| self.peek(0));
+                }
+            }
+            _ => {}
+        }
+        // What holds a generator must be known before the instruction drops it.
+        if removed.is_some_and(|it| self.loosen_crowded_in(it)) {
+            self.unheld_generators()?;
+        }
+        let flow = self.execute(routine, op)?;
+        if pops {
+            self.loosen_crowded_in(self.peek(0));
+        }
+        Ok(flow)
+    }
+
+    /// The item of a list or a dict, if it can be had without running any of the program's code.
+    fn item_at(&self, container: Value, key: Value) -> Option<Value> {
+        let container = self.heap.instance(container).ok()?.map_or(container, |it| it.payload);
+        match self.heap.peek(container)? {
+            Object::List(items) => Some(items[position(key.as_int()?, items.len())?]),
+            Object::Dict(table) => self.heap.lookup(table, key).ok()?,
+            _ => None,
+        }
+    }
+
+    /// Says whether there were any.
+    fn loosen_crowded_in(&mut self, value: Value) -> bool {
+        let mut crowded = self.watched_in(&[value]);
+        crowded.retain(|(id, _)| self.watch_of(*id) == Some(Watch::Crowded));
+        crowded.iter().for_each(|(id, _)| self.loosen(*id));
+        !crowded.is_empty()
     }
 
     pub(super) fn unheld_generators(&mut self) -> Result<Vec<Id>> {
@@ -352,17 +406,20 @@ impl Machine {
         watched.waste = if unheld.is_empty() { watched.waste + waste } else { 0 };
         if watched.waste > WASTE_MAX {
             watched.waste = 0;
-            let own = loose.iter().filter(|id| id.region() != Region::Frozen);
-            own.for_each(|id| watched.insert(*id, Watch::Late));
+            watched.give_up();
         }
-        watched.checks += loose.len();
+        watched.checks = if unheld.is_empty() {
+            watched.checks + loose.len()
+        } else {
+            watched.checks.min(CHECKS_MAX)
+        };
         if unheld.is_empty() && watched.checks > CHECKS_MAX {
-            watched.keep_loose(LOOSE_MAX);
             for id in loose {
                 if !matches!(self.heap.peek(Value::object(id)), Some(Object::Generator(_))) {
                     self.heap.identities.get_mut().generators.remove(id);
                 }
             }
+            self.heap.identities.get_mut().generators.keep_loose(LOOSE_MAX, LATEST_MAX);
         }
         Ok(unheld)
     }
@@ -411,9 +468,11 @@ impl Machine {
         self.enter(self.helper("_close_dropped")?, &arguments, &[], Role::Interlude, Value::NONE)
     }
 
+    /// The crowded ones count as late.
     fn open_generators(&self, watch: Watch) -> Vec<Id> {
         let watched = &self.heap.identities.borrow().generators;
-        let chosen = watched.all().iter().filter(|(_, it)| **it == watch).map(|(id, _)| *id);
+        let is_chosen = |it: Watch| it == watch || (it, watch) == (Watch::Crowded, Watch::Late);
+        let chosen = watched.all().iter().filter(|(_, it)| is_chosen(**it)).map(|(id, _)| *id);
         let mut open = Vec::from_iter(chosen.filter(|id| self.heap.open_at(*id).is_some()));
         open.sort_unstable();
         open

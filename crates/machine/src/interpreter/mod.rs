@@ -145,7 +145,12 @@ impl Machine {
         }
         let frame = self.frame();
         let routine = program.routine(frame.routine);
-        let outcome = self.execute(routine, routine.code.ops[frame.pc as usize]);
+        let op = routine.code.ops[frame.pc as usize];
+        let outcome = if self.heap.identities.get_mut().generators.is_crowded() {
+            self.execute_watching(routine, op)
+        } else {
+            self.execute(routine, op)
+        };
         if answers > 0 && !outcome.as_ref().is_err_and(Interrupt::is_fatal) {
             self.check_answers_were_used()?;
         }
