@@ -326,6 +326,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y9g](Y9g-crowded-generators.md) | Taking one of thousands of open generators out of its container stopped its agent. |
 | [Y10](Y10-callers-context.md) | An inner agent that hopped inside `with localcontext()` left its caller with that precision. |
 | [Y10b](Y10b-lasting-changes.md) | What an inner agent had set for good before it hopped was put back for its caller. |
+| [Y10c](Y10c-the-caller-cannot-know.md) | What the caller of `agent(f)` should see can depend on what `f` finds after its hop (also Y18c and Y18d). |
 | [Y10d](Y10d-precision-restored-by-hand.md) | A precision that an inner agent restored by hand after its hop stayed changed for its caller. |
 | [Y10e](Y10e-stored-setattr.md) | A stream that an inner agent restored through a stored `setattr` stayed redirected for its caller. |
 | [Y11](Y11-reserved-key.md) | One odd key made a whole batch's results and a whole table unreadable. |

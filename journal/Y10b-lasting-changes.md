@@ -18,4 +18,4 @@
 **What it cost.** If a variable or a stream has changed, the caller pays fuel for a search of the traveller's data and code.
 
 **What is left.** Whether `f` will undo a change can depend on what it finds at the other place, and the caller goes on before that is known. So rules 2 and 3 are a judgement,
-and take a change back if `f` could undo it, even if it then does not. That is Y10c, among the known issues.
+and take a change back if `f` could undo it, even if it then does not. That is [Y10c](Y10c-the-caller-cannot-know.md), among the known issues.

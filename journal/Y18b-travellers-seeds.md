@@ -16,4 +16,4 @@ Any other loop still counts, and so does code after a failure. That is Y18d, whi
 Counting no such loop would give all travellers that draw for each row of a depot's table the same numbers again, which is the worse bug.
 
 **What is left.** A traveller that draws only in a branch still shares its numbers, which is Y18c. Two runs can be alike up to the caller's next draw, and differ in whether the traveller, elsewhere, takes the branch.
-So no rule gives CPython's numbers in both, unless the caller waits for the traveller's end, which `agent` promises not to do.
+So no rule gives CPython's numbers in both, unless the caller waits for the traveller's end, which `agent` promises not to do. [The whole argument](Y10c-the-caller-cannot-know.md) covers Y18d too.
