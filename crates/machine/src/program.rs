@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use foldhash::HashMap;
 
 use crate::bytecode::{Code, Constant, Op, Origin, Unit, verify};
-use crate::heap::{Complex, Id, Object, Region};
+use crate::heap::{Changed, Complex, Id, Object, Region};
 use crate::interpreter::{Fused, fuse, plain_arity};
 use crate::library::{self, is_public};
 use crate::module::Provenance;
@@ -45,6 +45,8 @@ pub struct Program {
     pub(crate) holders: OnceLock<Box<[(Id, Id)]>>,
     /// The frozen generators that have cleanups. The first agent that ends lists them.
     pub(crate) frozen_generators: OnceLock<Box<[Id]>>,
+    /// What holds each frozen object on a shortest path from a global. The first agent that needs them finds them.
+    pub(crate) first_holders: OnceLock<Box<[Option<Changed>]>>,
     /// Whether any generator of the program's has [`Code::cleanups`].
     pub(crate) has_cleanups: bool,
     /// Long string constants are shared, so that equal names usually have equal bits.

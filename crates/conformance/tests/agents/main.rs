@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use waypoint_compiler::{SentDirectory, Sources};
 use waypoint_conformance::{Mode, programs_in, repository_path};
-use waypoint_machine::{Budget, Program};
+use waypoint_machine::{Budget, Machine, Program};
 use world::World;
 
 fn run(sources: &Sources, mode: Mode) -> World {
@@ -307,7 +307,7 @@ class Lease: pass
 def rows():
     try: yield 1
     finally: print('closed')
-HELD, PLAIN = [leased(Lease())], [Lease()]
+HELD, PLAIN, ONE = [leased(Lease())], [Lease()], leased(Lease())
 ";
     let directory = |name: &str, text: &str| {
         SentDirectory::new([(name.to_owned(), text.into())].into(), Default::default())
@@ -315,6 +315,9 @@ HELD, PLAIN = [leased(Lease())], [Lease()]
     for (body, printed) in [
         ("pass", "end"),
         ("HELD.clear()", "released end"),
+        ("global ONE, PLAIN; PLAIN = 1; ONE = None", "released end"),
+        ("HELD.append(1); spawn(lambda: HELD.clear()).join()", "released end"),
+        ("leased(Lease())", "released end"),
         ("HELD[0].used = True; travel('depot-1'); HELD.clear(); travel('depot-0')", "released end"),
         ("it = HELD.pop(); spawn(print, 'child').join()", "child end released"),
         ("leased(PLAIN[0]); print('kept'); PLAIN.clear()", "kept released end"),
@@ -330,6 +333,34 @@ HELD, PLAIN = [leased(Lease())], [Lease()]
             assert_eq!(world.output.trim_end().replace('\n', " "), printed, "{body}");
         }
     }
+}
+
+#[test]
+fn a_finalizer_for_an_object_of_the_builds_costs_an_agent_that_leaves_it_alone_nothing() {
+    let main = "import leases
+def main():
+    global total
+    for total in range(1000): pass
+";
+    let directory = |name: &str, text: &str| {
+        SentDirectory::new([(name.to_owned(), text.into())].into(), Default::default())
+    };
+    let fuel_left = |count| {
+        let package = format!(
+            "import weakref\nfor n in range({count}): weakref.finalize(globals().setdefault(f'f{{n}}', set()), print)"
+        );
+        let sources = Sources::sent(
+            "main.py",
+            directory("main.py", main),
+            &[directory("leases.py", &package)],
+        );
+        let built = waypoint_compiler::build(&sources, Budget::default()).unwrap();
+        let program = Arc::new(Program::link(&built.modules).unwrap());
+        let mut machine = Machine::launch(program, "[]", b"main", Budget::default()).unwrap();
+        machine.run();
+        machine.fuel_left()
+    };
+    assert_eq!(fuel_left(200), fuel_left(0));
 }
 
 #[test]

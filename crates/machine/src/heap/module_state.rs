@@ -26,7 +26,7 @@ pub(super) struct ModuleState {
 }
 
 /// What an agent has changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Changed {
     /// The global in this slot.
     Global(u32),
@@ -125,11 +125,15 @@ impl Heap {
     /// The same for a change, if the agent already has its own globals.
     #[inline(always)]
     pub fn peek_global_mut(&mut self, slot: u32) -> Option<&mut Value> {
+        if self.identities.get_mut().generators.has_dormant_under(Changed::Global(slot)) {
+            return None;
+        }
         self.module_state.globals.get_mut(slot as usize)
     }
 
     /// Copying the globals is free of charge, because it is repeated after every restore.
     pub fn global_mut(&mut self, slot: u32) -> Result<&mut Value> {
+        self.wake_under(Changed::Global(slot));
         let globals = &mut self.module_state.globals;
         // In a build, the program grows.
         if globals.len() < self.program.global_names.len() {
@@ -151,7 +155,17 @@ impl Heap {
         }
         self.grow(self.program.objects[frozen.index()].size_bytes())?;
         let copy = self.store(self.program.objects[frozen.index()].clone());
+        self.wake_under(Changed::Object(frozen));
         self.redirect(frozen, copy)
+    }
+
+    pub(super) fn has_changed(&self, part: Changed) -> bool {
+        match part {
+            Changed::Global(slot) => {
+                self.global(slot) != self.program.initial_global(slot as usize)
+            }
+            Changed::Object(frozen) => self.module_state.copy_of(frozen).is_some(),
+        }
     }
 
     fn redirect(&mut self, frozen: Id, copy: Value) -> Result<Id> {

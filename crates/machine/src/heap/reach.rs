@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use super::{Changed, Heap, Id, Object, Region, Stored};
 use crate::error::Result;
+use crate::program::Program;
 use crate::value::Value;
 
 /// A search takes so many values from the end of a large object, and then gives the others their turn.
@@ -157,6 +158,32 @@ impl Reach {
                 }
             }
         }
+    }
+}
+
+impl Program {
+    /// The frozen objects by which the build left this one held, and then their global. It is empty if nothing holds it.
+    pub(super) fn path_to(&self, object: Id) -> Vec<Changed> {
+        let holders = self.first_holders.get_or_init(|| {
+            let mut holders = vec![None; self.objects.len()];
+            let globals = (0..).map(Changed::Global).zip(self.globals.iter().copied());
+            let mut waiting = VecDeque::from_iter(globals);
+            while let Some((holder, value)) = waiting.pop_front() {
+                let Some(id) = value.as_object() else { continue };
+                let Some(first @ None) = holders.get_mut(id.index()) else { continue };
+                *first = Some(holder);
+                if !is_weak_box(&self.objects[id.index()]) {
+                    let visit = |part| waiting.push_back((Changed::Object(id), part));
+                    self.objects[id.index()].for_each_value(visit);
+                }
+            }
+            holders.into()
+        });
+        let holder_of = |held: &Changed| match held {
+            Changed::Object(id) => *holders.get(id.index())?,
+            Changed::Global(_) => None,
+        };
+        std::iter::successors(holder_of(&Changed::Object(object)), holder_of).collect()
     }
 }
 

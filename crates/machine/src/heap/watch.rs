@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 
-use super::{GeneratorState, Heap, Id, Object, Position, Region};
+use super::{Changed, GeneratorState, Heap, Id, Object, Position, Region};
 use crate::program::Program;
 
 /// How the machine will learn that a generator has lost its last holder.
@@ -29,6 +29,8 @@ pub struct Watched {
     all: HashMap<Id, Watch>,
     /// It starts with those that the build made, which are not among `all`, and so in no image.
     loose: Vec<Id>,
+    /// The build's objects that are still held as the build left them, under each global and object on the way to them.
+    dormant: HashMap<Changed, Vec<Id>>,
     /// How many are crowded.
     crowded: usize,
     /// Whether the build's have been listed since the module state was last replaced.
@@ -69,6 +71,11 @@ impl Watched {
         if id.region() == Region::Frozen || watch == Some(Watch::Loose) {
             self.loose.retain(|it| *it != id);
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn has_dormant_under(&self, holder: Changed) -> bool {
+        !self.dormant.is_empty() && self.dormant.contains_key(&holder)
     }
 
     pub fn set_built(&mut self, built: Vec<Id>) {
@@ -114,6 +121,30 @@ impl Program {
 }
 
 impl Heap {
+    /// Watches frozen objects at no cost for as long as their paths last. Returns those whose paths have changed already.
+    pub fn watch_dormant(&mut self, mut objects: Vec<Id>) -> Vec<Id> {
+        let mut dormant = HashMap::<_, Vec<_>>::default();
+        objects.retain(|id| {
+            let path = self.program.path_to(*id);
+            let has_changed = path.is_empty() || path.iter().any(|it| self.has_changed(*it));
+            for holder in path.into_iter().filter(|_| !has_changed) {
+                dormant.entry(holder).or_default().push(*id);
+            }
+            has_changed
+        });
+        self.identities.get_mut().generators.dormant = dormant;
+        objects
+    }
+
+    /// For a global or a frozen object that is about to change. The dormant objects under it become loose.
+    pub(super) fn wake_under(&mut self, holder: Changed) {
+        let watched = &mut self.identities.get_mut().generators;
+        let Some(woken) = watched.dormant.remove(&holder) else { return };
+        watched.dormant.values_mut().for_each(|ids| ids.retain(|id| !woken.contains(id)));
+        watched.loose.splice(0..0, woken);
+        self.forget_proof();
+    }
+
     /// Where a generator waits, if closing it would run some of its code.
     pub fn open_at(&self, id: Id) -> Option<Position> {
         let Ok(Object::Generator(generator)) = self.get_or_tombstone(id) else { return None };

@@ -10,7 +10,7 @@ use crate::module::ProgramHash;
 use crate::program::Program;
 
 /// It changes with the encoding, and with how objects are counted against the memory budget.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 const VERSION_AT: usize = 3;
 const CHECKSUM_AT: usize = 4;

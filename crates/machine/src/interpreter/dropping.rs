@@ -139,7 +139,7 @@ impl Machine {
         self.watch(id, Watch::Loose);
     }
 
-    /// Loosens the build's unfinished generators and its objects that callbacks wait for, unless that has been done for this module state.
+    /// Watches the build's unfinished generators and its objects that callbacks wait for, unless that has been done for this module state.
     #[inline]
     pub(super) fn watch_built_generators(&mut self) -> Result<()> {
         if self.heap.identities.get_mut().generators.has_built {
@@ -160,9 +160,9 @@ impl Machine {
         }
         let awaited = self.awaited().flat_map(|table| table.iter());
         let awaited = awaited.filter_map(|(_, boxes)| self.awaited_by(boxes));
-        built.extend(awaited.filter(|id| id.region() == Region::Frozen).take(LOOSE_MAX));
-        built.sort_unstable();
-        built.dedup();
+        let awaited = awaited.filter(|id| id.region() == Region::Frozen && !built.contains(id));
+        let awaited = awaited.take(LOOSE_MAX).collect();
+        built.extend(self.heap.watch_dormant(awaited));
         self.heap.identities.get_mut().generators.set_built(built);
         let loose = self.heap.identities.get_mut().generators.loose().to_vec();
         if !loose.is_empty() {
@@ -404,7 +404,8 @@ impl Machine {
         let waste = fuel.saturating_sub(self.fuel_left()).saturating_sub(CHECK_FUEL);
         let watched = &mut self.heap.identities.get_mut().generators;
         watched.waste = if unheld.is_empty() { watched.waste + waste } else { 0 };
-        if watched.waste > WASTE_MAX {
+        let is_wasteful = watched.waste > WASTE_MAX;
+        if is_wasteful {
             watched.waste = 0;
             watched.give_up();
         }
@@ -413,7 +414,7 @@ impl Machine {
         } else {
             watched.checks.min(CHECKS_MAX)
         };
-        if unheld.is_empty() && watched.checks > CHECKS_MAX {
+        if is_wasteful || unheld.is_empty() && watched.checks > CHECKS_MAX {
             for id in loose {
                 if !matches!(self.heap.peek(Value::object(id)), Some(Object::Generator(_))) {
                     self.heap.identities.get_mut().generators.remove(id);

@@ -81,10 +81,10 @@ impl Machine {
         let program = Arc::clone(self.heap.program());
         loop {
             self.heap.fuel.top_up();
-            let outcome = self
-                .watch_built_generators()
-                .and_then(|()| self.run_fast(&program))
-                .and_then(|()| self.try_advance(&program));
+            let outcome =
+                self.watch_built_generators().and_then(|()| self.run_fast(&program)).and_then(
+                    |fast| if fast.is_break() { Ok(None) } else { self.try_advance(&program) },
+                );
             if let Some(stop) = self.settle(outcome) {
                 return stop;
             }

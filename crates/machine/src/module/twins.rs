@@ -151,7 +151,10 @@ fn replace_everywhere(machine: &mut Machine, taken: &HashMap<Id, Id>) -> Result<
         }
     }
     for slot in 0..heap.program().global_names.len() as u32 {
-        *heap.global_mut(slot)? = replaced(heap.global(slot), taken);
+        let twin = replaced(heap.global(slot), taken);
+        if twin != heap.global(slot) {
+            *heap.global_mut(slot)? = twin;
+        }
     }
     machine.stack.iter_mut().for_each(|it| *it = replaced(*it, taken));
     heap.forget_classes();

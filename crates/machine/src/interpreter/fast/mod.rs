@@ -22,6 +22,8 @@ mod keywords;
 mod native;
 mod operator;
 
+use std::ops::ControlFlow;
+
 use std::convert::Infallible;
 
 pub use call::plain_arity;
@@ -61,20 +63,24 @@ struct Sprint<'a> {
 
 impl Machine {
     /// Runs instructions until one needs the general path, or is interrupted as it would be there.
-    pub(super) fn run_fast(&mut self, program: &Program) -> Result<()> {
+    /// It breaks off after one that gave the machine something to watch, which that instruction may also have dropped.
+    pub(super) fn run_fast(&mut self, program: &Program) -> Result<ControlFlow<()>> {
         if self.undelivered.is_some() || self.is_waiting || self.has_loose_generators() {
-            return Ok(());
+            return Ok(ControlFlow::Continue(()));
         }
         if self.frames.last().is_none_or(|frame| frame.answers > 0) {
-            return Ok(());
+            return Ok(ControlFlow::Continue(()));
         }
         while !self.heap.wants_collection() {
             let op = self.sprint(program)?;
             if self.heap.wants_collection() || !self.call_native_directly(op)? {
                 break;
             }
+            if self.has_loose_generators() || !self.heap.identities.get_mut().generators.has_built {
+                return Ok(ControlFlow::Break(()));
+            }
         }
-        Ok(())
+        Ok(ControlFlow::Continue(()))
     }
 
     /// Returns the instruction that it stopped before.
