@@ -247,6 +247,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K8h](K8h-images-of-launches-named-late.md) | A launch that was first named after the loss recovery was reported with only its arguments. |
 | [K8i](K8i-states-left-at-a-lost-place.md) | A state that was left at a lost place was not salvaged. |
 | [K8j](K8j-a-stand-in-that-is-lost-too.md) | A `PlaceLost` report could change to a later ending once the stand-in was lost too. |
+| [K8k](K8k-what-a-running-launch-held.md) | Salvage dropped servers, values and reports that a running launch had at a lost place. |
 | [K9](K9-handover-can-be-called-off.md) | Losing a successor also gave up the retiring place, whose disks were sound. |
 | [K10](K10-witnesses.md) | After one place was lost, launches vanished, `results` failed for ever, and new launches were refused. |
 | [K10b](K10b-fixture-without-a-witness.md) | In the Python fixture, a launch or a cancel hung while every other place was unreachable. |

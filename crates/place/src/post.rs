@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
+use crate::cancellation::Cancellation;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
 use crate::launch::Limits;
 use crate::report::Report;
@@ -93,6 +94,18 @@ pub enum End {
 }
 
 impl End {
+    /// The agent's own report, or else one for this reason whose state is the value that it returned.
+    pub(crate) fn into_report(self, reason: Cancellation, place: PlaceId) -> Option<Report> {
+        let (kind, message) = reason.describe();
+        let bare = Report::bare(kind, message, place);
+        match self {
+            End::Failed(report) => Some(*report),
+            End::Json(value) => Some(bare.with_result(value)),
+            End::Parcel(value, program) => Some(bare.with_parcel(program, value)),
+            End::Closed => None,
+        }
+    }
+
     /// The program that is needed to show it.
     pub fn program(&self) -> Option<ProgramHash> {
         match self {

@@ -114,19 +114,30 @@ impl Report {
         known
     }
 
+    /// Orders the copies of one agent: by its hops, and last of all one that shows how it ended.
+    pub(crate) fn progress(&self) -> u64 {
+        let encoding = self.failure.saved.as_ref().map(|saved| saved.encoding);
+        let has_returned = matches!(encoding, Some(Encoding::Result | Encoding::Parcel));
+        if has_returned || self.is_state_left || !self.may_be_stale() {
+            u64::MAX
+        } else {
+            self.hops
+        }
+    }
+
     /// Takes the whole state from a salvaged copy, if that is a newer one of this lost agent.
     pub(crate) fn take_newer_state(&mut self, copy: &Report) -> bool {
         let is_ahead = match self.failure.saved.as_ref().map(|saved| saved.encoding) {
-            // The agent has ended, so no image is newer, whatever the report says of its hops.
-            _ if self.is_state_left => false,
-            Some(Encoding::Result | Encoding::Parcel) => false,
             // The caller has made sure that the copy is no older than any other that was salvaged.
             Some(Encoding::Arguments | Encoding::Task | Encoding::Machine) | None => {
-                copy.hops >= self.hops
+                copy.progress() >= self.progress() && !self.is_state_left
             }
-            Some(_) => copy.hops > self.hops,
+            Some(_) => copy.progress() > self.progress(),
         };
-        let is_newer = self.agent == copy.agent && self.may_be_stale() && is_ahead;
+        let is_newer = self.agent == copy.agent
+            && self.may_be_stale()
+            && is_ahead
+            && copy.failure.saved.is_some();
         if is_newer {
             self.failure.saved = copy.failure.saved.clone();
         }

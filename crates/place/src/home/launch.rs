@@ -209,6 +209,10 @@ impl Launch {
         self.result.as_ref()?.as_ref().err().map(|report| &**report)
     }
 
+    pub fn end_of_main(&self) -> Option<End> {
+        Some(self.result.clone()?.map_or_else(End::Failed, End::Json))
+    }
+
     /// The reports on its other agents, in the order in which they came.
     pub fn failures(&self) -> &[Report] {
         &self.failures

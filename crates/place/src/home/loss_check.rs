@@ -25,24 +25,28 @@ pub struct LossCheck {
 impl Launch {
     pub fn hear_of_stranded(&mut self, agent: AgentId, report: Report) {
         let stranded = &mut self.loss_check.get_or_insert_default().stranded;
-        if stranded.get(&agent).is_none_or(|earlier| earlier.hops <= report.hops) {
+        if stranded.get(&agent).is_none_or(|earlier| earlier.progress() <= report.progress()) {
             stranded.insert(agent, report);
         }
     }
 
-    /// Takes the copy of an agent from a replica of a lost place, if the agent may have been lost there.
-    /// The agent may never have been born, because the replica's last entries may not have committed.
-    pub fn hear_of_salvaged(&mut self, mut report: Report) {
-        let Some(LossCheck { unseen, seen, stranded, .. }) = self.loss_check.as_deref() else {
-            return;
-        };
-        let has_lost_main = self.is_rebuilt && unseen.contains(&AgentId::FIRST);
-        if unseen.contains(&report.agent) || (has_lost_main && !seen.contains(&report.agent)) {
-            // An older copy has a short form, and this one has none.
+    /// Takes the copies of agents from the replicas of a lost place, if those agents may have been lost there.
+    /// One that the home does not know may never have been born, because a replica's last entries may not have
+    /// committed. So it counts only if its birth may have been lost, in which case the launch fails anyway.
+    pub fn hear_of_salvaged(&mut self, mut reports: Vec<Report>) {
+        let Some(loss_check) = self.loss_check.as_deref() else { return };
+        let LossCheck { unseen, seen, stranded, .. } = loss_check;
+        let may_lack_births =
+            self.has_gap(loss_check) || (self.is_rebuilt && unseen.contains(&AgentId::FIRST));
+        let is_unknown = |agent| !seen.contains(&agent) && !self.members.contains_key(&agent);
+        reports
+            .retain(|it| unseen.contains(&it.agent) || (may_lack_births && is_unknown(it.agent)));
+        // An older copy may have a short form where this one has none.
+        for report in reports.iter_mut().filter(|it| it.failure.frames.is_empty()) {
             let older = stranded.get(&report.agent).map(|older| older.failure.frames.clone());
             report.failure.frames = older.unwrap_or_default();
-            self.hear_of_stranded(report.agent, report);
         }
+        reports.into_iter().for_each(|report| self.hear_of_stranded(report.agent, report));
     }
 
     pub fn list_living_agents(&mut self, is_unstarted: bool) {
@@ -166,14 +170,7 @@ impl Launch {
                 }
                 Post::Output(text) => self.print_after_gap(&text),
                 Post::Ended { agent, end, .. } => {
-                    let (kind, message) = Cancellation::LettersLost.describe();
-                    let bare = Report::bare(kind, message, address.place);
-                    let own = match end {
-                        End::Failed(report) => Some(*report),
-                        End::Json(value) => Some(bare.with_result(value)),
-                        End::Parcel(value, program) => Some(bare.with_parcel(program, value)),
-                        End::Closed => None,
-                    };
+                    let own = end.into_report(Cancellation::LettersLost, address.place);
                     self.admit_if_unknown(agent, effects);
                     self.end_as_lost(agent, Cancellation::LettersLost, own, address.place, effects);
                 }

@@ -49,7 +49,7 @@ pub struct Home {
     pub salvaged: BTreeMap<LaunchKey, Found>,
     /// The agents that such replicas had, until their launches are judged.
     pub salvaged_agents: BTreeMap<LaunchKey, BTreeMap<AgentId, Report>>,
-    /// Of the images that such replicas have sent of each agent, the newest one's hops and its replica's clock.
+    /// Of the images that such replicas have sent of each agent, the newest one's progress and its replica's clock.
     pub newest_images: BTreeMap<(LaunchKey, AgentId), (u64, Timestamp)>,
     /// Batches that the place forgot before it retired. Its successor could not forget them at the
     /// handover, because it still had running launches in them.

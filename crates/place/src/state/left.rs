@@ -8,13 +8,12 @@
 use bytes::Bytes;
 use waypoint_machine::{RefusalReason, SavedState};
 
-use super::{Item, State};
+use super::State;
 use crate::cancellation::Cancellation;
 use crate::command::Rejection;
 use crate::ids::{AgentId, LaunchKey, PlaceId};
 use crate::letter::Letter;
 use crate::post::{End, Post, Posts};
-use crate::report::Report;
 
 /// A value or a message up to this size is never part of the bulk.
 const SMALL_BYTES_MAX: usize = 16 << 10;
@@ -40,19 +39,14 @@ impl Posts {
 }
 
 fn fail(post: &mut Post, place: PlaceId) {
-    let (kind, message) = Cancellation::OutOfRoom.describe();
-    let report = Report::bare(kind, message, place);
     match post {
         // Nobody in a launch that is being stopped receives anything.
         Post::Send { message, .. } => *message = Bytes::new(),
         Post::Ended { end, .. } => {
-            let report = match std::mem::replace(end, End::Closed) {
-                End::Json(json) => report.with_result(json),
-                End::Parcel(parcel, program) => report.with_parcel(program, parcel),
-                End::Failed(own) => *own,
-                End::Closed => return,
-            };
-            *end = End::Failed(Box::new(report));
+            let own = std::mem::replace(end, End::Closed);
+            if let Some(report) = own.into_report(Cancellation::OutOfRoom, place) {
+                *end = End::Failed(Box::new(report));
+            }
         }
         _ => {}
     }
@@ -81,13 +75,9 @@ impl State {
                 all.extend(batch.left_states().map(|(id, agent, it)| (*at, key(id), agent, it)));
             }
         }
-        for (_, _, item) in self.outbox.iter() {
-            if let Item::Letter(letter) = item
-                && let Letter::Posts(posts) = &**letter
-            {
-                let bulk = posts.clone().take_bulk(RefusalReason::TooLarge).into_iter();
-                all.extend(bulk.map(|(agent, it)| (self.id, posts.launch.clone(), agent, it)));
-            }
+        for (_, letter) in self.outbox.posts() {
+            let bulk = letter.clone().take_bulk(RefusalReason::TooLarge).into_iter();
+            all.extend(bulk.map(|(agent, it)| (self.id, letter.launch.clone(), agent, it)));
         }
         all
     }
@@ -102,11 +92,8 @@ impl State {
         let batch = self.home_for(at, &key.batch)?.batch(&key.batch);
         let saved = batch.and_then(|batch| batch.left_state(&key.id, agent));
         let is_end = |post: &Post| matches!(post, Post::Ended { agent: it, .. } if *it == agent);
-        let has_end = |(_, _, item): (_, _, &Item)| {
-            matches!(item, Item::Letter(letter) if matches!(&**letter,
-                Letter::Posts(it) if it.launch == *key && it.posts.iter().any(is_end)))
-        };
-        match saved.is_none() && self.outbox.iter().any(has_end) {
+        let has_end = |(_, it): (_, &Posts)| it.launch == *key && it.posts.iter().any(is_end);
+        match saved.is_none() && self.outbox.posts().any(has_end) {
             true => Err(Rejection::Busy),
             false => Ok(saved),
         }

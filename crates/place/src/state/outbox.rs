@@ -12,6 +12,7 @@ use crate::ids::{Era, PlaceId, ResidentId, Sequence};
 use crate::launch::ClaimedLaunch;
 use crate::ledger::Ledger;
 use crate::letter::Letter;
+use crate::post::Posts;
 
 /// The limit on one owner's unsettled letters and launches towards one place. The step that crosses the
 /// limit is still committed in full.
@@ -119,6 +120,15 @@ impl Outbox {
 
     pub fn iter(&self) -> impl Iterator<Item = (PlaceId, Sequence, &Item)> {
         self.items.iter().map(|((to, sequence), item)| (*to, *sequence, item))
+    }
+
+    /// The letters that hold posts, each with its home.
+    pub fn posts(&self) -> impl Iterator<Item = (PlaceId, &Posts)> {
+        self.iter().filter_map(|(to, _, item)| {
+            let Item::Letter(letter) = item else { return None };
+            let Letter::Posts(posts) = &**letter else { return None };
+            Some((to, posts))
+        })
     }
 
     pub fn starting_at(

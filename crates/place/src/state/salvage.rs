@@ -3,9 +3,9 @@
 //! The replica's node turns its state into commands for other places (`node/src/node/salvage.rs`). The
 //! stand-in keeps the outcomes that it is sent, and gives each to its launch when the loss recovery
 //! judges that launch. An outcome alone never creates a launch, because it may come from an entry that
-//! was never committed. In the same way, each home keeps the images of its agents that were at the lost
-//! place, for their reports. A launch that no other place knew of is named, and so judged, only after the
-//! loss recovery. Its outcome and its images wait for that. The stand-in also takes over the states that
+//! was never committed. In the same way, each home keeps the last states that the lost place had of its
+//! agents, for their reports. A launch that no other place knew of is named, and so judged, only after the
+//! loss recovery. Its outcome and its states wait for that. The stand-in also takes over the states that
 //! were left at the lost place (`left.rs`).
 //!
 //! Loss recovery cannot wait for a node that is down, because it may never return. So an outcome that it
@@ -26,8 +26,9 @@ use crate::cancellation::Cancellation;
 use crate::command::{Command, Evidence, Found, Salvaged, Trust};
 use crate::directory::{Directory, Standing};
 use crate::home::{Home, Launch, Loss};
-use crate::ids::{Era, LaunchKey, Name, PlaceId, Timestamp};
+use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp};
 use crate::launch::{KnownLaunch, Terms};
+use crate::post::{End, Post};
 use crate::report::{Outcome, Report};
 use crate::resident::{Form, Resident};
 
@@ -139,12 +140,11 @@ impl State {
                     .push(found);
             }
         }
-        for (_, resident) in self.residents.iter().filter(|(_, it)| has_program(it.terms.program)) {
-            let Terms { launch, home, program, .. } = &*resident.terms;
-            if let Some(report) = self.report_as_lost(resident) {
+        for (home, launch, report) in self.last_states(is_lost) {
+            if report.program().is_none_or(&has_program) {
                 let bytes = report.size_bytes() + report.saved_bytes();
-                let part = parts.with_room(*home, &launch.batch, Some(*program), bytes);
-                part.agents.push((launch.id.clone(), report));
+                let part = parts.with_room(home, &launch.batch, report.program(), bytes);
+                part.agents.push((launch.id, report));
             }
         }
         for (at, launch, agent, saved) in self.left_states() {
@@ -158,6 +158,41 @@ impl State {
         let parts =
             all.flat_map(|((home, ..), (parts, _))| parts.into_iter().map(move |it| (home, it)));
         parts.map(|(home, part)| (home, Command::SalvageOutcomes(Box::new(part)))).collect()
+    }
+
+    /// A report on each agent whose last state may be nowhere else, with its home and its launch: those that
+    /// live here, those whose ends have yet to be delivered, and those whose ends only a lost home has.
+    fn last_states(&self, is_lost: impl Fn(PlaceId) -> bool) -> Vec<(PlaceId, LaunchKey, Report)> {
+        let mut all = Vec::new();
+        for (_, resident) in self.residents.iter() {
+            let Terms { launch, home, .. } = &*resident.terms;
+            all.extend(self.report_as_lost(resident).map(|it| (*home, launch.clone(), it)));
+        }
+        for (home, letter) in self.outbox.posts() {
+            for post in &letter.posts {
+                if let Post::Ended { agent, end, .. } = post {
+                    let report = self.report_on_end(*agent, end.clone());
+                    all.extend(report.map(|it| (home, letter.launch.clone(), it)));
+                }
+            }
+        }
+        for (id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
+            for (key, launch) in home.running_from(None) {
+                let main =
+                    launch.end_of_main().and_then(|it| self.report_on_end(AgentId::FIRST, it));
+                let reports = main.into_iter().chain(launch.failures().iter().cloned());
+                all.extend(reports.map(|it| (*id, key.clone(), it)));
+            }
+        }
+        all
+    }
+
+    /// Like an image, a value has no short form, so `results` shows the same whenever the replica comes.
+    fn report_on_end(&self, agent: AgentId, end: End) -> Option<Report> {
+        let has_failed = matches!(end, End::Failed(_));
+        let mut report = end.into_report(Cancellation::PlaceLost, self.id)?;
+        report.failure.frames.retain(|_| has_failed);
+        Some(Report { agent, ..report })
     }
 
     /// The report on a machine's outermost agent. It has no short form, because no agent may run here.
@@ -215,8 +250,8 @@ impl State {
         // Replicas come in any order, and some are far behind.
         agents.retain(|(id, copy)| {
             let newest = home.newest_images.entry((key(id), copy.agent)).or_default();
-            *newest = (copy.hops, clock).max(*newest);
-            *newest == (copy.hops, clock)
+            *newest = (copy.progress(), clock).max(*newest);
+            *newest == (copy.progress(), clock)
         });
         for (id, copy) in &agents {
             if self.loss_recovery.is_judgement_due() || home.may_yet_learn_of(&key(id)) {
@@ -263,7 +298,7 @@ impl State {
             if let Some(found) = salvaged.filter(|_| may_have_ended) {
                 return launch.end_with(Arc::unwrap_or_clone(found.outcome), effects);
             }
-            agents.into_iter().for_each(|report| launch.hear_of_salvaged(report));
+            launch.hear_of_salvaged(agents);
             launch.judge(lost_place, effects)
         });
         if may_have_ended {

@@ -1002,3 +1002,66 @@ fn an_outcome_that_a_stand_in_saw_come_about_is_believed_whatever_the_lost_homes
         assert_eq!(lose_the_stand_in(&mut world, &replicas, in_time), before[0]);
     }
 }
+
+#[test]
+fn what_only_the_record_of_a_running_launch_held_is_salvaged() {
+    let source = "
+def fail(found):
+    1 / 0
+
+def stay(found):
+    travel('b')
+    sleep(3600)
+    return found
+
+def main(_):
+    spawn(fail, 18)
+    spawn(stay, 19)
+    return 17
+";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    lose_but_for_one_replica(&mut world, A);
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"; 3]);
+    let states = [None, Some(0), Some(1)].map(|child| saved_text(&mut world, A, "a", child));
+    assert_eq!(states, ["17", "18", "19"]);
+}
+
+#[test]
+fn a_server_at_a_lost_home_is_reported_although_main_is_alive_elsewhere() {
+    let source =
+        "def main(_):\n    found = ref([17])\n    travel('b')\n    sleep(3600)\n    return found\n";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    lose_but_for_one_replica(&mut world, A);
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"; 2]);
+    assert_eq!(saved_text(&mut world, A, "a", Some(0)), "[17]");
+}
+
+#[test]
+fn an_end_that_a_lost_place_had_yet_to_deliver_is_salvaged_and_no_image_replaces_it() {
+    for (ending, is_in_time) in
+        ["return 17", "1 / 0"].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let source = format!(
+            "def main(order):\n    travel('a')\n    sleep(2)\n    order = 17\n    {ending}\n"
+        );
+        let mut world = World::new();
+        launch(&mut world, B, "a", &source);
+        world.pass(1.0);
+        let behind = world.state(A).clone();
+        world.unreachable = Some(B);
+        world.pass(3.0);
+        let replica = world.state(A).clone();
+        lose_with(&mut world, &[A], |world, phase| {
+            if is_in_time && phase == Phase::List {
+                [&replica, &behind].into_iter().for_each(|it| salvage(world, it, 1));
+            }
+        });
+        [&behind, &replica, &behind].into_iter().for_each(|it| salvage(&mut world, it, 1));
+        assert_eq!(failures(&outcomes(&mut world, B)[0]), ["PlaceLost"]);
+        assert_eq!(saved_text(&mut world, B, "a", None), "17", "{ending}, {is_in_time}");
+    }
+}

@@ -1,0 +1,13 @@
+# K8k. Salvage dropped what a running launch had at a lost place, other than the images of agents that its home knew
+
+**How it showed.** With real processes, two of a home's three nodes were killed, and it was declared lost. A server at the home, whose `main` was alive elsewhere, was not reported at all, and its object was deleted with the
+third replica. So were the value of a `main` that had returned while a child ran on, and the reports of children that had failed. In a transcript, so was the end of an agent whose letter had yet to leave the lost place.
+
+**Cause.** A replica sent only the outcomes of launches that had ended, and the images of living agents. And a stand-in took the image of an agent that it did not know only if `main` was lost too.
+
+**Fix.** A replica also sends the ends that are in its outbox and in the records of running launches (`State::last_states`). An end counts as newer than any image. A home takes the copy of an unknown agent whenever the launch has lost letters,
+since its birth may have been among them.
+
+**Tests.** `what_only_the_record_of_a_running_launch_held_is_salvaged` and the two tests after it, in `transcripts/launches.rs`.
+
+**Cost.** None. A replica that comes after the loss recovery improves the reports that exist, but adds none, because that would change an outcome (see [K8c](K8c-a-replica-that-returns-late.md)).
