@@ -1065,3 +1065,17 @@ fn an_end_that_a_lost_place_had_yet_to_deliver_is_salvaged_and_no_image_replaces
         assert_eq!(saved_text(&mut world, B, "a", None), "17", "{ending}, {is_in_time}");
     }
 }
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "the outcome has changed"]
+fn an_outcome_does_not_change_while_the_last_replica_of_its_lost_home_is_down() {
+    let mut world = World::new();
+    launch(&mut world, A, "a", COUNT_A_RUN);
+    let (before, replica) = (outcomes(&mut world, A), world.state(A).clone());
+    lose(&mut world, &[A]);
+    let meanwhile = outcomes(&mut world, A);
+    salvage(&mut world, &replica, 1);
+    assert_eq!(outcomes(&mut world, A), before);
+    assert_eq!(meanwhile, before, "the outcome has changed");
+}
