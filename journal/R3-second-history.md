@@ -13,6 +13,6 @@ is never started again from nothing, so the way on is `declare-lost`.
 
 The case `power-loss` made its first starts by emptying every node's data, which is exactly this bug's fault. It now deletes the watermarks too.
 
-**The cost.** Raft's messages are six bytes longer, and the log has a new kind of item. The log's thread writes the watermark, without a sync, when a node falls quiet, when it wakes, and once a second
-under load. Deleting the data of every node no longer gives a fresh cluster: use `cluster init` in a new directory. If all three nodes lose their watermarks with their data, they still serve an empty
+**The cost.** Raft's messages are six bytes longer, and the log has a new kind of item. The log's thread writes the watermark, without a sync, when a node falls quiet, when it wakes, and every 10 ms
+under load. (Once a second was too seldom: a disk that went back by less than that passed for sound beside an empty one.) Deleting the data of every node no longer gives a fresh cluster: use `cluster init` in a new directory. If all three nodes lose their watermarks with their data, they still serve an empty
 place until a real disk returns.

@@ -16,7 +16,7 @@ an unknown node but the map, which they send only every 3 s.
 **The tests.** The cases `replication:whole-first-machine-restored`, `replication:whole-first-machine-and-an-old-client` and `replication:image-of-the-first-machine`, the last two tests of the only node in
 `crates/cli/tests/cluster/disks.rs`, and unit tests in `crates/server/src/watermark.rs` and `transport/peers.rs`.
 
-**The cost.** One more header and one more file, and the watermark has three more fields. A cluster of one takes 3 s longer to serve after a reboot. After all its files have been copied or restored, it needs `place accept-loss --force`.
+**The cost.** One more header and one more file, and the watermark has three more fields. A cluster of one takes 3 s longer to serve after a reboot. After all its files have been restored [in place](R4c-a-moved-cluster-of-one.md), it needs `place accept-loss --force`.
 
 **What is left, and why it cannot be fixed.** Take a cluster of one whose machine is shut down, and make an image of its disks. In one future the machine is started again, and must serve with no operator. In another the cluster
 grows, and the machine is later started from the image where no peer reaches it. Until a peer or a newer client calls, the node has the same disks and the same inputs in both, so it does the same in both.

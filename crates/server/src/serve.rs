@@ -34,7 +34,7 @@ use crate::watermark::WatermarkFile;
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
 const STEP_THREADS_MAX: usize = 8;
-/// After a reboot, a cluster's only node keeps its clients waiting for this long. Its machine may have been
+/// After a reboot or a move, a cluster's only node keeps its clients waiting for this long. Its machine may have been
 /// restored from before the cluster grew, and the other nodes call within that time if they can reach it.
 const WAIT_FOR_UNKNOWN_PEERS: Duration = Duration::from_secs(3);
 
@@ -84,7 +84,7 @@ async fn run(
     let path = data.path().display();
     tracing::info!(event = "starting", node = name, release, data = %path, "reading the log");
     let watermark = WatermarkFile::new(cluster, name, data.path());
-    let has_rebooted = watermark.has_rebooted();
+    let may_be_restored = watermark.may_be_restored();
     let (driver, handle, api) = assemble(cluster, id, data, watermark, settings, cores, release)?;
     let (inbox, removed) = (Arc::clone(&driver.inbox), Arc::clone(&driver.removed));
     let address = cluster.http_listen_address(id)?;
@@ -96,7 +96,7 @@ async fn run(
     })?;
 
     let api = tokio::spawn(async move {
-        if has_rebooted && handle.map().nodes.len() == 1 {
+        if may_be_restored && handle.map().nodes.len() == 1 {
             tokio::time::sleep(WAIT_FOR_UNKNOWN_PEERS).await;
         }
         api.serve(handle).await

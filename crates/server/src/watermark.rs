@@ -9,7 +9,8 @@
 //! A watermark says nothing if it was restored together with the data. That matters to a cluster's only node,
 //! which has no peer to ask. The file system gives such a restore away, because no program can set the time at
 //! which a file was made or last changed. So the watermark holds the times of its own making and writing, and the file
-//! `origin` in the data directory holds the time of its own making.
+//! `origin` in the data directory holds the time of its own making. It also holds its path, because a restore puts
+//! files back where they were. Files that are somewhere else have been moved, which loses nothing.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -22,12 +23,14 @@ use waypoint_config::Cluster;
 use waypoint_node::{Watermark, Write};
 
 /// A log that is never quiet updates the file this often.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+const REFRESH_INTERVAL: Duration = Duration::from_millis(10);
 /// How far the file's time of change may be from the one in it, when the node itself wrote it.
 const WRITING_MILLIS_MAX: u64 = 250;
 
 /// The cluster, the boot, when the file was made, the time of writing in milliseconds, and the watermark.
 type Contents = (String, Option<String>, Option<SystemTime>, i64, Watermark);
+/// When the file `origin` was made, and its path.
+type Origin = (SystemTime, Vec<u8>);
 
 pub struct WatermarkFile {
     origin_path: PathBuf,
@@ -75,11 +78,12 @@ impl WatermarkFile {
         }
     }
 
-    /// Whether the node has run, and its machine has been started again since. A restore of whole disks
-    /// leaves no other trace.
-    pub fn has_rebooted(&self) -> bool {
+    /// Whether the node has run, and its machine has been started again or its data has been moved since. A
+    /// restore of whole disks, or to another directory, leaves no other trace.
+    pub fn may_be_restored(&self) -> bool {
         let is_of_this_boot = self.contents().is_some_and(|(_, boot, ..)| boot == self.boot);
-        self.origin_path.exists() && !is_of_this_boot
+        let has_moved = self.origins().is_some_and(|(noted, found)| noted != found);
+        self.origin_path.exists() && (!is_of_this_boot || has_moved)
     }
 
     fn contents(&self) -> Option<Contents> {
@@ -95,9 +99,18 @@ impl WatermarkFile {
     }
 
     fn is_data_a_copy(&self) -> bool {
-        let noted = fs::read(&self.origin_path).ok().and_then(|it| postcard::from_bytes(&it).ok());
-        let made_at = fs::metadata(&self.origin_path).and_then(|file| file.created()).ok();
-        noted.zip(made_at).is_some_and(|(noted, made_at): (SystemTime, _)| noted != made_at)
+        self.origins().is_some_and(|(noted, found)| noted.0 != found.0 && noted.1 == found.1)
+    }
+
+    /// What the file `origin` holds, and what it would hold if it had been written where it is.
+    fn origins(&self) -> Option<(Origin, Origin)> {
+        let noted = postcard::from_bytes(&fs::read(&self.origin_path).ok()?).ok()?;
+        Some((noted, self.true_origin().ok()?))
+    }
+
+    fn true_origin(&self) -> io::Result<Origin> {
+        let path = fs::canonicalize(&self.origin_path)?;
+        Ok((fs::metadata(&path)?.created()?, path.into_os_string().into_encoded_bytes()))
     }
 
     /// Makes a new file, so that even a restore which overwrites files in place is noticed. A failure only
@@ -105,8 +118,8 @@ impl WatermarkFile {
     fn renew_origin(&self) -> io::Result<()> {
         let _ = fs::remove_file(&self.origin_path);
         let file = File::create(&self.origin_path)?;
-        let made_at = postcard::to_stdvec(&file.metadata()?.created()?);
-        file.write_all_at(&made_at.map_err(io::Error::other)?, 0)
+        let origin = postcard::to_stdvec(&self.true_origin()?);
+        file.write_all_at(&origin.map_err(io::Error::other)?, 0)
     }
 
     fn read_file(&self) -> Option<Watermark> {
@@ -318,6 +331,11 @@ mod tests {
         assert!(!file.read().unwrap().is_copy);
         fs::remove_file(&origin).and_then(|()| fs::write(&origin, sound)).unwrap();
         assert!(file.read().unwrap().is_copy);
+
+        let elsewhere = machine.root.path().join("elsewhere");
+        fs::rename(origin.parent().unwrap(), &elsewhere).unwrap();
+        let moved = WatermarkFile::new(&machine.cluster, "n0", &elsewhere);
+        assert!(!moved.read().unwrap().is_copy && moved.may_be_restored());
     }
 
     /// The copy's time of change is then as close to the time of writing as the original's.
