@@ -285,8 +285,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [R3c](R3c-machines-installed-afresh.md) | Machines that were installed afresh began a place again, or all answered 503 with no way on. |
 | [R4](R4-first-node.md) | The first node of a cluster that grew from one served alone, corrupted the others, or could not rejoin (also D13). |
 | [R4b](R4b-whole-first-machine-restored.md) | The first machine of a cluster that grew from one confirmed writes alone after it was restored whole. |
+| [R4c](R4c-a-moved-cluster-of-one.md) | A cluster of one halted after its directory was copied, or moved to another disk. |
 | [R5](R5-lost-region.md) | After a region was lost, the map could never be edited again. |
 | [R6](R6-healthy-too-soon.md) | `status --wait-healthy` returned while an emptied node held nothing. |
+| [R6b](R6b-ready-too-soon.md) | `/readyz` succeeded at a restarted node while a peer was down, or while a peer was being readmitted. |
 | [R7](R7-fetching-many-programs.md) | A replica never caught up if its place's programs took over a minute to fetch. |
 | [R8](R8-revoked-token-works-again.md) | A revoked token worked again (also K12). |
 | [R8b](R8b-confirmed-before-it-was-synced.md) | A revocation was confirmed before the nodes had synced it. |

@@ -96,7 +96,9 @@ impl ClusterMap {
         let wanted = self.slots_wanted();
         let is_amiss = |place| {
             let replicas = self.replicas(place);
-            replicas.len() < wanted || replicas.iter().any(|node| self.must_give_up_slots(*node))
+            replicas.len() < wanted
+                || self.slot_assignment(place).unfilled.is_some()
+                || replicas.iter().any(|node| self.must_give_up_slots(*node))
         };
         let is_passing = |it: Membership| it == Membership::Joining || it.is_leaving();
         self.arrivals().next().is_some()
@@ -110,6 +112,7 @@ impl ClusterMap {
         self.mark_removed(&exiting);
         self.note_returns(survey);
         self.note_long_outages(survey);
+        self.note_fillings(survey);
         for (place, arrival) in self.arrivals().collect::<Vec<_>>() {
             self.advance_move(survey, place, arrival);
         }
@@ -193,6 +196,15 @@ impl ClusterMap {
                 _ => continue,
             };
             self.nodes[node.0 as usize].membership = next;
+        }
+    }
+
+    fn note_fillings(&mut self, survey: &Survey) {
+        for (place, assignment) in self.slot_assignments.clone() {
+            if assignment.unfilled.is_some_and(|node| self.is_sound(survey, PlaceId(place), node)) {
+                self.slot_assignments
+                    .insert(place, SlotAssignment { unfilled: None, ..assignment });
+            }
         }
     }
 
@@ -664,6 +676,22 @@ mod tests {
         assert!(is_cancelled(Survey { removed: [node].into(), ..Survey::default() }));
         let reports = [(voter, Report::default())].into();
         assert!(is_cancelled(Survey { reports, ..Survey::default() }));
+    }
+
+    #[test]
+    fn a_newcomer_stays_new_until_it_has_recovered_even_if_a_move_from_it_is_cancelled() {
+        let (place, node, mut map) = (PlaceId(0), NodeId(8), nine_nodes());
+        map.configure(
+            place,
+            map.with_learner(place, node, Some(NodeId(2))).at_stage(1, Stage::Recovering),
+        );
+        map.configure(place, map.with_learner(place, NodeId(7), Some(node)));
+        assert!(map.is_new_in(place, node));
+        map.configure(place, Configuration { arrival: None, ..map.configuration(place) });
+        assert!(map.is_new_in(place, node) && map.needs_arranging());
+        let report = Report { map_version: 2, ..Report::default() };
+        map.arrange(&Survey { reports: [(node, report)].into(), ..Survey::default() });
+        assert!(!map.is_new_in(place, node) && !map.needs_arranging());
     }
 
     #[test]

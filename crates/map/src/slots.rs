@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::PlaceId;
 
 use super::{ClusterMap, METADATA_GROUP, NodeId, REPLICAS_MAX};
-use crate::{Arrival, Configuration, Incarnation};
+use crate::{Arrival, Configuration, Incarnation, Stage};
 
 /// How a group's slots have changed since the cluster was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,9 @@ pub struct SlotAssignment {
     pub founded: u64,
     /// The move that is in progress. It ends when the new replica has recovered.
     pub arrival: Option<Arrival>,
+    /// A newcomer whose slot began to move on before it had recovered, for as long as it has that slot and has
+    /// still not recovered.
+    pub unfilled: Option<NodeId>,
     /// For a place that was added later, the incarnations of its nodes that were running before the
     /// place existed. They cannot have lost any of its data, so they skip recovery. Cleared in the
     /// next epoch.
@@ -140,6 +143,12 @@ impl ClusterMap {
         })
     }
 
+    /// Whether the node has yet to report that it has recovered, since it came to the group.
+    pub fn is_new_in(&self, place: PlaceId, node: NodeId) -> bool {
+        let SlotAssignment { arrival, unfilled, .. } = self.slot_assignment(place);
+        arrival.is_some_and(|arrival| arrival.node == node) || unfilled == Some(node)
+    }
+
     /// The epoch of any configuration that begins in the map that is being made.
     pub(super) fn next_epoch(&self) -> u64 {
         self.version + 1
@@ -147,13 +156,18 @@ impl ClusterMap {
 
     pub(super) fn configure(&mut self, place: PlaceId, configuration: Configuration) {
         let Configuration { epoch, replicas, arrival } = configuration;
+        let before = self.slot_assignment(place);
+        let overtaken =
+            before.arrival.filter(|it| it.stage == Stage::Recovering && arrival.is_some());
+        let mut unfilled = overtaken.map(|it| it.node).into_iter().chain(before.unfilled);
+        let unfilled = unfilled.find(|node| replicas.contains(node));
         match place {
             METADATA_GROUP => self.metadata_replicas = replicas,
             _ => self.places[place.0 as usize].replicas = replicas,
         }
         let slot_assignment = self.slot_assignments.entry(place.0).or_default();
         (slot_assignment.epoch, slot_assignment.arrival) = (epoch, arrival);
-        slot_assignment.first_runs = Default::default();
+        (slot_assignment.first_runs, slot_assignment.unfilled) = (Default::default(), unfilled);
     }
 }
 

@@ -90,6 +90,8 @@ pub enum BlobKey {
     Salvage(PlaceId),
     /// The watermark which showed that this disk has lost data. See `node/losses.rs`.
     Loss,
+    /// The ids of this disk and of other nodes' disks. See `node/disk_ids.rs`.
+    DiskIds,
 }
 
 /// How much more a node's disk can take.

@@ -16,6 +16,15 @@ pub enum Halt {
     /// A quorum of its disks have lost entries, and no replica has any.
     NoCopy,
     TwoHistories,
+    /// It was begun from nothing by nodes that have turned out to have run before.
+    BegunAgain,
+}
+
+impl Halt {
+    /// Whether no replica has any of the group's true history.
+    pub fn has_no_copy(self) -> bool {
+        matches!(self, Halt::NoCopy | Halt::BegunAgain)
+    }
 }
 
 impl Answer {

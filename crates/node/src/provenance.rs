@@ -26,6 +26,19 @@ pub struct Provenance {
     pub lost: Option<Position>,
     /// Whether the operator has accepted the loss, until the replica has recovered.
     pub is_accepted: bool,
+    pub founding: Founding,
+}
+
+/// Whether the replica helped to begin its group from nothing. See `node/disk_ids.rs`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Founding {
+    /// It did not, or it knew what it had lost.
+    #[default]
+    None,
+    /// It did, and took its disk for its node's first.
+    Trusted,
+    /// It has since learned that the node had run before.
+    Repeated,
 }
 
 #[derive(

@@ -12,7 +12,7 @@ from typing import Any
 
 from .errors import NoCluster
 
-FORMAT = 2
+FORMAT = 3
 
 
 def checksum(description: dict[str, Any]) -> int:

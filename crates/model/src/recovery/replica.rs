@@ -145,7 +145,7 @@ impl Context<'_> {
 
 fn answer(term: u8, position: Position, is_lost: bool, history: History) -> Answer {
     let provenance =
-        Provenance { lost: is_lost.then_some(ANY_POSITION), history, is_accepted: false };
+        Provenance { lost: is_lost.then_some(ANY_POSITION), history, ..Provenance::default() };
     Answer { term: term.into(), position, provenance }
 }
 

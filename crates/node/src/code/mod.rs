@@ -78,7 +78,11 @@ impl Code {
 
     fn recover_blob(&mut self, now: Moment, key: BlobKey, data: Bytes) -> Option<()> {
         match key {
-            BlobKey::Map | BlobKey::Removed | BlobKey::Salvage(_) | BlobKey::Loss => {}
+            BlobKey::Map
+            | BlobKey::Removed
+            | BlobKey::Salvage(_)
+            | BlobKey::Loss
+            | BlobKey::DiskIds => {}
             BlobKey::Module(hash) => {
                 let module = Module::from_bytes(data).ok().filter(|it| it.hash() == hash)?;
                 self.module_bytes += module.bytes().len() as u64;

@@ -24,6 +24,10 @@ pub struct NodeMetrics {
     pub replicas: u64,
     /// How many of them have yet to catch up and sync.
     pub recovering: u64,
+    /// How many of them are readmitting a peer.
+    pub readmitting: u64,
+    /// Whether it has yet to be recovered with all its neighbours up, at any one time since its start.
+    pub is_rejoining: bool,
     /// The groups whose replicas on this node know of no serving leader.
     pub leaderless: Vec<PlaceId>,
     /// The groups whose replicas on this node cannot recover, because more than one disk is bad.
@@ -64,7 +68,10 @@ pub struct Unreachable {
 }
 
 impl NodeMetrics {
-    /// Why clients would be better served at another node, if they would.
+    /// Why clients would be better served at another node, or a rolling restart must not go on from this one.
+    ///
+    /// A neighbour that dies later is no reason. It fails its own probe, and a load balancer would otherwise
+    /// drop all the nodes that still serve.
     pub fn why_not_ready(&self) -> Option<&'static str> {
         let is_cut_off = self.neighbours > 0 && self.unreachable.len() as u64 == self.neighbours;
         let reasons = [
@@ -74,6 +81,8 @@ impl NodeMetrics {
             (is_cut_off, "it reaches none of its peers"),
             (self.is_stalled, "its writes have lately not reached its peers"),
             (self.recovering > 0, "its replicas are recovering"),
+            (self.readmitting > 0, "its replicas are readmitting a peer"),
+            (self.is_rejoining, "a peer has been down since it started"),
         ];
         reasons.into_iter().find_map(|(is_so, reason)| is_so.then_some(reason))
     }

@@ -26,9 +26,13 @@ pub(super) fn find(stored: &Stored, writer: &mut Writer) -> Option<Watermark> {
     let Some(watermark) = stored.watermark.as_ref().filter(shows_loss) else {
         return earlier;
     };
-    let data = postcard::to_stdvec(watermark).expect("writing to a vector cannot fail");
+    Some(store(watermark.clone(), writer))
+}
+
+fn store(watermark: Watermark, writer: &mut Writer) -> Watermark {
+    let data = postcard::to_stdvec(&watermark).expect("writing to a vector cannot fail");
     writer.write(Write::PutBlob { key: BlobKey::Loss, data: data.into() });
-    Some(watermark.clone())
+    watermark
 }
 
 /// Whether a newer map shows that a disk dates from before one of its groups grew from a single replica.
@@ -65,6 +69,17 @@ impl Node {
                 self.scheduler.post(id, Input::Suspended);
             }
         }
+    }
+
+    /// The node had taken its disk for its first, and another node has shown it wrong.
+    pub(super) fn note_earlier_disk(&mut self) {
+        if !self.freshness.is_confirmed_since_start() {
+            self.loss = Some(store(Watermark::default(), &mut self.writer));
+        }
+        for id in self.scheduler.ids().collect::<Vec<_>>() {
+            self.scheduler.post(id, Input::HadEarlierDisk);
+        }
+        self.drain_replicas();
     }
 
     /// Call this once the node has opened a replica of every group that it may have lost.

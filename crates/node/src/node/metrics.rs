@@ -19,6 +19,8 @@ impl Node {
         NodeMetrics {
             replicas: self.scheduler.ids().count() as u64,
             recovering: self.count_recovering(),
+            readmitting: self.scheduler.readmitting() as u64,
+            is_rejoining: !self.has_rejoined,
             leaderless: leaderless.map(|id| id.place()).collect(),
             halted: self.halted_replicas().map(|(place, _)| place).collect(),
             led: led.filter_map(|id| self.scheduler.lock(*id)?.metrics(self.now.moment)).collect(),
@@ -40,6 +42,12 @@ impl Node {
             hop_times: self.history.hop_times(),
             history,
         }
+    }
+
+    pub(super) fn note_if_rejoined(&mut self) {
+        self.has_rejoined = self.has_rejoined
+            || (self.count_recovering() == 0
+                && self.peers.neighbours().all(|node| self.peers.is_alive(node)));
     }
 
     /// Until its map is confirmed, the node may have replicas to recover that it does not know of.

@@ -5,6 +5,7 @@
 //! one round of work, and `replicas.rs` carries out what the replicas ask for.
 
 mod advance;
+mod disk_ids;
 mod early;
 mod first_map;
 mod gossip;
@@ -27,6 +28,7 @@ use waypoint_machine::ProgramHash;
 use waypoint_map::{ClusterMap, Edit, NodeId};
 use waypoint_place::{Backstop, Command, Hints, Moment, PlaceId, Rejection, Reply, State};
 
+use self::disk_ids::DiskIds;
 use self::early::EarlyPackets;
 use self::first_map::{AwaitedMap, FirstMaps};
 use self::gossip::Gossip;
@@ -90,6 +92,7 @@ pub struct Node {
     disk_space: Option<DiskSpace>,
     /// Present if the disk has lost data. See `losses.rs`.
     loss: Option<Watermark>,
+    disk_ids: DiskIds,
     /// It changes whenever the disk may have become old, so that recovery takes no earlier answer.
     nonce: Incarnation,
 
@@ -114,6 +117,8 @@ pub struct Node {
     health: Health,
     /// When a leader here last stepped down because it could commit nothing.
     resigned_at: Option<Moment>,
+    /// See [`NodeMetrics::is_rejoining`](crate::NodeMetrics::is_rejoining).
+    has_rejoined: bool,
     balancer: Balancer,
     counters: Counters,
     history: History,
@@ -164,6 +169,7 @@ impl Node {
             outputs: Outputs::default(),
             stopping: None,
             scheduler: Scheduler::new(settings.clone()),
+            disk_ids: DiskIds::recover(&stored),
             salvage: Salvage::recover(&stored.blobs),
             code: Code::recover(settings.clone(), stored.blobs, now.moment, &mut writer),
             hints: Hints::default(),
@@ -195,6 +201,7 @@ impl Node {
             ask_at: now.moment,
             health: Health::default(),
             resigned_at: None,
+            has_rejoined: false,
             balancer: Balancer::default(),
             counters: Counters::default(),
             history: History::new(now),
@@ -204,6 +211,7 @@ impl Node {
         node.spread_topology();
         node.outputs.push(Output::Map(node.topology.map.clone()));
         node.open_replicas(given, seen, stored.groups, removed)?;
+        node.name_disk();
         Ok(node)
     }
 
@@ -219,6 +227,7 @@ impl Node {
         let map = &self.topology.map;
         self.tasks.has_coordinator_work = Coordinator::has_work(map);
         self.router.adopt(map);
+        self.disk_ids.review(self.now.moment);
         self.peers.adopt(&self.topology);
     }
 

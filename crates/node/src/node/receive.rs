@@ -43,6 +43,7 @@ impl Node {
             self.peers.handle_wall_clock(now.moment, from, wall_clock);
         }
         if news.has_restarted {
+            self.disk_ids.handle_peer_restarted(now.moment, from);
             self.writer.purge_raft_messages(from);
             self.code.purge_parked_raft_messages(from);
             self.post_to_replicas_with(from, Input::PeerRestarted);
@@ -51,7 +52,7 @@ impl Node {
             self.post_to_replicas_with(from, Input::PeerRevived);
         }
         for item in packet.items {
-            if self.is_for_an_earlier_metadata_group(packet.map_version, &item) {
+            if self.must_ignore(packet.map_version, &item) {
                 continue;
             }
             // A Raft message for an earlier incarnation relies on promises that this one may have
@@ -67,18 +68,29 @@ impl Node {
         for routed in packet.routed {
             self.counters.relayed += u64::from(routed.path.to != self.me);
             if let Some(routed) = self.peers.handle_routed(now.moment, from, routed)
-                && !self.is_for_an_earlier_metadata_group(routed.map_version, &routed.item)
+                && !self.must_ignore(routed.map_version, &routed.item)
             {
                 self.handle_item(routed.path.from, routed.item);
             }
         }
     }
 
-    /// Whether the item is a command from a node that does not know that the metadata group has been
-    /// founded again.
-    fn is_for_an_earlier_metadata_group(&self, map_version: u64, item: &Item) -> bool {
-        matches!(item, Item::Command { at: METADATA_GROUP, .. })
-            && map_version < self.topology.map.slot_assignment(METADATA_GROUP).founded
+    /// Whether the item must not be acted on, because its sender has a map of this version.
+    fn must_ignore(&self, map_version: u64, item: &Item) -> bool {
+        let map = &self.topology.map;
+        match *item {
+            // The sender does not know that the metadata group has been founded again.
+            Item::Command { at: METADATA_GROUP, .. } => {
+                map_version < map.slot_assignment(METADATA_GROUP).founded
+            }
+            // The newer map may show that this node is no longer new, and so has started from an old disk.
+            Item::Question { group, .. } | Item::Answer { group, .. } => {
+                map_version > map.version
+                    && !self.freshness.is_confirmed_since_start()
+                    && map.is_new_in(group.place(), self.me)
+            }
+            _ => false,
+        }
     }
 
     fn turn_away(&mut self, from: NodeId, packet: &Packet) {
@@ -140,6 +152,7 @@ impl Node {
 
     pub(super) fn handle_item(&mut self, from: NodeId, item: Item) {
         let now = self.now.moment;
+        let Some(item) = self.hold_if_question(from, item) else { return };
         match item {
             Item::Raft { group, epoch, term, message, clock, history } => {
                 self.scheduler
@@ -163,6 +176,8 @@ impl Node {
             }
             Item::AcceptLoss { incarnation, .. } if incarnation != self.peers.incarnation() => {}
             Item::AcceptLoss { group, .. } => self.scheduler.post(group, Input::AcceptLoss),
+            Item::DiskId(id) => self.handle_disk_id(from, id),
+            Item::FirstDiskId(id) => self.handle_first_disk_id(from, id),
             Item::Place { message, .. }
                 if self.topology.directory.listing(message.from).is_none() => {}
             Item::Place { term, message } => {

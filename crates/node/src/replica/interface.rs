@@ -51,6 +51,8 @@ pub enum Input {
         epoch: u64,
     },
     AcceptLoss,
+    /// The node has run before, on a disk that it no longer has.
+    HadEarlierDisk,
     Message {
         from: NodeId,
         term: u64,

@@ -22,10 +22,11 @@ impl Replica {
     pub fn reassign_slots(&mut self, view: &View) -> bool {
         let slots = Slots::of(view, self.outputs.group.place());
         let earlier = std::mem::replace(&mut self.slots, slots);
+        let is_old = self.check_that_it_is_new(view);
         if self.slots.configuration.epoch != earlier.configuration.epoch {
             self.enter_epoch(view);
             self.restart_talks();
-        } else if self.slots.recovery_peers == earlier.recovery_peers {
+        } else if self.slots.recovery_peers == earlier.recovery_peers && !is_old {
             return false;
         }
         // A replica that had no peers to ask may have been using an old map, so it recovers again too.

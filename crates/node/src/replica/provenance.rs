@@ -1,6 +1,8 @@
 //! Keeps a replica's provenance, and halts the replica if the answers to its recovery call for that. The
 //! crate's module `provenance` explains both.
 
+use std::collections::BTreeMap;
+
 use waypoint_map::{NodeId, Position};
 
 use super::Replica;
@@ -9,7 +11,7 @@ use super::view::View;
 use crate::disk::{StoredGroup, Write};
 use crate::halt::{Halt, find_halt};
 use crate::packet::{Item, RaftMessage};
-use crate::provenance::{ANY_POSITION, History, Provenance, Reach};
+use crate::provenance::{ANY_POSITION, Founding, History, Provenance, Reach};
 use crate::recovery::{Answer, Recovery};
 
 impl Replica {
@@ -44,8 +46,22 @@ impl Replica {
         self.outputs.provenance = stored.provenance;
         self.set_provenance(provenance);
         if !is_first_run {
+            self.check_that_it_is_new(view);
             self.begin_recovery(view);
         }
+    }
+
+    /// A replica stores that it is new until it has recovered. If the map shows that it has, the disk is an old
+    /// copy. Returns whether that has just been found.
+    pub(super) fn check_that_it_is_new(&mut self, view: &View) -> bool {
+        let provenance = self.outputs.provenance;
+        let is_old = provenance.lost == Some(Position::default())
+            && !provenance.is_accepted
+            && !view.topology.map.is_new_in(self.outputs.group.place(), view.me);
+        if is_old {
+            self.set_provenance(Provenance { lost: Some(ANY_POSITION), ..provenance });
+        }
+        is_old
     }
 
     /// Begins recovery, or begins it again.
@@ -73,15 +89,27 @@ impl Replica {
         let others = self.other_histories.iter().filter(|(node, _)| view.is_alive(**node));
         let others = others.map(|(node, &history)| {
             let provenance =
-                Provenance { history, lost: Some(Position::default()), is_accepted: false };
+                Provenance { history, lost: Some(Position::default()), ..Provenance::default() };
             (*node, Answer { provenance, ..Answer::default() })
         });
-        let answers = others.chain(self.recovery.answers()).chain([(view.me, own)]).collect();
+        let answers: BTreeMap<NodeId, Answer> =
+            others.chain(self.recovery.answers()).chain([(view.me, own)]).collect();
         if own.provenance.lost.is_none() {
             self.set_provenance(Provenance { lost: own.lost(&answers), ..own.provenance });
         }
-        self.halt = find_halt(&self.slots.configuration, &view.topology.removed, &answers);
-        let Some(halt) = self.halt else { return true };
+        self.halt = match find_halt(&self.slots.configuration, &view.topology.removed, &answers) {
+            None | Some(Halt::MayBeBehind) if own.provenance.founding == Founding::Repeated => {
+                Some(Halt::BegunAgain)
+            }
+            halt => halt,
+        };
+        let Some(halt) = self.halt else {
+            let is_blank = answers.values().all(|it| it.position.index == 0);
+            if is_blank && answers.len() > 1 && self.outputs.provenance.lost.is_none() {
+                self.set_provenance(Provenance { founding: Founding::Trusted, ..own.provenance });
+            }
+            return true;
+        };
         let peers = &self.slots.recovery_peers;
         // A lone replica waits for an answer from itself, which never comes.
         self.recovery =
@@ -119,9 +147,26 @@ impl Replica {
     pub(super) fn accept_loss(&mut self, view: &View) {
         if self.halt.is_some() && self.outputs.provenance.lost.is_some() {
             let lost = Some(Position::default());
-            self.set_provenance(Provenance { lost, is_accepted: true, ..self.outputs.provenance });
+            let history = self.outputs.provenance.history;
+            let founding = Founding::None;
+            self.set_provenance(Provenance { history, lost, is_accepted: true, founding });
             self.begin_recovery(view);
         }
+    }
+
+    /// A replica that has been filled from its peers has lost nothing, unless it began the group with them.
+    pub(super) fn handle_earlier_disk(&mut self, view: &View) {
+        let provenance = self.outputs.provenance;
+        let founding = match provenance.founding {
+            _ if provenance.is_accepted => return,
+            _ if !self.has_entries() => Founding::None,
+            Founding::None if self.recovery.is_done() => return,
+            Founding::None => Founding::None,
+            Founding::Trusted | Founding::Repeated => Founding::Repeated,
+        };
+        self.set_provenance(Provenance { lost: Some(ANY_POSITION), founding, ..provenance });
+        self.raft.step_down();
+        self.begin_recovery(view);
     }
 
     /// Takes in the history that came with a message, and returns whether Raft may see the message.
@@ -154,7 +199,7 @@ impl Replica {
     /// Call this once Raft's writes have been handed over, because a loss must not be forgotten before the
     /// entries that make it good are stored.
     pub(super) fn advance_provenance(&mut self) {
-        let Provenance { mut history, lost, is_accepted } = self.outputs.provenance;
+        let Provenance { mut history, lost, is_accepted, founding } = self.outputs.provenance;
         if history.id != 0 && self.raft.commit() > 0 {
             let reach =
                 if self.raft.held_by_all() > 0 { Reach::HeldByAll } else { Reach::Committed };
@@ -164,6 +209,7 @@ impl Replica {
             history,
             lost: lost.filter(|_| !self.recovery.is_done()),
             is_accepted: is_accepted && !self.recovery.is_done(),
+            founding,
         });
     }
 

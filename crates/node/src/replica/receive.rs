@@ -44,6 +44,7 @@ impl Replica {
             }
             Input::Suspended => self.handle_suspended(view),
             Input::AcceptLoss => self.accept_loss(view),
+            Input::HadEarlierDisk => self.handle_earlier_disk(view),
             Input::Message { from, term, message } => {
                 self.handle_message(view, from, term, message)
             }

@@ -9,8 +9,8 @@ use axum::extract::Path;
 use tokio::time::timeout;
 use waypoint_api::{AtRisk, Code, NewPlace, Problem, Removal, Remove, check_name};
 use waypoint_node::{
-    ClusterMap, Edit, EditError, Halt, METADATA_GROUP, Membership, NodeEntry, NodeId, Request,
-    Response, Status,
+    ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeEntry, NodeId, Request, Response,
+    Status,
 };
 use waypoint_place::{Command, PlaceId};
 
@@ -158,7 +158,8 @@ fn progress(map: &ClusterMap, views: &[Option<Status>], node: NodeId) -> Removal
     let is_led = |place| views.iter().flatten().flat_map(|it| &it.led).any(|it| it.place == place);
     let halts = halts(views);
     let is_lost = |it: &PlaceId| {
-        let is_gone = map.is_beyond_repair(*it, &removed) || halts.get(it) == Some(&Halt::NoCopy);
+        let is_gone = map.is_beyond_repair(*it, &removed)
+            || halts.get(it).is_some_and(|halt| halt.has_no_copy());
         *it != METADATA_GROUP && is_gone && !is_led(*it)
     };
     let (lost, moving): (Vec<_>, Vec<_>) = map.groups().filter(is_unfinished).partition(is_lost);

@@ -92,7 +92,7 @@ pub async fn stay_down_until_replaced(mut strike: Strike<'_>) -> Checked {
     let is_still_down = sim.world().host(victim).life().is_none();
     if is_still_down && is_within_the_fault_model(&strike) && strike.random.percent(60) {
         let contents = if strike.random.percent(50) { backup } else { Stored::default() };
-        spoil(&strike, contents);
+        spoil(&mut strike, contents);
         sim.reach("replacement: a node came back with a bad disk");
     }
     sim.tell(format_args!("{victim} starts"));
@@ -112,7 +112,7 @@ async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
         }
     }
     sim.world().stop(victim, strike.random.pick(&[Stop::Killed, Stop::PowerLost]))?;
-    spoil(&strike, contents);
+    spoil(&mut strike, contents);
     sim.tell(format_args!("{victim} stops, and its disk is replaced"));
     if sim.scenario.moves_replicas()
         && sim.world().hosts.iter().filter(|it| it.disk.is_bad).count() > 1
@@ -133,11 +133,13 @@ async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
     Ok(())
 }
 
-fn spoil(strike: &Strike<'_>, contents: Stored) {
+fn spoil(strike: &mut Strike<'_>, contents: Stored) {
     let (map, mut world) = (strike.sim.map(), strike.sim.world());
     let disk = &mut world.host(strike.victim).disk;
     let Stored { groups, blobs, .. } = std::mem::replace(&mut disk.durable, contents);
     (disk.is_bad, disk.was_spoiled) = (true, true);
+    // The whole machine may have been replaced or restored.
+    disk.watermark.take_if(|_| strike.random.percent(30));
     disk.has_lost_remains |= map.place_ids().any(|place| {
         matches!(map.standing(place), Some(Standing::Lost { .. }))
             && (groups.contains_key(&place.into()) || blobs.contains_key(&BlobKey::Salvage(place)))

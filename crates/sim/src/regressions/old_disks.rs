@@ -1,6 +1,6 @@
 //! A node loses its disk after the cluster has changed, and starts with what it knew long ago.
 
-use waypoint_node::{Request, Stored};
+use waypoint_node::{Halt, METADATA_GROUP, Request, Response, Stored};
 
 use super::*;
 use crate::world::Stop;
@@ -207,28 +207,169 @@ fn machines_that_are_all_installed_afresh_with_a_later_description_do_not_begin_
     );
 }
 
-/// This is an open bug, which the README lists among the known issues.
+/// Installs the machines of the place afresh, each with the `cluster.json` that it began with.
+fn install_afresh(sim: &Sim, place: PlaceId) -> Result<Vec<NodeId>, String> {
+    let nodes = sim.map().replicas(place).to_vec();
+    sim.world().is_observed = false;
+    for &node in &nodes {
+        sim.world().stop(node, Stop::PowerLost)?;
+        sim.world().host(node).disk = Default::default();
+        sim.world().host(node).first_map.get_or_insert(sim.scenario.map.clone());
+    }
+    nodes.iter().try_for_each(|node| sim.world().start(*node))?;
+    Ok(nodes)
+}
+
+async fn check_that_it_has_halted(sim: &Sim, place: PlaceId, node: NodeId, halt: Halt) -> Checked {
+    let request = Request::Command { place, command: Command::OpenSession };
+    require!(sim.ask(node, request, 10 * SECOND).await.is_none(), "they serve an empty place");
+    require!(status(sim, node).halted.contains(&(place, halt)), "they do not say why they wait");
+    Ok(())
+}
+
+/// Only the other nodes know that they have run, and those need not share a group with them.
 #[test]
-#[should_panic = "they serve an empty place"]
 fn machines_that_are_all_installed_afresh_with_the_first_description_do_not_begin_a_place_again() {
+    for (nodes, places, place) in
+        [(9, 9, PlaceId(4)), (4, 1, PLACE), (9, 1, PLACE), (9, 1, METADATA_GROUP)]
+    {
+        run(
+            || cluster(nodes, places),
+            async |sim| {
+                let nodes = install_afresh(sim, place)?;
+                check_that_it_has_halted(sim, place, nodes[0], Halt::NoCopy).await
+            },
+        );
+    }
+}
+
+#[test]
+fn added_machines_that_are_all_installed_afresh_do_not_begin_a_place_again() {
     run(
-        || cluster(9, 9),
+        || cluster(3, 1),
         async |sim| {
-            sim.world().is_observed = false;
-            let (place, first) = (PlaceId(4), sim.map());
-            write(sim, place).await;
-            let nodes = first.replicas(place);
-            for &node in nodes {
-                sim.world().stop(node, Stop::PowerLost)?;
-                sim.world().host(node).disk = Default::default();
-                sim.world().host(node).first_map = Some(first.clone());
+            for _ in 0..5 {
+                add_node(sim).await?;
             }
-            nodes.iter().try_for_each(|node| sim.world().start(*node))?;
-            let written = sim.at_most(30 * SECOND, write(sim, place)).await;
-            require!(written.is_none(), "they serve an empty place");
+            for node in (3..8).map(NodeId) {
+                let before_any_move = sim.world().host(NodeId(7)).first_map.clone();
+                sim.world().host(node).first_map = before_any_move;
+                sim.world().start(node)?;
+            }
+            for node in [N0, N1, N2] {
+                edit(sim, Edit::DrainNode(node)).await?;
+            }
+            wait_until_arranged(sim).await?;
+            let nodes = install_afresh(sim, PLACE)?;
+            check_that_it_has_halted(sim, PLACE, nodes[0], Halt::NoCopy).await
+        },
+    );
+}
+
+/// Until they reach another node, they cannot tell their cluster from a new one whose other nodes are late.
+#[test]
+fn a_place_that_was_begun_again_halts_once_another_node_is_reached_and_also_after_a_restart() {
+    run(
+        || cluster(5, 1),
+        async |sim| {
+            isolate(sim, &[N0, N1, N2]);
+            let nodes = install_afresh(sim, PLACE)?;
+            let request = Request::Command { place: PLACE, command: Command::OpenSession };
+            require!(sim.ask(N0, request, 10 * SECOND).await.is_some(), "they wait for the others");
+            for _ in 0..2 {
+                for &node in &nodes {
+                    sim.world().stop(node, Stop::PowerLost)?;
+                    sim.world().start(node)?;
+                }
+                sim.sleep(5 * SECOND).await;
+                heal(sim);
+                sim.sleep(10 * SECOND).await;
+                check_that_it_has_halted(sim, PLACE, N0, Halt::BegunAgain).await?;
+            }
             Ok(())
         },
     );
+}
+
+/// The new node knows only of the second disk.
+#[test]
+fn a_machine_that_goes_back_to_its_first_disk_halts_nothing() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            let first = sim.world().host(N0).disk.durable.clone();
+            restart_with(sim, N0, Stored::default())?;
+            wait_until_recovered(sim, N0).await?;
+            grow_by(sim, 1).await?;
+            sim.sleep(5 * SECOND).await;
+            sim.world().host(N0).disk.watermark = None;
+            restart_with(sim, N0, first)?;
+            sim.sleep(10 * SECOND).await;
+            require!(status(sim, N0).halted.is_empty(), "one bad disk has halted a group");
+            wait_until_recovered(sim, N0).await
+        },
+    );
+}
+
+/// What remains of R3c, which is among the known issues.
+#[test]
+#[should_panic = "they serve an empty place"]
+fn machines_that_are_a_whole_cluster_do_not_begin_it_again() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            install_afresh(sim, PLACE)?;
+            check_that_it_has_halted(sim, PLACE, N0, Halt::NoCopy).await
+        },
+    );
+}
+
+#[test]
+fn a_node_that_restarts_beside_a_dead_one_is_not_ready_until_that_is_back() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            let is_ready = async |node| {
+                let response = sim.ask(node, Request::NodeMetrics { node, since: 0 }, SECOND).await;
+                matches!(response, Some(Response::NodeMetrics(it)) if it.why_not_ready().is_none())
+            };
+            sim.world().stop(N2, Stop::Killed)?;
+            sim.sleep(5 * SECOND).await;
+            sim.world().stop(N1, Stop::Killed)?;
+            sim.world().start(N1)?;
+            wait_until_recovered(sim, N1).await?;
+            sim.sleep(SECOND).await;
+            require!(is_ready(N0).await, "a load balancer has no node left");
+            require!(!is_ready(N1).await, "a rolling restart would go on");
+            sim.world().start(N2)?;
+            sim.sleep(5 * SECOND).await;
+            require!(is_ready(N1).await && is_ready(N2).await, "they do not become ready");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_node_whose_first_start_is_late_halts_nothing_although_the_others_have_restarted() {
+    for seed in 0..TIMINGS {
+        let sim = &Sim::of(cluster(5, 5), Random::new(seed), Detail::Nothing);
+        let told = sim.drive(async {
+            for millis in [0, 1, 10, 1000, 5000] {
+                [N0, N1, N2].into_iter().try_for_each(|node| sim.world().start(node))?;
+                sim.sleep(SECOND * millis / 1000).await;
+                [N0, N1, N2]
+                    .into_iter()
+                    .try_for_each(|it| sim.world().stop(it, Stop::PowerLost))?;
+            }
+            sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+            sim.sleep(10 * SECOND).await;
+            for place in sim.map().place_ids() {
+                sim.at_most(10 * SECOND, write(sim, place)).await.ok_or("a place has halted")?;
+            }
+            Ok::<(), String>(())
+        });
+        assert_eq!(told, Ok(()), "with seed {seed}:{}", sim.world().describe_what_is_left());
+    }
 }
 
 /// n0 leads, and its followers commit its first entry before it has synced that. Its disk is not bad.

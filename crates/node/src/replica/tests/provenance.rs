@@ -58,9 +58,7 @@ fn a_disk_from_when_a_voter_was_new_does_not_hide_a_loss() {
     assert_eq!(halts(&mut group), [None; 3]);
 }
 
-/// What remains of R10d, which is among the known issues.
 #[test]
-#[should_panic(expected = "the loss went unnoticed")]
 fn a_disk_from_when_a_voter_was_new_does_not_hide_a_loss_even_without_watermarks() {
     let mut group = group_with_a_write();
     group.empty(0, None);

@@ -42,6 +42,8 @@ fn leading(places: &[u32]) -> Option<NodeMetrics> {
         halted: Vec::new(),
         replicas: 2,
         recovering: 0,
+        readmitting: 0,
+        is_rejoining: false,
         is_stalled: false,
         leaderless: Vec::new(),
         led: places.iter().map(lead).collect(),
