@@ -269,8 +269,25 @@ impl Heap {
         }
     }
 
-    /// The name of a value's class, for a message.
+    /// The name of a value's class, for an error. CPython names the module too, if the class is written in C.
     pub fn type_name(&self, value: Value) -> &str {
+        const QUALIFIED: &str = "datetime.date datetime.datetime datetime.time datetime.timedelta \
+            datetime.timezone decimal.Decimal decimal.Context collections.deque \
+            collections.OrderedDict collections.defaultdict functools.partial re.Match re.Pattern \
+            types.SimpleNamespace zoneinfo.ZoneInfo";
+        let name = self.bare_type_name(value);
+        let qualified = || {
+            let class = self.class(self.class_of(value).ok()?).ok()??;
+            let module =
+                self.lookup_bits(&class.attributes, const { Value::name("__module__") })?;
+            let parts = Some((self.str(&module).ok()?, name));
+            QUALIFIED.split(' ').find(|it| it.split_once('.') == parts)
+        };
+        qualified().unwrap_or(name)
+    }
+
+    /// The `__name__` of a value's class.
+    pub fn bare_type_name(&self, value: Value) -> &str {
         let Ok(class) = self.class_of(value) else { return "object" };
         let Ok(Some(class)) = self.class(class) else {
             return class.as_type().map_or("object", Type::name);

@@ -6,6 +6,7 @@ use num_bigint::BigInt;
 
 use crate::error::{Interrupt, Result, fault, raise, type_error, value_error};
 use crate::heap::{Heap, Iter, Object, View};
+use crate::library::modules::collections::is_unfinished;
 use crate::library::modules::itertools::next_of_itertool;
 use crate::library::text::memory_view;
 use crate::types::Type;
@@ -171,11 +172,16 @@ fn character(character: char) -> Option<(Value, i64)> {
 #[inline(always)]
 fn next_of_table(heap: &mut Heap, state: &Iter) -> Result<Found> {
     let table = heap.dict(state.source)?;
-    if state.extra != Value::count(table.len()) {
-        let kind = if state.class == Type::SetIterator { "Set" } else { "dictionary" };
-        return Err(raise(Type::RuntimeError, format!("{kind} changed size during iteration")));
-    }
     let (given, from) = (state.position >> ENTRY_BITS, state.position as u32 as usize);
+    if state.extra != Value::count(table.len()) {
+        let Some(guard) = heap.items(state.extra).ok().and_then(|it| it.first_chunk()) else {
+            let kind = if state.class == Type::SetIterator { "Set" } else { "dictionary" };
+            return Err(raise(Type::RuntimeError, format!("{kind} changed size during iteration")));
+        };
+        if !is_unfinished(heap, guard, table.len(), given)? {
+            return Ok(None);
+        }
+    }
     let is_reversed = matches!(
         state.class,
         Type::DictReverseKeyIterator

@@ -6,6 +6,7 @@ use super::iterate::{native_iterator, plain_iterable};
 use crate::bytecode::BinaryOp;
 use crate::error::{Result, key_error, raise};
 use crate::heap::{Dict, DictPart, Heap, Object, View};
+use crate::library::modules::collections::unless_overridden;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -100,6 +101,7 @@ fn update_natively(
     target: Value,
     source: Value,
 ) -> Result<Option<(&'static str, Value)>> {
+    let source = unless_overridden(&machine.heap, source)?;
     if let Some(plain) = plain_iterable(&machine.heap, source)?
         && let View::Dict(_) = machine.heap.view(&plain)?
     {

@@ -12,6 +12,7 @@
 //! | range, beyond 64 bits | the range | `None` | the next index |
 //! | dict, set | the table | its size at the start | items given × 2³² + the next entry |
 //! | dict, reversed | the table | its size at the start | the same, just past the next entry |
+//! | of an `OrderedDict` | the table | see `guarded` in `modules/collections` | as for a dict |
 //! | `iterator` | an instance with `__getitem__` | | the next index |
 //! | `iterator`, as a wrapper | an instance with `__next__` | `True` | |
 //! | deque, reversed too | the ring | its version at the start | how many items are left |
@@ -30,6 +31,7 @@
 use super::advance::{Step, advance, is_native, next_native};
 use crate::error::{Cause, Interrupt, Result, type_error};
 use crate::heap::{DictPart, Heap, Iter, Object, Range, VALUE_BYTES, View};
+use crate::library::modules::collections::unless_overridden;
 use crate::library::modules::itertools::inner_iterator;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
@@ -114,6 +116,7 @@ pub fn native_iterator(machine: &mut Machine, iterable: Value) -> Result<Option<
 /// All the items, if they can be had without the program. It uses an iterator up, so if it gives
 /// them, nothing may ask after it.
 pub fn drain(machine: &mut Machine, iterable: Value) -> Result<Option<Vec<Value>>> {
+    let iterable = unless_overridden(&machine.heap, iterable)?;
     if let Some(items) = copy_of_items(&machine.heap, iterable)? {
         return Ok(Some(items));
     }

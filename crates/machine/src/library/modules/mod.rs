@@ -2,7 +2,7 @@
 //! compiler has CPython's own source for the rest of the standard library.
 
 mod binary;
-mod collections;
+pub mod collections;
 pub mod decimal;
 mod hashlib;
 pub mod itertools;

@@ -2,10 +2,13 @@
 
 pub mod ring;
 
-use crate::error::{Result, key_error};
-use crate::heap::View;
+use crate::bytecode::Origin;
+use crate::error::{Result, key_error, raise};
+use crate::heap::{Heap, Object, View};
+use crate::library::container::state_mut;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
+use crate::types::Type;
 use crate::value::Value;
 
 /// A lookup, an addition and a store.
@@ -14,7 +17,11 @@ const FUEL_PER_ITEM: usize = 4;
 pub const NATIVES: &[Native] = &[
     Native::function("collections.tally", tally),
     Native::function("collections.move_to_end", move_to_end),
+    Native::function("collections.guarded", guarded),
 ];
+
+/// The slot in which an `OrderedDict` counts the changes that its size does not give away.
+const CHANGES: Value = Value::name("_changes__");
 
 /// `tally(counter, items)` counts a list or a tuple for as long as that needs no help from the
 /// program, and returns how many items it counted.
@@ -63,4 +70,46 @@ fn move_to_end(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         _ => return Ok(Value::FALSE),
     }
     Ok(Value::TRUE)
+}
+
+/// `guarded(ordered, iterator)` makes a dict's new iterator notice the changes of an `OrderedDict`, and returns it.
+fn guarded(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let (heap, [ordered, iterator]) = (&mut machine.heap, args.exactly()?);
+    let slots = heap.instance(ordered)?.ok_or_else(|| args.error("needs an instance"))?.attributes;
+    let size = Value::count(heap.dict(heap.plain(ordered)?)?.len());
+    let changes = heap.lookup_bits(heap.dict(slots)?, CHANGES).unwrap_or(Value::NONE);
+    state_mut(heap, iterator)?.extra = heap.new_tuple([size, slots, changes])?;
+    Ok(iterator)
+}
+
+/// Whether a `guarded` iterator has more to give. CPython looks one key ahead, so it misses a change after the last.
+pub fn is_unfinished(heap: &Heap, guard: &[Value; 3], size: usize, given: i64) -> Result<bool> {
+    let [first_size, slots, changes] = *guard;
+    if first_size == Value::int(given) {
+        return Ok(false);
+    }
+    let now = heap.lookup_bits(heap.dict(slots)?, CHANGES).unwrap_or(Value::NONE);
+    if now != changes || first_size != Value::count(size) {
+        return Err(raise(Type::RuntimeError, "OrderedDict mutated during iteration"));
+    }
+    Ok(true)
+}
+
+/// The dict inside an `OrderedDict`, unless its class has a say in what it holds. Any other value stays as it is.
+pub fn unless_overridden(heap: &Heap, value: Value) -> Result<Value> {
+    let Some(Object::Instance(it)) = heap.object(value)? else { return Ok(value) };
+    if heap.lacks(it.class, CHANGES) {
+        return Ok(value);
+    }
+    for name in ["__iter__", "keys", "items", "__getitem__", "__len__", "__bool__"] {
+        let is_ours = |method| {
+            let program = heap.program();
+            matches!(heap.peek(method), Some(Object::Function(it))
+                if program.module_of(it.routine).origin == Origin::Library)
+        };
+        if !heap.class_attribute(it.class, name)?.is_none_or(is_ours) {
+            return Ok(value);
+        }
+    }
+    heap.plain(value)
 }

@@ -1,6 +1,7 @@
 # `OrderedDict`. Every dict keeps its order, so this adds only what a dict lacks or prints otherwise.
 
 _move_to_end = _native("collections.move_to_end")
+_guarded = _native("collections.guarded")
 
 _ABSENT = object()
 
@@ -15,35 +16,6 @@ def _note_change(ordered):
     slots["_changes__"] = slots.get("_changes__", 0) + 1
 
 
-class _Iterator:
-    __module__ = "builtins"
-    __slots__ = ("_source", "_entries", "_slots", "_changes", "_size", "_left")
-
-    def __init__(self, ordered, source):
-        self._source, self._entries, self._slots = source, _plain(ordered), _slots_of(ordered)
-        self._size = self._left = len(self._entries)
-        self._changes = self._slots.get("_changes__")
-
-    def __iter__(self):
-        return self
-
-    def __next__(self):
-        # CPython looks one key ahead, so it does not notice a change after the last.
-        if not self._left:
-            raise StopIteration
-        if self._changes != self._slots.get("_changes__") or self._size != len(self._entries):
-            self._left = 0
-            raise RuntimeError("OrderedDict mutated during iteration")
-        self._left -= 1
-        return next(self._source)
-
-    def __reduce__(self):
-        return self._source.__reduce__()
-
-
-_Iterator.__name__ = _Iterator.__qualname__ = "odict_iterator"
-
-
 class _View:
     __slots__ = ("_view", "_ordered")
 
@@ -51,10 +23,10 @@ class _View:
         self._ordered, self._view = ordered, view
 
     def __iter__(self):
-        return _Iterator(self._ordered, iter(self._view))
+        return _guarded(self._ordered, iter(self._view))
 
     def __reversed__(self):
-        return _Iterator(self._ordered, reversed(self._view))
+        return _guarded(self._ordered, reversed(self._view))
 
     def __len__(self):
         return len(self._view)
@@ -90,10 +62,10 @@ class OrderedDict(dict):
 
     # With an `__iter__` of its own, as in CPython, `dict` and `**` read it through `keys` and `__getitem__`.
     def __iter__(self):
-        return _Iterator(self, iter(_plain(self)))
+        return _guarded(self, iter(_plain(self)))
 
     def __reversed__(self):
-        return _Iterator(self, reversed(_plain(self)))
+        return _guarded(self, reversed(_plain(self)))
 
     def __delitem__(self, key):
         dict.__delitem__(self, key)

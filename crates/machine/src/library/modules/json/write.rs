@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::{check_nesting, verbatim_length};
 use crate::error::{Result, fault, type_error, value_error};
 use crate::heap::{Dict, Heap, Object, View};
+use crate::library::modules::collections::unless_overridden;
 use crate::library::number;
 use crate::machine::Machine;
 use crate::value::Value;
@@ -109,7 +110,7 @@ impl<'a> Writer<'a> {
             view if is_literal(view) => self.literal(plain, view)?,
             _ if self.style.has_default => return Ok(Progress::NeedsProgram),
             _ => {
-                let class = self.heap.type_name(value);
+                let class = self.heap.bare_type_name(value);
                 return Err(type_error(format!("Object of type {class} is not JSON serializable")));
             }
         }
@@ -173,6 +174,7 @@ impl<'a> Writer<'a> {
 
     /// A container's class may say for itself what its items are.
     fn overrides_items(&self, container: Value) -> Result<bool> {
+        let container = unless_overridden(self.heap, container)?;
         for name in ["items", "__iter__", "__len__", "__bool__"] {
             if self.heap.special(container, name)?.is_some() {
                 return Ok(true);
@@ -253,7 +255,7 @@ impl<'a> Writer<'a> {
                 self.text.push(b'"');
             }
             _ => {
-                let class = self.heap.type_name(key);
+                let class = self.heap.bare_type_name(key);
                 let message = format!("keys must be str, int, float, bool or None, not {class}");
                 return Err(type_error(message));
             }
