@@ -141,7 +141,11 @@ def agent(f, /, *args):
 
 def _surroundings():
     variables, system = _modules.get("_contextvars"), _modules.get("sys")
-    return variables and variables.snapshot(), system and (system.stdout, system.stderr), _decimal_settings()
+    return variables and variables.snapshot(), system and (system.stdout, system.stderr), _decimal_settings(), _locks()
+
+
+def _locks():
+    return _modules["_thread"]._held.copy() if "_thread" in _modules else {}
 
 
 def _decimal_settings():
@@ -152,7 +156,7 @@ def _decimal_settings():
     return context, {"prec": source.prec, "rounding": source.rounding} if source else {}
 
 
-def _take_back(unfinished, variables, streams, decimals):
+def _take_back(unfinished, variables, streams, decimals, locks):
     """An agent that has hopped away undoes its temporary changes at another place. Its caller must not be left with them."""
     blocks, exits = unfinished.copy(), []
     while blocks:
@@ -173,6 +177,9 @@ def _take_back(unfinished, variables, streams, decimals):
         return (any([it.__name__ in ("setattr", "__setattr__") for it in _reached(unfinished, type(setattr), True)])
                 and name in [it for it in _reached(unfinished, str, True) if type(it) is str])
 
+    for lock in _locks():
+        if lock not in locks and lock.locked() and (may_use("release", lock) or may_use("__exit__", lock)):
+            lock.release()
     if "_random" in _modules:
         _modules["_random"].after_departure(unfinished[0][1], unfinished[0][4], may_use)
     if variables and variables[0]._sets != variables[2]:

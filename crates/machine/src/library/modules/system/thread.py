@@ -2,6 +2,8 @@
 
 error = RuntimeError
 TIMEOUT_MAX = 9223372036.0
+# The locks that are held, other than those which can be acquired twice. `agent` looks here.
+_held = {}
 
 
 class LockType:
@@ -14,7 +16,7 @@ class LockType:
         if timeout != -1 and (timeout < 0 or not blocking):
             raise ValueError("timeout value must be positive" if blocking else "can't specify a timeout for a non-blocking call")
         if not self._count:
-            self._count = 1
+            self._count, _held[self] = 1, None
             return True
         if blocking and timeout == -1:
             _unsupported("waiting for a lock that only another thread could release")
@@ -25,6 +27,7 @@ class LockType:
     def release(self):
         if not self._count:
             raise RuntimeError("release unlocked lock")
+        _held.pop(self, None)
         self._count -= 1
 
     def locked(self):
