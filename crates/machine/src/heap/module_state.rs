@@ -275,6 +275,24 @@ impl Heap {
         self.has_canonical_form(value)
             || attribute("__hash__").is_some_and(|method| method.as_object().is_some())
                 && attribute("__module__").is_some_and(is_library)
+                && !self.has_new_attribute(instance)
+    }
+
+    /// Whether the agent has set a public attribute of a frozen instance, other than by filling a `cached_property`.
+    fn has_new_attribute(&self, instance: &Instance) -> bool {
+        let Ok(Some(dict)) = self.instance_dict(instance) else { return false };
+        let frozen = dict.as_object().filter(|id| self.module_state.copy_of(*id).is_some());
+        let (Some(Object::Dict(first)), Ok(now)) =
+            (frozen.and_then(|id| self.program.objects.get(id.index())), self.dict(dict))
+        else {
+            return false;
+        };
+        let is_public = |name: &str| {
+            !name.starts_with('_') && matches!(self.class_attribute(instance.class, name), Ok(None))
+        };
+        now.iter().any(|(key, value)| {
+            self.str(&key).is_ok_and(is_public) && self.lookup_bits(first, key) != Some(value)
+        })
     }
 
     /// Whether the library has a method `__canonical__` that finds the receiver's own object for a copy of this one.

@@ -28,6 +28,11 @@ pub const NATIVES: &[Native] = &[
         machine.heap.new_list(modules)
     }),
     Native::function("_name_object", name_object),
+    Native::function("_have_one_name", |machine, args| {
+        let name = |it: Value| Some(machine.heap.named(it.as_object()?)?.name);
+        let [one, other] = args.exactly()?.map(name);
+        Ok(Value::bool(one.is_some() && one == other))
+    }),
     Native::function("_name_top_level", |machine, args| {
         let [module, fork, passing] = args.exactly()?;
         let Unpacked::Module(module) = module.unpack() else {

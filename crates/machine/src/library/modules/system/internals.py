@@ -2,6 +2,7 @@
 
 traceback, frame, slot, getset = _native("traceback"), _Frame, _Slot, _ImplicitEntry
 instance = _native("records.instance")
+have_one_name = _have_one_name
 is_building = _is_building
 loosen_unless_in_with = _loosen_unless_in_with
 own_id = _own_id
