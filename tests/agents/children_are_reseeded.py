@@ -14,3 +14,6 @@ def main():
     first = twin.random()
     print(spawn(random.random).join() == first)
     print(agent(lambda: travel("depot-1") or random.random()).join() == first, random.random() == first)
+    random.seed()
+    random.gauss(0, 1)
+    print(spawn(random.getstate).join()[2])
