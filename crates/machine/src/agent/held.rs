@@ -108,7 +108,7 @@ impl<'a> Search<'a> {
         pending: &mut Vec<Value>,
     ) {
         let heap = &self.machine.heap;
-        let inside = || format!("in {}", cut(heap.type_name(value), VARIABLE_BYTES_MAX));
+        let inside = || format!("in {}", cut(heap.bare_type_name(value), VARIABLE_BYTES_MAX));
         let mut shown = |part: Value| {
             let is_own = part.as_object().is_some_and(|id| id.region() != Region::Frozen);
             pending.extend((is_own && self.seen.insert(part)).then_some(part));

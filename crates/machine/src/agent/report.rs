@@ -186,7 +186,7 @@ impl Machine {
         let arguments = [self.heap.new_list(chain)?, state, self.heap.new_tuple(flat)?];
         let reporter = match self.helper("_uncaught") {
             Err(error) if matches!(*error.0, Cause::Fault(_)) => {
-                let class = self.heap.type_name(exception);
+                let class = self.heap.bare_type_name(exception);
                 let text = text::describe(self, exception, MESSAGE_BYTES_MAX)?;
                 return Err(fault(format!("the prelude raised {class}: {text}")));
             }
@@ -373,7 +373,7 @@ pub(super) fn fail(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         {
             let _ = write!(failure.traceback, "\n{sentence}\n\n");
         }
-        failure.kind = cut(heap.type_name(*exception), VARIABLE_BYTES_MAX).to_owned();
+        failure.kind = cut(heap.bare_type_name(*exception), VARIABLE_BYTES_MAX).to_owned();
         failure.message = cut(heap.str(message)?, MESSAGE_BYTES_MAX).to_owned();
         let passed = heap.exception(*exception)?.map_or(&[][..], |payload| &payload.traceback);
         let positions: Vec<Position> = passed.iter().rev().copied().collect();

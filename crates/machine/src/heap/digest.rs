@@ -88,7 +88,7 @@ impl Heap {
             Object::Generator(it) => write(&[it.routine.0.into(), it.state as i64, it.pc.into()]),
             _ => {}
         }
-        bytes.extend(self.type_name(value).bytes());
+        bytes.extend(self.bare_type_name(value).bytes());
         Ok(())
     }
 }

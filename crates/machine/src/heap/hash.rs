@@ -99,7 +99,7 @@ impl Heap {
             View::Float(number) => return Ok(hash_of_float(number).or_else(by_identity)),
             _ if demand == Demand::Numeric => return Ok(None),
             View::Str(text) => text,
-            View::None | View::NotImplemented | View::Ellipsis => self.type_name(value),
+            View::None | View::NotImplemented | View::Ellipsis => self.bare_type_name(value),
             View::Type(class) => class.name(),
             View::Native(native) => native.get().name,
             View::Module(module) => &self.program.module(module).name,

@@ -77,7 +77,7 @@ impl Heap {
             Unpacked::Type(class) => of_contents(4, class.name().as_bytes()),
             Unpacked::Native(native) => of_contents(5, native.get().name.as_bytes()),
             Unpacked::Module(id) => of_contents(6, self.program.module(id).name.as_bytes()),
-            _ => of_contents(7, self.type_name(value).as_bytes()),
+            _ => of_contents(7, self.bare_type_name(value).as_bytes()),
         };
         Ok(id as i64)
     }

@@ -169,6 +169,13 @@ class _ClassView:
     __rsub__ = _by_present_value(lambda view, other: other - view)
 
 
+class _GlobalsView(_ClassView):
+    __class__ = property(lambda self: type(self._part({})))
+
+    def __iter__(self):
+        return iter(self._now())
+
+
 class _MappingProxy:
     __module__ = "builtins"
     __slots__ = ("_mapping",)

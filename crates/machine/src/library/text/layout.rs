@@ -39,7 +39,7 @@ pub fn layout(heap: &Heap, value: Value) -> Result<Option<Layout>> {
         Ok(Some(Layout { container, opening, contents, closing, cycle }))
     };
     let call =
-        |contents| enclose(format!("{}(", heap.type_name(value)).into(), contents, ")", None);
+        |contents| enclose(format!("{}(", heap.bare_type_name(value)).into(), contents, ")", None);
     let items = Contents::Items(container);
     match heap.object(container)? {
         Some(Object::List(_)) => enclose("[".into(), items, "]", Some("[...]".into())),
@@ -51,7 +51,8 @@ pub fn layout(heap: &Heap, value: Value) -> Result<Option<Layout>> {
             enclose("{".into(), Contents::Entries(container), "}", Some("{...}".into()))
         }
         Some(Object::Set(members) | Object::FrozenSet(members)) => {
-            let (name, keys) = (heap.type_name(value), Contents::Part(container, DictPart::Keys));
+            let (name, keys) =
+                (heap.bare_type_name(value), Contents::Part(container, DictPart::Keys));
             let cycle = Some(format!("{name}(...)").into());
             if members.is_empty() {
                 call(keys)
@@ -62,7 +63,7 @@ pub fn layout(heap: &Heap, value: Value) -> Result<Option<Layout>> {
             }
         }
         Some(&Object::DictView { dict, part }) => {
-            let opening = format!("{}([", heap.type_name(value)).into();
+            let opening = format!("{}([", heap.bare_type_name(value)).into();
             enclose(opening, Contents::Part(dict, part), "])", Some("...".into()))
         }
         Some(&Object::Slice { start, stop, step }) => call(Contents::Three([start, stop, step])),
@@ -118,7 +119,7 @@ pub fn label(heap: &Heap, value: Value) -> Result<String> {
                 View::Native(id) => id.get().short_name(),
                 _ => "?",
             };
-            format!("<built-in method {name} of {} object>", heap.type_name(*receiver))
+            format!("<built-in method {name} of {} object>", heap.bare_type_name(*receiver))
         }
         View::Other(Object::Generator(generator)) => {
             let code = &heap.program().routine(generator.routine).code;
@@ -127,11 +128,11 @@ pub fn label(heap: &Heap, value: Value) -> Result<String> {
         View::Other(Object::Super { class, receiver }) => {
             let receiver = match heap.class(*receiver)? {
                 Some(class) => heap.str(&class.name)?,
-                None => heap.type_name(*receiver),
+                None => heap.bare_type_name(*receiver),
             };
             format!("<super: <class '{}'>, <{receiver} object>>", heap.class_name(*class)?)
         }
-        _ => format!("<{} object>", heap.type_name(value)),
+        _ => format!("<{} object>", heap.bare_type_name(value)),
     })
 }
 

@@ -255,7 +255,7 @@ impl Writer<'_> {
         if quoted.ends_with('"') {
             quoted = quoted.replace('\'', "\\'");
         }
-        self.out.extend([heap.type_name(value), "(", &quoted, ")"]);
+        self.out.extend([heap.bare_type_name(value), "(", &quoted, ")"]);
     }
 
     fn pay_for_quoting(&self, text: &[u8]) -> Result<()> {
@@ -294,7 +294,7 @@ impl Writer<'_> {
             _ => self.begin(value),
         };
         if begun.is_err() {
-            self.out.extend(["<", heap.type_name(value), ">"]);
+            self.out.extend(["<", heap.bare_type_name(value), ">"]);
         }
     }
 

@@ -162,7 +162,8 @@ def ignore_subclasses(Decimal, plain):
         return method
 
     # These call no other method, or give the number itself.
-    exempt = "__bool__ __hash__ __reduce__ __copy__ __deepcopy__ conjugate canonical".split()
+    exempt = ("__bool__ __hash__ __reduce__ __copy__ __deepcopy__ conjugate canonical adjusted as_tuple copy_abs copy_negate "
+              "is_finite is_infinite is_nan is_qnan is_signed is_snan is_zero").split()
     for name, member in _class_table(Decimal).items():
         if type(member) is type(on_plain_value) and name not in exempt and (name[0] != "_" or name[1] == "_"):
             _replaces(Decimal, name)(on_plain_value)
@@ -174,6 +175,33 @@ def ignore_subclasses(Decimal, plain):
     Decimal.__ne__ = lambda self, other, context=None: equal if (equal := Decimal.__eq__(self, other)) is NotImplemented else not equal
     Decimal.__reduce__ = lambda self: (type(self), (Decimal.__str__(self),))
     Decimal.__copy__ = Decimal.__deepcopy__ = lambda self, memo=None: self
+
+
+class SignalDict(dict):
+    """A context's `flags` or `traps`, which has a truth for each signal and takes no other key."""
+
+    __module__ = "abc"
+    __slots__ = ()
+
+    def __setitem__(self, signal, value):
+        if signal not in self:
+            raise KeyError("valid values for signals are: " + ", ".join([it.__name__ for it in self]))
+        _plain(self)[signal] = bool(value)
+
+    def __delitem__(self, *_):
+        raise ValueError("signal keys cannot be deleted")
+
+    def update(self, other=(), /):
+        for signal, value in dict(other).items():
+            self[signal] = value
+
+    def __repr__(self):
+        return repr(_plain(self)).replace(": ", ":")
+
+    def __reduce__(self):
+        raise TypeError("cannot pickle 'SignalDict' object")
+
+    pop = popitem = clear = __delitem__
 
 
 def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, getcontext):
@@ -197,7 +225,7 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
         def method(self, condition, explanation=None, *args):
             signal = condition_map.get(condition, condition)
             if signal not in self._ignored_flags:
-                self.flags[signal] = True
+                _plain(self.flags)[signal] = True
                 if self._pending is None:
                     raise_if_trapped(self, [condition])
                 else:
@@ -302,7 +330,7 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
                 raise (ValueError if abs(value) < 2**63 else OverflowError)(f"{name} is out of range")
             general(self, name, value)
             if name in ("flags", "traps"):
-                general(self, name, {signal: bool(value[signal]) for signal in by_priority})
+                object.__setattr__(self, name, SignalDict({signal: bool(value[signal]) for signal in by_priority}))
 
         return method
 
@@ -332,7 +360,7 @@ def _clearing(name):
     def make(general):
         def method(self):
             table = getattr(self, name)
-            table.update(dict.fromkeys(table, False))
+            _plain(table).update(dict.fromkeys(table, False))
 
         return method
 

@@ -16,6 +16,8 @@ def reset_tzpath(to=None):
 
 
 def find_tzfile(key):
+    if not isinstance(key, str):
+        raise TypeError(f"expected str, bytes or os.PathLike object, not {type(key).__name__}")
     if key.startswith("/") or not {"", ".", ".."}.isdisjoint(key.split("/")):
         raise ValueError(f"ZoneInfo keys must be normalized relative paths, got: {key}")
 

@@ -172,7 +172,8 @@ def _forward(name):
     return method
 
 
-for _name in "str next getitem setitem delitem eq ne lt le gt ge add radd sub rsub mul rmul truediv neg int float index".split():
+for _name in ("str next getitem setitem delitem eq ne lt le gt ge neg pos abs invert int float index add radd sub rsub mul rmul truediv rtruediv "
+              "floordiv rfloordiv mod rmod pow rpow matmul rmatmul and rand or ror xor rxor lshift rshift").split():
     setattr(ProxyType, f"__{_name}__", _forward(f"__{_name}__"))
 
 
