@@ -314,12 +314,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y1](Y1-late-modules.md) | A module that a function imports ran at the build, whether or not the program reached it (also Y2 and Y3). |
 | [Y1b](Y1b-twins.md) | An agent that had imported a late module with over 16 MiB of data could not hop. |
 | [Y1c](Y1c-late-modules-and-other-agents.md) | Late modules gave wrong answers where they met other agents. |
+| [Y1d](Y1d-twins-of-decimals.md) | Every child copied the decimals of a late module's table. |
 | [Y5](Y5-dataclass-keys.md) | Dataclasses that differed were one key, if a field was a property or a descriptor. |
 | [Y6](Y6-cache-over-a-decorator.md) | A cache around a decorated function skipped the decorator. |
 | [Y7](Y7-lasting-names.md) | After a message, a class, an enum's member or a time zone was another object (also Y4, Y8 and Y16). |
 | [Y7b](Y7b-aliases.md) | An instance of a late module, or one whose sender had changed it, lost its identity in a message. |
 | [Y7c](Y7c-copies-of-aliases.md) | `copy.deepcopy` and `pickle` gave every alias of an instance the contents of the first. |
 | [Y7d](Y7d-the-memo-is-a-dict.md) | The memo that an alias's `__deepcopy__` received was not a dict. |
+| [Y8b](Y8b-changed-zones-and-networks.md) | A message lost an attribute of a top-level network, and the identity of a zone with a cache (also Y4b). |
 | [Y9](Y9-dropped-generators.md) | Leaving a loop early never ran the generator's `finally` or `with`. |
 | [Y9b](Y9b-searches-for-generators.md) | Looking for dropped generators exhausted the fuel of programs that had worked. |
 | [Y9c](Y9c-watching-loose-generators.md) | A generator that was dropped in an unusual way was not closed. |
@@ -332,6 +334,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y10c](Y10c-the-caller-cannot-know.md) | What the caller of `agent(f)` should see can depend on what `f` finds after its hop (also Y18c and Y18d). |
 | [Y10d](Y10d-precision-restored-by-hand.md) | A precision that an inner agent restored by hand after its hop stayed changed for its caller. |
 | [Y10e](Y10e-stored-setattr.md) | A stream that an inner agent restored through a stored `setattr` stayed redirected for its caller. |
+| [Y10f](Y10f-locks-released-by-hand.md) | A lock that an inner agent released by hand after its hop stayed held for its caller. |
 | [Y11](Y11-reserved-key.md) | One odd key made a whole batch's results and a whole table unreadable. |
 | [Y11b](Y11b-reserved-key-with-escapes.md) | Input that spelled the reserved key with an escape was refused. |
 | [Y12](Y12-reflected-operators.md) | `3 * x` and `sum` ignored the reflected methods of a subclass of `float`. |
@@ -343,11 +346,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y17](Y17-subclasses-as-json.md) | A result or a row ignored what a subclass of `dict` or `list` said that it held. |
 | [Y18](Y18-childrens-chance.md) | Children drew the same "random" numbers. |
 | [Y18b](Y18b-travellers-seeds.md) | Inner agents that hopped drew the same numbers from a seeded generator. |
+| [Y18g](Y18g-spare-gaussian.md) | Children drew the same number from an unseeded `random.gauss`. |
 | [Y19](Y19-datetime-as-in-c.md) | `datetime` differed from CPython's. |
 | [Y20](Y20-the-library-of-3-11.md) | Standard modules came from other releases of Python. |
 | [Y21](Y21-slots-are-descriptors.md) | A slot was not a descriptor. |
 | [Y22](Y22-questions-about-the-host.md) | Questions about the host got a false answer. |
 | [Y22b](Y22b-hidden-modules.md) | A computed import gave the standard module that one of the program's files hides. |
+| [Y22c](Y22c-versions-and-lines.md) | `metadata.version`, `linecache` and `dateutil` still got false answers about the host. |
 | [Y23](Y23-recursion-and-weak-references.md) | `setrecursionlimit` was ignored, and weak references never died. |
 | [Y23b](Y23b-lowered-limits-and-weak-caches.md) | A lowered recursion limit was ignored, and a weak cache was `Unsupported`. |
 | [Y23c](Y23c-weak-references-end.md) | A weak reference went on giving an object that nothing else held. |
@@ -357,3 +362,5 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y25](Y25-smaller-differences.md) | Several smaller things differed from CPython. |
 | [Y25b](Y25b-failed-imports-and-coding-lines.md) | A failed import kept its globals, and a `coding` line was ignored. |
 | [Y25b](Y25b-more-small-differences.md) | More small differences, in dates, slots, dataclasses and subclasses (also Y19b and Y21b). |
+| [Y25c](Y25c-fuel-of-ordered-dicts.md) | Programs that read an `OrderedDict` ran out of fuel. |
+| [Y25d](Y25d-hints-traps-and-views.md) | Five more small differences from CPython (also Y6b and Y20b). |

@@ -15,4 +15,4 @@ a record of every read, and agents that failed the check would have had other cl
 
 **What it cost.** The program is larger by the data, as it was before Y1 was fixed. If that would take it over 29 MiB, it ships only those that fit, and an agent carries the rest (`a_late_module_too_large_to_ship_whole_ships_in_part`). Such an import takes more fuel, in proportion to the
 agent's memory. `move` and `ref` of a twin raised `TypeError` at first, which is [Y1c](Y1c-late-modules-and-other-agents.md).
-Instances, Decimals among them, have no twins, though their attributes do. Each takes some 30 bytes of an image.
+Instances other than [decimals and dates](Y1d-twins-of-decimals.md) have no twins, though their attributes do. Each takes some 30 bytes of an image.

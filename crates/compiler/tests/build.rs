@@ -114,6 +114,26 @@ fn result_of(program: &Built) -> String {
 }
 
 #[test]
+fn reading_an_ordered_dict_takes_about_as_much_fuel_as_reading_a_dict() {
+    for (reading, fuel) in [
+        ("for key in table: pass", 8_000),
+        ("dict(table), list(table)", 4_000),
+        ("json.dumps(table)", 15_000),
+        ("return table", 15_000),
+    ] {
+        let main = format!(
+            "import collections, json\n\
+            table = collections.OrderedDict.fromkeys(map(str, range(1000)))\n\
+            def main():\n {reading}"
+        );
+        let program = Program::link(&built(&[("main.py", &main)]).unwrap().modules).unwrap();
+        let budget = Budget { fuel, ..Budget::default() };
+        let stop = Machine::launch(program.into(), "[]", b"it", budget).unwrap().run();
+        assert!(matches!(stop, Stop::Ended(_)), "{reading}: {stop:?}");
+    }
+}
+
+#[test]
 fn top_levels_run_in_pythons_order() {
     let build = |main| {
         built(&[
@@ -283,6 +303,11 @@ fn a_question_about_the_host_gets_the_true_answer_or_none() {
         ("sys.path[:0] = '', 'none'\nimport tariff\ndef main(): return [tariff.RATE]", "[3]"),
         ("sys.path.insert(0, 'none')\ndef main():\n import tariff\n return [tariff.RATE]", "[3]"),
         ("pkg.home()", "`os.environ`"),
+        ("import linecache\nlinecache.getline('pkg/tests/rows.csv', 1)", "`linecache`"),
+        (
+            "from importlib.metadata import version\ndef main(): importlib.util.find_spec('a'), version('a')",
+            "did not ship",
+        ),
         ("gettext.translation('a', 'locale', ['de'], fallback=True)", "catalogue"),
         (&format!("{files} / '.hidden').read_text()"), "does not ship"),
         (&format!("{files} / 'tests' / 'rows.csv').exists()"), "does not ship"),

@@ -406,6 +406,38 @@ def main(): assert waypoint.spawn(change).join() == 'changed'
     assert!(run_text(source).failures.is_empty());
 }
 
+#[test]
+fn dateutil_guesses_a_century_by_the_agents_clock() {
+    let files = [
+        ("main.py", "import dateutil\ndef main(): print(dateutil.YEAR - 50, dateutil.YEAR + 50)"),
+        ("dateutil/__init__.py", "import time\nYEAR = time.localtime().tm_year"),
+    ];
+    let files = files.map(|(name, text)| (name.to_owned(), text.to_owned()));
+    assert_eq!(run(&Sources::in_memory("main.py", files), Mode::Plain).output, "1920 2020\n");
+}
+
+#[test]
+fn an_agent_does_not_carry_the_decimals_and_dates_of_a_late_table() {
+    let late = "from datetime import date
+from decimal import Decimal
+RATES = {n: (Decimal(n) / 7, date.fromordinal(n)) for n in range(1, 3000)}
+";
+    let main = "import decimal
+from waypoint import spawn, travel
+def rate(precision):
+    decimal.getcontext().prec = precision
+    import late
+    travel('depot-1')
+    return late.RATES[8], len({*late.RATES[8], *spawn(lambda: late.RATES[8]).join()})
+def main():
+    for precision in 28, 3: print(spawn(rate, precision).join())
+";
+    let world = run(&with_late_module(main, late), Mode::Plain);
+    let row = |rate| format!("((Decimal('{rate}'), datetime.date(1, 1, 8)), 2)\n");
+    assert_eq!(world.output, row("1.142857142857142857142857143") + &row("1.14"));
+    assert!(world.hop_bytes[0] < 2000, "{:?}", world.hop_bytes);
+}
+
 fn with_late_module(main: &str, late: &str) -> Sources {
     let files = [("main.py", main), ("late.py", late)];
     Sources::in_memory("main.py", files.map(|(name, text)| (name.to_owned(), text.to_owned())))

@@ -59,7 +59,8 @@ def _check_search_path(name, is_found):
 def _is_absent(name):
     """Whether a module that did not ship is known not to be installed either."""
     package_name, _, last = name.rpartition(".")
-    return name in _absent_modules or last not in _installed_modules.get(package_name, (last,))
+    # Nothing lists the modules that the build makes up, such as a package's version.
+    return name in _absent_modules or not name.startswith("<") and last not in _installed_modules.get(package_name, (last,))
 
 
 def _run_top_level(name, module):
@@ -87,7 +88,7 @@ def _run_top_level(name, module):
     if not _is_building():
         named = _name_so_far(module, True)
         if name in _twins:
-            _take_twins(module, _twins[name])
+            _take_twins(module, _twins[name], _made_late[module][1][1])
         _note_first_contents(named)
     # It moves to the end, as in CPython. A module may also have put something else in its place.
     module = _modules[name] = _modules.pop(name)
@@ -309,6 +310,8 @@ class _Globals:
         return {name: _module_global(self._module, name) for name in _module_names(self._module)}
 
     def __getattr__(self, name):
+        if name in ("keys", "values", "items"):
+            return lambda: _GlobalsView(self, getattr(dict, name))
         if name in ("clear", "popitem"):
             _unsupported(f"`{name}` of a module's `__dict__`")
         return getattr(self.copy(), name)

@@ -45,9 +45,9 @@ pub const NATIVES: &[Native] = &[
     }),
     Native::function("_is_called_by_own_code", |machine, _| {
         let program = machine.program();
-        let frames = machine.frames.iter().rev().take(WEAK_FRAMES_MAX);
+        let frames = machine.frames.iter().rev().take(GO_BETWEEN_FRAMES_MAX);
         let mut modules = frames.map(|it| program.module_of(it.routine));
-        let caller = modules.find(|it| !WEAK_MODULES.contains(&it.name.as_str()));
+        let caller = modules.find(|it| !GO_BETWEENS.contains(&it.name.as_str()));
         Ok(Value::bool(caller.is_some_and(|it| it.is_own)))
     }),
     Native::function("_read_recursion_limit", |machine, _| {
@@ -79,10 +79,10 @@ pub const NATIVES: &[Native] = &[
 /// How deeply data can be nested in `repr`, comparison and JSON.
 const DATA_DEPTH_MAX: usize = 1000;
 
-/// These stand between a program and a weak reference that it uses, with no more than so many frames.
-const WEAK_MODULES: [&str; 5] =
-    ["builtins", "_weakref", "weakref", "_weakrefset", "_collections_abc"];
-const WEAK_FRAMES_MAX: usize = 12;
+/// These stand between a program and a weak reference or a file that it uses, with no more than so many frames.
+const GO_BETWEENS: [&str; 6] =
+    ["builtins", "_weakref", "weakref", "_weakrefset", "_collections_abc", "linecache"];
+const GO_BETWEEN_FRAMES_MAX: usize = 12;
 
 /// CPython gives these to every module.
 const LOADER_ATTRIBUTES: [&str; 3] = ["__loader__", "__cached__", "__builtins__"];

@@ -2,7 +2,7 @@
 //!
 //! A late module's top level must run in the agent, for it may read the agent's state. But it usually makes the
 //! same data there as it did in the build's rehearsal. So the program ships that data, frozen. When the top level
-//! ends, the agent takes a frozen *twin* in place of each string, tuple, list, dict or set that has one. A twin has
+//! ends, the agent takes a frozen *twin* in place of each string, container, decimal or date that has one. A twin has
 //! exactly the same contents, stands for only one object, and is copied on write, so the program cannot tell.
 
 use std::mem::{Discriminant, discriminant};
@@ -23,8 +23,16 @@ pub const NATIVES: &[Native] = &[Native::function("_take_twins", take_twins)];
 /// Less data than this is no burden to an agent.
 const TWINS_BYTES_MIN: usize = 256 << 10;
 
+/// The library's classes whose instances count as plain data, each with its module.
+const CLASSES: [(&str, &str); 4] = [
+    ("_pydecimal", "Decimal"),
+    ("datetime", "date"),
+    ("datetime", "datetime"),
+    ("datetime", "timedelta"),
+];
+
 /// The plain data that one module made in a rehearsal, with each object after its parts. These name each other by
-/// their positions, as restored objects do.
+/// their positions, as restored objects do. The first positions stand for the [`CLASSES`].
 pub struct Twins {
     module: String,
     objects: Vec<Object>,
@@ -56,18 +64,22 @@ impl Machine {
         for module in early {
             heap.parts_first(heap.held_by(module), &mut seen, |id| is_local(id) && is_data(id))?;
         }
+        let is_of_the_prelude = |object: &Object| matches!(object, Object::Instance(it) if !it.class.as_object().is_some_and(is_local));
         for module in late {
-            let (mut objects, mut positions) = (Vec::new(), HashMap::default());
+            let classes = self.classes_of_twins().into_iter().enumerate();
+            let classes = classes.filter_map(|(at, it)| Some((it.as_object()?, Id::restored(at))));
+            let (mut objects, mut positions) = (Vec::new(), HashMap::from_iter(classes));
             for id in heap.parts_first(heap.held_by(module), &mut seen, is_local)? {
                 let mut twin = match heap.contents(id, &positions)? {
                     None => continue,
+                    Some(_) if is_of_the_prelude(heap.get(id)?) => continue,
                     Some(Contents::Str(text)) => {
                         Object::Str { text: text.into(), chars: text.chars().count() }
                     }
                     Some(_) => heap.get(id)?.clone(),
                 };
                 twin.for_each_value_mut(|it| *it = replaced(*it, &positions));
-                positions.insert(id, Id::restored(objects.len()));
+                positions.insert(id, Id::restored(CLASSES.len() + objects.len()));
                 objects.push(twin);
             }
             if objects.iter().map(Object::size_bytes).sum::<usize>() >= TWINS_BYTES_MIN {
@@ -75,6 +87,14 @@ impl Machine {
             }
         }
         Ok(all)
+    }
+
+    /// Each is `None` unless its module has been imported.
+    fn classes_of_twins(&self) -> [Value; CLASSES.len()] {
+        CLASSES.map(|(module, name)| {
+            let module = self.program().module_named(module);
+            module.and_then(|it| self.global_by_name(it, name).ok()?).unwrap_or(Value::NONE)
+        })
     }
 
     /// Gives the agent an object of its own again in place of a twin, so that it can move. It is `None` for any other object.
@@ -115,26 +135,32 @@ impl Machine {
     ) -> std::result::Result<(), ModuleError> {
         self.heap.fuel = Fuel::new(u64::MAX);
         self.heap.raise_limit(2 * objects.iter().map(Object::size_bytes).sum::<usize>());
-        let mut twins: Vec<Value> = Vec::new();
+        let mut twins = self.classes_of_twins().to_vec();
         for mut object in objects {
             object.for_each_value_mut(|it| {
                 *it = it.as_object().filter(|id| is_local(*id)).map_or(*it, |id| twins[id.index()]);
             });
+            if matches!(&object, Object::Instance(it) if it.class.is_none()) {
+                return Ok(());
+            }
             twins.push(self.heap.allocate(object)?);
         }
-        let (module, twins) = (self.heap.new_str(module)?, self.heap.new_tuple(&twins[..])?);
+        let (module, twins) =
+            (self.heap.new_str(module)?, self.heap.new_tuple(&twins[CLASSES.len()..])?);
         self.heap.insert(self.helper("_twins")?, module, twins)?;
         Ok(())
     }
 }
 
-/// `_take_twins(module, twins)`
+/// `_take_twins(module, twins, named)`. An instance that has a twin needs no name, and leaves the list `named`.
 fn take_twins(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let (heap, [module, twins]) = (&mut machine.heap, args.exactly()?);
+    let (heap, [module, twins, named]) = (&mut machine.heap, args.exactly()?);
     let Unpacked::Module(module) = module.unpack() else {
         return Err(args.error("needs a module"));
     };
     let taken = heap.match_twins(module, twins)?;
+    heap.list_mut(named)?.retain(|it| replaced(*it, &taken) == *it);
+    heap.identities.get_mut().names.retain(|id, _| !taken.contains_key(id));
     replace_everywhere(machine, &taken).map(|()| Value::NONE)
 }
 
@@ -247,6 +273,7 @@ impl Heap {
             Object::BigInt(number) => return Ok(Some(Contents::BigInt(number))),
             Object::List(items) => items.clone(),
             Object::Tuple(items) => items.to_vec(),
+            Object::Instance(it) if it.payload.is_unbound() => vec![it.class, it.attributes],
             Object::Dict(it) | Object::Set(it) | Object::FrozenSet(it)
                 if it.snapshots().is_empty() =>
             {

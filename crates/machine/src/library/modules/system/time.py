@@ -87,10 +87,19 @@ def gmtime(seconds=None, /):
     return _split(seconds, "GMT")
 
 
+class _ThisYear(int):
+    """When it is imported, `dateutil` notes the year. It adds to that and subtracts from it to guess the century of two digits."""
+
+    def __add__(self, years):
+        return (int(self) if _is_building() else localtime().tm_year) + years
+
+    def __sub__(self, years):
+        return self + -years
+
+
 def localtime(seconds=None, /):
-    # When it is imported, `dateutil` notes the year, by which it guesses the century of a year that has two digits.
     if seconds is None and _is_building() and _frames()[-1][1].startswith("dateutil/"):
-        seconds = _first_day(2027, 1) * 86400
+        return struct_time((_ThisYear(2027), 1, 1, 0, 0, 0, 4, 1, 0))
     return _split(seconds, "UTC")
 
 

@@ -1,0 +1,14 @@
+# Y1d. Every child copied the decimals of a late module's table
+
+**How it showed.** `main` imported a table of 30,000 rates, and then spawned 1,500 children. The step failed for sending more than its memory budget. It had worked before the fix of Y1.
+
+**The cause.** An instance had no [twin](Y1b-twins.md), and so neither had any container that held one.
+
+**The fix.** A `Decimal`, a `date`, a naive `datetime` and a `timedelta` now have twins. One that the agent's context has rounded otherwise still travels.
+
+**The test.** `an_agent_does_not_carry_the_decimals_and_dates_of_a_late_table` in `crates/conformance/tests/agents/main.rs`.
+
+**What it cost.** The program is larger by those objects.
+
+**What is left.** A late top level uses the agent's fuel, and the instances of the program's own classes travel with it. So three late modules that each
+ran a loop of four million turns exhausted the step, and a late table of 250,000 dataclass instances could not hop. Both worked when the build ran them, and both work if the main file imports them at its top.
