@@ -217,6 +217,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [H7](H7-spare-capacity.md) | Short strings kept the room of the long ones that they were cut from. |
 | [H8](H8-endless-children.md) | One launch of endless loops stopped every other owner's long steps at its place. |
 | [H8b](H8b-a-crowd-of-hops.md) | One owner's crowd of hopping agents kept another owner's hops in doubt for a minute. |
+| [H8c](H8c-a-flood-of-large-steps.md) | A few dozen agents that stored some megabytes at each step killed their nodes, and kept other owners' launches from starting. |
 | [H9](H9-exclusive-step.md) | A long step that had met a conflict closed its place for as long as it ran. |
 | [H9b](H9b-locks-in-turn.md) | Two owners whose long steps locked one row in turn could keep a writer from it for ever. |
 | [H9c](H9c-locks-that-lapse.md) | A write to a locked row waited for the whole of another owner's long step. |

@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use waypoint_machine::ProgramHash;
 
+use super::fair::Tenant;
 use crate::command::{Reply, Ticket};
 use crate::host::Context;
 use crate::host::{Counters, Proposal};
@@ -34,7 +36,7 @@ const UNCOMMITTED_RECORDS_MAX: usize = 16;
 const OPEN_BYTES_MAX: usize = 2 << 20;
 const OPEN_CHANGES_MAX: usize = 4096;
 /// Nor while the uncommitted records together are over this.
-const PROPOSED_BYTES_MAX: usize = 128 << 20;
+const PROPOSED_BYTES_MAX: usize = 32 << 20;
 /// Enough for one hop, and for a few verdicts in the same record.
 const USUAL_CHANGES: usize = 6;
 /// How long a change that is not urgent may wait to share a record with one that is.
@@ -60,6 +62,8 @@ struct Record {
     counters: Counters,
     /// The weight of the launches that start in this record.
     starting_agents: usize,
+    /// What each tenant's steps have added to `bytes`, but for the first of a launch or of a visit.
+    step_bytes: SmallVec<[(Tenant, usize); 1]>,
 }
 
 impl Record {
@@ -80,8 +84,11 @@ pub struct Draft {
     proposed: VecDeque<(Record, usize)>,
     proposed_at: Moment,
     record_gap: Duration,
-    /// The sum over all uncommitted records.
+    /// The sums over all uncommitted records.
     starting_agents: usize,
+    step_bytes: BTreeMap<Tenant, usize>,
+    /// A tenant takes no more steps while its uncommitted ones are over this, and the others go ahead of it.
+    pub step_bytes_max: usize,
 }
 
 impl Draft {
@@ -96,6 +103,8 @@ impl Draft {
             proposed_at: Moment(0),
             record_gap: if is_wide_area { WIDE_AREA_RECORD_GAP } else { RECORD_GAP },
             starting_agents: 0,
+            step_bytes: BTreeMap::new(),
+            step_bytes_max: usize::MAX,
         }
     }
 
@@ -132,6 +141,21 @@ impl Draft {
     pub fn count_start(&mut self, weight: u16) {
         self.open.starting_agents += usize::from(weight);
         self.starting_agents += usize::from(weight);
+    }
+
+    /// Counts a step against its tenant until the open record is committed. That had this size before the step.
+    pub fn count_step(&mut self, tenant: Tenant, earlier_bytes: usize) {
+        let bytes = self.open.bytes - earlier_bytes;
+        match self.open.step_bytes.last_mut() {
+            _ if bytes == 0 => return,
+            Some((last, sum)) if *last == tenant => *sum += bytes,
+            _ => self.open.step_bytes.push((tenant, bytes)),
+        }
+        *self.step_bytes.entry(tenant).or_default() += bytes;
+    }
+
+    pub fn has_room_for(&self, tenant: Tenant) -> bool {
+        self.step_bytes.get(&tenant).is_none_or(|bytes| *bytes < self.step_bytes_max)
     }
 
     pub fn starting_agents(&self) -> usize {
@@ -229,6 +253,10 @@ impl Draft {
         let oldest = self.proposed.pop_front().filter(|(_, length)| *length == record.len());
         let (oldest, _) = oldest.expect("a leader commits only its own records, in order");
         self.starting_agents -= oldest.starting_agents;
+        for (tenant, bytes) in oldest.step_bytes {
+            let rest = self.step_bytes.remove(&tenant).unwrap_or(0) - bytes;
+            self.step_bytes.extend((rest > 0).then_some((tenant, rest)));
+        }
         oldest.changes.into_iter().for_each(|change| committed.apply(change, events));
         for event in events {
             if let Event::BlockFull { home, batch } = event {

@@ -184,24 +184,25 @@ impl Leader {
         }
     }
 
-    /// At the home. Starts the launch that has waited longest, among those whose owners have room, and
-    /// says whether it could.
+    /// At the home. Starts a launch, and says whether it could. The owners that have room take turns, and each
+    /// one's launches start in their order.
     pub(super) fn start_launch(&mut self, context: Context<'_>) -> bool {
         let state = self.draft.state();
         if state.queue.len() == 0 {
             return false;
         }
         debug_assert_eq!(state.lifecycle, Lifecycle::Open, "closing a place empties its queue");
-        let owners = state.queue.bytes().owners();
-        let owners: Vec<_> = owners.filter(|owner| may_start(state, context, owner)).collect();
-        if owners.is_empty() {
+        let owners = || state.queue.bytes().owners();
+        let later = owners().filter(|owner| Some(*owner) > self.last_starter.as_ref());
+        let Some(owner) = later.chain(owners()).find(|it| may_start(state, context, it)) else {
             self.admission.put_off(context.now);
             return false;
-        }
+        };
         if !self.admission.admit(state, context) {
             return false;
         }
-        let may_go = |it: &NewLaunch| owners.iter().any(|owner| *owner == it.terms.launch.owner());
+        self.last_starter = Some(owner.clone());
+        let may_go = |it: &NewLaunch| *owner == it.terms.launch.owner();
         let next = state.queue.starting_at(0).find(|(_, queued)| may_go(&queued.launch));
         let Some((&position, queued)) = next else { return false };
         let resident = Resident::first_of(queued.launch.clone());

@@ -50,7 +50,7 @@ use crate::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
 use crate::home::Known;
 use crate::host::{Context, Counters, Output, Proposal};
-use crate::ids::{Moment, PlaceId, Sequence};
+use crate::ids::{Moment, Name, PlaceId, Sequence};
 use crate::message::{Body, Message};
 use crate::record::Change;
 use crate::state::{Event, State};
@@ -79,6 +79,8 @@ pub struct Leader {
     shortage: Shortage,
     blame: Blame,
     admission: Admission,
+    /// The owner of the launch that started last.
+    last_starter: Option<Name>,
     scheduler: Scheduler,
     locks: Locks,
     /// The long steps whose readings of `now()` have outrun real time, and when it will have caught up. They
@@ -134,6 +136,7 @@ impl Leader {
             shortage: Shortage::default(),
             blame: Blame::default(),
             admission: Admission::default(),
+            last_starter: None,
             scheduler: Scheduler::new(committed, seed, context.now),
             locks: Locks::default(),
             early_steps: Vec::new(),
@@ -275,11 +278,16 @@ impl Leader {
         self.review_held_steps(context);
         self.review_steps(context);
         self.locks.advance(context.now);
+        self.draft.step_bytes_max = room::bulk_bytes_max(context);
         for _ in 0..WORK_PER_TURN_MAX / 2 {
-            let did_input = self.can_work() && self.take_input(committed, context);
-            let did_step = self.can_work() && self.run_next(context);
-            let did_start = self.can_work() && self.start_launch(context);
-            let did_answer = self.can_work() && self.give_answer(context);
+            // This is asked once for all four, or one kind of work could fill every record.
+            if !self.can_work() {
+                break;
+            }
+            let did_input = self.take_input(committed, context);
+            let did_step = self.run_next(context);
+            let did_start = self.start_launch(context);
+            let did_answer = self.give_answer(context);
             self.take_events();
             if !did_input && !did_step && !did_start && !did_answer {
                 break;
@@ -389,7 +397,7 @@ impl Leader {
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
         let has_work = !self.inputs.is_empty()
             || self.locks.has_work()
-            || self.scheduler.can_start(self.draft.state())
+            || self.scheduler.can_start(&self.draft)
             || self.has_answer_to_give();
         let alarm =
             self.clock.next_record(self.draft.state()).map(|due| self.clock.next_deadline(due));

@@ -55,9 +55,9 @@ const FAULT_FRACTION: u64 = 16;
 const GRACE: Duration = Duration::from_secs(5);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
 const REVIEWED_AT_ONCE_MAX: usize = 2048;
-/// A record is copied several times on its way to the disks, even if the place does not grow. So a step that
-/// stores more than this waits while the nodes are busy with others.
-const BULKY_BYTES_MIN: usize = 8 << 20;
+const BULK_BYTES_MAX: usize = 4 << 20;
+/// How much of the steps that busy nodes have held up is tried again at each review.
+const RETRIED_BYTES_MAX: usize = 16 << 20;
 const WRITERS_MAX: usize = 1024;
 
 /// What asks for room. Each value is how many thirty-seconds of the whole it must leave free. So new work
@@ -94,8 +94,8 @@ pub struct Growth {
 #[derive(Clone)]
 pub enum Obstacle {
     Growth(Growth),
-    /// Its record would be large, and the nodes have many bytes on their way already.
-    Busy,
+    /// It would store this many bytes, and the nodes have many on their way already.
+    Busy(usize),
 }
 
 #[derive(Clone, Default)]
@@ -190,6 +190,13 @@ pub fn check(
         return Err(Lack::Memory);
     }
     room.disk.is_none_or(fits).then_some(()).ok_or(Lack::Disk)
+}
+
+/// How much a tenant's steps may have on their way to the disks, besides one more step. While the nodes are busy,
+/// a larger step waits. A record is copied several times on that way, even if the place does not grow.
+pub fn bulk_bytes_max(context: Context<'_>) -> usize {
+    let share_bytes = (context.room.share_bytes as usize).max(SMALL_BYTES_MAX as usize);
+    if context.room.is_busy { share_bytes.min(BULK_BYTES_MAX) } else { BULK_BYTES_MAX }
 }
 
 /// What an agent may add to the place as it leaves or ends is not counted, because that frees room.
@@ -288,8 +295,9 @@ impl Leader {
         };
         let row_bytes =
             || effects.writes.iter().flat_map(|it| &it.value).map(|it| it.len()).sum::<usize>();
-        let is_busy = context.room.is_busy && new_bytes + row_bytes() > BULKY_BYTES_MIN;
-        lacking.map(Obstacle::Growth).or(is_busy.then_some(Obstacle::Busy))
+        let stored_bytes = context.room.is_busy.then(|| new_bytes + row_bytes());
+        let bulky = stored_bytes.filter(|bytes| *bytes > bulk_bytes_max(context));
+        lacking.map(Obstacle::Growth).or(bulky.map(Obstacle::Busy))
     }
 
     /// The leaders of other places learn of this one's growth only once it is committed. Until then they count on
@@ -348,12 +356,15 @@ impl Leader {
         };
         // Steps are released only as far as they fit together, or most would be discarded again.
         let mut released: BTreeMap<Holder, u64> = BTreeMap::new();
-        let mut is_busy = context.room.is_busy;
+        let mut retried_bytes = 0;
         for (id, step) in some {
             let resident = self.draft.state().residents.get(id);
             let may_go = resident.is_none_or(|it| self.must_stop(context, id, it))
                 || match step {
-                    Obstacle::Busy => !std::mem::replace(&mut is_busy, true),
+                    Obstacle::Busy(bytes) => {
+                        retried_bytes += bytes;
+                        !context.room.is_busy && retried_bytes - bytes < RETRIED_BYTES_MAX
+                    }
                     Obstacle::Growth(growth) => {
                         self.review_growth(context, id, growth, &mut released)
                     }

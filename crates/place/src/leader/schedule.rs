@@ -4,7 +4,8 @@
 //! nearly all steps. A step that needs more is *long*: it runs again on a worker thread against a copy
 //! of the tables, while the place continues. A long step commits if its table calls would still get the
 //! same answers. Otherwise it runs again with a lock on what it has read (`locks.rs`), so that it cannot be
-//! starved by conflicts. Steps wait in queues that serve each tenant in turn (`fair.rs`).
+//! starved by conflicts. Steps wait in queues that serve each tenant in turn (`fair.rs`). A tenant
+//! loses its turn while it has a few megabytes of steps uncommitted, so that the others' records do not wait behind more.
 //!
 //! Steps that the host's backstop isolates get no inline attempt. They have their own queue and run one
 //! at a time, so that they do not delay other agents' long steps.
@@ -19,6 +20,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use super::Leader;
+use super::draft::Draft;
 use super::fair::{FairQueue, Tenant};
 use super::locks::Lock;
 use crate::host::{Context, Output};
@@ -126,11 +128,12 @@ impl Scheduler {
         (!self.oversized.is_empty()).then_some(self.patient_until)
     }
 
-    pub fn can_start(&self, state: &State) -> bool {
-        self.woken.len() + self.runnable.len() > 0
-            || self.can_start_long()
+    pub fn can_start(&self, draft: &Draft) -> bool {
+        !self.woken.is_empty()
+            || self.runnable.has_any(|tenant| draft.has_room_for(tenant))
+            || self.long.has_any(|tenant| has_room(&self.running_counts, draft, tenant))
             || self.can_start_isolated()
-            || self.drained_home(state).is_some()
+            || self.drained_home(draft.state()).is_some()
     }
 
     fn drained_home(&self, state: &State) -> Option<Channel> {
@@ -152,10 +155,6 @@ impl Scheduler {
         id
     }
 
-    fn can_start_long(&self) -> bool {
-        self.long.has_any(|tenant| has_room(&self.running_counts, tenant))
-    }
-
     fn can_start_isolated(&self) -> bool {
         !self.isolated.is_empty() && !self.running_counts.contains_key(&None)
     }
@@ -163,9 +162,10 @@ impl Scheduler {
     /// The next long step that there is room for. One whose launch is isolated changes queues here.
     fn next_long(
         &mut self,
+        draft: &Draft,
         is_isolated: impl Fn(ResidentId) -> bool,
     ) -> Option<(ResidentId, bool)> {
-        while let Some(id) = self.long.pop(|tenant| has_room(&self.running_counts, tenant)) {
+        while let Some(id) = self.long.pop(|tenant| has_room(&self.running_counts, draft, tenant)) {
             if !is_isolated(id) {
                 return Some((id, false));
             }
@@ -192,8 +192,13 @@ impl Scheduler {
     }
 }
 
-fn has_room(running_counts: &BTreeMap<Option<Tenant>, usize>, tenant: Tenant) -> bool {
+fn has_room(
+    running_counts: &BTreeMap<Option<Tenant>, usize>,
+    draft: &Draft,
+    tenant: Tenant,
+) -> bool {
     running_counts.get(&Some(tenant)).is_none_or(|count| *count < LONG_STEPS_AT_ONCE_MAX)
+        && draft.has_room_for(tenant)
 }
 
 impl Leader {
@@ -219,7 +224,7 @@ impl Leader {
         }
         if let Some(id) = self.locks.take(context.now) {
             self.start_long(context, id, false);
-        } else if let Some((id, is_isolated)) = self.scheduler.next_long(|id| {
+        } else if let Some((id, is_isolated)) = self.scheduler.next_long(&self.draft, |id| {
             let resident = self.draft.state().residents.get(id);
             resident.is_some_and(|it| context.backstop.is_isolated(&it.terms.launch))
         }) {
@@ -231,10 +236,12 @@ impl Leader {
             .locks
             .pop_released_inline()
             .or_else(|| self.scheduler.release(self.draft.state()))
-            .or_else(|| self.scheduler.runnable.pop(|_| true))
+            .or_else(|| self.scheduler.runnable.pop(|tenant| self.draft.has_room_for(tenant)))
         {
-            if let Some((reason, _)) = self.try_step(context, id, self.runnable(id)) {
-                self.defer(id, reason);
+            let (tenant, earlier_bytes) = (self.tenant_of(id), self.draft.open_bytes());
+            match self.try_step(context, id, self.runnable(id)) {
+                Some((reason, _)) => self.defer(id, reason),
+                None => self.draft.count_step(tenant, earlier_bytes),
             }
         } else {
             return false;
@@ -459,7 +466,9 @@ impl Leader {
             return;
         }
         self.draft.counters().long_steps += 1;
+        let earlier_bytes = self.draft.open_bytes();
         self.record_step(id, effects);
+        self.draft.count_step(tenant, earlier_bytes);
     }
 
     /// Turns the effects of a finished step into changes, all in the same record.

@@ -187,6 +187,46 @@ fn others_wait_only_briefly_for_a_step_that_they_have_overtaken_twice() {
 }
 
 #[test]
+fn an_owners_large_steps_go_to_the_disks_a_few_at_a_time_and_others_pass_them() {
+    let source = "
+def churn():
+    sleep(2)
+    stock.put('k', 'x' * 100_000)
+def main():
+    for _ in range(400): spawn(churn)
+";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    launch_for_ann(&mut world, "sleep(3.5); stock.put('ann', 'x' * 2**20)");
+    world.hang_disks(A, 2.0);
+    assert_eq!(world.peak_uncommitted_bytes >> 20, 4);
+    world.hang_disks(A, 2.0);
+    assert_eq!(world.peak_uncommitted_bytes >> 20, 5, "the other owner waits");
+}
+
+#[test]
+fn an_owners_launch_waits_neither_for_anothers_large_steps_nor_for_all_its_launches() {
+    let churn = "def main():\n    cargo = bytes(3_000_000)\n    for _ in range(50): sleep(0)\n";
+    for (source, count, load_percent) in [(churn, 2, 0), ("def main(): pass", 50, 1000)] {
+        let mut world = World::new();
+        world.set_load_percent(1000);
+        let mut submit = |batch: &str, id: usize, source| {
+            let launch = world.new_launch(Limits::default(), source, "[]");
+            let key = LaunchKey { batch: batch.into(), id: id.to_string().into() };
+            let terms = Arc::new(Terms { launch: key, home: A, ..Terms::clone(&launch.terms) });
+            world.submit(NewLaunch { terms, ..launch });
+        };
+        submit("@bob/batch", 0, "def main(): pass");
+        (1..=count).for_each(|id| submit("@bob/batch", id, source));
+        submit("@ann/batch", 0, "def main(): stock.put('ann', 1)");
+        world.set_load_percent(load_percent);
+        (0..10).for_each(|_| world.take_turn(A));
+        world.pass(if load_percent > 0 { 0.2 } else { 0.0 });
+        assert_eq!(world.summary(A).rows, 1);
+    }
+}
+
+#[test]
 fn an_owners_crowd_is_offered_a_few_at_a_time_and_all_of_it_arrives() {
     let mut world = World::new();
     let source =

@@ -281,6 +281,15 @@ impl World {
         self.think(at);
     }
 
+    /// The place goes on for a while, and proposes records, but none is committed.
+    pub fn hang_disks(&mut self, at: PlaceId, seconds: f64) {
+        for _ in 0..100 {
+            self.around.now = self.after(seconds / 100.0);
+            self.think(at);
+            self.places[at.0 as usize].poll_proposal(self.around.now);
+        }
+    }
+
     pub fn stored_bytes(&self) -> usize {
         self.records.iter().map(|(_, record)| record.len()).sum()
     }
