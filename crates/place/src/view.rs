@@ -54,6 +54,8 @@ pub enum View {
         /// Each with its destination, which the client should then ask with an `Addressees` query.
         undelivered: Vec<(PlaceId, Undelivered)>,
         is_full: bool,
+        /// Its nodes lack the memory or the disk for it to grow.
+        is_short_of_room: bool,
         /// Some failed children of launches that still run, each with its batch. Only in the first part.
         failed_children: Vec<(Name, Arc<Failed>)>,
         next: Option<Bookmark>,

@@ -144,6 +144,12 @@ impl Batch {
         self.left.values().map(|saved| saved.bytes.len() as u64).sum()
     }
 
+    /// What it holds for agents and launches that have ended. This takes time for each running launch.
+    pub fn ended_bytes(&self) -> u64 {
+        let running_bytes = self.running.values().map(Launch::size_bytes).sum();
+        self.counted_bytes.saturating_sub(running_bytes) as u64
+    }
+
     pub fn tally(&self) -> Tally {
         Tally {
             running: self.running.len() as u64,

@@ -34,6 +34,7 @@ pub struct Inspector<'a> {
     pub offered_for: &'a dyn Fn(PlaceId, Sequence) -> Option<Duration>,
     /// Whether the resident's step waits for the place to have room for it.
     pub lacks_room: &'a dyn Fn(crate::ids::ResidentId) -> bool,
+    pub is_short_of_room: bool,
 }
 
 impl<'a> Inspector<'a> {
@@ -96,7 +97,8 @@ impl<'a> Inspector<'a> {
         let failed_children =
             if *from == Bookmark::Start { self.failed_children(prefix) } else { Vec::new() };
         let groups = groups.into_values().collect();
-        View::Waits { groups, undelivered, is_full, failed_children, next }
+        let is_short_of_room = self.is_short_of_room;
+        View::Waits { groups, undelivered, is_full, is_short_of_room, failed_children, next }
     }
 
     fn failed_children(self, prefix: &str) -> Vec<(Name, Arc<Failed>)> {
@@ -135,6 +137,7 @@ impl<'a> Inspector<'a> {
             groups,
             undelivered: Vec::new(),
             is_full: false,
+            is_short_of_room: false,
             failed_children: Vec::new(),
             next: None,
         }

@@ -5,6 +5,10 @@
 //! largest launches, and for the batches that are *stuck*, and the node adds that up (`hints.rs`). What is stuck
 //! is what the batch cannot free until it gets more room: its launches that have been refused room, and its
 //! failed agents' states.
+//!
+//! A launch is *outweighed*, and so waits, if it holds less than can be freed here without its help: rows, other
+//! batches' results, and agents that go on by themselves. An agent that waits for another, or for room, may be part
+//! of a deadlock that spans nodes, and does not count.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +18,7 @@ use crate::cancellation::{Cancellation, Target};
 use crate::hints::{Holding, Holdings};
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name};
+use crate::resident::Wait;
 
 /// A launch that still waits for room is refused again well within this time.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(10);
@@ -33,6 +38,8 @@ pub struct Blame {
     holdings: Holdings,
     /// The batch whose agents took the most room at the last survey, and how much.
     largest_batch: Option<(Name, u64)>,
+    /// How much could then be freed without first getting more room, and how much of that was each batch's results.
+    freeable: (u64, BTreeMap<Name, u64>),
 }
 
 impl Blame {
@@ -52,16 +59,28 @@ impl Blame {
         self.stalled.get(&launch.batch).is_some_and(|(since, _)| now.since(*since) >= DEADLOCK_TIME)
     }
 
-    /// Whether another batch's agents take more than this here. They may end by themselves, so the launch waits.
-    fn is_outweighed(&self, launch: &LaunchKey, held_bytes: u64) -> bool {
+    pub fn has_refused_any(&self) -> bool {
+        !self.refused.is_empty()
+    }
+
+    /// Whether more than this can be freed here without the launch's help.
+    pub fn is_outweighed(&self, launch: &LaunchKey, held_bytes: u64) -> bool {
+        let (all_bytes, results) = &self.freeable;
+        // A batch cannot be forgotten while one of its launches runs.
+        all_bytes - results.get(&launch.batch).unwrap_or(&0) > held_bytes
+    }
+
+    /// Whether the launch waits for others, if it holds this much. A larger batch that waits too is stopped first.
+    fn is_excused(&self, launch: &LaunchKey, held_bytes: u64) -> bool {
         let largest = self.largest_batch.as_ref();
         largest.is_some_and(|(batch, bytes)| *batch != launch.batch && *bytes > held_bytes)
+            || self.is_outweighed(launch, held_bytes)
     }
 
     /// Whether a launch that holds this much at the places that the node leads is at fault.
     pub fn holds_much(&self, context: Context<'_>, launch: &LaunchKey, held_bytes: u64) -> bool {
         context.room.memory.is_some_and(|it| held_bytes >= (u64::from(it.whole_mib) << 20) / 8)
-            && !self.is_outweighed(launch, held_bytes)
+            && !self.is_excused(launch, held_bytes)
     }
 
     /// Whether the launch's batch will never get more room at this place, where its holder has `held_bytes`.
@@ -76,7 +95,7 @@ impl Blame {
         self.has_stalled(context.now, launch)
             && self.holdings.get(&stuck).is_some_and(|bytes| *bytes >= held_bytes / 2)
             && stuck_bytes >= whole_bytes / 4
-            && !self.is_outweighed(launch, stuck_bytes)
+            && !self.is_excused(launch, stuck_bytes)
     }
 }
 
@@ -113,10 +132,7 @@ impl Leader {
         blame.stalled.retain(|_, (_, last)| now.since(*last) < REFUSAL_MEMORY);
 
         let mut launches = super::room::agent_bytes_by_launch(state);
-        let mut by_batch = BTreeMap::<Name, u64>::new();
-        for (launch, bytes) in &launches {
-            *by_batch.entry(launch.batch.clone()).or_default() += bytes;
-        }
+        let by_batch = sum_by_batch(launches.iter().map(|(it, bytes)| (&it.batch, *bytes)));
         blame.largest_batch = by_batch.into_iter().max_by_key(|(_, bytes)| *bytes);
         let records = state.homes.values().flat_map(|home| home.running_from(None));
         let records = records.map(|(key, record)| (key, record.size_bytes() as u64));
@@ -126,18 +142,26 @@ impl Leader {
             .map(|(key, bytes)| (key.clone(), bytes.min(state.tables.size_bytes())));
         records.chain(rows).for_each(|(key, bytes)| *launches.entry(key).or_default() += bytes);
 
-        let refused = blame.refused.keys().filter_map(|it| Some((&it.batch, *launches.get(it)?)));
         let batches = state.homes.values().flat_map(|home| &home.batches);
-        let mut stuck = BTreeMap::<&Name, u64>::new();
-        for (batch, bytes) in refused.chain(batches.map(|(name, it)| (name, it.saved_bytes as u64)))
-        {
-            *stuck.entry(batch).or_default() += bytes;
-        }
+        let results = sum_by_batch(batches.clone().map(|(name, it)| (name, it.ended_bytes())));
+        let agents = state.residents.iter().map(|(_, it)| it).filter(|it| {
+            let is_blocked = matches!(it.wait, Wait::Home { .. } | Wait::Table { .. });
+            !is_blocked && it.refusals.is_none() && !blame.refused.contains_key(&it.terms.launch)
+        });
+        let writers = self.shortage.writers().filter(|(it, _)| blame.refused.contains_key(it));
+        let all_bytes = agents.map(|it| it.size_bytes() as u64).sum::<u64>()
+            + state.tables.size_bytes().saturating_sub(writers.map(|(_, bytes)| bytes).sum())
+            + results.values().sum::<u64>();
+        blame.freeable = (all_bytes, results);
+
+        let refused = blame.refused.keys().filter_map(|it| Some((&it.batch, *launches.get(it)?)));
+        let saved = batches.map(|(name, it)| (name, it.saved_bytes as u64));
+        let stuck = sum_by_batch(refused.chain(saved));
         // A batch that waits here is listed however little it holds, because it may wait at many places.
         let stuck = stuck
             .into_iter()
-            .filter(|(it, bytes)| *bytes > least_bytes || blame.stalled.contains_key(*it));
-        let stuck = largest(stuck.map(|(batch, bytes)| (Holding::Stuck(batch.clone()), bytes)));
+            .filter(|(it, bytes)| *bytes > least_bytes || blame.stalled.contains_key(it));
+        let stuck = largest(stuck.map(|(batch, bytes)| (Holding::Stuck(batch), bytes)));
         let launches = launches.into_iter().filter(|(_, bytes)| *bytes > least_bytes);
         let launches = largest(launches.map(|(key, bytes)| (Holding::Launch(key), bytes)));
         let holdings = Holdings::new(stuck.chain(launches).collect());
@@ -146,6 +170,12 @@ impl Leader {
             self.outputs.push_back(Output::Holdings(holdings));
         }
     }
+}
+
+fn sum_by_batch<'a>(all: impl Iterator<Item = (&'a Name, u64)>) -> BTreeMap<Name, u64> {
+    let mut sums = BTreeMap::new();
+    all.for_each(|(batch, bytes)| *sums.entry(batch.clone()).or_default() += bytes);
+    sums
 }
 
 fn largest(all: impl Iterator<Item = (Holding, u64)>) -> impl Iterator<Item = (Holding, u64)> {

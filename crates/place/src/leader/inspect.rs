@@ -50,6 +50,7 @@ impl Leader {
             now,
             offered_for: &offered_for,
             lacks_room: &lacks_room,
+            is_short_of_room: self.is_short_of_room(context),
         };
         let launch = match &query {
             InspectQuery::Agents { launch, .. } | InspectQuery::Launch { launch, .. } => {

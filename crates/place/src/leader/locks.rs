@@ -10,10 +10,11 @@
 //! time, since its steps are likely to conflict with each other.
 //!
 //! A lock *lapses* after a few seconds: from then on it holds back only its own tenant's writes, so that no owner
-//! can make another wait for long. A step that has been overtaken in that way twice gets a *firm* lock, which
-//! does not lapse, or it might never commit.
+//! can make another wait for long. A step that is overtaken in that way, and writes no row, commits
+//! as if it had run all at once when it began. One that does write, and has been overtaken twice, gets a *firm*
+//! lock, which does not lapse, or it might never commit.
 //!
-//! Locks only ensure progress. Every long step is still checked before it commits.
+//! Locks only ensure progress. Every long step that writes is still checked before it commits.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -106,6 +107,10 @@ impl Locks {
     /// Whether the locks that this step gets do not lapse.
     fn is_firm(&self, id: ResidentId) -> bool {
         self.overtaken.get(&id).is_some_and(|count| *count >= OVERTAKINGS_MAX)
+    }
+
+    pub fn has_lapsed(&self, id: ResidentId) -> bool {
+        self.held.iter().any(|lock| lock.id == id && lock.has_lapsed)
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {

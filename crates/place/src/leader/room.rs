@@ -18,8 +18,8 @@
 //!
 //! Whatever does not grow the place always goes ahead: reads, deletes, cancelling and forgetting.
 //!
-//! A launch is *at fault* if it accounts for much of a large holder that has no room in memory. Once the place
-//! has been short for some seconds, such a launch is stopped, with a report. A lack of disk stops no launch,
+//! A launch is *at fault* if it accounts for much of a large holder that has no room in memory, and for more
+//! than others could free. Once the place has been short for some seconds, such a launch is stopped, with a report. A lack of disk stops no launch,
 //! because another program may be the cause. `blame.rs` finds the faults that one place cannot see.
 //!
 //! Innocent launches may each need a little more before any of them can end and free what it holds. So one
@@ -307,6 +307,15 @@ impl Leader {
         context.room.disk.is_some_and(|it| unseen_bytes > (it.free_bytes(0) / 8).max(1 << 20))
     }
 
+    /// Whether launches, arrivals, steps or letters may be waiting for the place's nodes to have more room.
+    pub(super) fn is_short_of_room(&self, context: Context<'_>) -> bool {
+        let state = self.draft.state();
+        context.holds_starts
+            || context.is_short_of_disk
+            || self.blame.has_refused_any()
+            || check(state, context, Priority::Start, state.size_bytes(), 0).is_err()
+    }
+
     fn must_stop(&self, context: Context<'_>, id: ResidentId, resident: &Resident) -> bool {
         matches!(resident.wait, Wait::Over(Wakeup::Cancelled(_) | Wakeup::Stranded))
             || self.draft.state().cancellation_of(resident).is_some()
@@ -335,9 +344,13 @@ impl Leader {
         // A holder that has little is short because of others, unless it asks for more than can ever fit.
         let is_to_blame =
             held_bytes >= whole_bytes / 8 || held_bytes + growth.bytes > whole_bytes * 3 / 4;
+        let wanted_bytes = own_bytes + growth.bytes;
+        // Half will do, so that launches of about one size take turns.
+        let may_wait = wanted_bytes <= whole_bytes * 3 / 4
+            && self.blame.is_outweighed(launch, own_bytes.max(growth.bytes / 2));
         let here = Some(self.draft.state().id);
         let elsewhere_bytes = context.hints.held_bytes(&Holding::Launch(launch.clone()), here);
-        (is_to_blame && own_bytes + growth.bytes > whole_bytes.max(held_bytes) / FAULT_FRACTION)
+        (is_to_blame && !may_wait && wanted_bytes > whole_bytes.max(held_bytes) / FAULT_FRACTION)
             || self.blame.holds_much(context, launch, own_bytes + elsewhere_bytes)
             || self.blame.is_deadlocked(context, launch, (held_bytes, whole_bytes))
     }

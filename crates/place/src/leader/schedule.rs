@@ -444,7 +444,8 @@ impl Leader {
         };
         let tenant = self.tenant_of(id);
         let must_wait = self.locks.forbid(id, tenant, &effects.writes);
-        if must_wait || !reads.still_hold(self.draft.tables()) {
+        let precedes_writers = effects.writes.is_empty() && self.locks.has_lapsed(id);
+        if must_wait || !(precedes_writers || reads.still_hold(self.draft.tables())) {
             let lock = Lock::new(id, tenant, reads.footprint());
             if must_wait {
                 self.locks.release(id);

@@ -498,9 +498,7 @@ fn a_cancel_on_a_full_disk_writes_no_state_again() {
     assert!(world.stored_bytes() < earlier_bytes + 100_000, "a cancel needs room on the disk");
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "the traveller was stopped"]
 fn a_large_traveller_waits_for_as_long_as_smaller_batches_fill_its_destination() {
     let holder = "def main():\n    cargo = bytes(2_000_000)\n    sleep(100)\n";
     let mut world = World::new();
@@ -511,6 +509,83 @@ fn a_large_traveller_waits_for_as_long_as_smaller_batches_fill_its_destination()
     world.launch(Limits::default(), LARGE_TRAVELLER);
     world.pass(110.0);
     assert!(!failures(&world.finish()).contains(&"BudgetExceeded"), "the traveller was stopped");
+}
+
+#[test]
+fn a_large_launch_waits_for_as_long_as_rows_or_results_fill_a_place_and_the_place_says_so() {
+    let grower = "def main():\n    sleep(1)\n    cargo = bytes(4_000_000)\n    sleep(1)\n";
+    for (source, are_rows) in
+        [LARGE_TRAVELLER, grower].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut world = World::new();
+        (world.room, world.shares_nodes) = (little_memory, true);
+        for number in 0..12 {
+            match are_rows {
+                true => write(&mut world, number, Some("x".repeat(1_000_000))),
+                false => launch_as(&mut world, "other", number, "def main(): return 'x' * 10**6"),
+            };
+            world.pass(0.1);
+        }
+        world.launch(Limits::default(), source);
+        world.pass(100.0);
+        assert_eq!(world.summary(HOME).agents + world.summary(A).agents, 1, "it does not wait");
+        let (prefix, older_than, from) = Default::default();
+        let reply = inspect(&mut world, A, InspectQuery::Waits { prefix, older_than, from });
+        assert!(
+            matches!(reply, Reply::View(it) if matches!(*it, View::Waits { is_short_of_room: true, .. }))
+        );
+        (0..12).for_each(|number| _ = write(&mut world, number, None));
+        assert_eq!(world.ask(A, Command::Forget("other".into())), Reply::Done);
+        assert_eq!(result(&world.finish()), json!(null));
+    }
+}
+
+#[test]
+fn large_launches_of_one_batch_that_do_not_fit_together_take_turns() {
+    let source = "def main():\n    sleep(1)\n    cargo = bytes(2_000_000)\n    sleep(60)\n";
+    let mut world = World::new();
+    world.room = little_memory;
+    for id in 0..10 {
+        assert_eq!(launch_as(&mut world, "batch", id, source), Reply::Done);
+    }
+    world.pass(200.0);
+    assert_eq!(world.summary(A).agents, 0);
+    let Reply::Results(results) =
+        world.ask(A, Command::Results { batch: "batch".into(), from: 0, wait: false })
+    else {
+        panic!()
+    };
+    assert_eq!(
+        results.outcomes.iter().map(|it| result(it)).collect::<Vec<_>>(),
+        vec![json!(null); 10]
+    );
+}
+
+/// The others hold more than each launch does at the place where it waits, but they wait too.
+#[test]
+fn large_launches_that_wait_for_each_other_at_different_places_are_stopped() {
+    let mut world = World::new();
+    (world.room, world.shares_nodes) = (little_memory, true);
+    for (number, (first, second)) in [("home", "b"), ("b", "home")].repeat(3).iter().enumerate() {
+        let source = format!(
+            "
+def hold(cargo):
+    receive()
+def main():
+    travel('{first}')
+    child = spawn(hold, bytes(2_200_000))
+    travel('{second}')
+    sleep(5)
+    cargo = bytes(3_500_000)
+    sleep(1)
+    send(child, None)
+"
+        );
+        assert_eq!(launch_as(&mut world, &format!("@{number}/batch"), 0, &source), Reply::Done);
+        world.pass(0.5);
+    }
+    world.pass(100.0);
+    assert!(world.summary(A).launches_running < 6, "they all still wait");
 }
 
 #[test]

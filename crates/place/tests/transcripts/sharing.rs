@@ -131,14 +131,14 @@ fn two_owners_that_lock_a_row_in_turn_do_not_keep_a_writer_from_it() {
     assert!(world.parked.is_empty());
 }
 
-/// The step reads a row, which another owner and a client write during each of its tries. Its last try is
+/// The step reads and writes a row, which another owner and a client write during each of its tries. Its last try is
 /// left running.
 fn overtake_twice(batch: &str, rounds: u64) -> World {
     let mut world = World::new();
     world.parks_steps = true;
     let source = format!(
         "def main():\n    hot = stock.get('hot', 0)\n    for _ in range({rounds} if hot > 2 else 2000): \
-         bytes(8000)\n    return hot\n"
+         bytes(8000)\n    stock.put('hot', hot)\n    return hot\n"
     );
     let launch = world.new_launch(Limits { fuel: 1 << 40, ..Limits::default() }, &source, "[]");
     let key = LaunchKey { batch: batch.into(), ..the_launch() };
@@ -174,6 +174,28 @@ fn others_wait_only_briefly_for_a_locked_row_and_the_step_still_ends() {
     assert_eq!(result(&overtake("@bob/batch", 1000)), json!(5));
     assert_eq!(result(&overtake("batch", 1_500_000)), json!(5));
     assert_eq!(result(&overtake("@bob/batch", 1_500_000)), json!(5));
+}
+
+#[test]
+fn a_step_that_writes_no_row_never_holds_up_others_for_long() {
+    let mut world = World::new();
+    world.parks_steps = true;
+    let source = "
+def main():
+    before = stock.get('hot', 0)
+    for _ in range(200_000): pass
+    return [before, stock.get('hot', 0)]
+";
+    world.launch(Limits::default(), source);
+    world.pass(1.0);
+    add_one(&mut world, "hot");
+    finish_oldest_step(&mut world);
+    let write = add_one(&mut world, "hot");
+    world.pass(3.0);
+    assert!(world.reply(write).is_some());
+    finish_oldest_step(&mut world);
+    assert!(world.parked.is_empty(), "it runs again");
+    assert_eq!(result(&world.finish()), json!([1, 1]));
 }
 
 /// This is an open bug, which the README lists among the known issues.

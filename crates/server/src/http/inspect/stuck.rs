@@ -38,6 +38,7 @@ pub struct Threshold {
 struct Troubles {
     silent: BTreeSet<PlaceId>,
     full: BTreeSet<PlaceId>,
+    short_of_room: BTreeSet<PlaceId>,
 }
 
 /// List the longest waits, grouped by cause and by the place that they wait for.
@@ -106,16 +107,17 @@ type Key = (Cause, Option<PlaceId>);
 
 fn merge(sweep: Sweep) -> (BTreeMap<Key, WaitGroup>, Troubles) {
     let mut merged: BTreeMap<Key, WaitGroup> = BTreeMap::new();
-    let mut full = BTreeSet::new();
+    let (mut full, mut short_of_room) = (BTreeSet::new(), BTreeSet::new());
     for (place, view) in sweep.views {
-        let View::Waits { groups, is_full, .. } = view else { continue };
+        let View::Waits { groups, is_full, is_short_of_room, .. } = view else { continue };
         full.extend(is_full.then_some(place));
+        short_of_room.extend(is_short_of_room.then_some(place));
         for group in groups {
             let Some(Example { wait, .. }) = group.longest.first() else { continue };
             merged.entry((wait.cause, wait.towards)).or_default().absorb(group);
         }
     }
-    (merged, Troubles { silent: sweep.silent.into_iter().collect(), full })
+    (merged, Troubles { silent: sweep.silent.into_iter().collect(), full, short_of_room })
 }
 
 struct Ranked {
@@ -167,11 +169,11 @@ fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::Wait
 
 impl Troubles {
     /// Whether a group of waits needs attention. Launches also wait to start in a healthy cluster
-    /// that is merely busy, so they count only if their place is silent or full.
+    /// that is merely busy, so they count only if their place is silent, full or short of room.
     fn hold_up(&self, (cause, towards): Key) -> bool {
         match (cause, towards) {
             (Cause::NotStarted, Some(start)) => {
-                self.silent.contains(&start) || self.full.contains(&start)
+                [&self.silent, &self.full, &self.short_of_room].iter().any(|it| it.contains(&start))
             }
             _ => towards.is_some(),
         }
@@ -187,6 +189,10 @@ impl Troubles {
             Cause::Refused | Cause::NotStarted if self.full.contains(&place) => {
                 format!("{name} is full. {make_room}")
             }
+            _ if self.short_of_room.contains(&place) => format!(
+                "the nodes of {name} are short of memory or disk, and these go on once there is room.\n\
+                 To make room, `waypoint forget` old batches, cancel others or delete rows"
+            ),
             Cause::Refused => format!(
                 "{name} is often full, or short of disk or memory. {make_room}\nSo do `waypoint forget` and deleting rows, if its nodes are short"
             ),
