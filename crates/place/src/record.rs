@@ -8,13 +8,15 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{Answer, ProgramHash};
+use waypoint_machine::{Answer, Encoding, ProgramHash};
 
 use crate::cancellation::Cancellation;
 use crate::command::{Document, Lease, LossRecoveryOrder, Once, Salvaged};
 use crate::delta::Delta;
 use crate::home::Verdict;
-use crate::ids::{Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
+use crate::ids::{
+    AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp,
+};
 use crate::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
 use crate::letter::Letter;
 use crate::resident::{Form, Resident, Wait};
@@ -46,6 +48,11 @@ pub enum Change {
     },
     Remove {
         id: ResidentId,
+    },
+    /// Keeps the whole state of one of this resident's agents, which has failed. See `state/left.rs`.
+    KeepState {
+        id: ResidentId,
+        state: Box<StateDelta>,
     },
     /// Sends a letter. If it is a step's posts and this place is their home, they are read at once.
     Mail {
@@ -176,6 +183,7 @@ impl Change {
             Change::Write(write) => write.key.len() + write.value.as_deref().map_or(0, str::len),
             Change::Put { resident, .. } => resident.size_bytes(),
             Change::PutDelta { resident_delta, .. } => resident_delta.size_bytes(),
+            Change::KeepState { state, .. } => state.bytes.size_bytes(),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => letter.size_bytes(),
             Change::Claim { launch, .. } => launch.size_bytes(),
             Change::Launch(claimed) => claimed.launch.size_bytes(),
@@ -185,6 +193,14 @@ impl Change {
         };
         32 + contents
     }
+}
+
+/// A failed agent's whole state, given by how it differs from what its resident has stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StateDelta {
+    pub agent: AgentId,
+    pub encoding: Encoding,
+    pub bytes: Delta,
 }
 
 /// How far a place has got with retiring. `state/retire.rs` describes the stages.

@@ -192,6 +192,16 @@ pub fn check(
     room.disk.is_none_or(fits).then_some(()).ok_or(Lack::Disk)
 }
 
+/// Whether the disks have too little room for what the place holds to be written once more.
+pub fn is_short_of_disk(context: Context<'_>) -> bool {
+    let size_bytes = context.room.counted_bytes as i64;
+    context.is_short_of_disk
+        || context
+            .room
+            .disk
+            .is_some_and(|it| it.free_bytes(16) < 0 || it.free_bytes(0) < size_bytes)
+}
+
 /// How much a tenant's steps may have on their way to the disks, besides one more step. While the nodes are busy,
 /// a larger step waits. A record is copied several times on that way, even if the place does not grow.
 pub fn bulk_bytes_max(context: Context<'_>) -> usize {

@@ -23,6 +23,7 @@ use super::Leader;
 use super::draft::Draft;
 use super::fair::{FairQueue, Tenant};
 use super::locks::Lock;
+use super::room::is_short_of_disk;
 use crate::host::{Context, Output};
 use crate::ids::{Moment, Name, PlaceId, ResidentId};
 use crate::letter::Letter;
@@ -381,7 +382,7 @@ impl Leader {
         if self.must_confirm_map(context, id, &effects) {
             return Err(Deferred::MapUnconfirmed);
         }
-        self.record_step(id, effects);
+        self.record_step(context, id, effects);
         Ok(())
     }
 
@@ -468,12 +469,12 @@ impl Leader {
         }
         self.draft.counters().long_steps += 1;
         let earlier_bytes = self.draft.open_bytes();
-        self.record_step(id, effects);
+        self.record_step(context, id, effects);
         self.draft.count_step(tenant, earlier_bytes);
     }
 
     /// Turns the effects of a finished step into changes, all in the same record.
-    fn record_step(&mut self, id: ResidentId, effects: Effects) {
+    fn record_step(&mut self, context: Context<'_>, id: ResidentId, effects: Effects) {
         let Effects {
             writes,
             posts,
@@ -504,10 +505,18 @@ impl Leader {
         self.shortage.note_step(id);
         self.locks.note_step(id);
         let (home, number) = (resident.terms.home, resident.letters_sent);
-        let posts = (!posts.is_empty()).then(|| {
+        let mut posts = (!posts.is_empty()).then(|| {
             resident.letters_sent += 1;
             Posts { launch: resident.terms.launch.clone(), machine, number, address, posts }
         });
+        if let Some(posts) = &mut posts
+            && is_short_of_disk(context)
+            && let Some(before) = self.draft.state().residents.get(id)
+        {
+            for state in posts.take_stored_states(before) {
+                self.draft.change(Change::KeepState { id, state: Box::new(state) });
+            }
+        }
         if let Some(TableCall { place, table, operation }) = table_call {
             let launch = resident.terms.launch.clone();
             let letter = Letter::TableCall { reply_to: address, launch, table, operation };

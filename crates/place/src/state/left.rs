@@ -4,6 +4,9 @@
 //! letter does not fit, the home reads it without its bulk, and its verdict is a refusal. The source, which
 //! held those bytes already, then keeps them until the batch is forgotten. Both places find the bulk with
 //! [`Posts::take_bulk`], so they agree on what it is.
+//!
+//! A place that is short of disk does not even write the letter with the states. It keeps each as a delta from
+//! the image that it has stored already, so a cancel needs next to no room.
 
 use bytes::Bytes;
 use waypoint_machine::{RefusalReason, SavedState};
@@ -11,9 +14,12 @@ use waypoint_machine::{RefusalReason, SavedState};
 use super::State;
 use crate::cancellation::Cancellation;
 use crate::command::Rejection;
-use crate::ids::{AgentId, LaunchKey, PlaceId};
+use crate::delta::Delta;
+use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
 use crate::letter::Letter;
 use crate::post::{End, Post, Posts};
+use crate::record::StateDelta;
+use crate::resident::Resident;
 
 /// A value or a message up to this size is never part of the bulk.
 const SMALL_BYTES_MAX: usize = 16 << 10;
@@ -36,6 +42,24 @@ impl Posts {
         }
         states
     }
+
+    /// Takes out the whole states that are mostly what the resident stored before its step.
+    pub(crate) fn take_stored_states(&mut self, before: &Resident) -> Vec<StateDelta> {
+        let mut states = Vec::new();
+        for post in &mut self.posts {
+            if let Post::Ended { agent, end: End::Failed(report), .. } = post
+                && let Some(saved) = &report.failure.saved
+                && saved.program == before.terms.program
+                && let bytes = Delta::between(before.form.bytes(), &saved.bytes)
+                && bytes.size_bytes() < saved.bytes.len() / 2
+            {
+                states.push(StateDelta { agent: *agent, encoding: saved.encoding, bytes });
+                (report.place, report.is_state_left) = (self.address.place, true);
+                report.failure.saved = None;
+            }
+        }
+        states
+    }
 }
 
 fn fail(post: &mut Post, place: PlaceId) {
@@ -53,6 +77,20 @@ fn fail(post: &mut Post, place: PlaceId) {
 }
 
 impl State {
+    /// Applies `KeepState`. Every replica has the image: none has been elided so far, since the resident is still
+    /// here, and from now on none will be.
+    pub(super) fn keep_state(&mut self, id: ResidentId, state: StateDelta) {
+        let residents = &mut self.residents;
+        residents.first_elidable = residents.first_elidable.max(ResidentId(id.0 + 1));
+        let is_wanted = |it: &&Resident| !self.forgotten.contains(&it.terms.launch.batch);
+        // Only a replica of a place that has lost committed data can find it hollow.
+        let resident = residents.get(id).filter(is_wanted).filter(|it| !it.is_hollow());
+        let Some(Resident { terms, form, .. }) = resident else { return };
+        let (encoding, bytes) = (state.encoding, state.bytes.apply(form.bytes()));
+        let saved = SavedState { program: terms.program, encoding, bytes };
+        self.homes.entry(self.id).or_default().keep_left(&terms.launch, state.agent, saved);
+    }
+
     /// Applies the refusal of a letter.
     pub(super) fn keep_bulk(&mut self, letter: Letter, reason: RefusalReason) {
         let Letter::Posts(mut posts) = letter else { return };

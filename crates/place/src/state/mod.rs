@@ -286,6 +286,7 @@ impl State {
                 let earlier = self.residents.get(id).expect("only a resident is revised");
                 self.put(id, Box::new(resident_delta.apply(earlier)), events);
             }
+            Change::KeepState { id, state } => self.keep_state(id, *state),
             Change::Remove { id } => drop(self.take(id)),
             Change::Mail { to, letter } => {
                 self.loss_recovery.notice_letter(to, &letter);

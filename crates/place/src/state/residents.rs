@@ -16,6 +16,8 @@ pub struct Residents {
     /// Boxed, since the oldest is usually the one to leave, and the tree then moves all the others.
     all: BTreeMap<ResidentId, Box<Resident>>,
     next_id: ResidentId,
+    /// No earlier resident's image is elided any more, because a failed agent's state may have been made from it.
+    pub(super) first_elidable: ResidentId,
     totals: Totals,
 }
 
@@ -68,9 +70,9 @@ impl Residents {
         self.next_id
     }
 
-    /// Whether the resident has left for good. Ids are never reused, so it cannot come back.
+    /// Whether the resident has left for good, with its image. Ids are never reused, so it cannot come back.
     pub fn has_left(&self, id: ResidentId) -> bool {
-        id < self.next_id && self.get(id).is_none()
+        (self.first_elidable..self.next_id).contains(&id) && self.get(id).is_none()
     }
 
     pub fn agents(&self) -> u64 {

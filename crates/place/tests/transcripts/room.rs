@@ -484,9 +484,7 @@ def main():
     assert!(world.peak_uncommitted_bytes < 3 << 19, "{}", world.peak_uncommitted_bytes);
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "a cancel needs room on the disk"]
 fn a_cancel_on_a_full_disk_writes_no_state_again() {
     let mut world = World::new();
     world.launch(Limits::default(), "def main():\n    cargo = bytes(10**6)\n    sleep(1000)\n");
@@ -496,6 +494,30 @@ fn a_cancel_on_a_full_disk_writes_no_state_again() {
     world.ask(HOME, Command::Cancel(the_launch()));
     world.finish();
     assert!(world.stored_bytes() < earlier_bytes + 100_000, "a cancel needs room on the disk");
+}
+
+#[test]
+fn a_state_that_a_cancel_has_not_written_again_is_whole_at_a_replica_that_comes_late() {
+    for call in ["hold()", "agent(hold)"] {
+        let source = format!(
+            "def hold():\n    cargo = bytes(10**6)\n    sleep(1000)\n\
+             def main():\n    travel('b')\n    cargo = 'x' * 10**6\n    {call}\n"
+        );
+        let mut world = World::new();
+        world.launch(Limits::default(), &source);
+        world.pass(1.0);
+        world.room = |at, size_bytes| little_disk(at, size_bytes + WHOLE_BYTES);
+        let earlier_bytes = world.stored_bytes();
+        world.ask(HOME, Command::Cancel(the_launch()));
+        assert_eq!(failures(&world.finish())[0], "Cancelled");
+        assert!(world.stored_bytes() < earlier_bytes + 100_000);
+
+        let state = world.state(B).clone();
+        world.replace_by_replica_of(B, &world.elided(B));
+        assert!(*world.state(B) == state && left_bytes(&mut world).unwrap() >= 1_000_000);
+        assert_eq!(world.ask(B, Command::Forget("batch".into())), Reply::Done);
+        assert_eq!(world.state(B).usage().total_bytes, 0);
+    }
 }
 
 #[test]
