@@ -207,6 +207,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [H1b](H1b-launches-that-wait-for-each-other.md) | Small launches that each needed a little more room waited for each other for ever. |
 | [H1c](H1c-spread-thinly.md) | A launch that was spread over many places, or a batch of small greedy launches, waited for ever at the limit of memory. |
 | [H1d](H1d-waiting-for-another-batch.md) | The fix of H1c stopped a launch that was only waiting for another batch to end. |
+| [H1e](H1e-tiny-agents.md) | Launches whose agents kept spawning, and held next to nothing, still killed their nodes. |
 | [H2](H2-messages-and-rows.md) | Unread messages, or rows, grew until the cluster was down for good. |
 | [H2b](H2b-states-that-stay.md) | A failed agent's whole state was dropped when its home had no memory left. |
 | [H2c](H2c-leases-and-names.md) | Leases, sessions and the names of closed batches were in no account of memory. |

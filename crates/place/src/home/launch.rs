@@ -35,6 +35,9 @@ const KEPT_BYTES_HEADROOM: u64 = 64 << 20;
 /// message.
 const WHOLE_FAILURES_BYTES_MAX: u64 = 128 << 20;
 const GIST_BYTES_MAX: usize = 80;
+/// What a living child takes besides its resident and its member: the slack of the trees that hold those, its
+/// alarm, its copy of the terms, and a part of the report that a cancel would make.
+pub const CHILD_BYTES: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Launch {
@@ -176,6 +179,7 @@ impl Launch {
             None => 0,
         };
         let of_agents = self.members.len() * size_of::<(AgentId, Member)>()
+            + self.live().saturating_sub(1) as usize * CHILD_BYTES
             + (self.kept_bytes + self.saved_bytes) as usize;
         // Copies of the state share nearly everything, but not the output.
         let texts = self.arguments.len() + 2 * self.output.len();
@@ -381,6 +385,10 @@ impl Launch {
         }
         let letter = correspondent.early.remove(&correspondent.letters_read)?;
         correspondent.letters_read += 1;
+        if correspondent.early.is_empty() {
+            // An emptied tree keeps its root, which is larger than all the rest of a small agent.
+            correspondent.early = BTreeMap::new();
+        }
         self.mail_bytes = self.mail_bytes.saturating_sub(posts_bytes(&letter.1));
         Some(letter)
     }

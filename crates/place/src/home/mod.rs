@@ -19,7 +19,7 @@ pub use self::batch::Batch;
 pub use self::claims::Claim;
 use self::claims::Claims;
 pub use self::inbound::{Inbound, Known, Verdict};
-pub use self::launch::{Effects, Launch};
+pub use self::launch::{CHILD_BYTES, Effects, Launch};
 use crate::command::{Found, Rejection, Reply, Results};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp, owner_of};
 use crate::launch::KnownLaunch;

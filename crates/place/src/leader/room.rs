@@ -33,7 +33,7 @@ use waypoint_machine::{RefusalReason, TableOperation};
 use super::Leader;
 use crate::cancellation::Cancellation;
 use crate::hints::Holding;
-use crate::home::Verdict;
+use crate::home::{CHILD_BYTES, Verdict};
 use crate::host::{Context, Headroom};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, ResidentId};
 use crate::letter::Letter;
@@ -289,7 +289,7 @@ impl Leader {
         let call = effects.table_call.as_ref();
         let new_bytes = (if has_ended { 0 } else { after.size_bytes() })
             + effects.posts.iter().map(Post::size_bytes).sum::<usize>()
-            + effects.spawned.iter().map(Resident::size_bytes).sum::<usize>()
+            + effects.spawned.iter().map(|it| it.size_bytes() + CHILD_BYTES).sum::<usize>()
             + call.map_or(0, |call| crate::tables::operation_bytes(&call.operation));
         // An answer that the agent keeps is a new copy, so it counts as growth.
         let old_bytes = before.size_bytes() - before.answer_bytes();
@@ -448,7 +448,9 @@ impl Leader {
                 // An agent that only waits or ends is never put off, because others may wait for it.
                 let adds = |post: &Post| matches!(post, Post::Send { .. } | Post::Output(_));
                 let ends = posts.iter().any(|post| matches!(post, Post::Ended { .. }));
-                let bytes = net_bytes(letter.size_bytes(), ends || !posts.iter().any(adds));
+                let births = posts.iter().filter(|it| matches!(it, Post::Born { .. })).count();
+                let is_leaving = births == 0 && (ends || !posts.iter().any(adds));
+                let bytes = net_bytes(letter.size_bytes() + births * CHILD_BYTES, is_leaving);
                 Some((
                     launch.clone(),
                     Growth { holder: Holder::Owner(launch.owner().into()), bytes },

@@ -79,6 +79,33 @@ def main():
 }
 
 #[test]
+fn a_launch_whose_tiny_agents_keep_spawning_is_stopped_with_room_left_for_their_reports() {
+    let source = "
+def split():
+    spawn(split)
+    spawn(split)
+    sleep(30)
+def main():
+    split()
+";
+    let rooms: [fn(PlaceId, u64) -> Room; 2] =
+        [
+            little_memory,
+            |at, size_bytes| {
+                if at == HOME { little_memory(at, size_bytes) } else { Room::default() }
+            },
+        ];
+    for room in rooms {
+        let mut world = World::new();
+        (world.room, world.shares_nodes) = (room, true);
+        world.launch(Limits::default(), source);
+        assert!(failures(&world.finish()).contains(&"BudgetExceeded"));
+        // A node's account allows for two copies of a state.
+        assert!(world.state(HOME).size_bytes() < 2 * WHOLE_BYTES, "{}", world.peak_bytes);
+    }
+}
+
+#[test]
 fn a_launch_that_fills_mailboxes_is_stopped() {
     assert_stopped_in_time(
         "

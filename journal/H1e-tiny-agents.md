@@ -1,0 +1,12 @@
+# H1e. Launches whose agents kept spawning, and held next to nothing, still killed their nodes.
+
+**How it showed.** Sixty launches each began a tree of agents that spawned two more and slept. Nodes of 3,000 MB reached 2,650 MB, and in one run they were killed ten times while the batch was cancelled.
+
+**Cause.** The account had 730 bytes for each such agent. It took 1.6 KB at a follower and 2.6 KB at a leader, and more once it was cancelled and had a report. A third of that was the root of a tree that had been emptied.
+And a home read the news of births however little room it had.
+
+**Fix.** That tree is freed. A home counts a kibibyte more for each living child, and a letter with a birth in it needs room, like a message (`CHILD_BYTES`, in `place/src/home/launch.rs`).
+
+**Test.** `a_launch_whose_tiny_agents_keep_spawning_is_stopped_with_room_left_for_their_reports`, in `crates/place/tests/transcripts/room.rs`.
+
+**Cost.** One place holds about 65,000 tiny children for each gigabyte of its hosts' memory, where it held 160,000.
