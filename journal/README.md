@@ -348,6 +348,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y17](Y17-subclasses-as-json.md) | A result or a row ignored what a subclass of `dict` or `list` said that it held. |
 | [Y18](Y18-childrens-chance.md) | Children drew the same "random" numbers. |
 | [Y18b](Y18b-travellers-seeds.md) | Inner agents that hopped drew the same numbers from a seeded generator. |
+| [Y18e](Y18e-join-corrects-the-guess.md) | The caller of `agent(f)` kept a wrong guess even after it had joined `f` (parts of Y10c, Y18c and Y18d). |
 | [Y18g](Y18g-spare-gaussian.md) | Children drew the same number from an unseeded `random.gauss`. |
 | [Y19](Y19-datetime-as-in-c.md) | `datetime` differed from CPython's. |
 | [Y20](Y20-the-library-of-3-11.md) | Standard modules came from other releases of Python. |

@@ -1,6 +1,6 @@
 # Y10c. What the caller of `agent(f)` should see can depend on what `f` finds after its hop (also Y18c and Y18d)
 
-**How it shows.** The caller gets back a context variable that `f` could have reset and did not (Y10c). It draws the same seeded numbers as an `f` that draws in a branch (Y18c), or other numbers than CPython's after an `f` that drew none (Y18d).
+**How it shows.** Before it has joined `f`, the caller gets back a context variable that `f` could have reset and did not (Y10c). It draws the same seeded numbers as an `f` that draws in a branch (Y18c), or other numbers than CPython's after an `f` that drew none (Y18d).
 
 **Why no fix closes these.** Take this program, in which `change`, `decide` and `look` stand for a row of the table below.
 
@@ -33,8 +33,12 @@ Until then the whole cluster is in the same state in both. So `look` can do only
 
 No analysis of `f` helps, since the flag is not in the program. Running the caller on a guess and undoing it does not help either, because its messages and its writes to tables are committed before `f` decides.
 
-**What this does not rule out.** A better guess can be right for more programs, as the fixes of Y10b, Y10e and Y18b were. And a caller that first looks after it has joined `f`, as in `variable-that-might-be-reset` and
-`traveller-finds-nothing-to-draw-for`, could be corrected by the join. That has not been built. A result would have to carry module state, against the rule that a result never changes its receiver's,
-and moving a `join` would change what the caller computes. `travellers-draw-in-a-branch` starts all its travellers before any join, so it is of the kind above.
+**What can be done later.** Once the caller has joined `f`, the difference is known. [Y18e](Y18e-join-corrects-the-guess.md) then corrects the guess, or stops a caller that has acted on it. These remain:
 
-**The tests.** Those three cases, which are expected to fail.
+- A traveller that is never joined, or that fails, gives no result, and the guess stands. A failure's report could carry the same state, but that would change the protocol, and has not been built.
+- Decimal arithmetic and printing before the join use the guess. Stopping for that would fail programs whose sums are the same at either precision.
+- A stream is not corrected by the join, which cannot tell whether the caller has meanwhile assigned the old stream itself.
+- While a traveller that looks bound to draw is out, the others get numbers that follow from the seed. If any of them draws, nothing stops, though the first may have drawn nothing.
+  A stop there would fail a program that samples each depot's rows, on just those nights when its first depot has none.
+
+**The tests.** The cases `precision-used-before-a-join`, `travellers-draw-and-are-not-joined` and `only-the-second-traveller-draws`, which are expected to fail.

@@ -12,7 +12,7 @@ travellers have other numbers than CPython's, as children have, but those still 
 
 **What it cost.** At first every loop counted as running at least once, so a caller lost CPython's numbers if its traveller drew only in an empty loop. Now `empty_loops` leaves out
 a loop that the variables of the traveller's frames already show to be empty, such as one over `range(count)` or `rows.items()`. The same test shows it.
-Any other loop still counts, and so does code after a failure. That is Y18d, which is open, with the case `language:traveller-finds-nothing-to-draw-for`.
+Any other loop still counts, and so does code after a failure. That is Y18d, which [`join` now corrects](Y18e-join-corrects-the-guess.md) where it can.
 Counting no such loop would give all travellers that draw for each row of a depot's table the same numbers again, which is the worse bug.
 
 **What is left.** A traveller that draws only in a branch still shares its numbers, which is Y18c. Two runs can be alike up to the caller's next draw, and differ in whether the traveller, elsewhere, takes the branch.

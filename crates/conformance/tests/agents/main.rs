@@ -35,6 +35,44 @@ fn each_agent_prints_what_the_reference_says() {
 }
 
 #[test]
+fn join_stops_a_caller_that_has_acted_on_a_wrong_guess() {
+    let top_level = "import contextvars, random
+from waypoint import agent, travel
+RATE = contextvars.ContextVar('rate', default=19)
+def in_a_branch(count):
+    travel('depot-1')
+    if count: random.random()
+def in_a_loop(count):
+    travel('depot-1')
+    for _ in range(count + 0): random.random()
+def reset_if(undoes):
+    token = RATE.set(7)
+    travel('depot-1')
+    if undoes: RATE.reset(token)
+";
+    for (body, stops) in [
+        ("agent(in_a_branch, 1), agent(in_a_branch, 1)", true),
+        ("agent(in_a_branch, 1), agent(in_a_loop, 1)", true),
+        ("agent(in_a_branch, 1), random.random(), random.seed(2)", true),
+        ("agent(in_a_loop, 0), random.random()", true),
+        ("agent(reset_if, False), RATE.get()", true),
+        ("agent(in_a_branch, 0), agent(in_a_branch, 1)", false),
+        ("agent(in_a_branch, 0), random.random()", false),
+        ("agent(in_a_loop, 1), agent(in_a_branch, 1)", false),
+        ("agent(in_a_loop, 1), random.random(), agent(in_a_loop, 0), random.random()", false),
+        ("agent(reset_if, True), RATE.get()", false),
+    ] {
+        let main = format!("random.seed(1); [it.join() for it in ({body}) if hasattr(it, 'join')]");
+        for mode in Mode::ALL {
+            let world =
+                run(&Sources::single("test.py", &format!("{top_level}def main(): {main}")), mode);
+            let kinds = Vec::from_iter(world.failures.iter().map(|it| it.kind.as_str()));
+            assert_eq!(kinds, ["Unsupported"][..usize::from(stops)], "{body}");
+        }
+    }
+}
+
+#[test]
 fn an_agent_with_one_small_list_is_under_300_bytes() {
     let world = run_text(
         "from waypoint import travel\ndef main():\n    cargo = [1, 2, 3]\n    travel('depot-1')\n",

@@ -64,6 +64,16 @@ const ADVICE: &[(&str, &str, &str)] = &[
     ),
     (
         "Unsupported",
+        "drawing ",
+        "join each inner agent before anybody else draws, or give each a `random.Random` of its own",
+    ),
+    (
+        "Unsupported",
+        "reading the context variable",
+        "join the inner agent first, or set the variable in its caller",
+    ),
+    (
+        "Unsupported",
         "dropping the generator",
         "call its `close()` when you are done with it, or use `with contextlib.closing(...)`",
     ),

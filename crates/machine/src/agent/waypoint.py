@@ -117,13 +117,42 @@ class _Token:
 class Handle(_Token):
     """An agent, wherever it is."""
 
+    # If the agent hopped away with a seeded generator, the id of its caller's handle and what `_random` then noted.
+    _loan = None
+
     def __class_getitem__(cls, result):
         return _generic_alias(cls, result)
 
     def join(self):
         if self._token == _native("agent.me")():
             raise Deadlock("an agent cannot wait for its own end")
-        return _native("agent.join")(self._token)
+        result = _native("agent.join")(self._token)
+        try:
+            if _class_of(result) is not _Parting:
+                return result
+        except Moved:
+            return result
+        if self._loan and self._loan[0] == id(self) and result.generator:
+            _modules["_random"].after_join(*self._loan[1], result.generator)
+            object.__setattr__(self, "_loan", None)
+        if "_contextvars" in _modules:
+            _modules["_contextvars"].after_join(self._token, result.settings)
+        return result.value
+
+
+class _Parting:
+    """An inner agent's result, with the state in which it left what its caller had to guess at its hop."""
+
+    def __init__(self, value, settings, generator):
+        self.value, self.settings, self.generator = value, settings, generator
+
+
+def _parting(value):
+    variables, generator = _modules.get("_contextvars"), "_random" in _modules and _modules["_random"].shared_state()
+    settings = variables.value_ids() if variables else {}
+    if settings and (context := _decimal_settings()[0]):
+        settings |= {(id(context), name): getattr(context, name) for name in ("prec", "rounding")}
+    return _Parting(value, settings, generator) if settings or generator else value
 
 
 def me():
@@ -134,9 +163,11 @@ def agent(f, /, *args):
     _name_before_fork()
     surroundings = _surroundings()
     token = _new_handle()
-    if (unfinished := _enter(token, f, args)) is not token:
-        _take_back(unfinished, *surroundings)
-    return Handle(token)
+    unfinished = _enter(token, f, args)
+    handle = Handle(token)
+    if unfinished is not token:
+        _take_back(handle, unfinished, *surroundings)
+    return handle
 
 
 def _surroundings():
@@ -156,7 +187,7 @@ def _decimal_settings():
     return context, {"prec": source.prec, "rounding": source.rounding} if source else {}
 
 
-def _take_back(unfinished, variables, streams, decimals, locks):
+def _take_back(handle, unfinished, variables, streams, decimals, locks):
     """An agent that has hopped away undoes its temporary changes at another place. Its caller must not be left with them."""
     blocks, exits = unfinished.copy(), []
     while blocks:
@@ -180,19 +211,21 @@ def _take_back(unfinished, variables, streams, decimals, locks):
     for lock in _locks():
         if lock not in locks and lock.locked() and (may_use("release", lock) or may_use("__exit__", lock)):
             lock.release()
-    if "_random" in _modules:
-        _modules["_random"].after_departure(unfinished[0][1], unfinished[0][4], may_use)
+    if "_random" in _modules and (loan := _modules["_random"].after_departure(unfinished[0][1], unfinished[0][4], may_use)):
+        object.__setattr__(handle, "_loan", (id(handle), loan))
     if variables and variables[0]._sets != variables[2]:
-        _take_back_variables(unfinished, may_use, *variables)
+        _take_back_variables(handle, unfinished, may_use, *variables)
     earlier, settings = decimals
     if (context := _decimal_settings()[0]) and (earlier is None or earlier is context):
         for name, value in settings.items():
-            # An assignment in a `localcontext` block is to another context.
-            if getattr(context, name) != value and (may_use(name + "=") or holds_setter(name)) and not may_use("localcontext"):
-                setattr(context, name, value)
+            if (at_hop := getattr(context, name)) != value:
+                # An assignment in a `localcontext` block is to another context.
+                if (may_use(name + "=") or may_use(name) and may_use("setattr") or holds_setter(name)) and not may_use("localcontext"):
+                    setattr(context, name, value)
+                _modules["_contextvars"].Doubt(handle._token, context, name, at_hop)
     for name, stream in zip(("stdout", "stderr"), streams or ()):
         if getattr(_modules["sys"], name) is not stream and (
-                may_use(name) or may_use("setattr") or any([it._old_targets for it in _held(unfinished, "contextlib", f"redirect_{name}")])
+                may_use(name + "=") or may_use("setattr") or any([it._old_targets for it in _held(unfinished, "contextlib", f"redirect_{name}")])
                 or _held(unfinished, "unittest.mock", "_patch") or holds_setter(name)):
             setattr(_modules["sys"], name, stream)
 
@@ -226,8 +259,9 @@ def _list_exits(methods, generators, exits):
             exits.append(method)
 
 
-def _take_back_variables(unfinished, may_use, context, before, sets_before):
+def _take_back_variables(handle, unfinished, may_use, context, before, sets_before):
     """A context variable goes back if the traveller holds a token for that, or if it may still set the variable."""
+    at_hop = context._values.copy()
     tokens = [it for it in _held(unfinished, "_contextvars", "Token") if it._context is context and it._sets >= sets_before]
     resets = tokens and _uses_ahead(None, "reset")
     tokens = [token for token in tokens if _is_among(token.var, resets)]
@@ -243,6 +277,9 @@ def _take_back_variables(unfinished, may_use, context, before, sets_before):
             is_temporary = may_use("setcontext") or any([it.new_context is value for it in _held(unfinished, "_pydecimal", "_ContextManager")])
         if is_temporary:
             context._put(variable, earlier)
+    for variable, value in at_hop.items():
+        if context._values.get(variable, context) is not value:
+            _modules["_contextvars"].Doubt(handle._token, context, variable, value)
 
 
 def spawn(f, /, *args):

@@ -319,6 +319,8 @@ def _launch(module, arguments):
 
 def _enclose(function, arguments):
     result = (function, function := None)[0](*(arguments, arguments := None)[0])
+    if ("_contextvars" in _modules or "_random" in _modules) and "waypoint" in _modules:
+        result = _modules["waypoint"]._parting(result)
     _native("agent.end")(result)
 
 

@@ -63,6 +63,45 @@ def snapshot():
     return _current[0], _current[0]._values.copy(), _current[0]._sets
 
 
+# The caller of `agent(f)` goes on with a guess at which of its changes `f` will undo after its hop. `join` corrects that.
+
+doubts = {}  # Under the ids of a context and a variable, or the id of a decimal context and the name of a setting.
+
+
+class Doubt:
+    """A guess, with the value that the traveller left with. It lapses when the program sets a value of its own."""
+
+    def __init__(self, traveller, owner, setting, at_hop):
+        self.traveller, self.owner, self.setting, self.at_hop, self.was_read = traveller, owner, setting, at_hop, False
+        doubts[id(owner), setting if type(setting) is str else id(setting)] = self
+
+
+def _id_of(value):
+    try:
+        return id(value)
+    except _native("Moved"):
+        return None
+
+
+def value_ids():
+    return {id(variable): _id_of(value) for variable, value in _current[0]._values.items()}
+
+
+def after_join(traveller, last):
+    """The traveller ended with these decimal settings, and with these ids in its variables."""
+    for key, doubt in list(doubts.items()):
+        if doubt.traveller != traveller:
+            continue
+        del doubts[key]
+        if type(doubt.setting) is str:
+            if key in last:
+                setattr(doubt.owner, doubt.setting, last[key])
+        elif last.get(key[1], 0) == _id_of(doubt.at_hop):
+            if doubt.was_read and doubt.setting.name != "decimal_context":
+                _unsupported(f"reading the context variable `{doubt.setting.name}` before joining an inner agent that could have reset it, and did not,")
+            doubt.owner._put(doubt.setting, doubt.at_hop)
+
+
 class Token:
     __slots__ = ("var", "old_value", "_context", "_sets")
     __class_getitem__ = classmethod(_GenericAlias)
@@ -83,6 +122,8 @@ class ContextVar:
         self._name, self._default = name, default
 
     def get(self, default=_ABSENT, /):
+        if doubts and (doubt := doubts.get((id(_current[0]), id(self)))):
+            doubt.was_read = True
         if (value := _current[0]._values.get(self, self._default if default is _ABSENT else default)) is _ABSENT:
             raise LookupError(self)
         return value
@@ -91,6 +132,10 @@ class ContextVar:
         token = Token(self, _current[0]._values.get(self, Token.MISSING))
         _current[0]._values[self] = value
         _current[0]._sets += 1
+        # An id that is given before a hop is the same on both sides.
+        _id_of(value)
+        if doubts:
+            doubts.pop((id(_current[0]), id(self)), None)
         return token
 
     def reset(self, token, /):
@@ -99,4 +144,6 @@ class ContextVar:
         if token.var is not self or token._context is not _current[0]:
             raise ValueError(f"{token!r} was created by a different ContextVar or in a different Context")
         token._context = None
+        if doubts:
+            doubts.pop((id(_current[0]), id(self)), None)
         _current[0]._put(self, token.old_value)

@@ -329,6 +329,8 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
             if name in ("prec", "Emin", "Emax") and isinstance(value, int) and abs(value) > _EXPONENT_MAX:
                 raise (ValueError if abs(value) < 2**63 else OverflowError)(f"{name} is out of range")
             general(self, name, value)
+            if _contextvars.doubts:
+                _contextvars.doubts.pop((id(self), name), None)
             if name in ("flags", "traps"):
                 object.__setattr__(self, name, SignalDict({signal: bool(value[signal]) for signal in by_priority}))
 
