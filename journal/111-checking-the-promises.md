@@ -105,7 +105,7 @@ The judge again caught all 41 falsified histories. Of the four bugs above, the s
 3. **Two profiles showed K2c.** In one, a node died at the end of another's pause. In the other, packets to a node were dropped for 3.5 s, and another node died a full 2 s after that had ended. Both stalls lasted until the dead node returned.
 4. **The case `disks:failed-sync-then-reboot` failed once in its own set-up,** when `fallocate` found less room than the case had just measured. It held in 24 more runs. Its pool is now filled in another way, which was not checked here.
 
-The first two were then fixed, the second only for `launch` ([C20](C20-a-new-operators-token.md); a write that is under way stays open as C20b). Both scripts pass on a build with those fixes.
+The first two were then fixed, the second for `launch` and later for writes ([C20](C20-a-new-operators-token.md)). Both scripts pass on a build with those fixes.
 In three more runs of the first node's profile on that build, nothing was lost and no answer was wrong. The restored node halted until its peers reached it, as R4b's fix intends.
 The judge still counts that halt against promise 32, and we did not change it.
 

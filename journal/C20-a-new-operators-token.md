@@ -1,16 +1,15 @@
-# C20. Changing the operator's token failed an owner's running `launch` (C20b, for writes, is open)
+# C20. Changing the operator's token failed an owner's running `launch`, and its writes (C20b)
 
 **How it showed.** In [the check of the promises](111-checking-the-promises.md). After the token's file was replaced and the nodes were restarted, an owner's `launch` and a write of the Python client were refused as `forbidden`.
+The write might have applied before that.
 
-**The cause.** Seals are keyed by the operator's token, and the clients kept the name under which they had first uploaded the program.
+**The cause.** The seals on an owner's sessions and programs were keyed by the operator's token.
 
-**The fix.** The old seals must stay void, because whoever has the old token can forge them. But having a program's text is all that its seal proves. So when a request to launch is forbidden, both clients upload the program
-to that node again. If it gets another name they go on, and otherwise the refusal stands. They keep a name for each node, since the nodes may be restarted in turn.
+**The fix.** Each owner has a random key for its seals. The node that grants its first token draws it, and the cluster map keeps it beside the tokens' hashes. Neither the API nor `cluster.json` shows that part of the map,
+so whoever had the old operator's token cannot forge a seal.
 
-**The test.** The case `clients:launch-outlasts-a-new-operators-token`, which runs both clients.
+An earlier fix made both clients upload a program again when its seal was refused. That could not help a session, since a write that is repeated in a new session may apply twice. It has been taken out.
 
-**The cost.** One more upload before a forbidden launch is reported.
+**The tests.** The cases `clients:launch-outlasts-a-new-operators-token` and `clients:write-outlasts-a-new-operators-token`, and `each_owner_keeps_the_seal_key_of_its_first_token` in `map/src/access.rs`.
 
-**What is left (C20b).** Nothing but its seal shows whose a session is, so no node can renew that seal, and a write that is repeated in a new session may apply twice. The operator's token is the only secret that all nodes share.
-A fix needs a second one, which the API never shows, or places that record each session's owner. The first changes every deployment, and the second the log and the places' states. Neither was built.
-The case `clients:write-outlasts-a-new-operators-token` is expected to fail.
+**The cost.** The map has 32 more bytes for each token, which changes the protocol and the data format.

@@ -443,7 +443,7 @@ impl LaunchSender {
     /// Makes one request, and reports the result of each of its launches exactly once.
     async fn carry(self, node: NodeId, request: Vec<Pending>, timeout: Duration) {
         let mut open: Vec<Option<Pending>> = request.into_iter().map(Some).collect();
-        let ended = self.exchange_under_current_name(node, &mut open, timeout).await;
+        let ended = self.exchange(node, &mut open, timeout).await;
         let retry_reason = ended.err().unwrap_or_else(RetryReason::cut_short);
         let fail = |pending: Pending| {
             let queue = pending.queue;
@@ -455,36 +455,17 @@ impl LaunchSender {
         }
     }
 
-    /// A change of the operator's token voids the seal in an owner's name for the program. A new upload
-    /// shows whether that is why a request was forbidden.
-    async fn exchange_under_current_name(
-        &self,
-        node: NodeId,
-        open: &mut [Option<Pending>],
-        timeout: Duration,
-    ) -> std::result::Result<(), RetryReason> {
-        let name = self.program.make_known_at(&self.client, node, timeout).await?;
-        let ended = self.exchange(node, name.clone(), open, timeout).await;
-        if ended.as_ref().is_err_and(|reason| reason.code() == Some(Code::Forbidden)) {
-            self.program.note_unknown_at(node).await;
-            if self.program.make_known_at(&self.client, node, timeout).await? != name {
-                let problem = Problem::new(Code::UnknownProgram, "the program has a new seal");
-                return Err(RetryReason::Refused(problem));
-            }
-        }
-        ended
-    }
-
     async fn exchange(
         &self,
         node: NodeId,
-        program: String,
         open: &mut [Option<Pending>],
         timeout: Duration,
     ) -> std::result::Result<(), RetryReason> {
+        self.program.make_known_at(&self.client, node, timeout).await?;
         let launches = open.iter().flatten().map(|pending| &pending.launch).collect();
+        let (program, limits) = (self.program.hash().to_owned(), self.limits);
         let request = Request::new(Method::POST, &["batches", &self.batch, "launches"])
-            .with(&Launches { program, limits: self.limits, trace: self.trace, launches });
+            .with(&Launches { program, limits, trace: self.trace, launches });
         let timeout = timeout + time_to_store(&request);
         let mut response = self.client.nodes.send(node, &request, timeout).await?;
         drop(request);

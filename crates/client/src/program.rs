@@ -24,12 +24,10 @@ pub struct Program(Arc<Inner>);
 struct Inner {
     uploaded: Uploaded,
     upload: Request,
-    names: parking_lot::Mutex<HashMap<NodeId, NameAtNode>>,
+    /// Whether each node has the program. A node's flag is locked during an upload, so that
+    /// concurrent requests share that upload.
+    is_at: parking_lot::Mutex<HashMap<NodeId, Arc<Mutex<bool>>>>,
 }
-
-/// What a node calls the program, if it has it. An owner's name for it changes with the operator's
-/// token. It is locked during an upload, so that concurrent requests share that upload.
-type NameAtNode = Arc<Mutex<Option<String>>>;
 
 impl Client {
     /// Uploads a program. Each module must come after the modules that it depends on, so the
@@ -38,27 +36,31 @@ impl Client {
         let modules = modules.iter().map(|each| BASE64_STANDARD.encode(each.bytes())).collect();
         let upload = Request::new(Method::POST, &["programs"]).with(&Upload { modules });
         let uploaded = self.call(&mut Route::anywhere(), &upload).await?;
-        Ok(Program(Arc::new(Inner { uploaded, upload, names: Default::default() })))
+        Ok(Program(Arc::new(Inner { uploaded, upload, is_at: Default::default() })))
     }
 }
 
 impl Program {
+    /// The program's hash, in hexadecimal.
+    pub fn hash(&self) -> &str {
+        &self.0.uploaded.program
+    }
+
     pub fn has_main(&self) -> bool {
         self.0.uploaded.has_main
     }
 
-    /// Uploads the program unless the node has it, and returns the name by which to launch it there.
     pub(crate) async fn make_known_at(
         &self,
         client: &Client,
         node: NodeId,
         timeout: Duration,
-    ) -> std::result::Result<String, RetryReason> {
-        let name = self.name_at(node);
-        let was_under_way = name.try_lock().is_err();
-        let mut name = name.lock().await;
-        if let Some(name) = &*name {
-            return Ok(name.clone());
+    ) -> std::result::Result<(), RetryReason> {
+        let is_at = self.is_at(node);
+        let was_under_way = is_at.try_lock().is_err();
+        let mut is_at = is_at.lock().await;
+        if *is_at {
+            return Ok(());
         }
         // Fail at once, or each request that waited for the lock would time out in turn at a frozen
         // node.
@@ -66,14 +68,16 @@ impl Program {
             return Err(RetryReason::Silent("it did not take the program".to_owned()));
         }
         let response = client.nodes.send(node, &self.0.upload, timeout).await?;
-        Ok(name.insert(response.whole::<Uploaded>().await?.program).clone())
+        response.whole::<Uploaded>().await?;
+        *is_at = true;
+        Ok(())
     }
 
     pub(crate) async fn note_unknown_at(&self, node: NodeId) {
-        *self.name_at(node).lock().await = None;
+        *self.is_at(node).lock().await = false;
     }
 
-    fn name_at(&self, node: NodeId) -> NameAtNode {
-        self.0.names.lock().entry(node).or_default().clone()
+    fn is_at(&self, node: NodeId) -> Arc<Mutex<bool>> {
+        self.0.is_at.lock().entry(node).or_default().clone()
     }
 }

@@ -60,7 +60,7 @@ impl Token {
     }
 
     /// A keyed hash of the parts, which only a holder of this token can compute.
-    pub fn sign(&self, parts: &[&[u8]]) -> blake3::Hash {
+    fn sign(&self, parts: &[&[u8]]) -> blake3::Hash {
         let key = blake3::derive_key("Waypoint token signature 1", self.0.as_bytes());
         let mut hasher = blake3::Hasher::new_keyed(&key);
         for part in parts {

@@ -3,6 +3,8 @@
 //! The map lists the hash of every owner's token, so any node can check one without asking another.
 //! A revoked token stays listed: a late copy of the edit that granted it then finds nothing to do.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Limits, Name};
 
@@ -12,6 +14,10 @@ const TOKENS_MAX: usize = 8192;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenHash(pub [u8; 32]);
+
+/// The random secret with which nodes seal an owner's sessions and programs. No client is ever shown it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealKey(pub [u8; 32]);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
@@ -35,11 +41,14 @@ pub struct Grant {
     pub owner: Option<Owner>,
     /// Whose it is or was, so that a revocation can be repeated by that name.
     pub holder: Name,
+    /// The same for all of a holder's tokens, so that its seals outlast any one of them.
+    pub seal_key: SealKey,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AccessEdit {
-    Grant(TokenHash, Owner),
+    /// The key is used only if this is the owner's first token.
+    Grant(TokenHash, Owner, SealKey),
     Revoke(TokenHash),
 }
 
@@ -66,7 +75,7 @@ impl Access {
 
     pub(super) fn edit(&mut self, edit: &AccessEdit) -> Result<(), AccessError> {
         match edit {
-            AccessEdit::Grant(hash, owner) => self.grant(*hash, owner),
+            AccessEdit::Grant(hash, owner, key) => self.grant(*hash, owner, *key),
             AccessEdit::Revoke(hash) => {
                 let grant = self.grants.iter_mut().find(|grant| grant.hash == *hash);
                 grant.ok_or(AccessError::UnknownToken)?.owner = None;
@@ -75,7 +84,7 @@ impl Access {
         }
     }
 
-    fn grant(&mut self, hash: TokenHash, owner: &Owner) -> Result<(), AccessError> {
+    fn grant(&mut self, hash: TokenHash, owner: &Owner, key: SealKey) -> Result<(), AccessError> {
         if let Some(grant) = self.find(hash) {
             return (grant.owner.as_ref() == Some(owner)).then_some(()).ok_or(AccessError::Taken);
         }
@@ -86,7 +95,10 @@ impl Access {
         if self.grants.len() >= TOKENS_MAX {
             return Err(AccessError::TooMany);
         }
-        self.grants.push(Grant { hash, owner: Some(owner.clone()), holder: owner.name.clone() });
+        let holder = owner.name.clone();
+        let earlier = self.grants.iter().find(|grant| grant.holder == holder);
+        let seal_key = earlier.map_or(key, |grant| grant.seal_key);
+        self.grants.push(Grant { hash, owner: Some(owner.clone()), holder, seal_key });
         Ok(())
     }
 }
@@ -94,6 +106,12 @@ impl Access {
 impl Owner {
     pub fn may_use(&self, table: &str) -> bool {
         self.tables.as_ref().is_none_or(|tables| tables.iter().any(|name| **name == *table))
+    }
+}
+
+impl fmt::Debug for SealKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SealKey(hidden)")
     }
 }
 
@@ -105,11 +123,24 @@ mod tests {
     fn a_late_copy_of_a_grant_does_not_bring_a_revoked_token_back() {
         let (mut access, hash) = (Access::default(), TokenHash([1; 32]));
         let owner = Owner { name: "ann".into(), tables: None, ceilings: Limits::default() };
-        let grant = AccessEdit::Grant(hash, owner);
+        let seal_key = SealKey([2; 32]);
+        let grant = AccessEdit::Grant(hash, owner, seal_key);
         for edit in [&grant, &grant, &AccessEdit::Revoke(hash), &AccessEdit::Revoke(hash)] {
             access.edit(edit).unwrap();
         }
         assert_eq!(access.edit(&grant), Err(AccessError::Taken));
-        assert_eq!(access.grants, [Grant { hash, owner: None, holder: "ann".into() }]);
+        assert_eq!(access.grants, [Grant { hash, owner: None, holder: "ann".into(), seal_key }]);
+    }
+
+    #[test]
+    fn each_owner_keeps_the_seal_key_of_its_first_token() {
+        let mut access = Access::default();
+        for (number, name) in (1..).zip(["ann", "bob", "ann"]) {
+            let owner = Owner { name: name.into(), tables: None, ceilings: Limits::default() };
+            let hash = TokenHash([number; 32]);
+            access.edit(&AccessEdit::Grant(hash, owner, SealKey([number; 32]))).unwrap();
+            access.edit(&AccessEdit::Revoke(hash)).unwrap();
+        }
+        assert!(access.grants.iter().map(|grant| grant.seal_key.0[0]).eq([1, 2, 1]));
     }
 }

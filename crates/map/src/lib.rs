@@ -17,7 +17,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Standing};
 
-pub use access::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
+pub use access::{Access, AccessEdit, AccessError, Grant, Owner, SealKey, TokenHash};
 pub use arrange::{Barrier, Report, Survey};
 pub use configuration::{Arrival, Configuration, Stage};
 pub use edit::{Edit, EditError};

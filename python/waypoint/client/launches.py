@@ -14,8 +14,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import asdict, dataclass, field
 from typing import NamedTuple
 
-from .directory import Node
-from .errors import Forbidden, Invalid, Problem, Silent, Unavailable, is_transient, parse_problem
+from .errors import Invalid, Problem, Silent, is_transient, parse_problem
 from .nodes import Nodes, Request
 from .program import Upload
 from .route import Abandoned, Route, check_place
@@ -214,18 +213,7 @@ class Launcher:
     def _exchange(self, route: Route, share: dict[int, _Pending]) -> Problem:
         """Takes those that are acknowledged out of `share`, and returns why any others are not."""
         node = route.pick()
-        name = self._upload.name_at(node)
-        try:
-            return self._send(route, node, name, share)
-        except Forbidden:
-            # A change of the operator's token voids the seal in an owner's name for the program.
-            self._upload.note_unknown_at(node)
-            if self._upload.name_at(node) == name:
-                raise
-            return Unavailable("the program has a new seal")
-
-    def _send(self, route: Route, node: Node, name: str, share: dict[int, _Pending]) -> Problem:
-        program = dump(name)
+        program = dump(self._upload.name_at(node))
         launches = b",".join(pending.text for pending in share.values())
         body = b'{"program":%s,"limits":%s,"launches":[%s]}' % (program, self._limits, launches)
         request = Request("POST", self._path, body)

@@ -6,8 +6,9 @@
 //!
 //! - A batch's name is prefixed with its owner's name.
 //! - A session's number and a program's hash are handed out with a *seal*, which is a message
-//!   authentication code over that name and the owner's. Any node can compute a seal, and no owner
-//!   can. The number or hash is accepted only with the right seal for the caller.
+//!   authentication code over that name. Its key is the owner's own, and is in the cluster map. So any
+//!   node can compute a seal, and no client can. The number or hash is accepted only with the right
+//!   seal for the caller.
 //!
 //! So no node has to store who owns a batch, a session or a program.
 
@@ -15,7 +16,7 @@ use std::sync::Arc;
 
 use waypoint_api::{Code, Problem, check_name, full_batch_name};
 use waypoint_config::Token;
-use waypoint_node::{ClusterMap, Owner, TokenHash};
+use waypoint_node::{ClusterMap, Owner, SealKey, TokenHash};
 use waypoint_place::{LaunchKey, Name, PlaceId, SessionId};
 
 use super::gateway::{Call, Gateway};
@@ -59,6 +60,7 @@ pub enum Caller {
     Owner {
         owner: Arc<Owner>,
         token: TokenHash,
+        seal_key: SealKey,
         version: u64,
     },
 }
@@ -89,7 +91,8 @@ impl Caller {
         match map.access.find(token.hash()) {
             Some(grant) => {
                 let owner = Arc::new(grant.owner.clone().ok_or_else(revoked)?);
-                Ok(Caller::Owner { owner, token: grant.hash, version: map.version })
+                let (token, seal_key) = (grant.hash, grant.seal_key);
+                Ok(Caller::Owner { owner, token, seal_key, version: map.version })
             }
             None if gateway.token.has_issued(&token) => {
                 let message = format!("{} has not heard of this token yet", gateway.me);
@@ -161,8 +164,8 @@ impl Call {
 
     /// Computes the caller's seal for a name. Returns `None` for the operator, who needs no seals.
     fn seal(&self, kind: &[u8], name: &[u8]) -> Option<u64> {
-        let owner = self.caller.owner()?.name.as_bytes();
-        let signature = self.gateway.token.sign(&[kind, owner, name]);
+        let Caller::Owner { seal_key, .. } = &self.caller else { return None };
+        let signature = blake3::keyed_hash(&seal_key.0, &[kind, name].concat());
         let first = signature.as_bytes().first_chunk().expect("a hash is 32 bytes");
         Some(u64::from_le_bytes(*first) >> (u64::BITS - SEAL_BITS))
     }
@@ -177,10 +180,7 @@ pub fn check_seal(what: &str, expected: Option<u64>, given: Option<u64>) -> Resu
     if expected.is_none() || expected == given {
         return Ok(());
     }
-    let message = format!(
-        "the {what} was not given to this owner, or the operator's token has been changed since"
-    );
-    Err(Problem::new(Code::Forbidden, message))
+    Err(Problem::new(Code::Forbidden, format!("the {what} was not given to this owner")))
 }
 
 fn revoked() -> Problem {

@@ -7,7 +7,7 @@ use axum::extract::Path;
 use tokio::time::{Instant, sleep};
 use waypoint_api::{Code, Grant, ListedToken, Problem, RevokedToken, Spread, Tokens};
 use waypoint_node::{
-    AccessEdit, ClusterMap, Edit, METADATA_GROUP, Membership, NodeId, Owner, TokenHash,
+    AccessEdit, ClusterMap, Edit, METADATA_GROUP, Membership, NodeId, Owner, SealKey, TokenHash,
 };
 use waypoint_place::Name;
 
@@ -57,7 +57,9 @@ pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> A
     });
     let owner =
         Owner { name: grant.owner.into(), tables, ceilings: budgets::ceilings(grant.ceilings) };
-    Ok(json(&spread(&call, AccessEdit::Grant(parse_hash(&hash)?, owner)).await?))
+    let mut key = SealKey([0; 32]);
+    getrandom::fill(&mut key.0).map_err(|error| Problem::new(Code::Internal, error.to_string()))?;
+    Ok(json(&spread(&call, AccessEdit::Grant(parse_hash(&hash)?, owner, key)).await?))
 }
 
 /// Revoke a token for good.

@@ -2,7 +2,7 @@
 
 use waypoint_machine::TableOperation;
 use waypoint_node::Response;
-use waypoint_node::{AccessEdit, METADATA_GROUP, Owner, Request, Stored, TokenHash};
+use waypoint_node::{AccessEdit, METADATA_GROUP, Owner, Request, SealKey, Stored, TokenHash};
 use waypoint_place::{Once, Rejection};
 
 use super::*;
@@ -86,7 +86,7 @@ fn map_at(sim: &Sim, node: NodeId) -> Arc<ClusterMap> {
 
 async fn grant_token(sim: &Sim) -> Result<Arc<ClusterMap>, String> {
     let owner = Owner { name: "ann".into(), tables: None, ceilings: Limits::default() };
-    edit(sim, Edit::Access(AccessEdit::Grant(TokenHash([1; 32]), owner))).await
+    edit(sim, Edit::Access(AccessEdit::Grant(TokenHash([1; 32]), owner, SealKey([1; 32])))).await
 }
 
 #[test]
