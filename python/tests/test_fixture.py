@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from support import ROOT, command
 
-from waypoint.client import Error, Invalid, LaunchFailed, Limits, Program, Unavailable
+from waypoint.client import Error, Incomplete, Invalid, LaunchFailed, Limits, Program, Unavailable
 from waypoint.testing import Cluster, NoBinary, binary
 
 TOUR = Program.from_source("""
@@ -114,7 +114,9 @@ def test_an_unreachable_place_holds_up_only_those_who_go_there(cluster, lost):
             waiting.outcome(timeout=1)
         assert f"main at {others[-1]}: in doubt towards {lost}" in str(timeout.value)
         assert "line 6: travel(stop)" in str(timeout.value)
-        stuck = cluster.client.stuck(older_than=0)
+        with pytest.raises(Incomplete, match=lost) as incomplete:
+            cluster.client.stuck(older_than=0)
+        stuck = incomplete.value.answer
         assert stuck["unreachable"] == [lost]
         assert stuck["groups"][0]["wait"]["towards"] == lost
         places = cluster.client.status()["places"]

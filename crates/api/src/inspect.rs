@@ -1,12 +1,12 @@
 //! Looking at work under way: batches, one launch's agents, and the longest waits.
 //!
 //! Each answer is gathered from the places that answered in time. `unreachable` names the rest, and
-//! unless it is empty, every count is only a lower bound.
+//! unless it is empty, every count is only a lower bound and the answer has an `error`.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Cause, Frame, Memory, Outcome, Path, Report};
+use super::{Cause, Frame, Memory, Outcome, Path, Problem, Report};
 
 /// Batches that have not been forgotten, by name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -15,6 +15,9 @@ pub struct Batches {
     /// There may be more: ask again with this as `after`.
     pub next: Option<String>,
     pub unreachable: Vec<String>,
+    /// Why the answer is not whole, if it is not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -50,6 +53,9 @@ pub struct Failures {
     #[serde(default)]
     pub children: Vec<FailedChild>,
     pub unreachable: Vec<String>,
+    /// Why the answer is not whole, if it is not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -103,6 +109,9 @@ pub struct Inspection {
     pub unlisted_failures: u64,
     pub outcome: Option<Outcome>,
     pub unreachable: Vec<String>,
+    /// Why the answer is not whole, if it is not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -171,6 +180,9 @@ pub struct Stuck {
     #[serde(default)]
     pub failed_children: Vec<FailedChild>,
     pub unreachable: Vec<String>,
+    /// Why the answer is not whole, if it is not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -57,6 +57,9 @@ pub struct RevokedToken {
 pub struct Spread {
     /// The nodes that did not show that they have it.
     pub unconfirmed: Vec<String>,
+    /// Given for a revocation that some nodes did not confirm.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
 }
 
 impl Grant {

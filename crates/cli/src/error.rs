@@ -3,6 +3,7 @@
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 
+use waypoint_client::api::Problem;
 use waypoint_compiler::{BuildError, Diagnostics};
 
 use crate::{output, report};
@@ -32,6 +33,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Fails with the `error` of an answer that has one.
+    pub fn unless_whole(error: Option<Problem>) -> Result<(), Error> {
+        error.map_or(Ok(()), |it| Err(Error::Work(format!("{}: {}", it.message, it.remedy))))
+    }
+
     fn judged(is_bad_input: bool, error: impl ToString) -> Error {
         if is_bad_input { Error::Input(error.to_string()) } else { Error::Work(error.to_string()) }
     }

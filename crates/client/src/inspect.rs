@@ -1,5 +1,6 @@
 //! Calls that inspect work in progress. They do not wait for a place that is down: each answer
-//! lists the places that could not be reached. If no node at all answers, they fail within 5 s.
+//! lists the places that could not be reached, and then has an `error`. If no node at all answers, they
+//! fail within 5 s.
 
 use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -21,6 +22,7 @@ impl Client {
             let mut unreachable = page.unreachable;
             unreachable.retain(|place| !all.unreachable.contains(place));
             all.unreachable.extend(unreachable);
+            all.error = all.error.or(page.error);
             all.next = page.next;
             if all.next.is_none() {
                 return Ok(all);
@@ -57,15 +59,15 @@ impl Client {
         self.call_to_inspect(&request, |it: &Stuck| &it.unreachable).await
     }
 
-    /// Sends an inspection request. A node that reaches only a minority of the places may itself be
-    /// cut off, so in that case the request is sent once more and the more complete answer is kept.
+    /// Sends an inspection request. If the answer is not whole, its node may be the one that is cut
+    /// off, or an election may be under way. So it asks once more, and keeps the more complete answer.
     async fn call_to_inspect<T: DeserializeOwned>(
         &self,
         request: &Request,
         unreachable: fn(&T) -> &Vec<String>,
     ) -> Result<T> {
         let first: T = self.call_unless_down(Route::anywhere(), request).await?;
-        if 2 * unreachable(&first).len() <= self.directory().living().count() {
+        if unreachable(&first).is_empty() {
             return Ok(first);
         }
         let second: T = self.call_unless_down(Route::anywhere(), request).await?;

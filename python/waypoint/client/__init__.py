@@ -14,6 +14,7 @@ from .errors import (
     Error,
     Forbidden,
     Forgotten,
+    Incomplete,
     Internal,
     Invalid,
     LeaseExpired,
@@ -38,8 +39,8 @@ from .program import Program
 from .tables import Operation, Row, Table
 
 __all__ = [
-    "Client", "Error", "Failure", "Forbidden", "Forgotten", "Internal", "Invalid", "Launch",
-    "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
+    "Client", "Error", "Failure", "Forbidden", "Forgotten", "Incomplete", "Internal", "Invalid",
+    "Launch", "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
     "NoSuchPlace", "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem",
     "Program", "Row", "SessionExpired", "StillRunning", "Table", "TooLarge", "Unauthorized",
     "Unavailable", "WrongCluster",

@@ -155,22 +155,23 @@ class Client:
     def inspect(self, batch: str, id: str, *, full: bool = False) -> dict[str, Any]:
         """A launch's `agents`: the `place` and `frames` of each, and its `wait`.
 
-        The answer is complete only if `unreachable` is empty and `unlisted` is 0. The reports on
-        agents that have failed are in `failures` while the launch runs, and then in `outcome`. With
-        `full`, each report has the agent's whole last durable state, with no variable cut short.
+        `unlisted` counts the agents that are not shown. The reports on agents that have failed are
+        in `failures` while the launch runs, and then in `outcome`. With `full`, each report has the
+        agent's whole last durable state, with no variable cut short.
+
+        It raises `Incomplete` if an agent may be at a place that does not answer.
         """
         agents = launch_path(batch, id, "agents")
         if not full:
             return status.look(self._nodes, agents)
         timeout = FULL_STATE_TIMEOUT_SECONDS
         route = Route(self._nodes, first_timeout=timeout, timeout_max=timeout)
-        inspection: dict[str, Any] = route.call(Request("GET", f"{agents}?full=true"))
-        return inspection
+        return status.whole(route.call(Request("GET", f"{agents}?full=true")))
 
     def stuck(self, older_than: float = 5) -> dict[str, Any]:
         """The waits that have lasted over so many seconds, in `groups` by their cause.
 
-        The answer is complete only if `unreachable` is empty.
+        It raises `Incomplete` if some places do not answer.
         """
         return status.look(self._nodes, f"/v1/stuck?older_than={older_than:f}")
 

@@ -124,6 +124,12 @@ class Unavailable(Problem):
     code = "unavailable"
 
 
+class Incomplete(Unavailable):
+    """Some places did not answer `inspect` or `stuck`. What the others said is in `answer`."""
+
+    answer: dict[str, Any]
+
+
 class Internal(Problem):
     """A fault in Waypoint."""
 

@@ -4,7 +4,7 @@ import random
 import time
 from typing import Any
 
-from .errors import Problem, Unavailable, is_transient
+from .errors import Incomplete, Problem, Unavailable, is_transient
 from .nodes import Nodes, Request
 from .route import Route
 
@@ -38,11 +38,19 @@ def status(nodes: Nodes) -> dict[str, Any]:
 
 
 def look(nodes: Nodes, path: str) -> dict[str, Any]:
-    """A node that reaches only a minority may itself be cut off, so then another is asked too."""
+    """The first node may be cut off, or an election under way, so it asks twice if need be."""
     views: list[dict[str, Any]] = [Route(nodes).call(Request("GET", path))]
-    if 2 * len(views[0]["unreachable"]) > len(nodes.map_cache.living_places):
+    if views[0]["unreachable"]:
         views.append(Route(nodes).call(Request("GET", path)))
-    return min(views, key=lambda view: len(view["unreachable"]))
+    return whole(min(reversed(views), key=lambda view: len(view["unreachable"])))
+
+
+def whole(answer: dict[str, Any]) -> dict[str, Any]:
+    if "error" in answer:
+        incomplete = Incomplete(answer["error"]["message"], answer["error"]["remedy"])
+        incomplete.answer = answer
+        raise incomplete
+    return answer
 
 
 def _count_up(view: dict[str, Any]) -> int:

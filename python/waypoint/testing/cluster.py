@@ -14,7 +14,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Self
 
-from waypoint.client import Client, Error, Limits, Outcome
+from waypoint.client import Client, Error, Incomplete, Limits, Outcome
 from waypoint.client.directory import checksum
 from waypoint.client.program import ProgramLike
 
@@ -69,8 +69,14 @@ class Run:
         raise TimeoutError("\n".join([f"the launch has not ended after {seconds:g} s", *waits]))
 
     def inspect(self) -> dict[str, Any]:
-        """Where its agents are now, and what each waits for: see `Client.inspect`."""
-        return self._cluster.client.inspect(self.batch, self.id)
+        """Where its agents are now, and what each waits for: see `Client.inspect`.
+
+        A test takes places down on purpose, so this does not raise if some are `unreachable`.
+        """
+        try:
+            return self._cluster.client.inspect(self.batch, self.id)
+        except Incomplete as incomplete:
+            return incomplete.answer
 
     def cancel(self) -> None:
         self._cluster.client.cancel(self.batch, self.id)

@@ -28,13 +28,18 @@ impl Batches {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         let rows_max = if self.all { usize::MAX } else { ROWS_MAX };
         named.with_client(async |client| {
-            let text = match (&self.failures, self.json) {
-                (None, true) => output::json_line(&client.batches().await?)?,
-                (None, false) => describe(client.batches().await?, rows_max),
-                (Some(batch), true) => output::json_line(&client.failures(batch).await?)?,
-                (Some(batch), false) => describe_failures(&client.failures(batch).await?, rows_max),
+            let (json, text, error) = match &self.failures {
+                None => {
+                    let all = client.batches().await?;
+                    (output::json_line(&all)?, describe(all.clone(), rows_max), all.error)
+                }
+                Some(batch) => {
+                    let all = client.failures(batch).await?;
+                    (output::json_line(&all)?, describe_failures(&all, rows_max), all.error)
+                }
             };
-            if self.json { output::write(&text) } else { output::write_defused(&text) }
+            if self.json { output::write(&json) } else { output::write_defused(&text) }?;
+            Error::unless_whole(error)
         })
     }
 }
@@ -72,7 +77,7 @@ fn row(batch: &BatchProgress, is_whole: bool) -> [String; 7] {
 }
 
 fn describe_failures(
-    Failures { failed, failures, failed_children, children, unreachable }: &Failures,
+    Failures { failed, failures, failed_children, children, unreachable, .. }: &Failures,
     rows_max: usize,
 ) -> String {
     let row = |FailedLaunch { id, kind, message, place }: &FailedLaunch| {

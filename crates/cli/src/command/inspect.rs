@@ -45,9 +45,10 @@ impl Inspect {
                 false => client.inspect(&self.batch, &self.id, agent).await?,
             };
             match self.json {
-                true => output::write(&output::json_line(&launch)?),
-                false => output::write_defused(&self.describe(&launch)),
+                true => output::write(&output::json_line(&launch)?)?,
+                false => output::write_defused(&self.describe(&launch))?,
             }
+            Error::unless_whole(launch.error)
         })
     }
 

@@ -27,7 +27,7 @@ pub enum Token {
     },
     /// Print the hash, owner, tables and ceilings of each token that is good
     List,
-    /// Revoke tokens, and wait until every node that can be reached refuses them
+    /// Revoke tokens, and wait until every node refuses them. Exit 1 if some do not confirm it
     Revoke {
         /// A hash from `token list`, or an owner's name for all of its tokens
         #[arg(value_name = "HASH|OWNER")]
@@ -79,18 +79,10 @@ async fn revoke(client: &Client, which: String) -> Result<(), Error> {
         let message = "no token has that hash or owner: `waypoint token list` shows them";
         return Err(Error::Input(message.to_owned()));
     }
-    let mut unconfirmed = Vec::new();
-    for hash in &hashes {
-        // A node that has a version of the map has every change before it.
-        unconfirmed = client.revoke_token(hash).await?.unconfirmed;
-    }
-    let revoked = output::count(hashes.len(), "token");
-    output::note(&match unconfirmed.join(", ") {
-        nodes if nodes.is_empty() => format!("revoked {revoked}, and every node knows"),
-        nodes => format!(
-            "revoked {revoked}, but these nodes did not confirm it, and may go on accepting what \
-             was revoked until they hear from another: {nodes}"
-        ),
-    });
+    Error::unless_whole(client.revoke_tokens(&hashes).await?.error)?;
+    output::note(&format!(
+        "revoked {}, and every node knows",
+        output::count(hashes.len(), "token")
+    ));
     Ok(())
 }

@@ -79,7 +79,8 @@ async fn revoking_a_token_ends_its_open_streams() {
     socket.read_exact(&mut status).unwrap();
     assert!(status.ends_with(b"200"));
 
-    operator.revoke_token(&operator.tokens().await.unwrap().tokens[0].hash).await.unwrap();
+    let hash = operator.tokens().await.unwrap().tokens.remove(0).hash;
+    assert_eq!(operator.revoke_tokens(&[hash]).await.unwrap().error, None);
     assert!(std::io::read_to_string(socket).unwrap().contains("revoked"));
     assert_eq!(ann.refused("GET", "health", ""), "401 unauthorized");
 }

@@ -123,6 +123,9 @@ impl Reader {
         let verdict = poll(|| {
             let status;
             (status, printed) = self.type_in(command);
+            if is_look && printed.contains("the answer is incomplete") && promised == 0 {
+                return None;
+            }
             assert_eq!(status, Some(promised), "$ {command}\n{printed}");
             let agrees = is_shown(&printed, shown);
             (agrees || !is_look).then_some(agrees)

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, launches, run, wait_until};
+use crate::harness::{Cluster, Run, launches, run, wait_until};
 
 const FAMILY: &str = "
 from waypoint import agent, receive, ref, sleep, spawn, travel
@@ -37,8 +37,19 @@ def main(number):
     sleep(3600)
 ";
 
+/// The command must succeed exactly if its answer is whole.
 pub fn look(cluster: &Cluster, arguments: &[&str]) -> Value {
-    cluster.run(&[arguments, &["--json"]].concat(), "").succeeds().lines().remove(0)
+    let run = cluster.run(&[arguments, &["--json"]].concat(), "");
+    let answer = run.lines().pop().unwrap_or_else(|| panic!("{run:?}"));
+    let is_whole = answer["unreachable"] == json!([]);
+    assert_eq!(answer["error"]["code"].as_str(), (!is_whole).then_some("unavailable"));
+    check_status(run, is_whole);
+    answer
+}
+
+#[track_caller]
+fn check_status(run: Run, is_whole: bool) -> Run {
+    if is_whole { run.succeeds() } else { run.fails(1, "the answer is incomplete without depot-") }
 }
 
 pub fn look_until(cluster: &Cluster, arguments: &[&str], holds: impl Fn(&Value) -> bool) -> Value {
@@ -57,7 +68,9 @@ fn causes(waiting: &Value) -> Vec<&str> {
 
 #[track_caller]
 pub fn says(cluster: &Cluster, arguments: &[&str], phrases: &[&str]) {
-    let text = cluster.run(arguments, "").succeeds().stdout;
+    let run = cluster.run(arguments, "");
+    let is_whole = !run.stdout.contains("INCOMPLETE");
+    let text = check_status(run, is_whole).stdout;
     println!("{text}");
     phrases.iter().for_each(|phrase| assert!(text.contains(phrase), "no `{phrase}` in:\n{text}"));
 }
@@ -122,6 +135,8 @@ fn a_doubt_comes_first_and_keeps_its_age_under_a_new_leader() {
     assert!(age(&after) > age(&before), "{before} {after}");
     let inspect = ["inspect", "doubt", "a1"];
     says(&cluster, &inspect, &["depot-0: in doubt towards depot-3", "number = 1", "INCOMPLETE"]);
+    // No agent of this launch can be at a silent place, so nothing is missing.
+    look_until(&cluster, &["inspect", "doubt", "a0"], |it| it["unreachable"] == json!([]));
 
     cluster.start_nodes([0, 3, 4, 5]);
     let launch = look_until(&cluster, &inspect, |it| it["agents"][0]["place"] == "depot-3");

@@ -139,7 +139,7 @@ fn a_node_that_has_just_started_admits_no_owner_before_its_map_is_confirmed() {
     let (copy, mut cluster) = (tempfile::tempdir().unwrap(), start(4, 4));
     let token = cluster.run(&["token", "create", "ann"], "").succeeds().stdout.trim().to_owned();
     cluster.kill_nodes([3]);
-    cluster.run(&["token", "revoke", "ann"], "").succeeds();
+    cluster.run(&["token", "revoke", "ann"], "").fails(1, "n3");
     restart_cut_off(&mut cluster, 3, copy.path());
     expect_status(send_as(&token, &cluster, 3, "GET /v1/health", 1), "503");
 }

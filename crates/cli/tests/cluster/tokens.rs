@@ -95,7 +95,7 @@ fn a_revocation_names_the_nodes_that_missed_it_and_outlasts_restarts() {
     let dump = ["table", "dump", "inventory", "--token", token.trim()];
     cluster.run(&dump, "").succeeds();
     cluster.kill_nodes([2]);
-    assert!(cluster.run(&["token", "revoke", "ann"], "").succeeds().stderr.ends_with(": n2\n"));
+    cluster.run(&["token", "revoke", "ann"], "").fails(1, "from another: n2:");
     cluster.run(&dump, "").fails(2, "revoked");
 
     cluster.cut_power();
@@ -141,7 +141,7 @@ fn a_revocation_can_be_repeated_and_does_not_wait_for_a_removed_node() {
     cluster.run(&["status", "--wait-healthy"], "").succeeds();
     cluster.run(&["token", "create", "ann"], "").succeeds();
     cluster.kill_nodes([3]);
-    assert!(cluster.run(&["token", "revoke", "ann"], "").succeeds().stderr.contains("n3"));
+    cluster.run(&["token", "revoke", "ann"], "").fails(1, "n3");
     cluster.run(&["node", "remove", "n3", "--force"], "").succeeds();
     let again = cluster.run(&["token", "revoke", "ann"], "").succeeds();
     assert!(again.stderr.contains("every node knows"), "{again:?}");
@@ -160,5 +160,5 @@ fn a_revocation_is_not_confirmed_while_only_a_part_of_the_metadata_group_has_it(
         revoking.stderr().contains("too few nodes have confirmed")
     });
     cluster.start_nodes([4]);
-    revoking.finish().succeeds();
+    revoking.finish().fails(1, "the token is revoked, but these nodes did not confirm it");
 }

@@ -66,7 +66,17 @@ pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> A
 #[utoipa::path(delete, path = "/v1/tokens/{hash}", operation_id = "revoke_token",
     tag = "tokens", responses((status = OK, body = Spread)))]
 pub async fn revoke(call: Call, Path(hash): Path<String>) -> Answered {
-    Ok(json(&spread(&call, AccessEdit::Revoke(parse_hash(&hash)?)).await?))
+    let Spread { unconfirmed, .. } = spread(&call, AccessEdit::Revoke(parse_hash(&hash)?)).await?;
+    let error = (!unconfirmed.is_empty()).then(|| {
+        let message = format!(
+            "the token is revoked, but these nodes did not confirm it, and may go on accepting it \
+             until they hear from another: {}",
+            unconfirmed.join(", ")
+        );
+        let remedy = "start or remove those nodes, and then revoke it again".to_owned();
+        Problem { code: Code::Unavailable, message, remedy }
+    });
+    Ok(json(&Spread { unconfirmed, error }))
 }
 
 async fn spread(call: &Call, edit: AccessEdit) -> Result<Spread, Problem> {
@@ -82,7 +92,8 @@ async fn spread(call: &Call, edit: AccessEdit) -> Result<Spread, Problem> {
             };
             let unconfirmed: Vec<NodeId> = map.node_ids().filter(is_unconfirmed).collect();
             check_survives_refounding(&map, &unconfirmed)?;
-            return Ok(Spread { unconfirmed: unconfirmed.iter().map(NodeId::to_string).collect() });
+            let unconfirmed = unconfirmed.iter().map(NodeId::to_string).collect();
+            return Ok(Spread { unconfirmed, error: None });
         }
         sleep(POLL_INTERVAL).await;
     }

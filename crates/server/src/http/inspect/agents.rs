@@ -14,7 +14,7 @@ use waypoint_api::{Agent, Code, Ending, Inspection, LaunchStatus, Problem, Sourc
 use waypoint_machine::ProgramHash;
 use waypoint_place::{AgentId, Cause, Directory, InspectQuery, LaunchKey, PlaceId, Seen, View};
 
-use super::{full, waits};
+use super::{full, incomplete, waits};
 use crate::http::body::large_json;
 use crate::http::gateway::{Call, Held};
 use crate::http::guard::Answered;
@@ -176,12 +176,12 @@ impl Search {
             }
             _ => (Vec::new(), 0),
         };
+        let unreachable = self.unreachable(&standing);
         let mut found: Vec<Seen> = std::mem::take(&mut self.found).into_values().collect();
         found.sort_by_key(|seen| {
             (seen.agent != AgentId::FIRST, seen.wait.cause, seen.dump.is_none())
         });
         found.truncate(AGENTS_MAX);
-        self.silent.sort_unstable();
         Ok(Inspection {
             batch: self.call.own_name(&self.launch.batch),
             id: self.launch.id.to_string(),
@@ -194,8 +194,24 @@ impl Search {
             failures,
             unlisted_failures,
             outcome,
-            unreachable: self.call.place_names(&self.silent),
+            error: incomplete(&unreachable),
+            unreachable,
         })
+    }
+
+    /// The silent places, unless the answer is whole without them.
+    fn unreachable(&mut self, standing: &Option<View>) -> Vec<String> {
+        // An agent that is in doubt may be running at its destination.
+        let is_current = |seen: &Seen| seen.wait.cause != Cause::InDoubt;
+        let is_whole = match standing {
+            Some(View::Running { live, .. }) => {
+                let wanted = if self.only.is_some() { 1 } else { *live };
+                self.found.values().filter(|seen| is_current(seen)).count() as u64 >= wanted
+            }
+            other => other.is_some(),
+        };
+        self.silent.sort_unstable();
+        self.call.place_names(if is_whole { &[] } else { &self.silent })
     }
 
     /// Replaces the short state in each failure report with the whole state. If one agent was asked

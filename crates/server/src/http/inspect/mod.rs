@@ -2,7 +2,8 @@
 //!
 //! Unlike other routes, these do not fail when a place does not answer, because that is when they
 //! are needed most. They wait only briefly for such a place, and list it as `unreachable` beside
-//! the answers of the others.
+//! the answers of the others. As in a stream that ends early, an `error` then says that the answer is
+//! not whole.
 //!
 //! A place answers a query with a *view*. A *walk* fetches all the views of one place, a page at a
 //! time, and a *sweep* walks many places concurrently.
@@ -147,4 +148,13 @@ impl Call {
         let directory = self.directory();
         places.iter().map(|place| directory.name(*place).to_owned()).collect()
     }
+}
+
+fn incomplete(unreachable: &[String]) -> Option<Problem> {
+    let others = match unreachable.len().checked_sub(1)? {
+        0 => String::new(),
+        count => format!(" and {count} more"),
+    };
+    let message = format!("the answer is incomplete without {}{others}", unreachable[0]);
+    Some(Problem::new(Code::Unavailable, message))
 }

@@ -9,6 +9,7 @@ use utoipa::IntoParams;
 use waypoint_api::{BatchProgress, Batches, Code, FailedLaunch, Failures};
 use waypoint_place::{InspectQuery, Name, Tally, Timestamp, View};
 
+use super::incomplete;
 use crate::clock::wall_clock;
 use crate::http::body::json;
 use crate::http::gateway::Call;
@@ -46,10 +47,12 @@ pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answer
     cuts.extend(sums.keys().nth(BATCHES_MAX - 1).cloned());
     let last: Option<Name> = cuts.into_iter().min();
     sums.retain(|name, _| last.as_ref().is_none_or(|last| name <= last));
+    let unreachable = call.place_names(&sweep.silent);
     Ok(json(&Batches {
         batches: sums.iter().map(|(name, sum)| publish(call.own_name(name), sum)).collect(),
         next: last.map(|name| call.own_name(&name)),
-        unreachable: call.place_names(&sweep.silent),
+        error: incomplete(&unreachable),
+        unreachable,
     }))
 }
 
@@ -130,6 +133,7 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
         failures: failures.collect(),
         failed_children: all_failed_children,
         children: children.collect(),
+        error: incomplete(&unreachable),
         unreachable,
     }))
 }
