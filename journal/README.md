@@ -240,6 +240,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K6b](K6b-moves-beside-cut-links.md) | Cut links could still stall a move, or a group in its joint stage, for good. |
 | [K7](K7-wrong-clock-after-restart.md) | `sleep(3600)` returned after 6 s if all nodes restarted and one clock was wrong. |
 | [K7b](K7b-a-lone-clock.md) | On a cluster of one node, a sleep still ended early if the clock was wrong after a restart. |
+| [K7c](K7c-monotonic-followed-the-time-of-day.md) | A deadline by `time.monotonic()` ended early if one host's clock was wrong (K7d, across a hop, is open). |
 | [K8](K8-salvage.md) | `declare-lost` deleted the last sound copy of a place, and turned results that had been read into failures. |
 | [K8b](K8b-deposed-leaders-entries.md) | Salvage gave launches results from steps that a deposed leader had never committed. |
 | [K8c](K8c-a-replica-that-returns-late.md) | The outcomes on a replica that was down during `declare-lost` never reached their owner. |

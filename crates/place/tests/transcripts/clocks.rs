@@ -65,6 +65,62 @@ fn waits_keep_their_length_through_a_jump_ahead_and_back() {
 }
 
 #[test]
+fn a_monotonic_deadline_keeps_its_length_through_a_jump_ahead_and_back() {
+    let source = "
+import time
+def main():
+    start, rounds = time.monotonic(), 0
+    while time.monotonic() < start + 19.5:
+        sleep(1)
+        rounds += 1
+    return [rounds]
+";
+    for clocks in [[0, THREE_DAYS, 0], [THREE_DAYS, 0, THREE_DAYS]] {
+        let mut world = World::new();
+        world.set_clock_ahead(A, clocks[0]);
+        world.launch(Limits::default(), source);
+        for ahead in clocks {
+            world.set_clock_ahead(A, ahead);
+            world.pass(5.0);
+        }
+        assert_eq!(numbers(&mut world), [20.0]);
+    }
+}
+
+#[test]
+fn the_monotonic_clock_runs_on_after_a_hop_from_a_host_that_is_ahead() {
+    let source = "
+import time
+def main():
+    before = time.monotonic()
+    travel('b')
+    start = time.monotonic()
+    sleep(1)
+    return [round(start - before), round(time.monotonic() - start)]
+";
+    let mut world = World::new();
+    world.set_clock_ahead(A, THREE_DAYS);
+    world.launch(Limits::default(), source);
+    assert_eq!(numbers(&mut world), [0.0, 1.0]);
+}
+
+#[test]
+#[should_panic = "K7d"]
+fn a_hop_to_a_host_that_is_ahead_does_not_move_the_monotonic_clock() {
+    let source = "
+import time
+def main():
+    start = time.monotonic()
+    travel('b')
+    return [time.monotonic() - start]
+";
+    let mut world = World::new();
+    world.set_clock_ahead(B, THREE_DAYS);
+    world.launch(Limits::default(), source);
+    assert!(numbers(&mut world)[0] < 3.0, "K7d");
+}
+
+#[test]
 fn an_agent_sees_a_large_correction_of_the_clock_but_not_a_small_one() {
     let source = "def main():\n    start = now()\n    sleep(0.5)\n    return [now() - start]";
     for (ahead, expected) in [(1, 0.5), (3600, 0.5 - 3600.0)] {

@@ -1,0 +1,15 @@
+# K7c. A deadline by `time.monotonic()` ended early if one host's clock was wrong
+
+**How it showed.** Agents waited for 3,000 s in seven ways, while one node's clock jumped and the nodes were restarted. Only `while time.monotonic() < end: sleep(0.5)` ended early, within seconds.
+After the clock had been corrected, `monotonic` would also have stood still until the time of day caught up.
+
+**Cause.** `monotonic` was the latest time of day that the agent had seen.
+
+**Fix.** Each reading also looks at the place's steady clock. If the time of day has moved against that by over 2 s, the jump is left out. So is a jump back at a hop.
+
+**Tests.** `a_monotonic_deadline_keeps_its_length_through_a_jump_ahead_and_back` and `the_monotonic_clock_runs_on_after_a_hop_from_a_host_that_is_ahead`, in `crates/place/tests/transcripts/clocks.rs`.
+
+**Cost.** A reading makes three requests of the place, where it made one.
+
+**What is left (K7d).** If two readings are at different places, a clock that is ahead at the second cannot be told from a hop that was long in doubt. Ignoring that time would give wrong readings while every clock is right.
+An exact answer needs each offer to carry how long its hop has waited, and that was not built. `a_hop_to_a_host_that_is_ahead_does_not_move_the_monotonic_clock` is expected to fail.
