@@ -1,5 +1,8 @@
 //! Answering inspect queries. They have their own queue and need no commit, so a place can be inspected
 //! even when it cannot commit anything, which is when an operator most needs to inspect it.
+//!
+//! The exception is just after the node has woken from a pause. Another replica has probably taken over
+//! meanwhile, so a reply then waits for a commit, as other reads do.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +25,7 @@ pub struct InspectQueue {
     waiting: VecDeque<(Ticket, PlaceId, InspectQuery)>,
     /// How many queries worker threads are finishing.
     pending_dumps: usize,
+    may_be_deposed: bool,
 }
 
 impl InspectQueue {
@@ -34,13 +38,14 @@ impl Leader {
     pub(super) fn handle_inspect(&mut self, ticket: Ticket, at: PlaceId, query: InspectQuery) {
         match self.inspect_queue.waiting.len() < WAITING_MAX && !self.is_halted() {
             true => self.inspect_queue.waiting.push_back((ticket, at, query)),
-            false => self.reply_at_once(ticket, Reply::Rejected(Rejection::Busy)),
+            false => self.reply_to_query(ticket, Reply::Rejected(Rejection::Busy)),
         }
     }
 
     /// Runs one query per call of `advance`, so that the place's own work goes on between queries.
     pub(super) fn run_inspect(&mut self, committed: &State, context: Context<'_>) {
         let Some((ticket, at, query)) = self.inspect_queue.waiting.pop_front() else { return };
+        self.inspect_queue.may_be_deposed = context.now < context.map_freshness.suspect_until;
         let offered_for = |to, sequence| self.transmitter.offered_for(context.now, to, sequence);
         let (programs, now) = (context.programs, self.clock.now());
         let lacks_room = |id| self.shortage.is_held(id);
@@ -80,15 +85,18 @@ impl Leader {
             Ok(_) => Reply::Rejected(Rejection::Busy),
             Err(rejection) => Reply::Rejected(rejection),
         };
-        self.reply_at_once(ticket, reply);
+        self.reply_to_query(ticket, reply);
     }
 
     pub(super) fn finish_inspect(&mut self, ticket: Ticket, view: Box<View>) {
         self.inspect_queue.pending_dumps -= 1;
-        self.reply_at_once(ticket, Reply::View(view));
+        self.reply_to_query(ticket, Reply::View(view));
     }
 
-    fn reply_at_once(&mut self, ticket: Ticket, reply: Reply) {
-        self.outputs.push_back(Output::Reply { ticket, reply });
+    fn reply_to_query(&mut self, ticket: Ticket, reply: Reply) {
+        match self.inspect_queue.may_be_deposed {
+            true => self.reply(ticket, Ok(reply), usize::MAX),
+            false => self.outputs.push_back(Output::Reply { ticket, reply }),
+        }
     }
 }

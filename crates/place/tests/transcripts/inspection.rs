@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use waypoint_place::{
-    AgentId, Bookmark, Cause, Command, InspectQuery, Limits, PlaceId, Reply, Seen, View, Waited,
+    AgentId, Bookmark, Cause, Command, InspectQuery, Limits, MapFreshness, Moment, PlaceId, Reply,
+    Seen, View, Waited,
 };
 
 use crate::world::{A, B, HOME, World, the_launch};
@@ -174,4 +175,19 @@ def main():
     let written_out = variables().filter(|(_, value)| value.len() > 100).count();
     assert!((1..100).contains(&written_out), "{written_out} numbers of 4,000 digits were written");
     assert_eq!(frames.last().unwrap().variables[0], ("depth".into(), "0".into()));
+}
+
+#[test]
+fn a_look_needs_a_commit_only_if_the_leader_has_just_woken_from_a_pause() {
+    for was_paused in [false, true] {
+        let mut world = World::new();
+        let suspect_until = Moment(if was_paused { u64::MAX } else { 0 });
+        world.set_map_freshness(Some(MapFreshness { suspect_until, ..MapFreshness::default() }));
+        let batches = InspectQuery::Batches { prefix: "".into(), after: "".into() };
+        let ticket = world.tell(HOME, Command::Inspect(Box::new(batches)));
+        world.think(HOME);
+        assert_eq!(world.reply(ticket).is_none(), was_paused);
+        world.work(HOME);
+        assert_eq!(world.reply(ticket).is_some(), was_paused);
+    }
 }
