@@ -7,7 +7,7 @@ budget. Both clients silently differed from CPython if the main file was a symbo
 **Cause.** The Python client listed only printable names, sent every guess however large, and could not send the main file as bytes. `/v1/sources` had no budget. Both clients took paths too literally.
 
 **Fix.** The client lists every name that is UTF-8, bounds its guesses, and leaves any file that is not UTF-8 for the node to ask for. It sends the launch's limits with the source, and the node applies
-them as the command does. Both clients follow a link, and strip the lines of `.pth` files.
+them as the command does. Both clients follow a link, and strip the lines of `.pth` files. They also agree on a file named just `.pth`, and on lines that end with a bare carriage return (`a_path_file_is_read_as_the_python_client_reads_it`, in `cli/src/program.rs`).
 
 **Test.** `test_odd_files_are_found_as_cpython_finds_them` and `test_a_raised_budget_is_the_top_levels_too` in `python/tests/test_client.py`, and
 `test_it_leaves_most_of_a_huge_package_for_the_node_to_ask_for` in `python/tests/test_program.py`.

@@ -44,9 +44,9 @@ fn installed_in(environment: &Path) -> Vec<PathBuf> {
     let mut directories = Vec::new();
     for packages in entries(&environment.join("lib")).iter().map(|it| it.join("site-packages")) {
         directories.push(packages.clone());
-        for file in entries(&packages).iter().filter(|it| it.extension() == Some("pth".as_ref())) {
+        for file in entries(&packages).iter().filter(|it| it.to_string_lossy().ends_with(".pth")) {
             let lines = std::fs::read_to_string(file).unwrap_or_default();
-            let lines = lines.lines().map(str::trim_end).filter(|it| !it.is_empty());
+            let lines = lines.split(['\r', '\n']).map(str::trim_end).filter(|it| !it.is_empty());
             directories.extend(lines.map(|it| packages.join(it)));
         }
     }
@@ -69,4 +69,18 @@ pub fn build(
 
 pub fn lacks_main(file: &Path) -> Error {
     Error::Input(format!("{} has no `main` for an agent to start in: define one", file.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_file_is_read_as_the_python_client_reads_it() {
+        let environment = tempfile::tempdir().unwrap();
+        let packages = environment.path().join("lib/python3.11/site-packages");
+        std::fs::create_dir_all(packages.join("more")).unwrap();
+        std::fs::write(packages.join(".pth"), "missing\rmore\r").unwrap();
+        assert_eq!(installed_in(environment.path()), [packages.clone(), packages.join("more")]);
+    }
 }
