@@ -171,6 +171,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [C3](C3-load-over-a-slow-link.md) | `table load` never ended over a slow link. |
 | [C4](C4-slow-bodies.md) | An owner could stop all writes with 21 slow connections, even after its token was revoked. |
 | [C5](C5-small-requests-take-gigabytes.md) | Small requests took gigabytes of a node's memory (also L10). |
+| [C5b](C5b-long-lists.md) | A few requests with long lists of tiny items killed a node. |
 | [C6](C6-strangers.md) | Anybody could shut out every client, or stop a node, with no token (also D12). |
 | [C6b](C6b-strangers-at-both-ports.md) | Under a low limit on files, strangers at both of a node's ports could still take all of them. |
 | [C7](C7-run-forgets-first.md) | `waypoint run` forgot its batch before it had shown the outcome. |
@@ -221,6 +222,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [H8](H8-endless-children.md) | One launch of endless loops stopped every other owner's long steps at its place. |
 | [H8b](H8b-a-crowd-of-hops.md) | One owner's crowd of hopping agents kept another owner's hops in doubt for a minute. |
 | [H8c](H8c-a-flood-of-large-steps.md) | A few dozen agents that stored some megabytes at each step killed their nodes, and kept other owners' launches from starting. |
+| [H8d](H8d-spare-threads.md) | The long steps of several tenants together killed a small node. |
 | [H9](H9-exclusive-step.md) | A long step that had met a conflict closed its place for as long as it ran. |
 | [H9b](H9b-locks-in-turn.md) | Two owners whose long steps locked one row in turn could keep a writer from it for ever. |
 | [H9c](H9c-locks-that-lapse.md) | A write to a locked row waited for the whole of another owner's long step. |

@@ -36,8 +36,6 @@ const INPUTS_PER_ADVANCE_MAX: usize = 1024;
 
 /// Long steps run at a lower priority than checkpoints and the threads that keep the node alive.
 const STEP_NICENESS: i32 = 5;
-/// For the owners that have no long step running, while other owners' steps occupy every core.
-const SPARE_STEP_THREADS: usize = 2;
 const CHECKPOINT_NICENESS: i32 = 1;
 const CHECKPOINT_THREADS_MAX: usize = 2;
 
@@ -58,7 +56,7 @@ pub struct Workers {
 impl Workers {
     pub fn new(
         replica_threads: usize,
-        step_threads_max: usize,
+        (step_threads_max, spare_step_threads): (usize, usize),
         supervisor: &'static Supervisor,
     ) -> Workers {
         let checkpoint_threads_max = step_threads_max.min(CHECKPOINT_THREADS_MAX);
@@ -68,7 +66,7 @@ impl Workers {
             steps: Pool::with_spare_threads(
                 "step",
                 step_threads_max,
-                SPARE_STEP_THREADS,
+                spare_step_threads,
                 STEP_NICENESS,
             ),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),

@@ -12,6 +12,7 @@ use waypoint_machine::Budget;
 
 /// Counting garbage and unused capacity, a runaway agent takes about three times its budget.
 const HOST_BYTES_PER_BUDGET_BYTE: u64 = 3;
+const SPARE_STEPS_MAX: u64 = 2;
 /// For a system that does not say how much it has.
 const ASSUMED_HOST_BYTES: u64 = 8 << 30;
 
@@ -32,10 +33,13 @@ pub fn text_bytes_max() -> u64 {
     host_bytes() / 6
 }
 
-/// How many long steps a node with this much memory can run at once, if each uses its default budget.
-pub fn steps_max(node_bytes: u64) -> usize {
+/// How many long steps a node with this much memory can run at once, if each uses its default budget. The second
+/// number is how many more there may be, of tenants that have no other running.
+pub fn steps_max(node_bytes: u64) -> (usize, usize) {
     let step_bytes = HOST_BYTES_PER_BUDGET_BYTE * Budget::default().memory_bytes;
-    (node_bytes / 2 / step_bytes).max(2) as usize
+    let all = (node_bytes / 6 * 5 / step_bytes).max(2);
+    let usual = (node_bytes / 2 / step_bytes).max(2).min(all - 1);
+    (usual as usize, (all - usual).min(SPARE_STEPS_MAX) as usize)
 }
 
 /// The memory for one of this many nodes on the host. Nodes that share a host seldom fill up together, so
@@ -71,4 +75,15 @@ fn control_group_bytes() -> Option<u64> {
         Path::new(group).ancestors().filter_map(|it| read(it).ok()?.trim().parse().ok()).min()
     });
     limits.min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_steps_of_all_tenants_together_fit_their_host() {
+        let steps = [2, 3, 4, 16].map(|gigabytes| steps_max(gigabytes * 1_000_000_000));
+        assert_eq!(steps, [(1, 1), (2, 1), (2, 2), (9, 2)]);
+    }
 }

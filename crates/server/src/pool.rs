@@ -5,7 +5,7 @@
 //! queue has no bound, because the node limits its outstanding jobs.
 //!
 //! Each task belongs to a *tenant*. The next to start is the oldest of those whose tenants have the
-//! fewest running. A pool may have a few spare threads for tenants that have none running, so that
+//! fewest running, and a tenant's tasks go to the back when one of them ends. A pool may have a few spare threads for tenants that have none running, so that
 //! one tenant's long tasks do not make the others wait.
 //!
 //! The thread that became idle last is woken first. Its core's caches are the most likely to be still
@@ -114,6 +114,7 @@ impl Shared {
     fn next_task(&self, woken: &Arc<Condvar>, finished: Option<String>) -> Option<(String, Task)> {
         let mut state = self.state.lock();
         if let Some(tenant) = finished {
+            state.tasks.make_contiguous().sort_by_key(|(it, _)| *it == tenant);
             state.running.entry(tenant).and_modify(|count| *count -= 1);
             state.running.retain(|_, count| *count > 0);
         }
@@ -153,6 +154,21 @@ mod tests {
         let (done, finished) = mpsc::channel();
         pool.run_for("modest".to_owned(), move || done.send(()).unwrap());
         finished.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
+
+    #[test]
+    fn tenants_take_turns_once_there_are_more_of_them_than_threads() {
+        let (pool, gate) = (Pool::new("test", 1, 0), Arc::new(Mutex::new(())));
+        let (closed, (done, finished)) = (gate.lock(), mpsc::channel());
+        for tenant in ["greedy", "greedy", "greedy", "modest"] {
+            let (gate, done) = (Arc::clone(&gate), done.clone());
+            pool.run_for(tenant.to_owned(), move || {
+                drop(gate.lock());
+                done.send(tenant).unwrap();
+            });
+        }
+        drop(closed);
+        assert_eq!(finished.iter().take(4).position(|it| it == "modest"), Some(1));
     }
 
     #[test]

@@ -157,8 +157,9 @@ fn assemble(
         release: release.to_owned(),
         cores,
     });
-    let steps_max = STEP_THREADS_MAX
-        .min(crate::memory_limit::steps_max(settings.memory_bytes.unwrap_or(u64::MAX)));
+    let (steps_max, spare_steps) =
+        crate::memory_limit::steps_max(settings.memory_bytes.unwrap_or(u64::MAX));
+    let step_threads = (steps_max.min(cores).min(STEP_THREADS_MAX), spare_steps);
     let pinger = Arc::clone(&transport);
     let ping = move |to, packet| {
         pinger.send(to, waypoint_node::Lane::Control, waypoint_node::Encoded::of(packet))
@@ -176,7 +177,7 @@ fn assemble(
         log: LogWriter::start(log, watermark, cores, Arc::clone(&inbox), meters)?,
         inbox,
         transport,
-        workers: Workers::new(settings.replica_threads, cores.min(steps_max), supervisor),
+        workers: Workers::new(settings.replica_threads, step_threads, supervisor),
         pace: Pace::new(Instant::now(), settings.replica_threads),
         responders: Default::default(),
     };

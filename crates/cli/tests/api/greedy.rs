@@ -79,6 +79,13 @@ async fn a_small_request_cannot_ask_for_much_memory() {
     let twice = json!({"cursors": [cursor, cursor]}).to_string();
     assert_eq!(api.refused("POST", "batches/b/pages", &twice), "400 invalid");
     assert_eq!(api.refused("POST", "sources/a.py", "DATA = b'x' * 40_000_000"), "413 too_large");
+    // Each name would take twenty times its three bytes. A value stays text, so it may have more items.
+    let names = json!(vec![""; 600_000]);
+    let sources = json!({"main": "a.py", "files": {"a.py": ""}, "beside": {"unsent": names}});
+    assert_eq!(api.refused("POST", "sources", &sources.to_string()), "413 too_large");
+    let put = json!({"operations": [{"put": {"key": "\\\",", "value": names}}]});
+    api.ok("PUT", "tables/t", "");
+    api.ok("POST", "places/depot-0/tables/t", &put.to_string());
 }
 
 #[tokio::test]

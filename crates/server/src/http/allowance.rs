@@ -67,6 +67,10 @@ impl Allowance {
 }
 
 impl Reservation {
+    pub fn add(&mut self, other: Reservation) {
+        self.0.extend(other.0);
+    }
+
     pub fn shrink_to(&mut self, bytes: usize) {
         for permit in &mut self.0 {
             drop(permit.split(permit.num_permits().saturating_sub(bytes)));

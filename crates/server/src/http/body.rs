@@ -32,6 +32,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Work on more bytes than this moves off the runtime's threads, which also carry the peers'
 /// heartbeats.
 const INLINE_BYTES_MAX: usize = 256 << 10;
+/// An item of a list may have three bytes in a body, and take this many once it is parsed.
+const PARSED_ITEM_BYTES: usize = 128;
+const PARSED_ITEMS_MAX: usize = 1 << 19;
 /// An idle stream sends an empty line at this interval, to show the client that the node is not
 /// frozen.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,6 +51,8 @@ pub struct Payload {
     /// The body's share of the gateway's memory limit. Keep it as long as anything that is made
     /// from the bytes.
     pub room: Reservation,
+    gateway: Arc<Gateway>,
+    caller: Caller,
 }
 
 impl FromRequest<Arc<Gateway>> for Payload {
@@ -64,7 +69,8 @@ impl FromRequest<Arc<Gateway>> for Payload {
         // Announcing a large body is not enough to be given memory for it.
         let (mut bytes, mut chunks) = (Vec::new(), body.into_data_stream());
         if read(&mut chunks, &mut bytes, FREE_BYTES_MAX).await? {
-            return Ok(Payload { bytes: bytes.into(), room: Reservation::default() });
+            let (room, gateway) = (Reservation::default(), gateway.clone());
+            return Ok(Payload { bytes: bytes.into(), room, gateway, caller });
         }
         let mut room = gateway.bodies.reserve(&caller, size as usize).await;
         bytes.reserve_exact((size as usize).saturating_sub(bytes.len()));
@@ -76,15 +82,52 @@ impl FromRequest<Arc<Gateway>> for Payload {
         }
         bytes.shrink_to_fit();
         room.shrink_to(bytes.len());
-        Ok(Payload { bytes: bytes.into(), room })
+        Ok(Payload { bytes: bytes.into(), room, gateway: gateway.clone(), caller })
     }
 }
 
 impl Payload {
     pub async fn parse<T: DeserializeOwned + Send + 'static>(&mut self) -> Result<T, Problem> {
+        self.parse_to_depth(usize::MAX).await
+    }
+
+    /// For an object with one list, whose items hold users' values. Those stay text, whatever is in them.
+    pub async fn parse_list<T: DeserializeOwned + Send + 'static>(&mut self) -> Result<T, Problem> {
+        self.parse_to_depth(2).await
+    }
+
+    async fn parse_to_depth<T: DeserializeOwned + Send + 'static>(
+        &mut self,
+        depth: usize,
+    ) -> Result<T, Problem> {
         let bytes = std::mem::take(&mut self.bytes);
+        let text = bytes.clone();
+        let items = in_proportion(text.len(), move || Ok(count_commas(&text, depth))).await?;
+        if items > PARSED_ITEMS_MAX {
+            let message =
+                format!("a request may have {PARSED_ITEMS_MAX} items at most, not {items}");
+            return Err(Problem::new(Code::TooLarge, message));
+        }
+        self.room.add(self.gateway.parsed.reserve(&self.caller, items * PARSED_ITEM_BYTES).await);
         in_proportion(bytes.len(), move || parse_object(&bytes)).await
     }
+}
+
+/// The commas of a JSON text that are in no string, and inside no more than `depth_max` brackets.
+fn count_commas(json: &[u8], depth_max: usize) -> usize {
+    let (mut commas, mut depth, mut is_in_string, mut bytes) = (0, 0_usize, false, json.iter());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            _ if is_in_string => {}
+            b'[' | b'{' => depth += 1,
+            b']' | b'}' => depth = depth.saturating_sub(1),
+            b',' if depth <= depth_max => commas += 1,
+            _ => {}
+        }
+    }
+    commas
 }
 
 /// Reads until it has more than `bytes_max`. Returns whether the body ended first.

@@ -40,8 +40,9 @@ pub struct Gateway {
     pub node: NodeHandle,
     /// The cached directory of places, with the version of the map that it was made from.
     directory: Mutex<(u64, Arc<Directory>)>,
-    /// These are apart because a request holds its body while it waits for room for its answer.
+    /// These are apart because a request holds each while it waits for the next.
     pub bodies: Allowance,
+    pub parsed: Allowance,
     pub answers: Allowance,
     pub uploads: Uploads,
     pub sessions: IdleSessions,
@@ -69,6 +70,7 @@ impl Gateway {
             directory: Mutex::new((map.version, Arc::new(map.directory()))),
             node,
             bodies: Allowance::new(),
+            parsed: Allowance::new(),
             answers: Allowance::new(),
             uploads: Uploads::default(),
             sessions: IdleSessions::default(),

@@ -48,7 +48,7 @@ pub struct Position {
     tag = "launches", request_body = Launches,
     responses((status = OK, body = Verdict, content_type = JSON_LINES)))]
 pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
-    let (batch, request): (_, Launches) = (call.batch_name(&batch)?, payload.parse().await?);
+    let (batch, request): (_, Launches) = (call.batch_name(&batch)?, payload.parse_list().await?);
     // From here on, a place that this node's directory lacks does not exist.
     call.directory_with(request.launches.iter().map(|it| &*it.place).collect()).await?;
     let distinct = prepare(&call, batch, request)?;

@@ -79,7 +79,7 @@ pub async fn open_session(call: Call, Path(place): Path<String>) -> Answered {
 #[utoipa::path(post, path = "/v1/places/{place}/tables/{table}", operation_id = "transact",
     tag = "tables", request_body = Transaction, responses((status = OK, body = Answers)))]
 pub async fn transact(call: Call, Path((place, table)): TablePath, mut body: Payload) -> Answered {
-    let (answers, held) = perform(&call, &place, &table, body.parse().await?).await?;
+    let (answers, held) = perform(&call, &place, &table, body.parse_list().await?).await?;
     Ok(large_json(held, || Ok(Answers { answers })).await?)
 }
 
@@ -139,7 +139,7 @@ pub async fn get(call: Call, Path((place, table, key)): RowPath) -> Answered {
 #[utoipa::path(put, path = "/v1/places/{place}/tables/{table}/{*key}", operation_id = "put_row",
     tag = "tables", request_body = Json, responses((status = OK, body = Done)))]
 pub async fn put(call: Call, Path((place, table, key)): RowPath, body: Payload) -> Answered {
-    let Payload { bytes, room: _room } = body;
+    let Payload { bytes, room: _room, .. } = body;
     let value = in_proportion(bytes.len(), move || match str::from_utf8(&bytes) {
         Ok(text) => Json::parse(text),
         Err(error) => Err(Problem::new(Code::Invalid, error.to_string())),
