@@ -159,6 +159,7 @@ def changed():
     for expression in [
         "setattr(json, 'dumps', None)",
         "dir(json.JSONEncoder)",
+        "setattr(Record.__init__, '__defaults__', (1,))",
         "changed() | changed()",
         "changed() == changed()",
     ] {
