@@ -11,4 +11,5 @@
 **What it cost.** The program is larger by those objects.
 
 **What is left.** A late top level uses the agent's fuel, and the instances of the program's own classes travel with it. So three late modules that each
-ran a loop of four million turns exhausted the step, and a late table of 250,000 dataclass instances could not hop. Both worked when the build ran them, and both work if the main file imports them at its top.
+ran a loop of four million turns exhausted a step's budget, and so did 1,000 children of an agent with a late table of 30,000 dataclass instances. Both worked when the build ran them, and both work if the main file imports them at its top.
+The case `language:late-table-of-instances` is expected to fail.
