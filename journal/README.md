@@ -282,6 +282,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [L13](L13-moved-context.md) | Raising while handling an exception that had moved used up the memory budget. |
 | [P1](P1-result-after-a-gap.md) | A result that was safe at a healthy place was thrown away, if the agent had printed a line before its home was lost. |
 | [P1b](P1b-output-around-a-loss.md) | Output was dropped if its agent then waited for a lost home, and `run` skipped or tore the output that survived. |
+| [P1c](P1c-values-of-children.md) | What children had returned was thrown away when `main` was lost. |
 | [P2](P2-whole-arguments.md) | When a home was lost, the arguments that were all that was left of a launch were cut to 1,000 bytes. |
 | [P2b](P2b-arguments-after-two-losses.md) | A launch that had ended lost its arguments with its registrar. |
 | [P3](P3-reports-without-state.md) | Some `PlaceLost` reports had no state at all. |

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::Encoding;
+use waypoint_machine::{Encoding, ProgramHash};
 
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
@@ -67,6 +67,8 @@ pub struct Launch {
     output_after_gap: String,
     trace: Option<Box<Trace>>,
     result: Option<Result<String, Box<Report>>>,
+    /// The program that can show the values which children have returned.
+    program: ProgramHash,
     failures: Vec<Report>,
     failures_bytes: u64,
     saved_bytes: u64,
@@ -154,6 +156,7 @@ impl Launch {
             output_after_gap: String::new(),
             trace: None,
             result: None,
+            program: ProgramHash::default(),
             failures: Vec::new(),
             failures_bytes: 0,
             saved_bytes: 0,
@@ -217,6 +220,20 @@ impl Launch {
         Some(self.result.clone()?.map_or_else(End::Failed, End::Json))
     }
 
+    /// A report with the value of each child that has returned. If `main` is lost, no other state need have it.
+    pub fn returned_children(&self, home: PlaceId) -> Vec<Report> {
+        let (kind, _) = Cancellation::MainFailed.describe();
+        let message = "it had returned, but the launch was lost with a place before it could end";
+        let reports = self.members.iter().filter_map(|(&agent, member)| {
+            let value = member.value()?.clone();
+            Some(
+                Report { agent, ..Report::bare(kind, message, home) }
+                    .with_parcel(self.program, value),
+            )
+        });
+        reports.collect()
+    }
+
     /// The reports on its other agents, in the order in which they came.
     pub fn failures(&self) -> &[Report] {
         &self.failures
@@ -244,7 +261,10 @@ impl Launch {
 
     /// If the launch ended without a result, the home miscounted its agents. That is reported as a
     /// failure of this launch, so that the place's other launches can continue.
-    pub fn into_outcome(self, id: Name, home: PlaceId) -> Outcome {
+    pub fn into_outcome(mut self, id: Name, home: PlaceId) -> Outcome {
+        if self.main_failure().is_some_and(Report::may_be_stale) {
+            self.failures.extend(self.returned_children(home));
+        }
         let message = "the launch's home lost count of its agents";
         let miscounted = || Err(Box::new(Report::bare("MachineFault", message, home)));
         let Launch { result, output, output_after_gap, failures, dead_letters, trace, .. } = self;
@@ -487,6 +507,7 @@ impl Launch {
             End::Failed(report) => self.file_failure(self.complete(agent, *report), effects),
             End::Json(value) if agent == AgentId::FIRST => self.result = Some(Ok(value)),
             _ if agent == AgentId::FIRST => self.result = Some(Ok("null".to_owned())),
+            End::Parcel(_, program) => self.program = program,
             _ => {}
         }
     }

@@ -86,6 +86,11 @@ impl Member {
         self.end.is_none()
     }
 
+    /// What a child has returned.
+    pub fn value(&self) -> Option<&Bytes> {
+        if let Some(Answer::Parcel(value)) = &self.end { Some(value) } else { None }
+    }
+
     fn wants(&self) -> Option<Wants> {
         self.waiter.as_ref().map(|waiter| waiter.wants)
     }

@@ -181,6 +181,7 @@ impl State {
                 let main =
                     launch.end_of_main().and_then(|it| self.report_on_end(AgentId::FIRST, it));
                 let reports = main.into_iter().chain(launch.failures().iter().cloned());
+                let reports = reports.chain(launch.returned_children(*id));
                 all.extend(reports.map(|it| (*id, key.clone(), it)));
             }
         }

@@ -1066,6 +1066,40 @@ fn an_end_that_a_lost_place_had_yet_to_deliver_is_salvaged_and_no_image_replaces
     }
 }
 
+#[test]
+fn what_a_child_returned_is_reported_if_main_is_lost() {
+    let source = "
+def main(_):
+    child = spawn(stock.add, 'found', 17)
+    travel('a')
+    sleep(3600)
+    return child.join()
+";
+    for (home, kind) in [(B, "Cancelled"), (A, "PlaceLost")] {
+        let mut world = World::new();
+        launch(&mut world, home, "a", source);
+        world.pass(1.0);
+        lose_but_for_one_replica(&mut world, A);
+        assert_eq!(failures(&outcomes(&mut world, home)[0]), ["PlaceLost", kind]);
+        assert_eq!(saved_text(&mut world, home, "a", Some(0)), "17");
+    }
+}
+
+#[test]
+fn what_a_child_returned_while_its_home_was_down_is_reported_although_its_birth_was_not_lost() {
+    let source = "
+def main(_):
+    travel('b')
+    sleep(2)
+    child = spawn(stock.add, 'found', 17)
+    sleep(1)
+    return child.join()
+";
+    let mut world = launch_and_lose_the_home(source);
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost", "Cancelled"]);
+    assert_eq!(saved_text(&mut world, A, "a", Some(0)), "17");
+}
+
 /// This is an open bug, which the README lists among the known issues.
 #[test]
 #[should_panic = "the outcome has changed"]
