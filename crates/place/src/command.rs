@@ -1,6 +1,7 @@
 //! The commands that outside clients send to a place, and their replies. Every command is safe to
 //! repeat.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -407,6 +408,16 @@ pub struct Salvaged {
     pub agents: Vec<(Name, Report)>,
     /// The whole states that it kept for other homes, likewise. See `state/left.rs`.
     pub left: Vec<(Name, AgentId, SavedState)>,
+    /// The output of the launches that were still running, likewise.
+    pub printed: Vec<(Name, Printed)>,
+}
+
+/// What a running launch had printed, as a replica of its lost home has it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Printed {
+    pub text: String,
+    /// How many of each machine's letters that covers. Their senders may send them again.
+    pub letters_read: BTreeMap<AgentId, u64>,
 }
 
 /// An outcome that a replica of a lost place has.
@@ -459,7 +470,9 @@ impl Salvaged {
     pub(crate) fn size_bytes(&self) -> usize {
         let agents = self.agents.iter().map(|(_, it)| it.size_bytes() + it.saved_bytes());
         let left = self.left.iter().map(|(.., saved)| saved.bytes.len());
-        self.outcomes.iter().map(|found| found.outcome.size_bytes()).chain(agents).chain(left).sum()
+        let printed = self.printed.iter().map(|(_, it)| it.text.len());
+        let outcomes = self.outcomes.iter().map(|found| found.outcome.size_bytes());
+        outcomes.chain(agents).chain(left).chain(printed).sum()
     }
 }
 

@@ -15,6 +15,7 @@ use waypoint_machine::{Encoding, ProgramHash};
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
 use crate::cancellation::Cancellation;
+use crate::command::Printed;
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 use crate::launch::{Limits, NewLaunch};
 use crate::post::{Address, End, Post, Posts};
@@ -201,6 +202,29 @@ impl Launch {
 
     pub fn output(&self) -> &str {
         &self.output
+    }
+
+    pub fn printed(&self) -> Printed {
+        let ended = self.members.iter().filter(|(_, it)| !it.has_mailbox());
+        let letters_read = self.machines.iter().map(|(id, it)| (*id, it.letters_read));
+        let letters_read = letters_read.chain(ended.map(|(id, _)| (*id, u64::MAX))).collect();
+        Printed { text: self.output.clone(), letters_read }
+    }
+
+    /// Leaves out what has been printed since this record was `earlier`.
+    pub fn take_back_output(&mut self, earlier: Option<&Launch>) {
+        self.output.truncate(earlier.map_or(0, |it| it.output.len()));
+    }
+
+    /// Adds the output that the lost home had, and takes it out of the letters that have been sent again.
+    pub(super) fn restore_output(&mut self, Printed { text, letters_read }: Printed) {
+        let Some(lost) = text.strip_prefix(&self.output) else { return };
+        self.output_after_gap.insert_str(0, lost);
+        for (id, machine) in &mut self.machines {
+            for (_, (_, posts)) in machine.early.range_mut(..letters_read.get(id).unwrap_or(&0)) {
+                posts.retain(|post| !matches!(post, Post::Output(_)));
+            }
+        }
     }
 
     pub fn trace(&self) -> Option<&Trace> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::Remains;
 use super::launch::{Effects, Launch};
 use crate::cancellation::Cancellation;
 use crate::ids::{AgentId, PlaceId};
@@ -33,7 +34,8 @@ impl Launch {
     /// Takes the copies of agents from the replicas of a lost place, if those agents may have been lost there.
     /// One that the home does not know may never have been born, because a replica's last entries may not have
     /// committed. So it counts only if its birth may have been lost, in which case the launch fails anyway.
-    pub fn hear_of_salvaged(&mut self, mut reports: Vec<Report>) {
+    pub fn hear_of_salvaged(&mut self, Remains { agents, printed }: Remains) {
+        let mut reports: Vec<Report> = agents.into_values().collect();
         let Some(loss_check) = self.loss_check.as_deref() else { return };
         let LossCheck { unseen, seen, stranded, .. } = loss_check;
         let may_lack_births =
@@ -47,6 +49,9 @@ impl Launch {
             report.failure.frames = older.unwrap_or_default();
         }
         reports.into_iter().for_each(|report| self.hear_of_stranded(report.agent, report));
+        if may_lack_births && self.is_rebuilt {
+            self.restore_output(printed);
+        }
     }
 
     pub fn list_living_agents(&mut self, is_unstarted: bool) {

@@ -20,7 +20,7 @@ pub use self::claims::Claim;
 use self::claims::Claims;
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{CHILD_BYTES, Effects, Launch};
-use crate::command::{Found, Rejection, Reply, Results};
+use crate::command::{Found, Printed, Rejection, Reply, Results};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp, owner_of};
 use crate::launch::KnownLaunch;
 use crate::ledger::Ledger;
@@ -47,8 +47,8 @@ pub struct Home {
     /// At a stand-in: the outcomes that surviving replicas had, until their launches are judged.
     /// See `state/salvage.rs`.
     pub salvaged: BTreeMap<LaunchKey, Found>,
-    /// The agents that such replicas had, until their launches are judged.
-    pub salvaged_agents: BTreeMap<LaunchKey, BTreeMap<AgentId, Report>>,
+    /// What such replicas had of launches that were running, likewise.
+    pub remains: BTreeMap<LaunchKey, Remains>,
     /// Of the images that such replicas have sent of each agent, the newest one's progress and its replica's clock.
     pub newest_images: BTreeMap<(LaunchKey, AgentId), (u64, Timestamp)>,
     /// Batches that the place forgot before it retired. Its successor could not forget them at the
@@ -62,6 +62,12 @@ pub struct Home {
     pub saved_bytes: Ledger,
     /// The launches in which a join waits for [`Launch::answer_join`].
     pub owing: BTreeSet<LaunchKey>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Remains {
+    pub agents: BTreeMap<AgentId, Report>,
+    pub printed: Printed,
 }
 
 /// Whether this home stands in for one that was lost with all its records.
@@ -155,7 +161,7 @@ impl Home {
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
         let reports = self.salvaged.values().flat_map(|found| found.outcome.reports());
-        let reports = reports.chain(self.salvaged_agents.values().flat_map(BTreeMap::values));
+        let reports = reports.chain(self.remains.values().flat_map(|it| it.agents.values()));
         let of_batches = self.batches.values().flat_map(|batch| batch.programs.iter().copied());
         of_batches.chain(reports.filter_map(Report::program))
     }

@@ -189,7 +189,7 @@ impl State {
             home.claims.forget(&batch);
             home.copies.forget(&batch);
             home.salvaged.retain(|key, _| key.batch != batch);
-            home.salvaged_agents.retain(|key, _| key.batch != batch);
+            home.remains.retain(|key, _| key.batch != batch);
             home.newest_images.retain(|(key, _), _| key.batch != batch);
             home.forgotten.remove(&batch);
         }

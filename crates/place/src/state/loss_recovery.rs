@@ -257,9 +257,9 @@ impl State {
             self.judge_launch(home, &key, place, events);
         }
         for home in self.homes.values_mut() {
-            let mut agents = std::mem::take(&mut home.salvaged_agents);
-            agents.retain(|key, _| home.may_yet_learn_of(key));
-            home.salvaged_agents = agents;
+            let mut remains = std::mem::take(&mut home.remains);
+            remains.retain(|key, _| home.may_yet_learn_of(key));
+            home.remains = remains;
         }
     }
 }

@@ -4,7 +4,7 @@
 //! stand-in keeps the outcomes that it is sent, and gives each to its launch when the loss recovery
 //! judges that launch. An outcome alone never creates a launch, because it may come from an entry that
 //! was never committed. In the same way, each home keeps the last states that the lost place had of its
-//! agents, for their reports. A launch that no other place knew of is named, and so judged, only after the
+//! agents, and their output. A launch that no other place knew of is named, and so judged, only after the
 //! loss recovery. Its outcome and its states wait for that. The stand-in also takes over the states that
 //! were left at the lost place (`left.rs`).
 //!
@@ -25,7 +25,7 @@ use super::{Event, State};
 use crate::cancellation::Cancellation;
 use crate::command::{Command, Evidence, Found, Salvaged, Trust};
 use crate::directory::{Directory, Standing};
-use crate::home::{Home, Launch, Loss};
+use crate::home::{Home, Launch, Loss, Remains};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp};
 use crate::launch::{KnownLaunch, Terms};
 use crate::post::{End, Post};
@@ -59,8 +59,8 @@ impl Parts {
         let (parts, last_bytes) = self.all.entry((home, batch.clone(), program)).or_default();
         if parts.is_empty() || *last_bytes + bytes > PART_BYTES_MAX {
             let (era, clock, batch) = (self.era, self.clock, batch.clone());
-            let (outcomes, agents, left) = Default::default();
-            parts.push(Salvaged { era, clock, batch, program, outcomes, agents, left });
+            let (outcomes, agents, left, printed) = Default::default();
+            parts.push(Salvaged { era, clock, batch, program, outcomes, agents, left, printed });
             *last_bytes = 0;
         }
         *last_bytes += bytes;
@@ -96,6 +96,9 @@ impl State {
             for name in home.batches.keys().cloned().collect::<Vec<_>>() {
                 let (sure, batch) =
                     (sure.batch(&name), home.batches.entry(name.clone()).or_default());
+                for (id, launch) in &mut batch.running {
+                    launch.take_back_output(sure.and_then(|it| it.running.get(id)));
+                }
                 let from = sure.map_or(0, |it| it.outcomes.len());
                 let doubtful: Vec<_> = batch.outcomes.with_states_from(from).collect();
                 for Outcome { id, .. } in doubtful.iter().map(|it| &**it) {
@@ -138,6 +141,10 @@ impl State {
                     .with_room(*id, batch, program, found.outcome.size_bytes())
                     .outcomes
                     .push(found);
+            }
+            for (key, launch) in home.running_from(None).filter(|(_, it)| !it.output().is_empty()) {
+                let part = parts.with_room(*id, &key.batch, None, launch.output().len());
+                part.printed.push((key.id, launch.printed()));
             }
         }
         for (home, launch, report) in self.last_states(is_lost) {
@@ -233,7 +240,7 @@ impl State {
         salvaged: Salvaged,
         events: &mut Vec<Event>,
     ) {
-        let Salvaged { clock, batch, outcomes, mut agents, left, .. } = salvaged;
+        let Salvaged { clock, batch, outcomes, mut agents, left, printed, .. } = salvaged;
         let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
         let latest = self.time_of_day().after_seconds(CLOCK_ERROR_SECONDS_MAX);
         let Some(home) = self.homes.get_mut(&at).filter(|_| !self.forgotten.contains(&batch))
@@ -254,9 +261,18 @@ impl State {
             *newest = (copy.progress(), clock).max(*newest);
             *newest == (copy.progress(), clock)
         });
+        let is_due = self.loss_recovery.is_judgement_due();
         for (id, copy) in &agents {
-            if self.loss_recovery.is_judgement_due() || home.may_yet_learn_of(&key(id)) {
-                home.salvaged_agents.entry(key(id)).or_default().insert(copy.agent, copy.clone());
+            if is_due || home.may_yet_learn_of(&key(id)) {
+                home.remains.entry(key(id)).or_default().agents.insert(copy.agent, copy.clone());
+            }
+        }
+        for (id, printed) in printed {
+            if is_due || home.may_yet_learn_of(&key(&id)) {
+                let kept = &mut home.remains.entry(key(&id)).or_default().printed;
+                if kept.text.len() < printed.text.len() {
+                    *kept = printed;
+                }
             }
         }
         for (id, copy) in agents {
@@ -287,10 +303,10 @@ impl State {
         events: &mut Vec<Event>,
     ) {
         let salvaged = self.homes.get_mut(&home).and_then(|home| home.salvaged.remove(key));
-        let agents = self.take_salvaged_agents(home, key);
+        let remains = self.take_remains(home, key);
         if let Some(batch) = self.homes.get_mut(&home).and_then(|it| it.batches.get_mut(&key.batch))
         {
-            batch.programs.extend(agents.iter().filter_map(Report::program));
+            batch.programs.extend(remains.agents.values().filter_map(Report::program));
         }
         let evidence = salvaged.as_ref().map(|found| found.evidence);
         let mut may_have_ended = false;
@@ -299,7 +315,7 @@ impl State {
             if let Some(found) = salvaged.filter(|_| may_have_ended) {
                 return launch.end_with(Arc::unwrap_or_clone(found.outcome), effects);
             }
-            launch.hear_of_salvaged(agents);
+            launch.hear_of_salvaged(remains);
             launch.judge(lost_place, effects)
         });
         if may_have_ended {
@@ -307,15 +323,14 @@ impl State {
         }
     }
 
-    fn take_salvaged_agents(&mut self, home: PlaceId, key: &LaunchKey) -> Vec<Report> {
-        let agents = self.homes.get_mut(&home).and_then(|home| home.salvaged_agents.remove(key));
-        agents.unwrap_or_default().into_values().collect()
+    fn take_remains(&mut self, home: PlaceId, key: &LaunchKey) -> Remains {
+        self.homes.get_mut(&home).and_then(|home| home.remains.remove(key)).unwrap_or_default()
     }
 
     /// Gives what has been salvaged to a launch that was reported as lost without being judged.
     pub(super) fn add_salvaged(&mut self, home: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
         self.allow_correction(home, key, None);
-        for copy in self.take_salvaged_agents(home, key) {
+        for copy in self.take_remains(home, key).agents.into_values() {
             self.add_state(home, key, copy, events);
         }
     }

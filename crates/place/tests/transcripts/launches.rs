@@ -1100,6 +1100,38 @@ def main(_):
     assert_eq!(saved_text(&mut world, A, "a", Some(0)), "17");
 }
 
+#[test]
+fn what_a_running_launch_had_printed_is_salvaged_once_although_a_letter_is_sent_again() {
+    for first in ["", "one\n"] {
+        let source = format!(
+            "
+def main(_):
+    print(end={first:?})
+    travel('b')
+    sleep(2)
+    print('two')
+    sleep(2)
+    print('three')
+    sleep(3600)
+"
+        );
+        let mut world = World::new();
+        launch(&mut world, A, "a", &source);
+        world.pass(1.0);
+        world.intercept(A, B);
+        let replica = world.state(A).clone();
+        world.unreachable = Some(A);
+        world.pass(5.0);
+        lose_with(&mut world, &[A], |world, phase| {
+            if phase == Phase::List {
+                salvage(world, &replica, 1);
+            }
+        });
+        world.pass(3600.0);
+        assert_eq!(outcomes(&mut world, A)[0].output, format!("{first}two\nthree\n"));
+    }
+}
+
 /// This is an open bug, which the README lists among the known issues.
 #[test]
 #[should_panic = "the outcome has changed"]
