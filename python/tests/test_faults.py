@@ -10,6 +10,7 @@ import select
 import shutil
 import socket
 import socketserver
+import subprocess
 import threading
 import time
 from collections import Counter
@@ -19,8 +20,12 @@ from contextlib import ExitStack, contextmanager, suppress
 import pytest
 from support import command
 
-from waypoint.client import Client, Launch, PlaceLost, Program, Unavailable, launches, route
+from waypoint.client import (
+    Client, Launch, LeaseExpired, PlaceLost, Program, Unavailable, launches, route,
+)  # fmt: skip
 from waypoint.client.directory import checksum
+from waypoint.client.leases import Lease
+from waypoint.client.nodes import Request
 
 VISIT = Program.from_source("""
 from waypoint import rebind, travel
@@ -277,6 +282,17 @@ def test_two_lost_homes_are_reported_after_the_results_that_survive(cluster):
         for outcome in cluster.client.results("b"):
             survivors.append(outcome.id)
     assert len(survivors) == len(set(survivors)) == 50
+
+    # That report says that nothing else is missing, so a silent launcher must come before it.
+    anywhere = route.Route(cluster.client._nodes)
+    anywhere.call(Lease("paused", 1, "expired").write_request("b"))
+    with pytest.raises(LeaseExpired):
+        list(cluster.client.results("b"))
+    line = [cluster.binary, "--cluster", cluster.directory, "results", "b", "--wait"]
+    assert b"stopped renewing" in subprocess.run(line, capture_output=True).stderr
+    request = Request("GET", "/v1/batches/b/results?wait=true")
+    _, lines = anywhere.call_somewhere(request, lambda it: list(filter(None, it.lines())))
+    assert lines[-1]["error"]["code"] == "lease_expired"
 
 
 def test_a_timeout_says_what_was_awaited(cluster, caplog):

@@ -114,10 +114,11 @@ impl Reader {
                 watch.poll().await?;
             }
         }
-        self.report_losses()?;
+        // This comes first, because the report of a loss says that no other outcome is missing.
         if wait {
             watch.check_none_expired(&self.batch)?;
         }
+        self.report_losses()?;
         match self.has_launches || watch.shows_that_batch_exists() {
             true => Ok(()),
             false => Err(Problem::no_such_batch(&self.batch).into()),

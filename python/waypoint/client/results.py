@@ -58,9 +58,10 @@ class Reader:
                 yield from self._read("now")
                 if not self._exists():
                     watch.poll()
-        self._report_losses()
+        # This comes first, because the report of a loss says that no other outcome is missing.
         if self._wait:
             self._watch.check_none_expired()
+        self._report_losses()
         if not self._exists():
             message = f"there is no batch `{self._batch}`"
             raise NoSuchBatch(message, "`waypoint batches` lists the batches")

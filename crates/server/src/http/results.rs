@@ -139,8 +139,9 @@ pub async fn all(call: Call, Path(batch): Path<String>, options: Query<Options>)
             true => all.read_until_launchers_end(&mut watch).await,
             false => all.read(Until::Now).await,
         };
-        let read = read.and_then(|()| all.losses.problem(&batch).map_or(Ok(()), Err));
-        if let Err(error) = read.and_then(|()| watch.check_none_expired(&batch)) {
+        // This comes first, because the report of a loss says that no other outcome is missing.
+        let read = read.and_then(|()| watch.check_none_expired(&batch));
+        if let Some(error) = read.err().or_else(|| all.losses.problem(&batch)) {
             let _ = all.sender.send(line(&Refusal { error }).into()).await;
         }
     };
