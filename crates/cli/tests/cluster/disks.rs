@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use crate::harness::{Cluster, run, text, wait_until, waypoint};
+use crate::harness::{Cluster, Running, run, text, wait_until, waypoint};
 
 fn start_with_a_row(nodes: usize) -> Cluster {
     let cluster = Cluster::start(nodes, 1);
@@ -88,6 +88,8 @@ fn the_only_node_halts_after_a_restore_of_all_its_files_until_the_loss_is_accept
         cluster.kill_nodes([0]);
     }
     cluster.start_nodes([0]);
+    let wait = Running::start(&mut waypoint(&["status", "--wait", "--cluster", text(&directory)]));
+    wait_until("a command that waits says why", || wait.stderr().contains("depot-0 has halted"));
     cluster.accept_losses_at("depot-0");
     assert_eq!(cluster.stock("depot-0", "bolts"), 40);
 }

@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_api::{Code, Problem, TIMEOUT_HEADER, name_some};
 use waypoint_config::{ClusterId, Token};
-use waypoint_node::{ClusterMap, Edit, EditError, NodeId, Request, Response};
+use waypoint_node::{ClusterMap, Edit, EditError, NodeId, NodeMetrics, Request, Response};
 use waypoint_place::{Command, Directory, PlaceId, Read, Rejection, Reply};
 
 use super::allowance::{Allowance, FREE_BYTES_MAX, Reservation};
@@ -30,6 +30,8 @@ use crate::handle::NodeHandle;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const TIMEOUT_MAX: Duration = Duration::from_secs(600);
 const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+const CONDITION_SHARED_FOR: Duration = Duration::from_millis(100);
+const CONDITION_TIMEOUT: Duration = Duration::from_millis(100);
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
 
 /// What all requests share.
@@ -54,8 +56,7 @@ pub struct Gateway {
     /// not wait while another program's top level runs.
     pub linker: Arc<Semaphore>,
     pub overviews: Overviews,
-    /// Why the node is not ready, or `None` if it does not answer.
-    pub readiness: Recent<Option<Option<&'static str>>>,
+    condition: Recent<Option<Arc<NodeMetrics>>>,
     /// The bytes that are used, and those that are free.
     disk: Recent<Option<(u64, u64)>>,
 }
@@ -78,9 +79,16 @@ impl Gateway {
             renderer: Arc::new(Semaphore::new(1)),
             linker: Arc::new(Semaphore::new(1)),
             overviews: Overviews::default(),
-            readiness: Recent::default(),
+            condition: Recent::default(),
             disk: Recent::default(),
         }
+    }
+
+    /// The node's recent metrics, or `None` if it does not answer.
+    pub async fn condition(&self) -> Option<Arc<NodeMetrics>> {
+        let node = self.node.clone();
+        let asking = async move { node.metrics().await.map(Arc::new) };
+        self.condition.get(CONDITION_SHARED_FOR, asking).await?
     }
 
     /// Returns `None` if the disk does not answer in time. At most one measurement runs at once, so
@@ -182,7 +190,10 @@ impl Call {
                 sleep(BUSY_PAUSE).await;
             }
         };
-        timeout(self.timeout, asking).await.map_err(|_| self.unavailable(&[place]))?
+        match timeout(self.timeout, asking).await {
+            Ok(outcome) => outcome,
+            Err(_) => Err(self.explain_silence(&[place]).await),
+        }
     }
 
     /// Like `ask`, for a reply that may be large. If it is larger than `expected_bytes`, the place says
@@ -229,7 +240,7 @@ impl Call {
         };
         let silent = places.iter().zip(&replies).filter(|(_, reply)| is_silent(reply));
         let silent: Vec<PlaceId> = silent.map(|(place, _)| *place).collect();
-        if silent.is_empty() { Ok(replies) } else { Err(self.unavailable(&silent)) }
+        if silent.is_empty() { Ok(replies) } else { Err(self.explain_silence(&silent).await) }
     }
 
     /// Succeeds once all these places have carried out the command. If a place retires meanwhile,
@@ -260,6 +271,19 @@ impl Call {
             Response::Unreachable => Err(self.unavailable(&[place])),
             _ => Err(unexpected()),
         }
+    }
+
+    /// A place that has halted is silent too, but waiting for it would not help.
+    pub async fn explain_silence(&self, places: &[PlaceId]) -> Problem {
+        let condition = timeout(CONDITION_TIMEOUT, self.gateway.condition()).await.ok().flatten();
+        let mut problem = self.unavailable(places);
+        let mut halted = condition.iter().flat_map(|it| &it.halted);
+        if let Some(place) = halted.find(|place| places.contains(place)) {
+            let name = self.directory().name(*place).to_owned();
+            problem.message +=
+                &format!("; {name} has halted, and `waypoint status` says what to do");
+        }
+        problem
     }
 
     pub fn unavailable(&self, places: &[PlaceId]) -> Problem {

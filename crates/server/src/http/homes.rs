@@ -48,8 +48,12 @@ impl Call {
             }
         };
         let answered = timeout(self.timeout, asking).await;
-        answered
-            .map_err(|_| (self.unavailable(&[silent_home.unwrap_or(registrar)]), silent_home))?
+        match answered {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                Err((self.explain_silence(&[silent_home.unwrap_or(registrar)]).await, silent_home))
+            }
+        }
     }
 
     /// Cancels a launch. The home may be lost before the launch's agents hear of that, so a second place

@@ -4,14 +4,12 @@
 //! cached, so the node's thread is asked at most ten times a second, however many clients ask.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
 
 use super::gateway::Gateway;
 
-const SHARED_FOR: Duration = Duration::from_millis(100);
 const NO_ANSWER: &str = "it does not answer";
 
 type Verdict = (StatusCode, String);
@@ -23,7 +21,7 @@ type Verdict = (StatusCode, String);
 pub async fn live(State(gateway): State<Arc<Gateway>>) -> Verdict {
     // The probe asks the node's own thread, because the HTTP server can keep running while that
     // thread hangs.
-    verdict(readiness(&gateway).await.is_none().then_some(NO_ANSWER))
+    verdict(gateway.condition().await.is_none().then_some(NO_ANSWER))
 }
 
 /// Probe whether this node is ready for requests.
@@ -31,14 +29,7 @@ pub async fn live(State(gateway): State<Arc<Gateway>>) -> Verdict {
     responses((status = OK, body = String, description = "It is."),
         (status = SERVICE_UNAVAILABLE, body = String, description = "It is not.")))]
 pub async fn ready(State(gateway): State<Arc<Gateway>>) -> Verdict {
-    verdict(readiness(&gateway).await.unwrap_or(Some(NO_ANSWER)))
-}
-
-/// Why the node is not ready, or `None` if it does not answer.
-async fn readiness(gateway: &Gateway) -> Option<Option<&'static str>> {
-    let node = gateway.node.clone();
-    let asking = async move { Some(node.metrics().await?.why_not_ready()) };
-    gateway.readiness.get(SHARED_FOR, asking).await?
+    verdict(gateway.condition().await.map_or(Some(NO_ANSWER), |it| it.why_not_ready()))
 }
 
 fn verdict(objection: Option<&str>) -> Verdict {
