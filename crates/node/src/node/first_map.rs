@@ -23,7 +23,7 @@ use crate::disk::{BlobKey, GroupId, StoredGroup, Write};
 use crate::interface::{Output, StartError};
 use crate::packet::Item;
 
-const FIRST_VERSION: u64 = 1;
+pub(super) const FIRST_VERSION: u64 = 1;
 
 /// What a node keeps while it runs on a placeholder.
 pub struct AwaitedMap {

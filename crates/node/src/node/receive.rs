@@ -1,9 +1,10 @@
 //! Handles packets from other nodes, and passes each item to the part of the node that it is for.
 
-use waypoint_map::{METADATA_GROUP, NodeId};
+use waypoint_map::{METADATA_GROUP, Membership, NodeId};
 use waypoint_place::PlaceId;
 
 use super::Node;
+use super::first_map::FIRST_VERSION;
 use crate::disk::{GroupId, Room};
 use crate::interface::{Output, Response};
 use crate::net::News;
@@ -94,8 +95,12 @@ impl Node {
     }
 
     fn turn_away(&mut self, from: NodeId, packet: &Packet) {
+        // The node would believe this and leave for good, so it must not rest on `cluster.json` alone.
+        let map = &self.topology.map;
+        let is_hearsay =
+            map.version <= FIRST_VERSION && map.membership(from) == Membership::Removed;
         // Two removed nodes must not tell each other so for ever.
-        if !packet.items.contains(&Item::Removed) {
+        if !is_hearsay && !packet.items.contains(&Item::Removed) {
             self.peers.send(from, Item::Removed);
         }
     }

@@ -2,7 +2,9 @@
 
 use waypoint_machine::TableOperation;
 use waypoint_node::Response;
-use waypoint_node::{AccessEdit, METADATA_GROUP, Owner, Request, SealKey, Stored, TokenHash};
+use waypoint_node::{
+    AccessEdit, METADATA_GROUP, Membership, Owner, Request, SealKey, Stored, TokenHash,
+};
 use waypoint_place::{Once, Rejection};
 
 use super::*;
@@ -111,6 +113,27 @@ fn the_tokens_survive_an_edit_at_a_node_that_started_from_the_latest_description
             },
         );
     }
+}
+
+#[test]
+fn a_description_that_was_edited_to_show_a_removal_removes_nobody() {
+    run(
+        || cluster(4, 2),
+        async |sim| {
+            let mut edited = ClusterMap::clone(&*grant_token(sim).await?);
+            edited.nodes[2].membership = Membership::Removed;
+            sim.world().stop(N0, Stop::PowerLost)?;
+            sim.world().host(N0).first_map = Some(edited.into());
+            sim.world().host(N0).disk.durable = Stored::default();
+            sim.world().host(N0).disk.is_bad = true;
+            isolate(sim, &[N0, N2]);
+            sim.world().start(N0)?;
+            sim.sleep(2 * SECOND).await;
+            heal(sim);
+            require!(sim.world().host(N2).status().is_some(), "n2 has left");
+            wait_until(sim, "n0 has recovered", || status(sim, N0).recovering == 0).await
+        },
+    );
 }
 
 #[test]
