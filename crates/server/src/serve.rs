@@ -34,8 +34,8 @@ use crate::watermark::WatermarkFile;
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
 const STEP_THREADS_MAX: usize = 8;
-/// After a reboot or a move, a cluster's only node keeps its clients waiting for this long. Its machine may have been
-/// restored from before the cluster grew, and the other nodes call within that time if they can reach it.
+/// After a reboot, a move or an installation, a cluster's only node keeps its clients waiting for this long. Its
+/// files may date from before the cluster grew, and the other nodes call within that time if they can reach it.
 const WAIT_FOR_UNKNOWN_PEERS: Duration = Duration::from_secs(3);
 
 /// What two binaries must have in common to share a cluster and a data directory.
@@ -84,7 +84,8 @@ async fn run(
     let path = data.path().display();
     tracing::info!(event = "starting", node = name, release, data = %path, "reading the log");
     let watermark = WatermarkFile::new(cluster, name, data.path());
-    let may_be_restored = watermark.may_be_restored();
+    let is_installed_afresh = !watermark.path().exists() && !cluster.is_the_operators_own();
+    let may_have_grown = watermark.may_be_restored() || is_installed_afresh;
     let (driver, handle, api) = assemble(cluster, id, data, watermark, settings, cores, release)?;
     let (inbox, removed) = (Arc::clone(&driver.inbox), Arc::clone(&driver.removed));
     let address = cluster.http_listen_address(id)?;
@@ -96,7 +97,7 @@ async fn run(
     })?;
 
     let api = tokio::spawn(async move {
-        if may_be_restored && handle.map().nodes.len() == 1 {
+        if may_have_grown && handle.map().nodes.len() == 1 {
             tokio::time::sleep(WAIT_FOR_UNKNOWN_PEERS).await;
         }
         api.serve(handle).await

@@ -106,6 +106,16 @@ fn the_only_node_gives_unknown_peers_time_to_call_after_a_power_cut() {
 }
 
 #[test]
+fn the_only_node_gives_unknown_peers_time_to_call_on_a_machine_that_was_just_installed() {
+    let mut cluster = Cluster::stopped(1, 1);
+    fs::remove_file(cluster.directory().join("credentials/ca.key")).unwrap();
+    let began = Instant::now();
+    cluster.start_nodes([0]);
+    cluster.wait_until_serving();
+    assert!(began.elapsed() >= Duration::from_secs(3));
+}
+
+#[test]
 fn status_says_what_to_do_if_no_node_has_a_map() {
     let mut cluster = start_with_a_row(3);
     cluster.run(&["node", "add", "--no-start", "--host", "spare.invalid"], "").succeeds();
