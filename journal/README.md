@@ -203,6 +203,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [D5](D5-oversized-place.md) | A place over 4,000 MiB silently ran on two copies. |
 | [D6](D6-flipped-bit.md) | One flipped bit in one `cluster.json` deleted a place from every node. |
 | [D6b](D6b-addresses-before-the-first-start.md) | An address that one machine had edited before the first start entered the map. |
+| [D6c](D6c-a-removal-in-an-edited-file.md) | A `cluster.json` that was edited to show a removal removed that node. |
 | [D7](D7-freed-but-short.md) | Deleting freed no disk while anything wrote to the place. |
 | [D10](D10-only-copy-cut-short.md) | The only node started from a log that had lost its end, and said nothing. |
 | [D12b](D12b-the-log-is-out-of-files.md) | A node stopped if its log could not open a file because the process, or the host, had too many open. |
@@ -295,9 +296,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [R4](R4-first-node.md) | The first node of a cluster that grew from one served alone, corrupted the others, or could not rejoin (also D13). |
 | [R4b](R4b-whole-first-machine-restored.md) | The first machine of a cluster that grew from one confirmed writes alone after it was restored whole. |
 | [R4c](R4c-a-moved-cluster-of-one.md) | A cluster of one halted after its directory was copied, or moved to another disk. |
+| [R4d](R4d-first-machine-installed-afresh.md) | The first machine of a cluster that grew from one answered from nothing for a moment, if it was installed afresh with its first files. |
 | [R5](R5-lost-region.md) | After a region was lost, the map could never be edited again. |
 | [R6](R6-healthy-too-soon.md) | `status --wait-healthy` returned while an emptied node held nothing. |
 | [R6b](R6b-ready-too-soon.md) | `/readyz` succeeded at a restarted node while a peer was down, or while a peer was being readmitted. |
+| [R6c](R6c-healthy-beside-a-cut-link.md) | `status --wait-healthy` returned although two replicas of a place could not reach each other. |
 | [R7](R7-fetching-many-programs.md) | A replica never caught up if its place's programs took over a minute to fetch. |
 | [R8](R8-revoked-token-works-again.md) | A revoked token worked again (also K12). |
 | [R8b](R8b-confirmed-before-it-was-synced.md) | A revocation was confirmed before the nodes had synced it. |

@@ -26,6 +26,9 @@ pub struct NodeStatus {
     pub up: bool,
     /// How many of its replicas may not vote yet, wait for a snapshot, or are readmitting a peer.
     pub recovering: Option<u64>,
+    /// The nodes that are up and share a place with it, and to which it has no link that works.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cut_off_from: Vec<String>,
     /// It runs, but takes no part in the cluster until its disk has room.
     pub disk_full: bool,
     /// It runs, but takes no part in the cluster until its disk completes a write.

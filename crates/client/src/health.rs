@@ -44,6 +44,7 @@ fn describe_problem(Status { nodes, places, .. }: &Status) -> Option<String> {
         .or_else(|| of_nodes(|node| node.stopping, "to stop and come back"))
         .or_else(|| of_nodes(|node| node.disk_full, "to have room on disk"))
         .or_else(|| of_nodes(|node| node.disk_hung, "to have a disk that responds"))
+        .or_else(|| of_nodes(|node| !node.cut_off_from.is_empty(), "to reach every peer"))
         .or_else(|| awaited(halted, "to be mended, as `waypoint status` says"))
         .or_else(|| of_nodes(|node| node.recovering != Some(0), "to recover"))
         .or_else(|| awaited(idle.map(|place| &place.name), "to serve"))

@@ -22,6 +22,8 @@ pub struct Status {
     pub halted: Vec<(PlaceId, Halt)>,
     /// How many of its replicas are ending an exclusion. Until then they need their ally.
     pub readmitting: u64,
+    /// The neighbours that it takes for dead.
+    pub unreachable: Vec<NodeId>,
     /// The groups that the node leads, including the metadata group. If two nodes claim the same group,
     /// the one with the higher term is right.
     pub led: Vec<LedPlace>,

@@ -457,6 +457,7 @@ impl Node {
             unsettled: self.unsettled_groups(),
             halted: self.halted_replicas().collect(),
             readmitting: self.scheduler.readmitting() as u64,
+            unreachable: self.peers.neighbours().filter(|it| !self.peers.is_alive(*it)).collect(),
             led: led.filter_map(|id| self.scheduler.lock(*id)?.led_place()).collect(),
             counters: self.counters,
             programs: self.code.programs().len() as u64,

@@ -169,7 +169,9 @@ fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Status {
             |led: &LedPlace| led.far_behind.contains(&node) && !view.unsettled.contains(&led.place);
         let far_behind = leaders.values().filter(|(_, led)| is_far_behind(led)).count() as u64;
         let recovering = Some(view.recovering + far_behind + view.readmitting);
-        Some(NodeStatus { recovering, ..node_status(view) })
+        let is_up = |peer: &&NodeId| views.get(peer.0 as usize).is_some_and(Option::is_some);
+        let cut_off_from = view.unreachable.iter().filter(is_up).map(NodeId::to_string).collect();
+        Some(NodeStatus { recovering, cut_off_from, ..node_status(view) })
     };
     let halts = halts(views);
     let halt_of = |place| halts.get(&place).map(|halt| explain(map, place, *halt));
@@ -253,5 +255,14 @@ mod tests {
         let map = ClusterMap::new(vec![NodeEntry::default()], 1, 100);
         let view = waypoint_node::Status { readmitting: 1, ..Default::default() };
         assert_eq!(gather(&map, &[Some(view)]).nodes[0].recovering, Some(1));
+    }
+
+    #[test]
+    fn a_node_is_cut_off_only_from_the_unreachable_nodes_that_are_up() {
+        let map = ClusterMap::new(vec![NodeEntry::default(); 3], 1, 100);
+        let unreachable = vec![NodeId(1), NodeId(2)];
+        let view = waypoint_node::Status { unreachable, ..Default::default() };
+        let status = gather(&map, &[Some(view), Some(Default::default()), None]);
+        assert_eq!(status.nodes[0].cut_off_from, ["n1"]);
     }
 }
