@@ -363,6 +363,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y19](Y19-datetime-as-in-c.md) | `datetime` differed from CPython's. |
 | [Y20](Y20-the-library-of-3-11.md) | Standard modules came from other releases of Python. |
 | [Y21](Y21-slots-are-descriptors.md) | A slot was not a descriptor. |
+| [Y21c](Y21c-the-slot-for-weak-references.md) | A class of `attrs` with slots could not inherit from another. |
 | [Y22](Y22-questions-about-the-host.md) | Questions about the host got a false answer. |
 | [Y22b](Y22b-hidden-modules.md) | A computed import gave the standard module that one of the program's files hides. |
 | [Y22c](Y22c-versions-and-lines.md) | `metadata.version`, `linecache` and `dateutil` still got false answers about the host. |

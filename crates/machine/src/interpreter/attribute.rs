@@ -201,6 +201,10 @@ impl Machine {
             let function = self.helper("_class_dict")?;
             return Ok(Found::Computed { function, arguments: vec![class] });
         }
+        if name == "__weakref__" && self.heap.class(class)?.is_some() {
+            let function = self.helper("_weakref_descriptor")?;
+            return Ok(Found::Computed { function, arguments: vec![class] });
+        }
         if name == "__dict__" && class.as_type().is_some() {
             let function = self.helper("_builtin_class_dict")?;
             return Ok(Found::Computed { function, arguments: vec![class] });

@@ -25,6 +25,13 @@ def _class_entries(cls):
     return entries
 
 
+def _weakref_descriptor(cls):
+    for each in _mro(cls):
+        if each.__module__ != "builtins" and (found := _class_entries(each).get("__weakref__")) is not None:
+            return found
+    raise AttributeError(f"type object {cls.__name__!r} has no attribute '__weakref__'")
+
+
 def _listed_entries(cls):
     if _is_from_library(cls):
         _unsupported(f"listing the attributes of the library's class `{cls.__name__}`")
