@@ -7,7 +7,7 @@
 **Fix.** Its rules no longer blame a launch, or a stuck batch, while another batch's agents hold more at the place where it waits (`place/src/leader/blame.rs`).
 That still stopped it if rows, results or several smaller batches held the rest. And the rule of [H1](H1-agents-that-keep-spawning.md) stopped the eighth of ten launches that each held an eighth of a place for a minute.
 So no rule now blames a launch that holds less than can be freed there without its help: rows, other batches' results, and agents that go on by themselves. Agents that wait for other agents or for room are left out of
-that sum, so that it adds no deadlock, on one node or across several. A launch that could never fit is still stopped. `waypoint stuck` now says when a place's nodes are short of room, and how to make some.
+that sum, so that it adds no deadlock, on one node or across several. A launch that could never fit is still stopped. `waypoint stuck` and `results --wait` now say when a place's nodes are short of room, and how to make some.
 
 **Tests.** `a_large_traveller_waits_for_as_long_as_another_batch_fills_its_destination`, and the four from `a_large_traveller_waits_for_as_long_as_smaller_batches_fill_its_destination` on, in `crates/place/tests/transcripts/room.rs`.
 

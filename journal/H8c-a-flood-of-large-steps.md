@@ -11,4 +11,4 @@ and a larger step waits. Each round of a turn does one piece of every kind of wo
 
 **Tests.** The two that begin with `an_owners_l`, in `crates/place/tests/transcripts/sharing.rs`.
 
-**Cost.** Many large agents of one tenant that take steps without leaving their place go no faster than 4 MiB, or one step, for each commit.
+**Cost.** Many large agents of one tenant that take steps without leaving their place go no faster than 4 MiB, or one step, for each commit. Agents of 300 KB to 1 MB that did nothing but sleep took up to twice as long.

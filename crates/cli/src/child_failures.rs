@@ -1,4 +1,4 @@
-//! Telling an owner who waits for results that children have failed.
+//! Telling an owner who waits for results that children have failed, or that agents lack room.
 //!
 //! A child's report is part of its launch's outcome. But the launch may never end, because its other
 //! agents may be waiting for that very child, so the owner is told on standard error in the meantime.
@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use waypoint_client::Client;
+use waypoint_client::api::Cause;
 
 use crate::{output, report};
 
@@ -15,6 +16,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(4);
 /// After so many lines about single children, only their number is reported.
 const NAMED_MAX: usize = 100;
+/// A wait for room is of note after this long. Finding those is dear, so each pause is longer than the last.
+const ROOM_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Does the work, and meanwhile names each failed child of the batch's running launches once.
 pub async fn announce_during<T>(client: &Client, batch: &str, work: impl Future<Output = T>) -> T {
@@ -22,6 +25,25 @@ pub async fn announce_during<T>(client: &Client, batch: &str, work: impl Future<
         biased;
         done = work => done,
         never = announce(client, batch) => match never {},
+        never = announce_lack_of_room(client, batch) => match never {},
+    }
+}
+
+/// Such agents may wait until somebody makes room.
+async fn announce_lack_of_room(client: &Client, batch: &str) -> std::convert::Infallible {
+    let mut pause = ROOM_PATIENCE;
+    loop {
+        pause += ROOM_PATIENCE;
+        tokio::time::sleep(pause).await;
+        let Ok(stuck) = client.stuck(Some(ROOM_PATIENCE.as_secs_f64())).await else { continue };
+        for group in stuck.groups {
+            if let Some(advice) = group.advice
+                && matches!(group.wait.cause, Cause::Refused | Cause::NotStarted | Cause::Reporting)
+                && group.examples.iter().any(|it| it.batch == batch)
+            {
+                output::note(&format!("some agents are {}: {advice}", group.title));
+            }
+        }
     }
 }
 

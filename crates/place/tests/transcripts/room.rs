@@ -95,13 +95,14 @@ def main():
                 if at == HOME { little_memory(at, size_bytes) } else { Room::default() }
             },
         ];
-    for room in rooms {
+    for (room, is_home_smaller) in rooms.into_iter().zip([false, true]) {
         let mut world = World::new();
         (world.room, world.shares_nodes) = (room, true);
         world.launch(Limits::default(), source);
         assert!(failures(&world.finish()).contains(&"BudgetExceeded"));
         // A node's account allows for two copies of a state.
-        assert!(world.state(HOME).size_bytes() < 2 * WHOLE_BYTES, "{}", world.peak_bytes);
+        let bytes = if is_home_smaller { world.state(HOME).size_bytes() } else { world.peak_bytes };
+        assert!(bytes < 2 * WHOLE_BYTES, "a place reached {bytes}");
     }
 }
 

@@ -240,7 +240,7 @@ fn an_owners_launch_waits_neither_for_anothers_large_steps_nor_for_all_its_launc
         };
         submit("@bob/batch", 0, "def main(): pass");
         (1..=count).for_each(|id| submit("@bob/batch", id, source));
-        submit("@ann/batch", 0, "def main(): stock.put('ann', 1)");
+        submit("@zoe/batch", 0, "def main(): stock.put('zoe', 1)");
         world.set_load_percent(load_percent);
         (0..10).for_each(|_| world.take_turn(A));
         world.pass(if load_percent > 0 { 0.2 } else { 0.0 });
