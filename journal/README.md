@@ -341,6 +341,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y9e](Y9e-holders-of-generators.md) | A dropped generator was closed never or too early, because its holders were not CPython's. |
 | [Y9f](Y9f-more-generators-are-watched.md) | Dropping a generator of the build's, of `contextmanager`, or beyond the first 256 stopped its agent. |
 | [Y9g](Y9g-crowded-generators.md) | Taking one of thousands of open generators out of its container stopped its agent. |
+| [Y9h](Y9h-many-generators-in-ordinary-programs.md) | Programs with hundreds of open generators stopped, or ran out of fuel. |
 | [Y10](Y10-callers-context.md) | An inner agent that hopped inside `with localcontext()` left its caller with that precision. |
 | [Y10b](Y10b-lasting-changes.md) | What an inner agent had set for good before it hopped was put back for its caller. |
 | [Y10c](Y10c-the-caller-cannot-know.md) | What the caller of `agent(f)` should see can depend on what `f` finds after its hop (also Y18c and Y18d). |

@@ -13,4 +13,5 @@ Its callbacks run before it is closed, as in CPython. The fast tier also used to
 or an object on the shortest path to it. From then on the fast tier rests in that agent. A callback for a class costs nothing.
 
 **What is left.** Only 256 of the build's objects are watched, and none of any kind once [watching has become dear](Y9f-more-generators-are-watched.md). The others wait for `gc.collect()` (`finalizer-of-one-of-thousands`).
+The callback of a `WeakMethod` runs only when the reference is next used, since watching for it would slow every agent that connects a method to a signal.
 No finalizer runs at exit, and no fix for that has been tried. These remain Y23d, among the known issues.

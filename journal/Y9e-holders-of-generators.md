@@ -20,5 +20,4 @@ An agent does not close a copy that nothing held when it got its module state, s
 **What it cost.** Dropping an object of the build's that holds a watched generator searches all that the build made: 2,000 such drops took 5.7 s on a busy machine, for 1.8 s before.
 In a program that has a generator with a cleanup, catching an exception makes up to two small objects.
 
-**What is left.** While more than 32 generators are loose, a caught exception keeps none of its catcher's, and they are closed at the return as before (`held-by-many-handlers-frames`).
-Without that limit a program that collected 3,000 such errors, and that finishes today, stopped with `Unsupported` because watching them became too dear.
+At first a caught exception kept none of its catcher's generators while more than 32 were loose. [Y9h](Y9h-many-generators-in-ordinary-programs.md) removed that limit.

@@ -11,5 +11,4 @@ It is still held at that moment, so it is closed exactly where it is dropped.
 
 **What it cost.** The fast tier rests while any generator is crowded. Dropping 10,000 one by one took 8 s on a busy machine. An image can name one more kind of watch, so the version of images is now 4.
 
-**What is left.** A crowded generator that is dropped in another way, as by assigning to an attribute, is still `Unsupported` (`one-of-thousands-replaced`). So is one that lost its watch because
-[the checks wasted fuel](Y9d-costly-watching.md). That remains Y9f, among the known issues. A complete fix needs a check whose cost does not grow with the number watched, which means counting references.
+**What is left.** See [Y9h](Y9h-many-generators-in-ordinary-programs.md).

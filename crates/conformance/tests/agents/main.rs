@@ -336,6 +336,46 @@ def main():
 }
 
 #[test]
+fn generators_that_are_too_many_to_watch_are_closed_together_or_else_fail_their_agent() {
+    let top_level = "import heapq
+CLOSED = []
+def rows(count=100):
+    try: yield from range(count)
+    finally: CLOSED.append(count)
+def beneath(depth):
+    held = rows(); next(held)
+    return beneath(depth - 1) if depth else sum([number for number in range(2_000_000)])
+";
+    for (built, body, stops) in [
+        (0, "beneath(240); assert len(CLOSED) == 241", false),
+        (
+            0,
+            "for row in heapq.merge(*[rows(20 + n % 100) for n in range(600)]):
+        if row > 110: break
+    assert len(CLOSED) == 600",
+            false,
+        ),
+        (
+            0,
+            "many = [rows() for _ in range(4000)]; [next(it) for it in many]; del many[500:502]",
+            true,
+        ),
+        (
+            200,
+            "for n in range(400_000): BUILT[n % 200] = BUILT.pop(n % 200)\n    del BUILT[7]",
+            true,
+        ),
+    ] {
+        let built = format!(
+            "BUILT = {{n: rows() for n in range({built})}}; [next(it) for it in BUILT.values()]"
+        );
+        let failures = run_text(&format!("{top_level}{built}\ndef main():\n    {body}")).failures;
+        let kinds = Vec::from_iter(failures.iter().map(|it| it.kind.as_str()));
+        assert_eq!(kinds, ["Unsupported"][..usize::from(stops)], "{body}");
+    }
+}
+
+#[test]
 fn a_packages_finalizer_runs_where_its_object_is_dropped() {
     let package = "import weakref
 def leased(it): weakref.finalize(it, print, 'released'); return it

@@ -34,6 +34,8 @@ const WEAK: Value = Value::name("<weak>");
 /// So many levels of small objects are taken to belong to an object that is asked about.
 const OWN_LEVELS: u8 = 6;
 const OWN_PARTS_MAX: usize = 32;
+/// A holder of so many of the objects that are asked about is common to them.
+const COMMON_MIN: usize = 16;
 const NODES_PER_PAGE: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,6 +100,8 @@ pub(super) struct Reach {
     last_break: u64,
     /// The groups that were all held, each with the roots of its paths. They too were proven after the last break.
     groups: HashMap<Option<Id>, Vec<(Root, Id)>>,
+    /// No slot of the stack below this has changed since the group without a container was last found held.
+    untouched: usize,
     /// Work that is too little to have been paid for yet.
     owed: usize,
 }
@@ -191,8 +195,9 @@ impl Heap {
     /// For the start of a step.
     pub fn forget_paths(&mut self) {
         self.reach = None;
-        self.identities.get_mut().generators.waste = 0;
-        self.identities.get_mut().generators.checks = 0;
+        let watched = &mut self.identities.get_mut().generators;
+        (watched.waste, watched.is_dear, watched.checks) = (0, false, 0);
+        watched.has_built &= std::mem::take(&mut watched.resting).is_empty();
     }
 
     pub fn knows_paths(&self) -> bool {
@@ -204,8 +209,21 @@ impl Heap {
         let Some(roots) = self.reach.as_ref().and_then(|it| it.groups.get(&group)) else {
             return Ok(false);
         };
+        let untouched =
+            self.reach.as_ref().filter(|_| group.is_none()).map_or(0, |it| it.untouched);
+        let roots = &roots[roots.partition_point(|(root, _)| *root < Root::Slot(untouched))..];
         self.charge(roots.len() / WORK_PER_FUEL)?;
         Ok(roots.iter().all(|(root, id)| self.root(*root, stack) == Some(*id)))
+    }
+
+    /// For when that group has been found held. Only the slots from this one up can change before a frame ends.
+    pub fn note_untouched_slots(&mut self, count: usize) {
+        self.reach.iter_mut().for_each(|it| it.untouched = count);
+    }
+
+    /// For when a frame has ended, and the one whose first slot this is goes on.
+    pub fn note_touched_slot(&mut self, slot: usize) {
+        self.reach.iter_mut().for_each(|it| it.untouched = it.untouched.min(slot));
     }
 
     /// For when the group without a container has a new member.
@@ -510,6 +528,29 @@ impl Heap {
         });
         self.reach = Some(reach);
         Ok(tops)
+    }
+
+    /// The agent's own containers that were on the paths to many of these objects when they were last found, the fullest first.
+    pub fn common_holders(&self, held: &[Id]) -> Vec<Id> {
+        let holder_of = |id: &Id| {
+            let node = self.reach.as_ref()?.get(*id).filter(|it| !it.is_top)?;
+            Some(node.holder?.0)
+        };
+        let mut counts = HashMap::<Id, usize>::default();
+        for id in held {
+            let path = std::iter::successors(holder_of(id), holder_of).take(SHORT_PATH_MAX);
+            path.for_each(|holder| *counts.entry(holder).or_default() += 1);
+        }
+        let mut common = Vec::from_iter(counts.keys().copied());
+        common.retain(|id| counts[id] >= COMMON_MIN && self.is_own_container(*id));
+        common.sort_unstable_by_key(|id| (std::cmp::Reverse(counts[id]), *id));
+        common
+    }
+
+    pub fn is_own_container(&self, id: Id) -> bool {
+        use Object::{Dict, List, Set, Tuple};
+        id.region() != Region::Frozen
+            && matches!(self.peek(Value::object(id)), Some(List(_) | Tuple(_) | Dict(_) | Set(_)))
     }
 
     /// What counting references would free of the garbage that starts at these objects, in CPython's order.

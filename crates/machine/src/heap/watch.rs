@@ -31,6 +31,8 @@ pub struct Watched {
     loose: Vec<Id>,
     /// The build's objects that are still held as the build left them, under each global and object on the way to them.
     dormant: HashMap<Changed, Vec<Id>>,
+    /// The build's generators that this step has stopped watching.
+    pub resting: Vec<Id>,
     /// How many are crowded.
     crowded: usize,
     /// Whether the build's have been listed since the module state was last replaced.
@@ -41,6 +43,8 @@ pub struct Watched {
     pub dropped: Option<Position>,
     /// The fuel that this step has spent on costly checks since it last found one dropped.
     pub waste: u64,
+    /// Whether that, or the number of checks, has been too much.
+    pub is_dear: bool,
 }
 
 impl Watched {
@@ -84,21 +88,22 @@ impl Watched {
         self.has_built = true;
     }
 
-    /// Makes all but the first few and the last few of the loose ones crowded.
-    pub fn keep_loose(&mut self, first: usize, last: usize) {
-        let end = self.loose.len().saturating_sub(last);
+    /// Makes all but the first few and the last few of the loose ones crowded. The build's cannot be that.
+    pub fn keep_loose(&mut self, few: usize) {
+        let first = few.max(self.loose.partition_point(|id| id.region() == Region::Frozen));
+        let end = self.loose.len().saturating_sub(few);
         let rest = self.loose.drain(first.min(end)..end);
         self.crowded += rest.len();
         self.all.extend(rest.map(|id| (id, Watch::Crowded)));
     }
 
-    /// Makes all late that are loose or crowded, but for the build's.
+    /// Makes all late that are loose or crowded. The build's rest until the next step.
     pub fn give_up(&mut self) {
         self.all
             .values_mut()
             .filter(|it| **it != Watch::Temporary)
             .for_each(|it| *it = Watch::Late);
-        self.loose.retain(|id| id.region() == Region::Frozen);
+        self.resting.extend(self.loose.drain(..).filter(|id| id.region() == Region::Frozen));
         self.crowded = 0;
     }
 

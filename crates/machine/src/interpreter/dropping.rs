@@ -13,7 +13,7 @@ use foldhash::HashSet;
 use super::Flow;
 use crate::bytecode::{CAUGHT, Op, Origin};
 use crate::error::{Result, unsupported};
-use crate::heap::{Dict, GeneratorState, Heap, Id, Object, Region, VALUE_BYTES, Watch};
+use crate::heap::{Dict, GeneratorState, Heap, Id, Object, Region, VALUE_BYTES, Watch, Watched};
 use crate::library::container::position;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
@@ -28,7 +28,8 @@ pub const NATIVES: &[Native] = &[
         let late = machine.open_generators(Watch::Late);
         if !late.is_empty() {
             machine.check_no_generator_was_dropped()?;
-            machine.heap.identities.get_mut().generators.checks = 0;
+            let watched = &mut machine.heap.identities.get_mut().generators;
+            (watched.checks, watched.waste, watched.is_dear) = (0, 0, false);
             late.into_iter().for_each(|id| machine.watch(id, Watch::Loose));
         }
         Ok(Value::NONE)
@@ -67,18 +68,17 @@ pub const NATIVES: &[Native] = &[
 
 /// How many values are looked at, in what is dropped, for the generators inside it.
 const VALUES_MAX: usize = 256;
-/// The work after an instruction can grow with the number of loose generators. So once a step has
-/// checked on a generator `CHECKS_MAX` times, only `LOOSE_MAX` of them stay loose, and no other objects.
+/// So many of the build's generators are watched, and as many of its other objects.
 const LOOSE_MAX: usize = 256;
+/// The work after an instruction can grow with the number of loose generators. Watching has become *dear* once a step has
+/// checked on a generator so often and has over `LOOSE_MAX`, or has wasted `WASTE_MAX`. Only a few then stay loose, and no
+/// objects that callbacks wait for.
 const CHECKS_MAX: usize = 10_000_000;
-/// So many of the latest stay loose besides. The others are *crowded*. One of those is loose again when it is taken out of
-/// a container, unless as many checks again have found nothing dropped.
-const LATEST_MAX: usize = 16;
-/// Beyond so many loose generators, a caught exception keeps none. Those of a long list of errors would lose their watch.
-const CAUGHT_MAX: usize = 32;
+/// The others are *crowded*. One of those is loose again when it is taken out of a container.
+const FEW: usize = 12;
 /// What a check costs beyond this much fuel is waste, if it finds nothing dropped.
 const CHECK_FUEL: u64 = 32;
-/// When one step has wasted so much since the last drop, the machine stops watching the loose generators.
+/// When a step wastes so much since the last drop, and watching was dear already, the machine stops watching.
 const WASTE_MAX: u64 = 8_000_000;
 
 impl Machine {
@@ -304,7 +304,7 @@ impl Machine {
 
     /// For the end of the top frame. The exceptions that it has caught keep those of its variables that hold generators.
     pub(super) fn leave_generators_to_caught(&mut self) -> Result<()> {
-        if !(1..=CAUGHT_MAX).contains(&self.heap.identities.get_mut().generators.loose().len()) {
+        if !self.has_loose_generators() {
             return Ok(());
         }
         let Some(slot) = self.caught_slot().filter(|it| self.stack[*it].as_object().is_some())
@@ -344,15 +344,17 @@ impl Machine {
         !watched.loose().is_empty() || watched.is_crowded()
     }
 
-    /// Runs an instruction while some generators are crowded. Any that it takes out of a container become loose.
+    /// Runs an instruction while some generators are crowded. Any that it takes out of a container or an attribute become loose.
     #[cold]
     pub(super) fn execute_watching(&mut self, routine: &Routine, op: Op) -> Result<Flow> {
-        if self.heap.identities.get_mut().generators.checks > 2 * CHECKS_MAX {
-            return self.execute(routine, op);
-        }
         let (mut pops, mut removed) = (false, None);
         match op {
             Op::SetItem | Op::DeleteItem => removed = self.item_at(self.peek(1), self.peek(0)),
+            Op::SetAttr(name) | Op::DeleteAttr(name) => {
+                let instance = self.heap.instance(self.peek(0)).ok().flatten();
+                let name = routine.constants[name as usize];
+                removed = instance.and_then(|it| self.item_at(it.attributes, name));
+            }
             Op::Call(_) | Op::CallMethod(_) => {
                 if let Unpacked::Native(callee) = self.peek(op.effect().pops as usize - 1).unpack()
                 {
@@ -387,7 +389,9 @@ impl Machine {
 
     /// Says whether there were any.
     fn loosen_crowded_in(&mut self, value: Value) -> bool {
-        let mut crowded = self.watched_in(&[value]);
+        let frames =
+            self.heap.exception(value).ok().flatten().map_or(Value::NONE, |it| it.generators);
+        let mut crowded = self.watched_in(&[value, frames]);
         crowded.retain(|(id, _)| self.watch_of(*id) == Some(Watch::Crowded));
         crowded.iter().for_each(|(id, _)| self.loosen(*id));
         !crowded.is_empty()
@@ -395,7 +399,9 @@ impl Machine {
 
     pub(super) fn unheld_generators(&mut self) -> Result<Vec<Id>> {
         self.watch_built_generators()?;
-        if self.heap.is_still_held(None, &self.stack)? {
+        let is_still_held = self.heap.is_still_held(None, &self.stack)?;
+        self.heap.note_untouched_slots(self.frames.last().map_or(0, |it| it.base as usize - 1));
+        if is_still_held {
             return Ok(Vec::new());
         }
         let loose = self.heap.identities.get_mut().generators.loose().to_vec();
@@ -404,25 +410,40 @@ impl Machine {
         let waste = fuel.saturating_sub(self.fuel_left()).saturating_sub(CHECK_FUEL);
         let watched = &mut self.heap.identities.get_mut().generators;
         watched.waste = if unheld.is_empty() { watched.waste + waste } else { 0 };
+        watched.checks += if unheld.is_empty() { loose.len() } else { 0 };
         let is_wasteful = watched.waste > WASTE_MAX;
-        if is_wasteful {
+        if is_wasteful && watched.is_dear {
             watched.waste = 0;
-            watched.give_up();
-        }
-        watched.checks = if unheld.is_empty() {
-            watched.checks + loose.len()
-        } else {
-            watched.checks.min(CHECKS_MAX)
-        };
-        if is_wasteful || unheld.is_empty() && watched.checks > CHECKS_MAX {
-            for id in loose {
-                if !matches!(self.heap.peek(Value::object(id)), Some(Object::Generator(_))) {
-                    self.heap.identities.get_mut().generators.remove(id);
-                }
+            self.unwatch_all_but_generators(&loose).give_up();
+        } else if unheld.is_empty() {
+            let are_many = watched.checks > CHECKS_MAX && loose.len() > LOOSE_MAX;
+            if !watched.is_dear && (is_wasteful || are_many) {
+                (watched.is_dear, watched.waste) = (true, 0);
             }
-            self.heap.identities.get_mut().generators.keep_loose(LOOSE_MAX, LATEST_MAX);
+            if watched.is_dear && loose.len() > 4 * FEW {
+                self.crowd(&loose);
+            }
         }
         Ok(unheld)
+    }
+
+    /// Keeps only the first few and the latest few loose. Containers stand in for the others, and show when those are dropped together.
+    fn crowd(&mut self, loose: &[Id]) {
+        let mut holders = self.heap.common_holders(loose);
+        let earlier =
+            loose.iter().filter(|id| self.heap.is_own_container(**id) && !holders.contains(id));
+        holders.extend(Vec::from_iter(earlier));
+        self.unwatch_all_but_generators(loose).keep_loose(FEW);
+        holders.into_iter().take(FEW).for_each(|id| self.watch(id, Watch::Loose));
+    }
+
+    fn unwatch_all_but_generators(&mut self, loose: &[Id]) -> &mut Watched {
+        for id in loose {
+            if !matches!(self.heap.peek(Value::object(*id)), Some(Object::Generator(_))) {
+                self.heap.identities.get_mut().generators.remove(*id);
+            }
+        }
+        &mut self.heap.identities.get_mut().generators
     }
 
     /// Starts to close the loose generators that the last instruction has dropped.
@@ -435,7 +456,8 @@ impl Machine {
         let garbage = self.heap.last_holders(&unheld, &self.stack)?;
         // Late ones may have gone with them. Any that this garbage holds was dropped just now.
         let is_cheap = self.heap.identities.get_mut().generators.all().len() <= LOOSE_MAX;
-        let mut late = if is_cheap || unheld.len() > 1 {
+        let is_holder = self.heap.is_own_container(unheld[0]) && !self.is_awaited(unheld[0]);
+        let mut late = if is_cheap || is_holder || unheld.len() > 1 {
             self.open_generators(Watch::Late)
         } else {
             Vec::new()
@@ -479,8 +501,22 @@ impl Machine {
         open
     }
 
+    /// For wherever a step may end, since the next would take a dropped one for another agent's.
+    pub(crate) fn check_resting_generators(&mut self) -> Result<()> {
+        let resting = self.heap.identities.get_mut().generators.resting.clone();
+        if !resting.is_empty() {
+            let unheld = self.heap.unheld(None, &resting, &self.stack)?;
+            self.heap.forget_proof();
+            let first = unheld.into_iter().filter_map(|id| self.heap.open_at(id)).min();
+            let watched = &mut self.heap.identities.get_mut().generators;
+            watched.dropped = watched.dropped.or(first);
+        }
+        Ok(())
+    }
+
     /// For the end of an agent, or of the top levels.
     pub(crate) fn check_no_generator_was_dropped(&mut self) -> Result<()> {
+        self.check_resting_generators()?;
         if self.has_caller() {
             return Ok(());
         }

@@ -249,6 +249,7 @@ impl Machine {
         let frame = self.frames.pop().expect("a running machine has a frame");
         let anchor = self.anchor(frame);
         self.stack.truncate(frame.base as usize - 1);
+        self.heap.note_touched_slot(self.frames.last().map_or(0, |it| it.base as usize - 1));
         (frame.role, anchor)
     }
 
