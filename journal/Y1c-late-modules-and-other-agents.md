@@ -15,7 +15,8 @@
 1. A message's frozen classes, functions and instances name their modules too, and a module that has only run early is imported.
 2. The caller keeps what was defined before the hop. A global that the module lacks, or that the rest of the top level is bound to set, is `Unsupported`.
    Running the top level again in the caller was considered and not built: it would repeat its effects, and make the caller hop.
-   What the rest changes in place, or sets only in a branch, does not reach the caller, like any other change after a hop.
+   So is a list, a dict or a set that the rest is bound to change by a method such as `append`, or by assigning to an item, which was at first shown unchanged.
+   What the rest changes in any other way, or only in a branch, does not reach the caller, like any other change after a hop.
 3. `spawn`, `ref` and `agent` first name what the running top levels have made so far. What a loop makes between two of them is kept only while the module holds it.
 4. `move` and `ref` first put an object of the agent's own, with the same id, in the twin's place.
 

@@ -604,12 +604,16 @@ def main():
 #[test]
 fn what_a_top_level_binds_after_it_has_left_with_an_inner_agent_is_unsupported() {
     let late = "import waypoint
-A, RATES = 1, None
+A, RATES, ROWS, BY_NAME, READ = 1, None, [], {}, [0]
 def rates(): return RATES
 waypoint.travel('depot-1')
 B, RATES = 2, [3]
+ROWS.append(READ.count(0))
+BY_NAME['a'] = READ[0]
 ";
-    for using in ["late.B", "late.RATES", "late.rates()", "hasattr(late, 'B')"] {
+    for using in
+        ["late.B", "late.RATES", "late.rates()", "hasattr(late, 'B')", "late.ROWS", "late.BY_NAME"]
+    {
         let main = format!(
             "import waypoint
 def load():
@@ -618,7 +622,7 @@ def load():
 def main():
     child = waypoint.agent(load)
     import late
-    print(late.A, child.join() == (2, late.rates))
+    print(late.A + late.READ[0], child.join() == (2, late.rates))
     try: print({using})
     except Exception: print('caught')
 "

@@ -297,7 +297,7 @@ pub(super) fn globals_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Val
 }
 
 /// `imports_ahead(positions)` lists the modules whose top levels are at those positions, the innermost first. Each is
-/// in a pair with the globals that it is bound to set from there on.
+/// in a pair with the globals that it is bound to set or fill from there on.
 pub(super) fn imports_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (heap, [starts]) = (&mut machine.heap, args.exactly()?);
     let (program, mut pairs) = (heap.program().clone(), Vec::new());
@@ -310,7 +310,9 @@ pub(super) fn imports_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Val
         let (ops, mut at, mut names) = (&running.code.ops, pc as usize + 1, Vec::new());
         heap.charge(ops.len())?;
         while let Some(op) = ops.get(at) {
-            if let Op::StoreGlobal(slot) = op {
+            if let Op::StoreGlobal(slot) | Op::LoadGlobal(slot) = op
+                && changes_global(heap, routine, &ops[at..])
+            {
                 names.push(heap.new_str(&*program.global_names[*slot as usize])?);
             }
             at = next_certain(ops, at, None);
@@ -319,6 +321,34 @@ pub(super) fn imports_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Val
         pairs.push(heap.new_tuple(&[Value::module(running.module), names][..])?);
     }
     heap.new_list(pairs)
+}
+
+/// Whether these ops begin by assigning to a global, or by changing a list, a dict or a set that one holds.
+fn changes_global(heap: &Heap, routine: RoutineId, ops: &[Op]) -> bool {
+    const CHANGES: [&str; 12] = [
+        "add",
+        "append",
+        "clear",
+        "discard",
+        "extend",
+        "insert",
+        "pop",
+        "remove",
+        "reverse",
+        "setdefault",
+        "sort",
+        "update",
+    ];
+    let &[Op::LoadGlobal(slot), ref rest @ ..] = ops else { return true };
+    let is_changed = match *rest {
+        [method @ Op::LoadMethod(_), ..] => {
+            name_in(heap.program(), routine, method).is_some_and(|it| CHANGES.contains(&it))
+        }
+        [Op::Const(_) | Op::LoadGlobal(_), Op::SetItem | Op::DeleteItem, ..] => true,
+        _ => false,
+    };
+    let value = heap.peek(heap.global(slot));
+    is_changed && matches!(value, Some(Object::List(_) | Object::Dict(_) | Object::Set(_)))
 }
 
 /// The next op that is bound to run after this one, or else one beyond the end. `truth` is that of the top operand.
