@@ -22,7 +22,8 @@ A stream is now taken back only if the rest of `f` could assign to it, and no lo
 `traveller-finds-nothing-to-draw-for` give CPython's answer, and `travellers-draw-in-a-branch` is refused. Of 400 generated programs that mixed draws, travellers and joins, 92 had drawn a number twice, and now none does.
 Those that gave CPython's numbers rose from 77 to 245, and 74 stop.
 
-**What it cost.** The result of an inner agent is 2.5 KB larger if the generator is seeded, and some tens of bytes if a context variable is set. A program that draws a seeded number twice stops, even if it would not have minded.
+**What it cost.** The result of an inner agent is 2.5 KB larger if the generator is seeded, and some tens of bytes if a context variable is set. A traveller that is expected to draw carries up to 2.5 KB more too, and 2,000 of them took 6.9 s of CPU for 4.7 s.
+A program that draws a seeded number twice stops, even if it would not have minded.
 
 **What was considered.** Without any guess, every traveller would leave with the caller's sequence, and `join` would stop all that drew together. That is simpler, but would refuse every seeded program whose travellers each draw, and those work today.
 

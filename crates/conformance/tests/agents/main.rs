@@ -45,8 +45,8 @@ def in_a_branch(count):
 def in_a_loop(count):
     travel('depot-1')
     for _ in range(count + 0): random.random()
-def reset_if(undoes):
-    token = RATE.set(7)
+def reset_if(undoes, rate=7):
+    token = RATE.set(rate)
     travel('depot-1')
     if undoes: RATE.reset(token)
 ";
@@ -61,6 +61,7 @@ def reset_if(undoes):
         ("agent(in_a_loop, 1), agent(in_a_branch, 1)", false),
         ("agent(in_a_loop, 1), random.random(), agent(in_a_loop, 0), random.random()", false),
         ("agent(reset_if, True), RATE.get()", false),
+        ("agent(reset_if, False, 19), RATE.get()", false),
     ] {
         let main = format!("random.seed(1); [it.join() for it in ({body}) if hasattr(it, 'join')]");
         for mode in Mode::ALL {

@@ -69,10 +69,13 @@ doubts = {}  # Under the ids of a context and a variable, or the id of a decimal
 
 
 class Doubt:
-    """A guess, with the value that the traveller left with. It lapses when the program sets a value of its own."""
+    """A guess, with the value that the traveller left with and the one that the caller has read.
+
+    It lapses when the program sets a value of its own.
+    """
 
     def __init__(self, traveller, owner, setting, at_hop):
-        self.traveller, self.owner, self.setting, self.at_hop, self.was_read = traveller, owner, setting, at_hop, False
+        self.traveller, self.owner, self.setting, self.at_hop, self.read = traveller, owner, setting, at_hop, at_hop
         doubts[id(owner), setting if type(setting) is str else id(setting)] = self
 
 
@@ -81,6 +84,13 @@ def _id_of(value):
         return id(value)
     except _native("Moved"):
         return None
+
+
+def _is_like(value, other):
+    try:
+        return value is other or type(value) is type(other) and bool(value == other)
+    except Exception:
+        return False
 
 
 def value_ids():
@@ -97,7 +107,7 @@ def after_join(traveller, last):
             if key in last:
                 setattr(doubt.owner, doubt.setting, last[key])
         elif last.get(key[1], 0) == _id_of(doubt.at_hop):
-            if doubt.was_read and doubt.setting.name != "decimal_context":
+            if doubt.setting.name != "decimal_context" and not _is_like(doubt.read, doubt.at_hop):
                 _unsupported(f"reading the context variable `{doubt.setting.name}` before joining an inner agent that could have reset it, and did not,")
             doubt.owner._put(doubt.setting, doubt.at_hop)
 
@@ -122,9 +132,10 @@ class ContextVar:
         self._name, self._default = name, default
 
     def get(self, default=_ABSENT, /):
+        value = _current[0]._values.get(self, self._default if default is _ABSENT else default)
         if doubts and (doubt := doubts.get((id(_current[0]), id(self)))):
-            doubt.was_read = True
-        if (value := _current[0]._values.get(self, self._default if default is _ABSENT else default)) is _ABSENT:
+            doubt.read = value
+        if value is _ABSENT:
             raise LookupError(self)
         return value
 
