@@ -380,3 +380,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y25c](Y25c-fuel-of-ordered-dicts.md) | Programs that read an `OrderedDict` ran out of fuel. |
 | [Y25d](Y25d-hints-traps-and-views.md) | Five more small differences from CPython (also Y6b and Y20b). |
 | [Y25e](Y25e-views-and-the-order-of-globals.md) | `BufferError` is never raised, and `globals()` may have another order. |
+| [Y25f](Y25f-annotations-in-an-enum.md) | An annotation in the body of an enum raised `AttributeError`. |

@@ -274,7 +274,8 @@ class _Namespace:
         return True
 
     def __getitem__(self, name):
-        return self.found
+        # An annotation fetches its dict without asking first.
+        return self.mapping[name] if name == "__annotations__" else self.found
 
     def __setitem__(self, name, value):
         self.mapping[name] = value
