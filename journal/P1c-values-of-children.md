@@ -7,6 +7,8 @@
 
 **Fix.** If `main` ends as `PlaceLost`, each child that had returned gets a report of the type `Cancelled`, with its value as `result` (`Launch::returned_children`). A replica of a lost home salvages these values too.
 
+The command also showed such a value under "When the launch was made". It now says "When it returned".
+
 **Tests.** `what_a_child_returned_is_reported_if_main_is_lost` and the test after it, in `transcripts/launches.rs`.
 
 **Cost.** The home cannot know which values `main` had been given, so children that were joined are reported too. The values stay until the batch is forgotten. The format of states changes.

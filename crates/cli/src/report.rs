@@ -127,11 +127,26 @@ fn describe_variables(frame: &Frame) -> String {
     if frame.variables.is_empty() {
         return String::new();
     }
+    let has_result = frame.variables.contains_key("result");
     let heading = match frame.file.is_empty() {
+        true if has_result => "  When it returned:\n".to_owned(),
         true if frame.function == "main" => "  When the launch was made:\n".to_owned(),
         true => "  When it was spawned:\n".to_owned(),
         false => format!("  In {} ({}, line {}):\n", frame.function, frame.file, frame.line),
     };
     let lines = frame.variables.iter().map(|(name, value)| format!("    {name} = {value}\n"));
     heading + &lines.collect::<String>()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_that_was_returned_is_not_shown_as_the_start_of_the_launch() {
+        let (file, source, function) = (String::new(), String::new(), "main".to_owned());
+        let variables = [("result".to_owned(), "17".to_owned())].into();
+        let text = describe_variables(&Frame { file, line: 1, function, source, variables });
+        assert_eq!(text, "  When it returned:\n    result = 17\n");
+    }
 }
