@@ -302,6 +302,7 @@ fn a_question_about_the_host_gets_the_true_answer_or_none() {
         ("sys.path.append('next_year')\nimport tariff\ndef main(): return [tariff.RATE]", "[3]"),
         ("sys.path[:0] = '', 'none'\nimport tariff\ndef main(): return [tariff.RATE]", "[3]"),
         ("sys.path.insert(0, 'none')\ndef main():\n import tariff\n return [tariff.RATE]", "[3]"),
+        ("pkg.__path__.append('next_year')\nimport pkg.tariff", "added to `__path__`"),
         ("pkg.home()", "`os.environ`"),
         ("import linecache\nlinecache.getline('pkg/tests/rows.csv', 1)", "`linecache`"),
         (

@@ -116,6 +116,8 @@ def _load_by_finders(name, path):
             _modules[name] = module
             spec.loader.exec_module(module)
             return _modules[name]
+    if isinstance(path, list) and len(path) > 1:
+        _unsupported(f"looking for `{name}` in a directory that was added to `__path__`")
     # Nothing can be found in a package without a path.
     if path != [] and not _is_absent(name):
         _unsupported(f"importing `{name}`, which did not ship with the program,")

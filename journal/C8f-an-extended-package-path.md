@@ -1,0 +1,11 @@
+# C8f. A module in a directory that a package had added to its `__path__` passed for missing
+
+**How it showed.** A package did `__path__.append(...)`, and the program fell back on a default after `ImportError`. CPython found the module. Under both clients the launch was `done` with the default.
+
+**Cause.** The build looks only in a package's own directory.
+
+**Fix.** If a module is not there, and the package's `__path__` has more than one entry, the import stops with `Unsupported`.
+
+**Test.** The line with `pkg.__path__` in `crates/compiler/tests/build.rs`.
+
+**Cost.** Such a package can no longer catch `ImportError` for a module of its own that is really missing.
