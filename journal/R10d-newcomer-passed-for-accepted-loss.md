@@ -14,6 +14,6 @@ The simulator lets a learner go back to index 0 only at a place where a loss has
 Without its watermark, such a disk still looked like that of a newcomer that was never filled. Counting every empty former newcomer as a loss halted a group that had lost nothing
 (seed 6000052 of `--replacements`), because a slot can begin to move again before its newcomer has been filled, and that move can be cancelled. The map now remembers such a newcomer until it has recovered
 (`SlotAssignment::unfilled`). So a replica that has stored that it is new, and is not new in the map, knows that its disk is old. After a start it first fetches any newer map that a peer has.
-The test is `a_disk_from_when_a_voter_was_new_does_not_hide_a_loss_even_without_watermarks`.
+The tests are `a_disk_from_when_a_voter_was_new_does_not_hide_a_loss_even_without_watermarks`, and one with whole nodes in `crates/sim/src/regressions/old_disks.rs`.
 
 **The cost.** The map has one more field, so `cluster.json` has format 3. One more byte in a stored provenance and in an answer to a recovery question. A group with two such bad disks now waits for the operator.

@@ -291,6 +291,30 @@ fn a_place_that_was_begun_again_halts_once_another_node_is_reached_and_also_afte
     );
 }
 
+#[test]
+fn a_newcomers_first_disk_beside_an_empty_one_halts_the_place_even_without_watermarks() {
+    run(
+        || cluster(4, 1),
+        async |sim| {
+            let disk = || sim.world().host(N3).disk.durable.clone();
+            let is_new = || disk().groups.values().any(|it| it.provenance.lost.is_some());
+            let has_come = || disk().groups.contains_key(&PLACE.into()) && is_new();
+            edit(sim, Edit::DrainNode(N2)).await?;
+            wait_until(sim, "n3 has stored that it is new", has_come).await?;
+            let first = disk();
+            wait_until_arranged(sim).await?;
+            write(sim, PLACE).await;
+            sim.world().is_observed = false;
+            for (node, disk) in [(N1, Stored::default()), (N3, first)] {
+                sim.world().host(node).disk.watermark = None;
+                restart_with(sim, node, disk)?;
+            }
+            sim.sleep(5 * SECOND).await;
+            check_that_it_has_halted(sim, PLACE, N3, Halt::MayBeBehind).await
+        },
+    );
+}
+
 /// The new node knows only of the second disk.
 #[test]
 fn a_machine_that_goes_back_to_its_first_disk_halts_nothing() {
