@@ -30,9 +30,15 @@ pub(super) struct Limits {
     /// This allows for one lost SYN. After that, a new attempt is faster than waiting for TCP's
     /// backoff.
     pub connect_timeout: Duration,
+    /// How often a control lane that has been lost is dialled. An excluded peer is readmitted only once
+    /// that lane works again, and until then its places cannot bear the death of another node.
+    pub redial_interval: Duration,
     /// How long the kernel keeps trying to deliver. Without it, retransmissions into a black hole
     /// back off to minutes, and the connection stays silent long after the network has healed.
     pub delivery_timeout: Duration,
+    /// The same for the control lane. After so long a silence there, the peer counts as dead in any
+    /// case, and redialling notices the end of a cut sooner than a retransmission would.
+    pub control_delivery_timeout: Duration,
     /// The fallback for kernels that do not support `delivery_timeout`. It is longer because a
     /// socket on a slow link accepts more data only occasionally, which looks like a stall to the
     /// writer.
@@ -58,7 +64,9 @@ impl Default for Limits {
             handshake_grace: Duration::from_millis(500),
             handshake_timeout: Duration::from_secs(10),
             connect_timeout: Duration::from_millis(2500),
+            redial_interval: Duration::from_millis(150),
             delivery_timeout: Duration::from_secs(5),
+            control_delivery_timeout: Duration::from_secs(2),
             write_timeout: Duration::from_secs(30),
             idle_period: Duration::from_secs(60),
             connections: 160,

@@ -35,6 +35,9 @@ struct Link<P> {
     peer: Arc<Peer<P>>,
     lane: Lane,
     outbox: Arc<Outbox<P>>,
+    /// Whether it is a control lane that has worked. Others are dialled less often, because a whole cluster
+    /// may be waiting for its nodes to start.
+    is_urgent: bool,
 }
 
 pub(super) fn spawn<P: Payload>(
@@ -43,11 +46,14 @@ pub(super) fn spawn<P: Payload>(
     lane: Lane,
 ) -> Arc<Outbox<P>> {
     let outbox = Arc::new(Outbox::new());
-    let link = Link { shared: shared.clone(), peer: peer.clone(), lane, outbox: outbox.clone() };
-    shared.runtime.spawn(async move {
+    let (shared, peer) = (shared.clone(), peer.clone());
+    let runtime = shared.runtime.clone();
+    let mut link = Link { shared, peer, lane, outbox: outbox.clone(), is_urgent: false };
+    runtime.spawn(async move {
+        let peer = link.peer.clone();
         tokio::select! {
             biased;
-            _ = link.peer.removed.wait() => link.report_unreachable(),
+            _ = peer.removed.wait() => link.report_unreachable(),
             () = link.run() => {}
         }
     });
@@ -55,11 +61,11 @@ pub(super) fn spawn<P: Payload>(
 }
 
 impl<P: Payload> Link<P> {
-    async fn run(&self) {
-        let (mut backoff, mut was_wrong) = (Backoff::default(), false);
+    async fn run(&mut self) {
+        let (mut backoff, mut was_wrong, peer) = (Backoff::default(), false, self.peer.clone());
         loop {
             self.outbox.wait_for_packets().await;
-            let returned = self.peer.returned.notified();
+            let returned = peer.returned.notified();
             // Each stage is boxed, so that a link holds memory only for the one that it is in.
             let Err(error) = Box::pin(self.connect_and_send(&mut backoff)).await else { continue };
             // A mismatch is logged even during a backoff, because a peer that comes back with the
@@ -70,16 +76,21 @@ impl<P: Payload> Link<P> {
             if error.kind() == io::ErrorKind::ConnectionRefused {
                 (self.shared.sink)(Event::Refused(self.peer.id));
             }
-            let _ = timeout(backoff.next_wait(), returned).await;
+            let mut wait = backoff.next_wait();
+            if self.is_urgent && !was_wrong {
+                wait = wait.min(self.shared.limits.redial_interval);
+            }
+            let _ = timeout(wait, returned).await;
         }
     }
 
     /// Succeeds when the connection has been closed for being idle, with nothing lost.
-    async fn connect_and_send(&self, backoff: &mut Backoff) -> io::Result<()> {
+    async fn connect_and_send(&mut self, backoff: &mut Backoff) -> io::Result<()> {
         let mut stream = Box::pin(self.dial()).await.inspect_err(|_| {
             count(&self.shared.counters.packets_dropped, self.outbox.take().packets.len());
         })?;
         let connected_at = Instant::now();
+        self.is_urgent = self.lane == Lane::Control;
         let outcome = self.send_until_idle(&mut stream).await;
         if outcome.is_ok() || connected_at.elapsed() >= SOUND_AFTER {
             *backoff = Backoff::default();
@@ -90,7 +101,14 @@ impl<P: Payload> Link<P> {
 
     async fn dial(&self) -> io::Result<Stream> {
         let limits = &self.shared.limits;
-        let tcp = socket::connect(&self.peer.address, limits).await?;
+        let interval = if self.is_urgent { limits.redial_interval } else { limits.connect_timeout };
+        let try_again = || timeout(interval, self.peer.returned.notified());
+        let tcp = socket::connect(&self.peer.address, limits, try_again).await?;
+        let delivery_timeout = match self.lane {
+            Lane::Control => limits.control_delivery_timeout,
+            Lane::Normal | Lane::Bulk => limits.delivery_timeout,
+        };
+        socket::limit_delivery(&tcp, delivery_timeout);
         let slot = self.shared.dial_slots.acquire().await;
         let mut handshake = pin!(within(limits.handshake_timeout, self.shake_hands(tcp)));
         if let Ok(outcome) = timeout(limits.handshake_grace, &mut handshake).await {

@@ -19,14 +19,35 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// A name is looked up afresh each time, so a peer can come back at another address.
-pub(super) async fn connect(address: &str, limits: &Limits) -> io::Result<TcpStream> {
+///
+/// The kernel repeats a lost SYN only after a second. So each time that `try_again` completes, a fresh
+/// attempt begins beside the first one, which goes on in case the link is only slow.
+pub(super) async fn connect<Waiting: Future>(
+    address: &str,
+    limits: &Limits,
+    try_again: impl Fn() -> Waiting,
+) -> io::Result<TcpStream> {
     let found = within(limits.handshake_timeout, lookup_host(address)).await?;
     let mut candidates: Vec<SocketAddr> = found.collect();
     // A node whose host is a name listens on IPv4.
     candidates.sort_by_key(SocketAddr::is_ipv6);
     let mut outcome = Err(io::Error::other("its name has no address"));
     for candidate in candidates {
-        outcome = connect_to(candidate, limits).await;
+        let later_attempts = async {
+            try_again().await;
+            loop {
+                tokio::select! {
+                    biased;
+                    outcome = connect_to(candidate) => return outcome,
+                    _ = try_again() => {}
+                }
+            }
+        };
+        outcome = tokio::select! {
+            biased;
+            outcome = within(limits.connect_timeout, connect_to(candidate)) => outcome,
+            outcome = later_attempts => outcome,
+        };
         if outcome.is_ok() {
             break;
         }
@@ -34,13 +55,16 @@ pub(super) async fn connect(address: &str, limits: &Limits) -> io::Result<TcpStr
     outcome
 }
 
-async fn connect_to(address: SocketAddr, limits: &Limits) -> io::Result<TcpStream> {
-    let stream = within(limits.connect_timeout, open(address)?.connect(address)).await?;
+async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+    let stream = open(address)?.connect(address).await?;
     stream.set_nodelay(true)?;
-    // If the kernel lacks this option, the write timeout does the same job more slowly.
-    #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(limits.delivery_timeout));
     Ok(stream)
+}
+
+/// If the kernel lacks this option, the write timeout does the same job more slowly.
+pub(super) fn limit_delivery(_stream: &TcpStream, _timeout: Duration) {
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(_stream).set_tcp_user_timeout(Some(_timeout));
 }
 
 /// Sets `SO_REUSEADDR`, so that a restarted node can bind its port at once. The port may still be

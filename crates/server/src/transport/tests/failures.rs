@@ -1,11 +1,11 @@
 //! Peers that are away, die, stall and come back.
 
 use tokio::io::copy_bidirectional;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::sleep;
 
 use super::*;
-use crate::transport::TransportError;
+use crate::transport::{TransportError, socket};
 
 #[tokio::test]
 async fn a_taken_port_is_a_clear_error() {
@@ -125,4 +125,26 @@ async fn only_an_old_connection_that_still_brings_packets_shows_that_a_gap_was_a
     });
     assert!(b.transport.has_stayed_connected_since(while_it_was_open));
     assert!(!b.transport.has_stayed_connected_since(before_it_was_opened));
+}
+
+/// A listener whose backlog is full drops SYNs, as a cut link does, and the kernel repeats one only after a
+/// second. A busy machine may be too slow for any one round.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_dial_does_not_wait_for_the_kernel_to_repeat_a_lost_syn() {
+    let limits = Limits { connect_timeout: Duration::from_millis(900), ..Limits::default() };
+    let round = async || {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = socket.listen(0).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let _filler = TcpStream::connect(&address).await.unwrap();
+        let dial = socket::connect(&address, &limits, || sleep(limits.redial_interval));
+        let mend = async {
+            sleep(Duration::from_millis(50)).await;
+            listener.accept().await.unwrap()
+        };
+        tokio::join!(dial, mend).0.is_ok()
+    };
+    timeout(TIMEOUT, async { while !round().await {} }).await.expect("a connection in time");
 }
