@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use waypoint_node::exclusion::{Pact, Promises};
-use waypoint_node::{ClusterMap, Membership, NodeId, Request, Response};
+use waypoint_node::{ClusterMap, Membership, NodeId, Request, Response, Status};
 use waypoint_place::PlaceId;
 
 use crate::Detail;
@@ -100,6 +100,27 @@ impl Sim {
             stored.is_some_and(|it| it.exclusion == Promises { pacts, vouches: true })
         };
         map.members(group).filter(|it| *it != node).all(vouches)
+    }
+
+    /// The groups that wait for the node, which is dead for good, because of the known issue K2 or K2c. Every
+    /// other member is up, but there is no quorum without one that has yet to recover, or has the node as its ally.
+    pub fn groups_that_await(&self, dead: NodeId) -> Vec<PlaceId> {
+        let map = self.map();
+        let is_waiting = |group: &PlaceId| {
+            let configuration = map.configuration(*group);
+            let others = configuration.members().filter(|node| *node != dead);
+            let others = others.filter(|node| map.membership(*node) != Membership::Removed);
+            let statuses: Option<Vec<Status>> =
+                others.map(|node| self.world().host(node).status()).collect();
+            let Some(statuses) = statuses else { return false };
+            let is_free =
+                |node| statuses.iter().any(|it| it.node == node && !it.unsettled.contains(group));
+            statuses.iter().any(|it| it.unsettled.contains(group))
+                && !configuration.is_quorum(is_free)
+                && !self.is_excluded(*group, dead)
+        };
+        let is_dead = self.world().host(dead).is_written_off;
+        map.groups_at(dead).filter(|group| is_dead && is_waiting(group)).collect()
     }
 
     pub fn is_stormy(&self) -> bool {

@@ -199,11 +199,11 @@ impl Operator {
         });
     }
 
-    /// A replica that has restarted may wait for the dead node until that is removed by force. The command
-    /// says so, and this operator knows that the dead node's disk is the only bad one.
+    /// A replica that has restarted may wait for the dead node until that is removed by force (K2). The
+    /// command says so, and this operator knows that the dead node's disk is the only bad one.
     ///
     /// A replica that has not restarted may wait too, but only if the node died during an exclusion, which
-    /// needs an earlier fault. And a place that has a second node down is waiting for that one.
+    /// needs an earlier fault (K2c). A place that has a second node down is waiting for that one.
     fn force_if_held_up(&mut self, node: usize, follows_a_fault: bool) {
         self.spawn(|stage, scripts| async move {
             let (name, mut calm_at) = (format!("n{node}"), Instant::now());
@@ -213,12 +213,17 @@ impl Operator {
                 if status.nodes.iter().all(|it| it.name != name) {
                     return Finished::Other;
                 }
+                let map = stage.client.map().await;
+                let Some(id) = map.find_node(&name) else { continue };
+                let is_recovering = |node| {
+                    let name = format!("{node}");
+                    status.nodes.iter().any(|it| it.name == name && it.recovering > Some(0))
+                };
                 let mut shared = status.places.iter().filter(|it| it.replicas.contains(&name));
                 let is_led = shared.all(|it| it.leader.is_some()) && status.map_leader.is_some();
-                let is_alone = status.nodes.iter().all(|it| it.up || it.name == name);
-                if status.nodes.iter().all(|it| it.recovering.is_none_or(|count| count == 0))
-                    && (is_led || !is_alone || !follows_a_fault)
-                {
+                let is_held_up = (follows_a_fault && !is_led)
+                    || map.groups_at(id).flat_map(|group| map.members(group)).any(is_recovering);
+                if !is_held_up || status.nodes.iter().any(|it| !it.up && it.name != name) {
                     calm_at = Instant::now();
                 }
             }

@@ -3,7 +3,8 @@
 //!
 //! A place without a leader may have hops in its log that no replica has applied yet. So such a
 //! place counts as in doubt until it has a leader, and the hops that it then holds are timed from
-//! the healing.
+//! the healing. While a group waits for a node that is dead for good (K2 and K2c), the healing is
+//! yet to come.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -35,10 +36,13 @@ pub async fn watch(sim: &Sim) -> Checked {
     if ![Settings::default(), default_settings_with_relays()].contains(&sim.scenario.settings) {
         return Ok(());
     }
-    let (healed_at, mut has_seen_doubt) = (sim.now(), false);
+    let (mut healed_at, mut has_seen_doubt) = (sim.now(), false);
     let mut left: Vec<(PlaceId, Option<Hops>)> =
         sim.places().into_iter().map(|place| (place, None)).collect();
     while !left.is_empty() {
+        if sim.map().node_ids().any(|node| !sim.groups_that_await(node).is_empty()) {
+            healed_at = sim.now();
+        }
         let waited = sim.now() - healed_at;
         require!(waited <= RESOLVED_WITHIN, "in doubt or unled {waited:?} after healing: {left:?}");
         left.retain_mut(|(place, old)| {

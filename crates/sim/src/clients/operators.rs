@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::{try_join, try_join_all};
-use waypoint_node::{Edit, EditError, NodeId, Request, Status};
+use waypoint_node::{Edit, EditError, NodeId, Request};
 use waypoint_place::Standing;
 
 use super::Client;
@@ -18,8 +18,6 @@ use crate::sim::Sim;
 use crate::world::Stop;
 
 const POLL_EVERY: Duration = Duration::from_millis(200);
-/// Once the storm is over, a replica that can recover without the dead node does so within this time.
-const HELD_UP_AFTER: Duration = Duration::from_secs(3);
 
 pub async fn operate(sim: &Sim) -> Checked {
     let (mut client, changes) = (Client::new(sim), sim.scenario.member_changes);
@@ -145,7 +143,7 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
             sim.tell(format_args!("{node} is not removed: {error}"));
             return false;
         }
-        force_if_told_to(sim, &mut client, node, &statuses, &mut calm_at).await;
+        force_if_told_to(sim, &mut client, node, &mut calm_at).await;
         // Another operator's forced removal can leave this node's replicas with nowhere to go.
         let map = sim.map();
         let was_forced = sim.world().hosts.iter().any(|host| host.is_forced_out);
@@ -160,26 +158,19 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
 }
 
 /// A replica keeps waiting for a dead node that it had no time to exclude, or that was its ally. The command
-/// says so, and this operator knows that the dead node's disk is the only bad one.
+/// says so, and this operator knows that the dead node's disk is the only bad one. It first waits for long
+/// enough to show that the group cannot do without its help.
 async fn force_if_told_to(
     sim: &Sim,
     client: &mut Client<'_>,
     node: NodeId,
-    statuses: &[Status],
     calm_at: &mut Duration,
 ) {
-    let is_dead = sim.world().host(node).is_written_off;
-    let at_risk =
-        sim.map().groups_at_risk(node, statuses.iter().map(|it| (it.node, &it.unsettled[..])));
-    let mut unsettled = statuses.iter().flat_map(|it| &it.unsettled);
-    if !unsettled.any(|it| at_risk.contains(it) && !sim.is_excluded(*it, node)) {
+    let waiting = sim.groups_that_await(node);
+    if waiting.is_empty() || sim.is_stormy() {
         *calm_at = sim.now();
-    }
-    if is_dead
-        && (*calm_at).max(sim.scenario.storm) + HELD_UP_AFTER <= sim.now()
-        && !sim.is_stormy()
-    {
-        sim.tell(format_args!("{node} is to be removed by force, for the sake of {at_risk:?}"));
+    } else if *calm_at + 2 * sim.scenario.settings.presumed_dead_after <= sim.now() {
+        sim.tell(format_args!("{node} is to be removed by force, for the sake of {waiting:?}"));
         sim.reach("operators: told to force the removal of a dead node");
         sim.world().host(node).is_forced_out = true;
         let request = Request::ForceRemoval { node, may_lose: BTreeSet::new() };

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use waypoint_node::{Arrival, Lane, Membership, NodeId};
+use waypoint_node::{Arrival, Lane, METADATA_GROUP, Membership, NodeId};
 use waypoint_place::PlaceId;
 
 use crate::check::Checked;
@@ -106,13 +106,13 @@ fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
         cut.count() <= usize::from(left.len() == 3)
     };
     // A replica that is cut off from both others is as good as dead, and they need it if they have restarted
-    // before they could exclude it. It also holds up the moves of their slots.
+    // before they could exclude it. If it has restarted itself, it holds up the moves of their slots.
     let is_done_without = |place: PlaceId, node: NodeId| {
         let mut others = map.replicas(place).iter().filter(|it| **it != node);
         let is_unsettled = |it: &NodeId| {
             sim.world().host(*it).status().is_some_and(|it| it.unsettled.contains(&place))
         };
-        sim.scenario.member_changes == 0
+        (sim.scenario.member_changes == 0 || !is_unsettled(&node))
             && (sim.is_excluded(place, node) || !others.any(is_unsettled))
     };
     let can_serve = |place: PlaceId| {
@@ -129,6 +129,14 @@ fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
             None => has_quorum(slots),
         }
     };
+    // Nobody can cancel a move of the metadata group while that has no quorum. So in the joint stage it is
+    // like any group: if it needs every member that is left, it needs their links too.
+    let metadata = map.configuration(METADATA_GROUP);
+    let left: Vec<NodeId> = metadata.members().filter(|node| !is_gone(*node)).collect();
+    let is_spare = |spare: &NodeId| metadata.is_quorum(|node| node != *spare && !is_gone(node));
+    let can_leave_joint_stage = !metadata.is_joint()
+        || left.iter().any(is_spare)
+        || !broken.iter().any(|(a, b)| left.contains(a) && left.contains(b));
     // A move needs some node that the group could bear, though not the one that was chosen.
     let can_move = |(place, arrival): (PlaceId, Arrival)| {
         let mut stay = map.replicas(place).to_vec();
@@ -145,5 +153,8 @@ fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
         let has_detour = circle(*a).any(|near| circle(*b).any(|far| can_talk(near, far)));
         has_detour || is_gone(*a) || is_gone(*b)
     };
-    map.groups().all(can_serve) && map.arrivals().all(can_move) && broken.iter().all(has_way)
+    can_leave_joint_stage
+        && map.groups().all(can_serve)
+        && map.arrivals().all(can_move)
+        && broken.iter().all(has_way)
 }
