@@ -20,7 +20,7 @@
 and `a_replica_that_has_restarted_and_is_cut_off_from_both_others_can_be_moved`.
 
 **The limit.** A place's entries take no detour, so a replica that is cut off from both others is as good as dead to its place. The simulator mends one of the two links if the other two restart before they
-have excluded it. It makes such cuts only in runs in which no member changes. With them, one seed in a few hundred had a leader that never handed over to the replica that reached both
+have excluded it. In runs in which members change, it also does so while the replica that is cut off has yet to recover. With such cuts and changes, one seed in a few hundred had a leader that never handed over to the replica that reached both
 others. Its cause was not found, and the seed no longer shows it.
 
 **A later survey with those cuts and with member changes** stalled in 6 of 1,200 seeds.
@@ -29,7 +29,7 @@ others. Its cause was not found, and the seed no longer shows it.
   and begun again. The test is `a_replica_that_is_cut_off_from_both_others_moves_although_the_newcomer_restarts`.
 - In three, the newcomer had taken the slot before it was filled. It heard both others, but a lane was cut, and it was replaced only if it said that it heard neither.
   The leader now reports its lack of progress in the last stage too, and the slot moves on. If that move is cancelled as well, another begins in the same edit, because the map would otherwise
-  forget that the slot has to move. That goes on for a minute, which is as long as the coordinator remembers a stall. If no node could be filled by then, the place has two copies until a link is mended.
+  forget that the slot has to move. [K6c](K6c-two-more-stalled-moves.md) lifts the limit of a minute that this had at first.
   The tests are `a_dead_replica_is_replaced_elsewhere_if_no_snapshot_reaches_the_first_newcomer`, which was expected to fail, and the one after it.
 - In one, a move was cancelled and begun again beside several cuts. Its cause was not found.
 

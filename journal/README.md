@@ -237,13 +237,17 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K2b](K2b-exclusions-that-stalled-a-group.md) | An exclusion could itself stall a group or a move for good. |
 | [K2c](K2c-a-death-during-an-exclusion.md) | A node that dies while another is excluded stalls their places, although the excluded one returns. |
 | [K2d](K2d-excluding-a-crashed-replica-sooner.md) | A restart within two seconds of another node's crash stalled their places. |
+| [K2e](K2e-readmission-waited-for-tcp.md) | A node that died up to two seconds after a cut had ended stalled its places. |
 | [K3](K3-paused-launcher.md) | After a launcher was paused for 8 s, `results --wait` exited 0 with outcomes missing (also C9). |
 | [K3b](K3b-paused-launcher-is-overlooked.md) | A paused launcher could still go unnoticed, by a reader or by itself. |
 | [K3c](K3c-a-loss-hid-a-paused-launcher.md) | After two losses, `results --wait` did not say that it had given up on a launcher. |
 | [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
+| [K4b](K4b-a-leader-out-of-reach.md) | A leader whose node lost large packets kept its place, if it had nothing large to commit. |
 | [K5](K5-recovery-through-the-third-replica.md) | One cut link and two restarts stalled a place whose three nodes were all up. |
+| [K5b](K5b-recovery-by-a-detour.md) | A replica never recovered if its only way to a peer was a detour whose control lane was cut. |
 | [K6](K6-moves-that-make-no-progress.md) | A move over a cut link never ended, and 64 such moves stopped all repair. |
 | [K6b](K6b-moves-beside-cut-links.md) | Cut links could still stall a move, or a group in its joint stage, for good. |
+| [K6c](K6c-two-more-stalled-moves.md) | A move could still stall beside cut links, and `node remove` did not always say what it waited for. |
 | [K7](K7-wrong-clock-after-restart.md) | `sleep(3600)` returned after 6 s if all nodes restarted and one clock was wrong. |
 | [K7b](K7b-a-lone-clock.md) | On a cluster of one node, a sleep still ended early if the clock was wrong after a restart. |
 | [K7c](K7c-monotonic-followed-the-time-of-day.md) | A deadline by `time.monotonic()` ended early if one host's clock was wrong (K7d, across a hop, is open). |

@@ -143,6 +143,11 @@ impl Client {
             ));
         } else if let Some(moves) = self.describe_moves_from(node) {
             self.report_waiting(&format!("{moves} ({left})"));
+        } else if replicas > 0 {
+            self.report_waiting(&format!(
+                "the next move to begin ({left}); it needs the place's other replicas to have \
+                 recovered, and a node with room: see `waypoint status`"
+            ));
         }
     }
 

@@ -345,13 +345,11 @@ impl ClusterMap {
         self.configure(place, next);
     }
 
-    /// The configuration that follows if the move is cancelled. A slot that was leaving a stranded newcomer goes
-    /// straight to another node, because the map would otherwise forget that it has to move.
+    /// The configuration that follows if the move is cancelled. A slot that was leaving a replica which has yet to
+    /// recover goes straight to another node. That may be a stranded newcomer, which the map would otherwise forget.
     fn after_cancelling(&self, survey: &Survey, place: PlaceId, arrival: Arrival) -> Configuration {
         let is_stranded = |node: &NodeId| {
-            arrival.from == Some(*node)
-                && survey.avoided.contains(&(place, *node))
-                && self.is_alone_unsettled(survey, place, *node)
+            arrival.from == Some(*node) && self.is_alone_unsettled(survey, place, *node)
         };
         let slot = self.replicas(place).iter().position(is_stranded);
         let next = slot.and_then(|slot| self.move_slot(survey, place, slot, &self.loads()));

@@ -32,7 +32,7 @@ use crate::disk::Room;
 use crate::interface::Output;
 use crate::now::Now;
 use crate::packet::{
-    Envelope, Incarnation, Item, Lane, LoadReport, Packet, Routed, SLOWDOWN_MAX, Timestamps,
+    Envelope, Incarnation, Item, Lane, LoadReport, Packet, Path, Routed, SLOWDOWN_MAX, Timestamps,
 };
 use crate::settings::Settings;
 use crate::topology::{NodeState, Topology};
@@ -482,6 +482,11 @@ impl Peers {
         if !self.flows.is_moving(self.flushed_at, node) {
             self.overlay.suspect(node);
         }
+    }
+
+    /// Tests whether large packets reach the node directly, and come back.
+    pub fn ping_with_padding(&mut self, now: Moment, node: NodeId) {
+        self.overlay.ping(Path::direct(self.me, node), now, None, true, &mut self.outbox);
     }
 
     /// Whether an item that was sent at that time, or its answer, may still be crossing a slow link.

@@ -13,6 +13,7 @@ mod losses;
 mod members;
 mod metrics;
 mod outages;
+mod reach;
 mod receive;
 mod regroup;
 mod remap;
@@ -34,6 +35,7 @@ use self::first_map::{AwaitedMap, FirstMaps};
 use self::gossip::Gossip;
 use self::members::Members;
 use self::outages::Outages;
+use self::reach::Reach;
 use self::remap::Tasks;
 use self::salvage::Salvage;
 use self::stop::Stopping;
@@ -108,6 +110,7 @@ pub struct Node {
     tasks: Tasks,
     members: Members,
     outages: Outages,
+    reach: Reach,
     salvage: Salvage,
     /// When to next check for a newer map, while the node is recovering or has no
     /// replicas.
@@ -198,6 +201,7 @@ impl Node {
             tasks: Tasks::default(),
             members: Members::default(),
             outages: Outages::default(),
+            reach: Reach::default(),
             ask_at: now.moment,
             health: Health::default(),
             resigned_at: None,

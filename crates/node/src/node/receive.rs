@@ -218,6 +218,7 @@ impl Node {
                 self.scheduler.post_to_leaders(|| Input::Hinted);
             }
             Item::WhoLeads(place) => {
+                self.test_reach(place);
                 self.scheduler.post(place.into(), Input::WhoLeads { from, is_redirect: false });
             }
             Item::Leader { place, term, leader, is_redirect } => {
@@ -264,6 +265,7 @@ impl Node {
             Item::WantReport => self.handle_want_report(from),
             Item::Report(report) => self.handle_report(from, report),
             Item::Removed => self.learn_removals(&[self.me]),
+            Item::PathPong { padding, .. } if !padding.is_empty() => self.handle_padded_pong(from),
             Item::PathPing { .. } | Item::PathPong { .. } => {}
             Item::CannotReach(node) => self.router.handle_unreachable(now, node),
             Item::WantStatus(call) => {

@@ -105,6 +105,8 @@ pub enum Input {
     Rerouted(Arc<[PlaceId]>),
     /// The node is less short of CPU, so its timeouts have become shorter.
     SpedUp,
+    /// Large packets do not reach this node, or do not leave it, so another replica should lead.
+    OutOfReach,
     /// The view has new hints.
     Hinted,
     /// The view has a newer list of places, or a newer confirmation of the map.

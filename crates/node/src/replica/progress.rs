@@ -7,6 +7,7 @@
 //!
 //! - A leader that can commit nothing *resigns*, if the others are a quorum without it.
 //! - A leader that cannot reach or fill one member hands the leadership to a replica that may do better.
+//! - So does a leader whose node loses large packets to or from all others (`node/reach.rs`).
 //! - If a newcomer stays out of reach, the coordinator is told, and cancels the move or moves the slot on.
 //!
 //! The other replicas do not give the leadership back for a while. One that has resigned must then also get
@@ -197,6 +198,20 @@ impl Replica {
         self.tell_the_others(view, notice);
     }
 
+    /// Gives the leadership to any replica that can take it, for a while.
+    pub(super) fn hand_over(&mut self, view: &View) {
+        let transfer = &mut self.transfer;
+        if self.tenure.is_none() || transfer.is_under_way() || transfer.is_resting(view.now) {
+            return;
+        }
+        transfer.is_urgent = true;
+        let transferee = transfer.fit_to_lead(view, &self.raft, &self.slots).next();
+        if let Some(node) = transferee {
+            self.transfer.choose(node);
+            self.tell_the_others(view, Notice::HandingOver);
+        }
+    }
+
     /// A replica that hears the member answers, which shows that only a link is broken. After an exclusion
     /// there is no need to ask.
     fn tell_of_the_missing(&mut self, view: &View) -> Option<Moment> {
@@ -206,15 +221,14 @@ impl Replica {
             self.tell_the_others(view, Notice::HearsAll);
         }
         let dead = self.followers.iter().filter(|it| self.listens_to(it.node));
-        let dead = dead.filter_map(|it| Some((it.watch.dead_since?, it.node)));
-        let newcomer = self.slots.configuration.newcomer();
-        let (since, node) = dead.min_by_key(|(since, node)| (Some(*node) != newcomer, *since))?;
+        let dead: Vec<_> = dead.filter_map(|it| Some((it.watch.dead_since?, it.node))).collect();
+        let (since, _) = *dead.iter().min()?;
         if !self.slots.has_quorum(|node| view.is_alive(node)) {
             return None;
         }
         if self.progress.tell_at.max(since + interval) <= view.now {
             (self.progress.tell_at, self.progress.has_told) = (view.now + interval, true);
-            self.tell_the_others(view, Notice::Misses(node));
+            dead.iter().for_each(|(_, node)| self.tell_the_others(view, Notice::Misses(*node)));
         }
         Some(self.progress.tell_at.max(since + interval))
     }
@@ -257,7 +271,10 @@ impl Replica {
                 }
             }
             Notice::Misses(node) if view.is_alive(node) => {
-                self.transfer.avoid(from, view.now + period * 2);
+                // The sender may just have been chosen because it hears the newcomer.
+                if !self.transfer.is_under_way() {
+                    self.transfer.avoid(from, view.now + period * 2);
+                }
                 let item = Item::Notice { group: self.outputs.group, notice: Notice::Hears(node) };
                 self.outputs.push(Output::Send(from, item));
             }

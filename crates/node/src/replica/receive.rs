@@ -104,6 +104,7 @@ impl Replica {
                 self.transfer.handle_sped_up(view);
                 self.request_turn();
             }
+            Input::OutOfReach => self.hand_over(view),
             Input::Hinted => {
                 if self.place.handle_hints(&view.hints) {
                     self.request_turn();

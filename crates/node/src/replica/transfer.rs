@@ -23,6 +23,8 @@ pub struct Transfer {
     /// When the current transfer times out. While this is set, the replica holds a transfer permit.
     ends_at: Option<Moment>,
     not_before: Moment,
+    /// Whether this node's own connections keep failing, so that no transferee will seem alive for long.
+    pub is_urgent: bool,
     /// How many transfers in a row have timed out in this tenure. A transferee with a slow disk never
     /// catches up in time, and each attempt pauses the place, so the pause between attempts doubles.
     timeouts: u32,
@@ -34,7 +36,7 @@ pub struct Transfer {
 
 impl Transfer {
     pub fn begin_tenure(&mut self) {
-        (self.chosen, self.timeouts) = (None, 0);
+        (self.chosen, self.timeouts, self.is_urgent) = (None, 0, false);
     }
 
     pub fn choose(&mut self, transferee: NodeId) {
@@ -100,7 +102,8 @@ impl Transfer {
             };
             // In a rolling restart, the transferees of a node that stops have only just come back themselves.
             let is_stable = alive_since + view.settings.stable_after <= view.now
-                || view.node(view.me).is_stopping;
+                || view.node(view.me).is_stopping
+                || self.is_urgent;
             let is_keeping_up =
                 progress.flow == Flow::Replicate || progress.matched == raft.last_index();
             let is_well = !state.is_stopping && !state.is_short_of_disk && !state.is_disk_hung;

@@ -77,6 +77,23 @@ fn two_replicas_that_cannot_reach_each_other_recover_through_the_third() {
     );
 }
 
+/// The only way from n1 to n2 is through n3, and not in the control lane.
+#[test]
+fn the_answers_of_a_recovery_keep_to_the_lane_in_which_their_detour_works() {
+    run(
+        || with_default_settings(4, 4),
+        async |sim| {
+            [N0, N1].into_iter().for_each(|node| cut(sim, node, N2));
+            let control = [(N1, N3), (N3, N1)].map(|(from, to)| (from, to, Lane::Control));
+            sim.world().network.lasting_cuts.extend(control);
+            restart(sim, &[N1])?;
+            sim.sleep(SECOND / 10).await;
+            let has_recovered = || !status(sim, N1).unsettled.contains(&PLACE);
+            wait_until(sim, "it has recovered", has_recovered).await
+        },
+    );
+}
+
 fn with_default_settings(nodes: u32, places: u32) -> Scenario {
     with_settings(cluster(nodes, places), Settings::default())
 }
@@ -102,6 +119,41 @@ fn a_leader_that_loses_large_packets_gives_up_its_place_and_does_not_take_it_bac
             require!(response.is_some(), "the write was not confirmed");
             sim.sleep(30 * SECOND).await;
             require!(!leads(sim, N0, PLACE), "the leadership has returned to the broken node");
+            Ok(())
+        },
+    );
+}
+
+/// The leader has nothing large to commit, since nothing large reaches it.
+#[test]
+fn a_leader_that_no_large_packet_reaches_gives_up_its_place() {
+    for loses_its_own_too in [false, true] {
+        run(
+            || with_default_settings(4, 1),
+            async |sim| {
+                for node in [N1, N2, N3] {
+                    let own = loses_its_own_too.then_some((N0, node));
+                    sim.world().network.narrow.extend(own.into_iter().chain([(node, N0)]));
+                }
+                write_within(sim, N3, 4000, 15 * SECOND).await?;
+                sim.sleep(120 * SECOND).await;
+                write_within(sim, N3, 4000, 15 * SECOND).await
+            },
+        );
+    }
+}
+
+/// The edit begins by reading the map, which commits nothing large.
+#[test]
+fn the_map_can_be_edited_although_no_large_packet_leaves_the_coordinator() {
+    run(
+        || with_default_settings(9, 100),
+        async |sim| {
+            let coordinator = coordinator(sim);
+            let others = sim.nodes().into_iter().filter(|node| *node != coordinator);
+            sim.world().network.narrow.extend(others.map(|node| (coordinator, node)));
+            let request = Request::EditMap(Edit::AddTable("ledger".into()));
+            require!(sim.ask(N1, request, 15 * SECOND).await.is_some(), "there was no answer");
             Ok(())
         },
     );
@@ -609,7 +661,7 @@ fn replace_a_dead_replica_beside(unreachable_count: usize) {
                 }
                 sim.sleep(SECOND / 10_000).await;
             }
-            sim.sleep(120 * SECOND).await;
+            sim.sleep((200 * SECOND).saturating_sub(sim.now())).await;
             for node in sim.map().members(PLACE) {
                 let is_stuck =
                     unfit.contains(&node) || status(sim, node).unsettled.contains(&PLACE);
@@ -628,6 +680,12 @@ fn a_dead_replica_is_replaced_elsewhere_if_no_snapshot_reaches_the_first_newcome
 #[test]
 fn a_dead_replica_is_replaced_elsewhere_if_no_snapshot_reaches_the_second_newcomer_either() {
     replace_a_dead_replica_beside(2);
+}
+
+/// By then the coordinator has forgotten why the slot had to leave the first.
+#[test]
+fn a_dead_replica_is_replaced_in_the_end_if_no_snapshot_reaches_five_newcomers() {
+    replace_a_dead_replica_beside(5);
 }
 
 #[test]

@@ -266,7 +266,9 @@ impl Overlay {
                 self.relays.note_forwarded(now, by, next);
             }
             let bytes = routed.item.estimated_bytes();
-            let lane = routed.item.recovering_group().map_or(Lane::Normal, |_| Lane::Control);
+            // A detour has been tested in the normal lane only, and a group's members in the control lane.
+            let is_through_group = routed.item.recovering_group().is_some() && !path.is_detour;
+            let lane = if is_through_group { Lane::Control } else { Lane::Normal };
             outbox.push_routed(next, lane, routed, bytes);
             return None;
         }
@@ -274,8 +276,9 @@ impl Overlay {
             Item::PathPing { sent_at, lane, padding } => {
                 self.handle_ping(now, path, (sent_at, lane), padding, outbox);
             }
-            Item::PathPong { sent_at, lane, padding } => {
+            Item::PathPong { sent_at, lane, ref padding } => {
                 self.handle_pong(now, path, (sent_at, lane), !padding.is_empty(), outbox);
+                return (!padding.is_empty()).then_some(routed);
             }
             Item::CannotReach(node) if node != self.me && self.relays.grid.has(node) => {
                 // Dialling the node fails at once if it is dead, which ends any requests to it.

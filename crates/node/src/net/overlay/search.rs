@@ -313,7 +313,7 @@ impl Overlay {
     }
 
     /// `lane` is the lane whose usual path is being tested, if any.
-    pub(super) fn ping(
+    pub fn ping(
         &self,
         path: Path,
         sent_at: Moment,

@@ -306,3 +306,14 @@ fn a_leader_that_has_committed_nothing_makes_way_although_its_vote_is_needed() {
     group.run_for(7000);
     assert!(group.confirms_a_write());
 }
+
+/// Only node 2 reaches the newcomer, and the leadership can get there only by way of node 1.
+#[test]
+fn a_newcomer_is_filled_although_the_leader_misses_the_only_replica_that_reaches_it() {
+    let mut group = group_after(&stages()[..1]);
+    [(0, 2), (0, 3), (1, 3)].into_iter().for_each(|(a, b)| group.cut(a, b));
+    assert!(group.confirms_a_write());
+    let written = group.update(0, |it, _| it.raft.last_index());
+    group.run_for(9000);
+    assert!(group.update(3, |it, _| it.raft.last_index()) >= written);
+}
