@@ -43,4 +43,6 @@ The operators of the fault tests still have to force some removals, but fewer. T
 one of them has yet to recover or has the dead node as its ally. They never do for a group that had excluded the dead node. The harness's forces one only while every other node is up, and then only if
 a node that shares a group with the dead one is recovering, or a group has no leader after an earlier fault that may have caused an exclusion.
 
+The simulator's check that places fail over from a hung disk does not hang the ally in an exclusion either. One seed did so 26 ms after another disk had come back.
+
 **The cost.** The recovery of a node that was excluded takes one more round trip and sync. A node's status has one more number.
