@@ -100,9 +100,8 @@ def main():
         (world.room, world.shares_nodes) = (room, true);
         world.launch(Limits::default(), source);
         assert!(failures(&world.finish()).contains(&"BudgetExceeded"));
-        // A node's account allows for two copies of a state.
         let bytes = if is_home_smaller { world.state(HOME).size_bytes() } else { world.peak_bytes };
-        assert!(bytes < 2 * WHOLE_BYTES, "a place reached {bytes}");
+        assert!(bytes < WHOLE_BYTES * 5 / 4, "a place reached {bytes}");
     }
 }
 
