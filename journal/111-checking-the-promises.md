@@ -125,3 +125,47 @@ Both parts ran once more on the commit that was released, with the seeds 405666 
 - In the profile of large agents, two batches had not ended 75 s after the last fault. Their launches waited for memory until old batches were forgotten.
 - The case that failed showed C20b.
 - The case for steps that hang is counted as passed, but checked nothing, for lack of a debug binary.
+
+## The check with new seeds, and beside the next fixes
+
+A fifth person, who wrote none of the code, had 12 cores of a machine whose load average was about 90 to 190. The check gained five profiles: clusters of one and of two nodes, large moves, and losses
+beside wrong clocks or retirements. It also gained 28 cases. They cover peers and data of another release, the figures under "Sizing", kills during a first start, damaged watermarks, reinstalled machines,
+slow readers, commands that race, and heavy but honest programs.
+
+| commit | what ran | runs | passed | faults and changes | HTTP requests | launches |
+|---|---|--:|--:|--:|--:|--:|
+| 38d381c5 | The check as it was saved | 27 | 25 | 1,101 | 79,694 | 61,153 |
+| 38d381c5 | The extended profiles | 42 | 38 | 1,887 | 166,758 | 90,230 |
+| 38d381c5 | The cases | 71 | 68 | | | |
+| be590d22 | Profiles of losses and moves | 12 | 10 | 746 | 52,363 | 12,675 |
+| 332971e9 | The extended profiles | 41 | 40 | 1,513 | 122,396 | 57,519 |
+| 332971e9 | The cases | 75 | 71 | | | |
+| d3a9ae12 | The check as it was saved | 27 | 25 | 1,076 | 78,702 | 72,318 |
+| d3a9ae12 | Some of the cases | 18 | 18 | | | |
+| bccf9dd5 | Profiles of losses and of the first node | 6 | 4 | 304 | 29,979 | 6,833 |
+
+No run lost confirmed data or gave an agent a wrong answer. No failure was a timeout that the load explains. These promises were broken:
+
+1. **One loss counted as two, if the lost place was the stand-in of two that had been lost together long before.** `results` then exited 1 for batches that had been made since, although it printed
+   every outcome, and new ids were refused. A script showed it at 38d381c5 and at bccf9dd5.
+2. **K2c,** in three runs. In one, the death came 2 s after a cut had been mended, and the node that had been cut off was not yet back in all its peers' logs.
+3. **A cluster of one halted after its directory had been copied, and commands waited for ever without saying why.** That had worked at 8d0f41d. Since [R4c](R4c-a-moved-cluster-of-one.md), a copy serves at another path.
+   At the same path it still halts, and the commands say so.
+4. **After two losses, `results` gave up on a paused launcher, and said that every other launch had its outcome.** That is fixed. But if the launcher was killed, `results` now advises repeating it,
+   which cannot succeed while one of its ids is refused. One run at bccf9dd5 did so until it was stopped.
+5. **C20b,** whose case passes at d3a9ae12.
+
+The other failures were the check's own:
+
+- The saved judge fails the first node's profile for the halt that R4b's fix intends. The extended one now allows that halt only on that node, and only while it is cut off. It caught three falsified halts.
+- The saved judge objects to gaps in the output of `PlaceLost` outcomes, as before. The extended one passes the same two histories.
+- Twice `waypoint run` exited 1 while a place on its agents' routes was being lost. The record had cut off the start of the report, so we infer that the loss was the cause. It now notes whether a loss was reported.
+- One case objected to batches that `run` had said it was leaving, one to an owner's own batch with an odd name, and one to a revocation that the first repeat had not yet confirmed.
+
+Nodes with 500 MB of rows ran in 591 to 926 MiB, with peaks of up to 1,045, and started in 705 to 781. Peers of protocols 6 and 7 were turned away, and data of formats 7 and 8 was refused and left alone.
+The systemd unit and the full scale were not checked, nor nodes whose limit on open files is lowered while they run.
+
+## Whether the added cases fail without their fixes
+
+Of the 33 cases that had been added to `tests/cases` by 38d381c5, 11 were expected failures. The other 22 each failed at 8d0f41d, or else at 1468e66, where the first fixes had caused their bugs.
+Some open bugs did not exist at 8d0f41d, where their cases hold: K2c, Y1d, Y9e, Y9f, Y10c and Y18d.

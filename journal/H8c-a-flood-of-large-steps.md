@@ -9,6 +9,7 @@ A turn ran a step before it started a launch, and gave up once the record was fu
 **Fix.** A tenant loses its turn while 4 MiB of its steps are uncommitted, and a place takes no work while 32 MiB are (`place/src/leader/draft.rs`). While a node is busy, the first limit is the tenant's share,
 and a larger step waits. Each round of a turn does one piece of every kind of work. Owners take turns to start their launches.
 
-**Tests.** The two that begin with `an_owners_l`, in `crates/place/tests/transcripts/sharing.rs`.
+**Tests.** `an_owners_large_steps_go_to_the_disks_a_few_at_a_time_and_others_pass_them` and `an_owners_launch_waits_neither_for_anothers_large_steps_nor_for_all_its_launches`,
+in `crates/place/tests/transcripts/sharing.rs`.
 
 **Cost.** Many large agents of one tenant that take steps without leaving their place go no faster than 4 MiB, or one step, for each commit. Agents of 300 KB to 1 MB that did nothing but sleep took up to twice as long.

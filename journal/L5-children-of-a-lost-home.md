@@ -9,3 +9,5 @@
 **Test.** `children_whose_births_were_lost_with_their_home_are_reported_with_what_they_held`, in `transcripts/launches.rs`.
 
 **Cost.** Such a launch ends about a second later, when its children have stopped.
+
+**A change to its case.** `places:children-outlive-their-home` gives up a place that still serves, so it has passed `--force` since [K8](K8-salvage.md). What it requires is unchanged.
