@@ -167,5 +167,5 @@ The systemd unit and the full scale were not checked, nor nodes whose limit on o
 
 ## Whether the added cases fail without their fixes
 
-Of the 33 cases that had been added to `tests/cases` by 38d381c5, 11 were expected failures. The other 22 each failed at 8d0f41d, or else at 1468e66, where the first fixes had caused their bugs.
+Of the 33 cases that had been added to `tests/cases` by 38d381c5, 11 were expected failures. The other 22 each failed at 8d0f41d or, if they cannot run there or their bugs came later, at 1468e66.
 Some open bugs did not exist at 8d0f41d, where their cases hold: K2c, Y1d, Y9e, Y9f, Y10c and Y18d.
