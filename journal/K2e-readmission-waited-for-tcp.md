@@ -10,6 +10,7 @@ a lost SYN after a second, and a dial that had failed was followed by a pause of
 dialled every 150 ms, beside a first attempt that goes on in case the link is only slow. Any lane that is being dialled also tries again as soon as the peer dials it.
 
 **The test.** `a_dial_does_not_wait_for_the_kernel_to_repeat_a_lost_syn` in `server/src/transport/tests/failures.rs`. With real processes, none of 24 tries now stalled: eight each after
-dropped packets, after reset connections and after a pause. That measures a time, so it is not among the cases.
+dropped packets, after reset connections and after a pause. Of 16 more on a very busy machine, one did, after a cut of 2.3 s that ended just before its connections were given up.
+So about half a second remains. That measures a time, so it is not among the cases.
 
 **The cost.** A node sends about seven SYNs a second to each neighbour that is down.
