@@ -1,3 +1,12 @@
+# R3c. Machines that were installed afresh began a place again, or all answered 503 with no way on
+
+**How it showed.** All three machines of a place were installed afresh with the latest `cluster.json`, and served it empty. If that happened to every machine, no node had a map. Each then answered 503, and `status` said only that no node answers.
+
+**The cause.** The watermarks were gone with the data, and nobody asked whether the map in the file proves that the node has run. A node without a map gave a vague reason, which `status` dropped.
+
+**The fix.** A node without a watermark counts as emptied if that map proves it (`ClusterMap::shows_a_run_of`): it keeps the map, or one of its places has finished a move, or was added while it ran. Anything less may be a node that starts late for the first time.
+A node without a map says so, and says what to do. If no node is up, `status` and the Python client pass that on.
+
 That left the first `cluster.json`, and the one with which a node was added, although other nodes knew better. So each disk now has a random id, and a node's *referees* store the first that they hear
 from it (`node/src/node/disk_ids.rs`). They are its neighbours, the next three nodes and the metadata group. A node without entries answers no recovery question until they have replied, or for 3 s.
 Another id than its own counts as a watermark that shows a loss. A replica stores that it began its group from nothing, so that it halts even if the reply comes later, or after a restart.

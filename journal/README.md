@@ -298,6 +298,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [R3](R3-second-history.md) | Nodes that started without their disks began a second history, which overwrote the true one (also D9). |
 | [R3b](R3b-a-watermark-ahead-of-a-sound-disk.md) | A crash could leave a sound disk behind its watermark, and a read-only directory left a node without one. |
 | [R3c](R3c-machines-installed-afresh.md) | Machines that were installed afresh began a place again, or all answered 503 with no way on. |
+| [R3d](R3d-one-founder-halted-for-ever.md) | A replica halted for ever if its disk alone was emptied while its group was being founded. |
 | [R4](R4-first-node.md) | The first node of a cluster that grew from one served alone, corrupted the others, or could not rejoin (also D13). |
 | [R4b](R4b-whole-first-machine-restored.md) | The first machine of a cluster that grew from one confirmed writes alone after it was restored whole. |
 | [R4c](R4c-a-moved-cluster-of-one.md) | A cluster of one halted after its directory was copied, or moved to another disk. |

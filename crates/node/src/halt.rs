@@ -16,7 +16,7 @@ pub enum Halt {
     /// A quorum of its disks have lost entries, and no replica has any.
     NoCopy,
     TwoHistories,
-    /// It was begun from nothing by nodes that have turned out to have run before.
+    /// It was begun from nothing by nodes of which at least two have turned out to have run before.
     BegunAgain,
 }
 

@@ -199,7 +199,7 @@ pub enum Item {
         epoch: u64,
         message: ExclusionMessage,
     },
-    /// The sender's recovery has found that the group's replicas have different histories. This is its own.
+    /// The sender's recovery has found that the group has had two histories. This is its own.
     OtherHistory {
         group: GroupId,
         history: History,

@@ -6,7 +6,8 @@
 //!
 //! No group begins from nothing until all its replicas have answered each other. So a node without entries holds
 //! those answers back until its referees have replied. It waits only for a few seconds, because a referee may be
-//! late for its own first start. If one replies later, the groups that were begun meanwhile halt.
+//! late for its own first start. If one replies later, a group that was begun meanwhile halts
+//! as soon as two of its founders know that they had earlier disks.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};

@@ -94,13 +94,13 @@ impl Replica {
         });
         let answers: BTreeMap<NodeId, Answer> =
             others.chain(self.recovery.answers()).chain([(view.me, own)]).collect();
-        if own.provenance.lost.is_none() {
-            self.set_provenance(Provenance { lost: own.lost(&answers), ..own.provenance });
-        }
+        // One such founder is one bad disk, which was emptied before the group began.
+        let is_repeated = |it: &&Answer| it.provenance.founding == Founding::Repeated;
+        let is_begun_again = is_repeated(&&own) && answers.values().filter(is_repeated).count() > 1;
+        let lost = if is_begun_again { Some(ANY_POSITION) } else { own.lost(&answers) };
+        self.set_provenance(Provenance { lost, ..own.provenance });
         self.halt = match find_halt(&self.slots.configuration, &view.topology.removed, &answers) {
-            None | Some(Halt::MayBeBehind) if own.provenance.founding == Founding::Repeated => {
-                Some(Halt::BegunAgain)
-            }
+            None | Some(Halt::MayBeBehind) if is_begun_again => Some(Halt::BegunAgain),
             halt => halt,
         };
         let Some(halt) = self.halt else {
@@ -116,22 +116,26 @@ impl Replica {
             Recovery::new(peers.iter().copied().chain(peers.is_empty().then_some(view.me)));
         let (group, epoch, history) =
             (self.outputs.group, self.outputs.epoch, own.provenance.history);
-        for peer in peers.iter().filter(|_| halt == Halt::TwoHistories) {
+        for peer in peers.iter().filter(|_| matches!(halt, Halt::TwoHistories | Halt::BegunAgain)) {
             self.outputs.push(Output::Send(*peer, Item::OtherHistory { group, epoch, history }));
         }
         false
     }
 
-    /// Either history may be the false one, so this replica stops serving too.
+    /// Either history may be the false one, so this replica stops serving too. So does one that took itself
+    /// for the only founder with an earlier disk.
     pub(super) fn handle_other_history(&mut self, view: &View, from: NodeId, history: History) {
-        if self.slots.recovery_peers.contains(&from)
-            && history.conflicts_with(self.outputs.provenance.history)
-        {
+        if !self.slots.recovery_peers.contains(&from) {
+            return;
+        }
+        let own = self.outputs.provenance;
+        let conflicts = history.conflicts_with(own.history);
+        if conflicts {
             self.other_histories.insert(from, history);
-            if self.recovery.may_acknowledge() {
-                self.raft.step_down();
-                self.begin_recovery(view);
-            }
+        }
+        if (conflicts || own.founding == Founding::Repeated) && self.recovery.may_acknowledge() {
+            self.raft.step_down();
+            self.begin_recovery(view);
         }
     }
 

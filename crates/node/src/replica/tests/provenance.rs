@@ -126,3 +126,29 @@ fn a_second_history_stops_serving_when_it_meets_the_first_and_does_not_overwrite
     let id = PLACE.into();
     assert_eq!(group.disk(0).groups[&id].last_position(), real.groups[&id].last_position());
 }
+
+/// A node may learn only after the founding that its first disk was emptied before it.
+#[test]
+fn a_group_halts_only_once_two_of_its_founders_have_learned_of_earlier_disks() {
+    for [first, second] in [[0, 1], [1, 0], [1, 2], [2, 0]] {
+        let mut group = group_with_a_write();
+        group.give(first, Input::HadEarlierDisk);
+        for restarted in [&[][..], &[first], &[0, 1, 2]] {
+            restart(&mut group, restarted);
+            assert_eq!(halts(&mut group), [None; 3], "one bad disk has halted a replica");
+            assert!(group.confirms_a_write());
+        }
+        group.give(second, Input::HadEarlierDisk);
+        for restarted in [&[][..], &[0, 1, 2]] {
+            restart(&mut group, restarted);
+            for node in [first, second] {
+                assert_eq!(halts(&mut group)[node as usize], Some(Halt::BegunAgain));
+            }
+            assert!(!group.confirms_a_write());
+        }
+        group.give(first, Input::AcceptLoss);
+        group.run_for(3000);
+        assert_eq!(halts(&mut group), [None; 3]);
+        assert!(group.confirms_a_write());
+    }
+}
