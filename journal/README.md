@@ -191,7 +191,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [C18](C18-refused-forget-frees.md) | A `forget` that was refused as `still_running` could have freed outcomes. |
 | [C18b](C18b-launch-into-a-half-forgotten-batch.md) | A launch could get into a batch whose `forget` had been interrupted, and its outcome could never be read. |
 | [C19](C19-revocation-never-confirmed.md) | After a node was removed, no revocation was ever confirmed. |
-| [C19b](C19b-incomplete-answers-succeeded.md) | `batches`, `stuck`, `inspect` and `token revoke` exited 0 with an incomplete answer. |
+| [C19b](C19b-incomplete-answers-succeeded.md) | `batches`, `inspect` and `token revoke` exited 0 with an incomplete answer. |
 | [C19c](C19c-a-woken-leader-showed-the-past.md) | After a pause, a node answered `batches`, `stuck` and `inspect` from the past. |
 | [C20](C20-a-new-operators-token.md) | Changing the operator's token failed an owner's running `launch`, and its writes (C20b). |
 | [D1](D1-a-failed-sync-and-the-page-cache.md) | After a failed sync the node trusted the page cache, and the next reboot lost its log. |

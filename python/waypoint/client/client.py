@@ -165,13 +165,13 @@ class Client:
         if not full:
             return status.look(self._nodes, agents)
         timeout = FULL_STATE_TIMEOUT_SECONDS
-        route = Route(self._nodes, first_timeout=timeout, timeout_max=timeout)
-        return status.whole(route.call(Request("GET", f"{agents}?full=true")))
+        whole = f"{agents}?full=true"
+        return status.look(self._nodes, whole, first_timeout=timeout, timeout_max=timeout)
 
     def stuck(self, older_than: float = 5) -> dict[str, Any]:
         """The waits that have lasted over so many seconds, in `groups` by their cause.
 
-        It raises `Incomplete` if some places do not answer.
+        It names the places that do not answer in `unreachable`, and lacks the waits at those.
         """
         return status.look(self._nodes, f"/v1/stuck?older_than={older_than:f}")
 

@@ -37,15 +37,16 @@ def status(nodes: Nodes) -> dict[str, Any]:
     return max(views, key=_count_up)
 
 
-def look(nodes: Nodes, path: str) -> dict[str, Any]:
+def look(nodes: Nodes, path: str, **timeouts: Any) -> dict[str, Any]:
     """The first node may be cut off, or an election under way, so it asks twice if need be."""
-    views: list[dict[str, Any]] = [Route(nodes).call(Request("GET", path))]
-    if views[0]["unreachable"]:
-        views.append(Route(nodes).call(Request("GET", path)))
-    return whole(min(reversed(views), key=lambda view: len(view["unreachable"])))
 
+    def ask() -> dict[str, Any]:
+        view: dict[str, Any] = Route(nodes, **timeouts).call(Request("GET", path))
+        return view
 
-def whole(answer: dict[str, Any]) -> dict[str, Any]:
+    answer = ask()
+    if "error" in answer or 2 * len(answer["unreachable"]) > len(nodes.map_cache.living_places):
+        answer = min(ask(), answer, key=lambda view: len(view["unreachable"]))
     if "error" in answer:
         incomplete = Incomplete(answer["error"]["message"], answer["error"]["remedy"])
         incomplete.answer = answer

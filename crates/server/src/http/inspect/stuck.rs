@@ -59,8 +59,7 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     let (groups, troubles) = merge(sweep);
     let groups = rank(groups, &troubles).into_iter();
     let groups = groups.filter_map(|ranked| publish(&call, ranked, &troubles)).collect();
-    let error = super::incomplete(&unreachable);
-    Ok(json(&Stuck { older_than: seconds, groups, failed_children, unreachable, error }))
+    Ok(json(&Stuck { older_than: seconds, groups, failed_children, unreachable }))
 }
 
 /// Earliest first.
