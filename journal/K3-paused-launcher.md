@@ -5,7 +5,7 @@
 **Cause.** A reader cannot tell a paused launcher from a dead one. It gave the lease up, and ended as if the launcher had finished.
 
 **Fix.** A lease that is given up is `expired`, and every reader that waits then ends with `lease_expired`: the command, the HTTP stream and the
-Python client. The launcher's next renewal undoes that. For a launcher that is really dead, a later launcher that finishes, or a cancellation,
+Python client. The launcher's next renewal undoes that. For a launcher that is really dead, a [repeat](K3d-another-launcher-hid-a-paused-one.md) that finishes, or a cancellation,
 overtakes the lease, and it is then closed for good. A launcher that has been silent checks at its end whether that has happened, and fails if so. A
 launcher also waits for its last write now, since a lease that was left to expire would fail every reader.
 

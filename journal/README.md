@@ -241,6 +241,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K3](K3-paused-launcher.md) | After a launcher was paused for 8 s, `results --wait` exited 0 with outcomes missing (also C9). |
 | [K3b](K3b-paused-launcher-is-overlooked.md) | A paused launcher could still go unnoticed, by a reader or by itself. |
 | [K3c](K3c-a-loss-hid-a-paused-launcher.md) | After two losses, `results --wait` did not say that it had given up on a launcher. |
+| [K3d](K3d-another-launcher-hid-a-paused-one.md) | If another launcher finished, `results --wait` exited 0 without a paused one's later launches (K3e, before its first line, is open). |
 | [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
 | [K4b](K4b-a-leader-out-of-reach.md) | A leader whose node lost large packets kept its place, if it had nothing large to commit. |
 | [K5](K5-recovery-through-the-third-replica.md) | One cut link and two restarts stalled a place whose three nodes were all up. |

@@ -232,8 +232,11 @@ def test_results_give_up_on_a_launcher_that_has_died(cluster, tmp_path):
     assert next(outcomes).id == "only"
     with pytest.raises(LeaseExpired):
         next(outcomes)
-    cluster.client.launch(ECHO, "b", [])
-    assert [outcome.id for outcome in cluster.client.results("b")] == ["only"]
+    cluster.client.launch(ECHO, "b", [("other", "depot-0")])
+    with pytest.raises(LeaseExpired):
+        list(cluster.client.results("b"))
+    cluster.client.launch(ECHO, "b", [("only", "depot-0")])
+    assert sorted(outcome.id for outcome in cluster.client.results("b")) == ["only", "other"]
 
 
 def write_files(directory, files):

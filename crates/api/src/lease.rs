@@ -5,9 +5,9 @@
 //! reader keeps that time itself, and leaves out outages, during which no launcher could renew.
 //!
 //! A silent launcher may be dead or only paused, so a reader that has given it up fails: it cannot know
-//! that it has every outcome. That lasts until the lease is *overtaken*, by a launcher that finishes or
-//! by a cancellation of the batch. A reader then closes the lease for good, and the launcher fails
-//! instead if it ever goes on. So the two never both succeed while the reader lacks an outcome.
+//! that it has every outcome. That lasts until the lease is *overtaken*, by a repeat of its launcher that
+//! finishes, or by a cancellation of the batch. A reader then closes the lease for good, and the launcher
+//! fails instead if it ever goes on. So the two never both succeed while the reader lacks an outcome.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -40,6 +40,10 @@ pub struct Lease {
     /// Higher in each of the launcher's writes. A write with a lower number does nothing.
     pub renewal: u64,
     pub state: LeaseState,
+    /// The CRC-32 of the id of the launcher's first launch, by which a repeat of it is known. Without
+    /// one, any launcher counts as a repeat.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fingerprint: Option<u32>,
 }
 
 /// Of two writes with the same number, the one whose state comes later in this list stands.
@@ -50,7 +54,7 @@ pub enum LeaseState {
     Sending,
     /// A reader saw that the launcher had stopped renewing. It may be dead, or only paused.
     Expired,
-    /// Like `sending`, but since its last renewal another launcher has finished, or the batch has been
+    /// Like `sending`, but since its last renewal a repeat of it has finished, or the batch has been
     /// cancelled.
     Overtaken,
     /// The launcher failed. With the highest `renewal`, the lease was closed after it had been overtaken.
@@ -71,7 +75,7 @@ impl Lease {
             // If the launcher lives, its next renewal undoes this.
             _ => (self.renewal, LeaseState::Expired),
         };
-        Lease { id: self.id.clone(), renewal, state }
+        Lease { renewal, state, ..self.clone() }
     }
 }
 
@@ -234,7 +238,7 @@ mod tests {
     }
 
     fn lease(id: &str, renewal: u64, state: LeaseState) -> Lease {
-        Lease { id: id.to_owned(), renewal, state }
+        Lease { id: id.to_owned(), renewal, state, fingerprint: None }
     }
 
     /// The lease at this second of a launcher that runs during `span`.

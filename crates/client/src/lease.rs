@@ -1,15 +1,15 @@
 //! Holding a lease on a batch while launching, and reading the leases of others. `api::Lease` says
 //! what leases are for.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hyper::Method;
+use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, IgnoredAny};
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_map::NodeId;
@@ -47,8 +47,9 @@ struct Writer {
     leases: BatchLeases,
     id: String,
     renewals: AtomicU64,
+    fingerprint: OnceLock<u32>,
     /// `None` until the first write has been answered.
-    history: watch::Sender<Option<History>>,
+    history: Mutex<Option<History>>,
 }
 
 #[derive(Clone, Copy)]
@@ -67,13 +68,14 @@ pub(crate) struct BatchLeases {
 
 impl Client {
     /// Tells readers of the batch that launches are on their way. It returns at once, and renews the
-    /// lease in the background. Wait for [`HeldLease::until_written`] before the first launch.
+    /// lease in the background. Wait for [`HeldLease::begin_with`] before the first launch.
     pub fn take_lease(&self, batch: &str) -> HeldLease {
         let writer = Arc::new(Writer {
             leases: BatchLeases { client: self.clone(), batch: batch.to_owned() },
             id: format!("{:016x}", fastrand::u64(..)),
             renewals: AtomicU64::new(0),
-            history: watch::Sender::new(None),
+            fingerprint: OnceLock::new(),
+            history: Mutex::new(None),
         });
         let (mut renewing, renewer) = (JoinSet::new(), writer.clone());
         renewing.spawn(async move {
@@ -88,9 +90,12 @@ impl Client {
 }
 
 impl HeldLease {
-    /// Returns once every reader that starts from now on will see the lease.
-    pub async fn until_written(&self) {
-        let _ = self.writer.history.subscribe().wait_for(Option::is_some).await;
+    /// Notes the id of the first launch. Returns once every reader that starts from now on will see the
+    /// lease, and only a launcher that begins with the same id can overtake it.
+    pub async fn begin_with(&self, id: &str) {
+        self.writer.fingerprint.get_or_init(|| crc32fast::hash(id.as_bytes()));
+        // The launches will report an error, such as a wrong token.
+        let _ = self.writer.write(LeaseState::Sending).await;
     }
 
     /// Ends the lease, once every launch has been acknowledged. It fails if a reader may have
@@ -99,7 +104,7 @@ impl HeldLease {
         self.renewing.shutdown().await;
         let Writer { leases, id, history, .. } = &*self.writer;
         self.writer.write(LeaseState::Finished).await?;
-        let has_lapsed = history.borrow().is_some_and(|history| history.has_lapsed);
+        let has_lapsed = history.lock().is_some_and(|history| history.has_lapsed);
         let is_closed = |lease: &Lease| lease.id == *id && lease.state == LeaseState::Abandoned;
         // Our clock stands still while the machine is suspended, so it is always worth a look.
         let stored = match has_lapsed {
@@ -126,16 +131,16 @@ impl Writer {
     async fn write(&self, state: LeaseState) -> Result<()> {
         // Each try has a new number, so that readers see progress even if no answer gets back.
         let request = || {
-            let renewal = self.renewals.fetch_add(1, Ordering::Relaxed);
-            self.leases.request(Method::POST).with(&Lease { id: self.id.clone(), renewal, state })
+            let renewal = self.renewals.fetch_add(1, Ordering::SeqCst);
+            let (id, fingerprint) = (self.id.clone(), self.fingerprint.get().copied());
+            self.leases.request(Method::POST).with(&Lease { id, renewal, state, fingerprint })
         };
         let written_at = Instant::now();
         let written = self.leases.client.hedge::<IgnoredAny>(WRITE_HEDGE_INTERVAL, request).await;
-        self.history.send_modify(|history| {
-            let last = history.unwrap_or(History { written_at, has_lapsed: false });
-            let has_lapsed = last.has_lapsed || last.written_at.elapsed() >= LEASE_TIME / 2;
-            *history = Some(History { written_at, has_lapsed });
-        });
+        let mut history = self.history.lock();
+        let last = history.unwrap_or(History { written_at, has_lapsed: false });
+        let has_lapsed = last.has_lapsed || last.written_at.elapsed() >= LEASE_TIME / 2;
+        *history = Some(History { written_at, has_lapsed });
         written.map(drop)
     }
 }

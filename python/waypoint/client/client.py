@@ -76,8 +76,8 @@ class Client:
         check_name("a batch's name", batch)
         with HeldLease(self._nodes, batch) as lease:
             upload = Upload(self._nodes, as_program(program), asdict(limits))
-            lease.wait_until_written()
-            return Launcher(self._nodes, upload, batch, limits, on_acknowledged).run(launches)
+            launcher = Launcher(self._nodes, upload, batch, limits, on_acknowledged)
+            return launcher.run(launches, before_first=lease.begin_with)
 
     def results(
         self, batch: str, *, wait: bool = True, timeout: float | None = None

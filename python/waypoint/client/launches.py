@@ -97,12 +97,15 @@ class Launcher:
         self._window_bytes = 0
         self._failure: BaseException | None = None
 
-    def run(self, launches: Iterable[LaunchLike]) -> int:
+    def run(self, launches: Iterable[LaunchLike], before_first: Callable[[str], None]) -> int:
         count = 0
         try:
             try:
                 for count, launch in enumerate(launches, 1):
-                    self._admit(self._check(count, launch))
+                    pending = self._check(count, launch)
+                    if count == 1:
+                        before_first(pending.id)
+                    self._admit(pending)
             except Exception:
                 # Those that came before a bad one stand.
                 self._wait_until(lambda: not self._window)

@@ -5,8 +5,8 @@ ends. A reader polls the batch's leases, and gives one up when its number has st
 reader keeps that time itself, and leaves out outages, during which no launcher could renew.
 
 A silent launcher may be dead or only paused, so a reader that has given it up fails. That lasts
-until the lease is overtaken, by a launcher that finishes or by a cancellation of the batch. A reader
-then closes the lease for good, and the launcher fails instead if it ever goes on.
+until the lease is overtaken, by a repeat of its launcher that finishes, or by a cancellation of the
+batch. A reader then closes the lease for good, and the launcher fails instead if it ever goes on.
 """
 
 import itertools
@@ -15,6 +15,7 @@ import random
 import secrets
 import threading
 import time
+import zlib
 from typing import NamedTuple, Self
 
 from .directory import Node
@@ -55,6 +56,8 @@ class Lease(NamedTuple):
     id: str
     renewal: int
     state: str
+    # The CRC-32 of the id of the launcher's first launch, by which a repeat of it is known.
+    fingerprint: int | None = None
 
     def rank(self) -> tuple[int, int]:
         return self.renewal, STATES.index(self.state)
@@ -64,9 +67,9 @@ class Lease(NamedTuple):
 
     def given_up(self) -> "Lease":
         if self.state == "overtaken":
-            return Lease(self.id, RENEWAL_MAX, "abandoned")
+            return self._replace(renewal=RENEWAL_MAX, state="abandoned")
         # If the launcher lives, its next renewal undoes this.
-        return Lease(self.id, self.renewal, "expired")
+        return self._replace(state="expired")
 
     def write_request(self, batch: str) -> Request:
         return Request("POST", batch_path(batch, "leases"), dump(self._asdict()))
@@ -81,7 +84,7 @@ class HeldLease:
         self._id = secrets.token_hex(8)
         self._renewals = itertools.count()
         self._ended = threading.Event()
-        self._is_written = False
+        self._fingerprint: int | None = None
         # When the last write that succeeded began, and whether two have been so far apart that a
         # reader may have given the lease up.
         self._written_at = time.monotonic()
@@ -112,10 +115,10 @@ class HeldLease:
                 "read the results again",
             )
 
-    def wait_until_written(self) -> None:
-        """Returns once every reader that starts from now on will see the lease."""
-        if not self._is_written:
-            self._write("sending")
+    def begin_with(self, id: str) -> None:
+        """Notes the first launch. Returns once every reader that starts from now on will see that."""
+        self._fingerprint = zlib.crc32(id.encode())
+        self._write("sending")
 
     def _renew(self) -> None:
         self._hedge("sending")
@@ -168,17 +171,18 @@ class HeldLease:
 
     def _next_request(self, state: str) -> Request:
         # Each try has a new number, so that readers see progress even if no answer gets back.
-        return Lease(self._id, next(self._renewals), state).write_request(self._batch)
+        lease = Lease(self._id, next(self._renewals), state, self._fingerprint)
+        return lease.write_request(self._batch)
 
     def _note_written(self, started: float) -> None:
         if time.monotonic() - self._written_at >= LEASE_SECONDS / 2:
             self._has_lapsed = True
-        self._written_at, self._is_written = started, True
+        self._written_at = started
 
 
 def _read(route: Route, batch: str) -> list[Lease]:
     leases = route.call(Request("GET", batch_path(batch, "leases")))["leases"]
-    return [Lease(each["id"], each["renewal"], each["state"]) for each in leases]
+    return [Lease(it["id"], it["renewal"], it["state"], it.get("fingerprint")) for it in leases]
 
 
 class LeaseWatch:

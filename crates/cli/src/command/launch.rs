@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use waypoint_client::{Client, HeldLease, api};
 
 use crate::budget::BudgetOptions;
@@ -57,8 +57,13 @@ impl Launch {
             return Err(program::lacks_main(&self.file));
         }
         let program = client.put_program(&built.modules).await?;
-        lease.until_written().await;
         let (input, launches) = Input::read(api::Launch::parse);
+        let mut launches = launches.fuse().boxed();
+        let first = launches.next().await;
+        if let Some(first) = &first {
+            lease.begin_with(&first.id).await;
+        }
+        let launches = stream::iter(first).chain(launches);
         let durable = client.launch(&program, &self.batch, self.budget.limits(), launches);
         let lines = durable.map_ok(|launch| Acknowledgement { id: launch.id });
         output::json_lines(lines.map_err(|error| input.locate(error))).await?;

@@ -24,7 +24,7 @@ impl Launcher {
     }
 
     fn send(&mut self, id: &str) {
-        writeln!(self.stdin, r#"{{"id": "{id}", "place": "depot-0", "args": [0]}}"#).unwrap();
+        self.stdin.write_all(line(id).as_bytes()).unwrap();
         wait_until("it is acknowledged", || self.running.stdout().contains(id));
     }
 
@@ -32,6 +32,10 @@ impl Launcher {
         drop(self.stdin);
         self.running.finish().succeeds();
     }
+}
+
+fn line(id: &str) -> String {
+    format!("{}\n", serde_json::json!({"id": id, "place": "depot-0", "args": [0]}))
 }
 
 fn wait_for_results(cluster: &Cluster, batch: &str) -> Running {
@@ -108,8 +112,9 @@ fn results_waits_for_a_launcher_that_has_sent_nothing_and_not_for_one_that_has_d
     launcher.send("only");
     launcher.running.signal("KILL");
     assert_eq!(results.finish().fails(1, "lease").lines().len(), 1);
-    cluster.run(&["results", "b", "--wait"], "").fails(1, "lease");
     cluster.launch(ECHO, "b", &launches(1, "depot-0"));
+    cluster.run(&["results", "b", "--wait"], "").fails(1, "lease");
+    cluster.launch(ECHO, "b", &line("only"));
     assert_eq!(cluster.results("b"), [0, 0]);
 }
 
@@ -123,8 +128,8 @@ fn a_paused_launcher_and_a_reader_that_lacks_its_launches_never_both_succeed() {
         launcher.running.signal("STOP");
     }
     let results = wait_for_results(&cluster, "alone");
-    wait_until("a later launcher has overtaken the other", || {
-        cluster.launch(ECHO, "overtaken", "");
+    wait_until("a repeat has overtaken the other", || {
+        cluster.launch(ECHO, "overtaken", &line("early"));
         wait_for_results(&cluster, "overtaken").finish().status == Some(0)
     });
     assert_eq!(results.finish().fails(1, "lease").lines().len(), 1);

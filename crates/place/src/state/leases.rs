@@ -52,7 +52,8 @@ impl Leases {
         if lease.state == LeaseState::Finished {
             let from_first = self.all.range_mut((batch.clone(), Name::default())..);
             let of_batch = from_first.take_while(|((name, _), _)| *name == batch);
-            of_batch.for_each(|(_, (other, _))| other.overtake());
+            let others = of_batch.map(|(_, (other, _))| other);
+            others.filter(|other| other.may_be_repeated_by(&lease)).for_each(Lease::overtake);
         }
         self.writes += 1;
         self.bytes.add(owner_of(&batch), self.growth_bytes(&batch, &lease));

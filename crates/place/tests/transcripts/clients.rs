@@ -150,7 +150,7 @@ fn an_idle_place_does_not_keep_recording_its_clock() {
 #[test]
 fn a_lease_outlasts_its_leader_and_a_late_renewal_cannot_undo_its_end() {
     let mut world = World::new();
-    let lease = |renewal, state| Lease { id: "mine".into(), renewal, state };
+    let lease = |renewal, state| Lease { id: "mine".into(), renewal, state, fingerprint: None };
     let write = |lease| Command::WriteLease { batch: "new".into(), lease };
     let list = || Command::ListLeases("new".into());
     assert_eq!(world.ask(A, Command::KnowsBatch("new".into())), Reply::KnowsBatch(false));
@@ -172,7 +172,12 @@ fn a_lease_outlasts_its_leader_and_a_late_renewal_cannot_undo_its_end() {
 fn an_owners_flood_of_leases_displaces_only_its_own() {
     let mut world = World::new();
     let mut write = |batch: &str, id: u32| {
-        let lease = Lease { id: id.to_string().into(), renewal: 0, state: LeaseState::Sending };
+        let lease = Lease {
+            id: id.to_string().into(),
+            renewal: 0,
+            state: LeaseState::Sending,
+            fingerprint: None,
+        };
         world.ask(A, Command::WriteLease { batch: batch.into(), lease });
     };
     write("@ann/b", 0);
@@ -237,10 +242,34 @@ fn a_batch_that_is_being_forgotten_takes_no_launch_again() {
     assert_eq!(world.submit(launch), Reply::Rejected(Rejection::Forgotten(batch)));
 }
 
+/// Whether a silent launcher is overtaken when another finishes, given their fingerprints.
+fn is_overtaken(silent: Option<u32>, finished: Option<u32>) -> bool {
+    let mut world = World::new();
+    for (id, state, fingerprint) in
+        [("a", LeaseState::Sending, silent), ("b", LeaseState::Finished, finished)]
+    {
+        let lease = Lease { id: id.into(), renewal: 0, state, fingerprint };
+        world.ask(A, Command::WriteLease { batch: "b".into(), lease });
+    }
+    let Reply::Leases(leases) = world.ask(A, Command::ListLeases("b".into())) else { panic!() };
+    leases[0].state == LeaseState::Overtaken
+}
+
+#[test]
+fn only_a_repeat_overtakes_a_launcher() {
+    assert_eq!([Some(1), Some(2), None].map(|it| is_overtaken(Some(1), it)), [true, false, false]);
+}
+
+#[test]
+#[should_panic = "K3e"]
+fn a_launcher_that_is_paused_before_its_first_line_is_not_overtaken_by_another() {
+    assert!(!is_overtaken(None, Some(1)), "K3e");
+}
+
 #[test]
 fn launchers_that_finish_do_not_displace_one_that_is_paused() {
     let mut world = World::new();
-    let lease = |state| Lease { id: "a".into(), renewal: 0, state };
+    let lease = |state| Lease { id: "a".into(), renewal: 0, state, fingerprint: None };
     let mut write = |batch: &str, state| {
         world.ask(A, Command::WriteLease { batch: batch.into(), lease: lease(state) });
     };

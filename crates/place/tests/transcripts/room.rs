@@ -443,7 +443,8 @@ fn leases_and_the_names_of_closed_batches_are_counted_and_bounded() {
     world.room = |at, size_bytes| little_memory(at, size_bytes + WHOLE_BYTES);
     let mut open_and_close = |owner: &str, number: usize| {
         let batch = format!("@{owner}/{number:0200}");
-        let lease = Lease { id: "a".into(), renewal: 0, state: LeaseState::Sending };
+        let lease =
+            Lease { id: "a".into(), renewal: 0, state: LeaseState::Sending, fingerprint: None };
         let reply = world.ask(A, Command::WriteLease { batch: batch.as_str().into(), lease });
         let close = [Command::CancelBatch, Command::Forget][number % 2];
         assert_eq!(world.ask(A, close(batch.into())), Reply::Done);

@@ -79,7 +79,8 @@ fn is_same_write(one: &api::Lease, other: &api::Lease) -> bool {
 impl LeaseStore for BatchLeases {
     type Error = Problem;
 
-    async fn write(&self, api::Lease { id, renewal, state }: api::Lease) -> Result<(), Problem> {
+    async fn write(&self, lease: api::Lease) -> Result<(), Problem> {
+        let api::Lease { id, renewal, state, fingerprint } = lease;
         let state = match state {
             api::LeaseState::Sending => LeaseState::Sending,
             api::LeaseState::Expired => LeaseState::Expired,
@@ -87,7 +88,7 @@ impl LeaseStore for BatchLeases {
             api::LeaseState::Abandoned => LeaseState::Abandoned,
             api::LeaseState::Finished => LeaseState::Finished,
         };
-        let lease = Lease { id: id.into(), renewal, state };
+        let lease = Lease { id: id.into(), renewal, state, fingerprint };
         let command = Command::WriteLease { batch: self.batch.clone(), lease };
         // Each write is a task, so that the others go on after the first has succeeded.
         let start = |place| {
@@ -120,7 +121,7 @@ impl LeaseStore for BatchLeases {
     }
 }
 
-fn publish(Lease { id, renewal, state }: Lease) -> api::Lease {
+fn publish(Lease { id, renewal, state, fingerprint }: Lease) -> api::Lease {
     let state = match state {
         LeaseState::Sending => api::LeaseState::Sending,
         LeaseState::Expired => api::LeaseState::Expired,
@@ -128,7 +129,7 @@ fn publish(Lease { id, renewal, state }: Lease) -> api::Lease {
         LeaseState::Abandoned => api::LeaseState::Abandoned,
         LeaseState::Finished => api::LeaseState::Finished,
     };
-    api::Lease { id: id.to_string(), renewal, state }
+    api::Lease { id: id.to_string(), renewal, state, fingerprint }
 }
 
 /// Neighbouring places share nodes, and so fail together. These are as far apart as they can be.
