@@ -60,7 +60,7 @@ pub const NATIVES: &[Native] = &[
 
 impl Machine {
     fn request(&mut self, request: Request) -> Result<Value> {
-        use Request::{Now, Random, Sleep, SteadyClock};
+        use Request::{Here, Now, Random, Sleep, SteadyClock};
         // CPython has these at a top level, so the program must not take their absence for an answer.
         if self.at_top_level()
             && matches!(request, Now | SteadyClock | Random { .. } | Sleep { .. })
@@ -68,7 +68,7 @@ impl Machine {
             return Err(unsupported("using the clock or chance at a top level"));
         }
         self.require_agent()?;
-        if !matches!(request, Now | SteadyClock | Random { .. }) {
+        if !matches!(request, Here | Now | SteadyClock | Random { .. }) {
             self.check_resting_generators()?;
         }
         Err(Cause::Stop(Stop::Request(request)).into())

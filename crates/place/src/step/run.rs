@@ -277,7 +277,10 @@ impl Run<'_> {
                 Answer::Json(self.step.directory.open_names_json().to_owned())
             }
             Request::Now => Answer::Number(self.now().seconds_since_1970()),
-            Request::SteadyClock => Answer::Number(self.step.clock.0 as f64 / 1e6),
+            // It keeps up with `now`, or a long step would look like a jump of the time of day.
+            Request::SteadyClock => {
+                Answer::Number(self.step.clock.max(self.effects.earliest_end).0 as f64 / 1e6)
+            }
             Request::Random { bytes } => Answer::Bytes(self.random(bytes)),
             Request::Table { name, operation } => self.table(name, operation)?,
             Request::NewHandle => {

@@ -88,6 +88,25 @@ def main():
 }
 
 #[test]
+fn a_long_step_is_no_jump_for_the_monotonic_clock() {
+    let source = "
+import time
+def main():
+    start, modulus = now(), (1 << 200_000) + 1
+    while now() < start + 5:
+        try: pow(0, -1, modulus)
+        except ValueError: pass
+    before = time.monotonic()
+    sleep(1)
+    return [time.monotonic() - before]
+";
+    let mut world = World::new();
+    world.launch(Limits { fuel: u64::MAX, ..Limits::default() }, source);
+    let slept = numbers(&mut world)[0];
+    assert!(slept < 1.5, "{slept}");
+}
+
+#[test]
 fn the_monotonic_clock_runs_on_after_a_hop_from_a_host_that_is_ahead() {
     let source = "
 import time
