@@ -4,8 +4,8 @@
 
 **Cause.** The build looks only in a package's own directory.
 
-**Fix.** If a module is not there, and the package's `__path__` has more than one entry, the import stops with `Unsupported`.
+**Fix.** If a module is not there, and the package's `__path__` has any entry but its own directory, the import stops with `Unsupported`. So it does if the build finds a module of that name in a directory that comes before the package's own.
 
-**Test.** The line with `pkg.__path__` in `crates/compiler/tests/build.rs`.
+**Test.** The lines with `pkg.__path__` in `crates/compiler/tests/build.rs`.
 
 **Cost.** Such a package can no longer catch `ImportError` for a module of its own that is really missing.

@@ -286,6 +286,8 @@ fn a_question_about_the_host_gets_the_true_answer_or_none() {
             ("tariff.py", "RATE = 3"),
             ("next_year/tariff.py", "RATE = 4"),
             ("pkg/__init__.py", "import os\ndef home(): return os.environ.get('HOME')"),
+            ("pkg/fees.py", "FEE = 5"),
+            ("next_year/fees.py", "FEE = 6"),
             ("pkg/.hidden", "a"),
             ("pkg/tests/rows.csv", "b"),
         ]);
@@ -303,6 +305,13 @@ fn a_question_about_the_host_gets_the_true_answer_or_none() {
         ("sys.path[:0] = '', 'none'\nimport tariff\ndef main(): return [tariff.RATE]", "[3]"),
         ("sys.path.insert(0, 'none')\ndef main():\n import tariff\n return [tariff.RATE]", "[3]"),
         ("pkg.__path__.append('next_year')\nimport pkg.tariff", "added to `__path__`"),
+        ("pkg.__path__ = ['next_year']\nimport pkg.tariff", "added to `__path__`"),
+        ("pkg.__path__ = ['elsewhere']\nimport pkg.tariff", "added to `__path__`"),
+        ("pkg.__path__.insert(0, 'next_year')\nimport pkg.fees", "added to `__path__`"),
+        (
+            "pkg.__path__.insert(0, 'none')\nimport pkg.fees\ndef main(): return [pkg.fees.FEE]",
+            "[5]",
+        ),
         ("pkg.home()", "`os.environ`"),
         ("import linecache\nlinecache.getline('pkg/tests/rows.csv', 1)", "`linecache`"),
         (

@@ -19,6 +19,7 @@ def _load(name):
             return _import(name)
         if (path := getattr(package, "__path__", None)) is None:
             raise _import_error(ModuleNotFoundError, f"No module named {name!r}; {package_name!r} is not a package", name)
+        _check_package_path(name, path)
     module = _find_or_request(name)
     if not package_name and (module is None or not _is_standard(module) and module is not _main_module()):
         _check_search_path(name, module is not None)
@@ -54,6 +55,20 @@ def _check_search_path(name, is_found):
                 return
         elif isinstance(entry, str) and (_find_or_request(question := f"<is {name} in {entry}>") or question not in _absent_modules):
             _unsupported(f"looking for `{name}` in {entry!r}, which was added to `sys.path`,")
+
+
+def _own_directory(name):
+    """What the `__path__` of this module's package held at first."""
+    return getattr(_modules.get(name.rpartition(".")[0]), "__name__", "").replace(".", "/")
+
+
+def _check_package_path(name, path):
+    """A directory that was put before a package's own may have another module of this name."""
+    for entry in path if isinstance(path, list) else ():
+        if entry == _own_directory(name):
+            return
+        if isinstance(entry, str) and _find_or_request(f"<is {name.rpartition('.')[2]} in {entry}>"):
+            _unsupported(f"looking for `{name}` in a directory that was added to `__path__`")
 
 
 def _is_absent(name):
@@ -116,7 +131,7 @@ def _load_by_finders(name, path):
             _modules[name] = module
             spec.loader.exec_module(module)
             return _modules[name]
-    if isinstance(path, list) and len(path) > 1:
+    if isinstance(path, list) and path not in ([], [_own_directory(name)]):
         _unsupported(f"looking for `{name}` in a directory that was added to `__path__`")
     # Nothing can be found in a package without a path.
     if path != [] and not _is_absent(name):
