@@ -11,3 +11,6 @@ The same fix made `Program.from_file("/dev/fd/N")` fail for a pipe.
 **Tests.** `no_budget_lets_a_top_level_keep_a_node_from_building_for_ever` in `server/src/http/budgets.rs`, and `test_a_program_may_be_read_from_a_pipe` in `python/tests/test_program.py`.
 
 **Cost.** A top level that needs more fuel is refused with `BudgetExceeded`, and must be launched with the command.
+
+**What is left (C8g).** So the Python client refuses some programs that the command runs. An owner's top level has only the default budget, since a higher one would let that owner hold up everybody's builds for longer.
+`a_node_gives_an_owners_top_level_the_budget_that_the_command_gives_it` is expected to fail.

@@ -179,7 +179,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [C8b](C8b-python-misses-the-search-path.md) | From Python, a program that adds a directory to `sys.path` ran without the module that is there. |
 | [C8c](C8c-resource-paths.md) | A package's data file was not found if its path had `.`, `..` or a doubled slash. |
 | [C8d](C8d-odd-files.md) | Some programs still meant one thing under `waypoint launch`, and another under the Python client or CPython. |
-| [C8e](C8e-a-top-level-that-never-ends.md) | With a large budget, a top level that never ended could stop every node from building programs. |
+| [C8e](C8e-a-top-level-that-never-ends.md) | With a large budget, a top level that never ended could stop every node from building programs (C8g, the refusal of dear top levels, is open). |
 | [C8f](C8f-an-extended-package-path.md) | A module in a directory that a package had added to its `__path__` passed for missing. |
 | [C11](C11-token-in-clear-text.md) | On loopback, the token went in clear text to whoever listened on a node's port. |
 | [C12](C12-data-readable-by-all.md) | Every user of the machine could read a node's data. |
@@ -192,7 +192,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [C18b](C18b-launch-into-a-half-forgotten-batch.md) | A launch could get into a batch whose `forget` had been interrupted, and its outcome could never be read. |
 | [C19](C19-revocation-never-confirmed.md) | After a node was removed, no revocation was ever confirmed. |
 | [C19b](C19b-incomplete-answers-succeeded.md) | `batches`, `inspect` and `token revoke` exited 0 with an incomplete answer. |
-| [C19c](C19c-a-woken-leader-showed-the-past.md) | After a pause, a node answered `batches`, `stuck` and `inspect` from the past. |
+| [C19c](C19c-a-woken-leader-showed-the-past.md) | After a pause, a node answered `batches`, `stuck` and `inspect` from the past (C19d, after a cut, is open). |
 | [C20](C20-a-new-operators-token.md) | Changing the operator's token failed an owner's running `launch`, and its writes (C20b). |
 | [D1](D1-a-failed-sync-and-the-page-cache.md) | After a failed sync the node trusted the page cache, and the next reboot lost its log. |
 | [D2](D2-memory-at-a-start.md) | A node needed several times more memory to start than to run. |
@@ -285,6 +285,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [L6c](L6c-a-server-that-a-failed-child-used.md) | A server that a failed child had only called was closed with no report. |
 | [L7](L7-smaller-node.md) | A failover to a node with less memory threw a sleeping agent's state away. |
 | [L8](L8-dropped-output.md) | A launch was `done` although part of its output had been dropped. |
+| [L8b](L8b-the-last-lines-of-a-lost-child.md) | A `done` launch can lack the last lines that a lost child printed (open). |
 | [L9](L9-boundaries.md) | An agent could be reported as failed and also go on at its destination (also C10). |
 | [L12](L12-travel-timeout.md) | `travel` gave up at once after a long step. |
 | [L13](L13-moved-context.md) | Raising while handling an exception that had moved used up the memory budget. |

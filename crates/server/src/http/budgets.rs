@@ -78,4 +78,12 @@ mod tests {
             |fuel| of_build(api::Limits { fuel: Some(fuel), ..Default::default() }, None).fuel;
         assert_eq!([200_000_000, u64::MAX].map(fuel), [200_000_000, DEFAULT_CEILINGS.fuel]);
     }
+
+    #[test]
+    #[should_panic = "C8g"]
+    fn a_node_gives_an_owners_top_level_the_budget_that_the_command_gives_it() {
+        let limits = api::Limits { fuel: Some(DEFAULT_CEILINGS.fuel), ..Default::default() };
+        let owner = Owner { name: "ann".into(), tables: None, ceilings: ceilings(limits) };
+        assert_eq!(of_build(limits, Some(&owner)).fuel, top_level_budget(limits).fuel, "C8g");
+    }
 }

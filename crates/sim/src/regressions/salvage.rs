@@ -5,7 +5,7 @@ use waypoint_node::BlobKey;
 use waypoint_place::State;
 
 use super::*;
-use crate::programs::{release, source};
+use crate::programs::{Source, release, source};
 use crate::world::Stop;
 
 /// Its replicas are at n4, n5 and n6.
@@ -168,4 +168,48 @@ fn a_replica_is_copied_only_if_its_salvage_lasts_and_its_outcomes_survive_restar
             wait_until(sim, "the copy is deleted", || !has_copied_its_replica(sim, LEADER)).await
         },
     );
+}
+
+#[test]
+#[should_panic = "L8b"]
+fn a_launch_is_not_done_without_what_its_lost_child_had_printed() {
+    let text = "
+from waypoint import sleep, spawn, travel
+def child():
+    travel('depot-4')
+    sleep(5)
+    print('a finding')
+    sleep(3600)
+def main():
+    try: spawn(child).join()
+    except Exception: return 'without it'
+";
+    let script = async |sim: &Sim| {
+        lose(sim, PlaceId(3)).await?;
+        let holders = [LEADER, NodeId(5), NodeId(6)];
+        let lose_after_it_has_printed = async {
+            let has_child = || {
+                status(sim, LEADER)
+                    .led
+                    .iter()
+                    .any(|it| it.place == DOOMED && it.summary.agents == 1)
+            };
+            wait_until(sim, "the child has arrived", has_child).await?;
+            sim.sleep(SECOND).await;
+            isolate(sim, &holders);
+            sim.sleep(10 * SECOND).await;
+            for node in holders {
+                sim.world().host(node).is_written_off = true;
+                sim.world().stop(node, Stop::PowerLost)?;
+            }
+            lose(sim, DOOMED).await
+        };
+        let code = release(Source { name: "lost_child", text }, 0);
+        let (outcome, lost) =
+            join(run_agent(sim, PLACE, &code, "[]"), lose_after_it_has_printed).await;
+        lost?;
+        require!(outcome.result.is_err() || !outcome.output.is_empty(), "L8b: {outcome:?}");
+        Ok(())
+    };
+    run(|| cluster(9, 5), script);
 }
