@@ -43,6 +43,8 @@ The operators of the fault tests still have to force some removals, but fewer. T
 one of them has yet to recover or has the dead node as its ally. They never do for a group that had excluded the dead node. The harness's forces one only while every other node is up, and then only if
 a node that shares a group with the dead one is recovering, or a group has no leader after an earlier fault that may have caused an exclusion.
 
-The simulator's check that places fail over from a hung disk does not hang the ally in an exclusion either. One seed did so 26 ms after another disk had come back.
+An ally whose disk hangs stalls the place too, as `a_place_serves_when_a_disk_hangs_at_the_end_of_a_long_pause_of_another_node` shows. One seed hung it 26 ms after another disk had come back.
+The simulator still hangs such disks. Its check of the failover excuses only the groups that had that ally before the hang, and have it still. Its check of hops in doubt excuses only a stalled place
+and those with hops to it, unless the metadata group is stalled.
 
 **The cost.** The recovery of a node that was excluded takes one more round trip and sync. A node's status has one more number.

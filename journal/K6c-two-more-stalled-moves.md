@@ -15,7 +15,7 @@ another node. The command says that it waits for the next move to begin, and wha
 in `sim/src/regressions/stalls.rs`. The message has no test.
 
 **What the other stalled seeds were.** In two, the metadata group was in the joint stage, needed every member that was left, and had a cut link between two of them. One group was growing from
-one replica to two, and the other had lost a node. Nobody can cancel such a move, and like any group without a spare member it waits for the link. The simulator now mends that link.
+one replica to two, and the other had lost a node. Nobody can cancel such a move, and like any group without a spare member it waits for the link. That is [K6e](K6d-changes-that-wait-for-a-link.md).
 The stalls of `--timed --overlapping-commands` that we traced were K2.
 
 **The cost.** While no node can be filled, moves are tried for ever.

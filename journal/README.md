@@ -244,11 +244,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K3d](K3d-another-launcher-hid-a-paused-one.md) | If another launcher finished, `results --wait` exited 0 without a paused one's later launches (K3e, before its first line, is open). |
 | [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
 | [K4b](K4b-a-leader-out-of-reach.md) | A leader whose node lost large packets kept its place, if it had nothing large to commit. |
+| [K4c](K4c-the-test-held-up-small-writes.md) | The test for lost large packets stalled small writes that would have got through. |
 | [K5](K5-recovery-through-the-third-replica.md) | One cut link and two restarts stalled a place whose three nodes were all up. |
 | [K5b](K5b-recovery-by-a-detour.md) | A replica never recovered if its only way to a peer was a detour whose control lane was cut. |
 | [K6](K6-moves-that-make-no-progress.md) | A move over a cut link never ended, and 64 such moves stopped all repair. |
 | [K6b](K6b-moves-beside-cut-links.md) | Cut links could still stall a move, or a group in its joint stage, for good. |
 | [K6c](K6c-two-more-stalled-moves.md) | A move could still stall beside cut links, and `node remove` did not always say what it waited for. |
+| [K6d, K6e](K6d-changes-that-wait-for-a-link.md) | Some changes of members wait until a broken link is mended. These are open. |
 | [K7](K7-wrong-clock-after-restart.md) | `sleep(3600)` returned after 6 s if all nodes restarted and one clock was wrong. |
 | [K7b](K7b-a-lone-clock.md) | On a cluster of one node, a sleep still ended early if the clock was wrong after a restart. |
 | [K7c](K7c-monotonic-followed-the-time-of-day.md) | A deadline by `time.monotonic()` ended early if one host's clock was wrong (K7d, across a hop, is open). |

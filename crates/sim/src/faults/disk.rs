@@ -31,18 +31,14 @@ pub async fn hang_disk_until_failover(strike: Strike<'_>) -> Checked {
     let (sim, victim) = (strike.sim, strike.victim);
     // A replica that has just started needs an answer from both others, so it cannot replace one.
     let has_recovered = |node| sim.world().host(node).status().is_some_and(|it| it.recovering == 0);
-    // Nor can one that is still excluded, by the victim among others. That is the known issue K2c.
-    let needs_victim = |node| {
-        let mut world = sim.world();
-        let groups = world.host(node).disk.durable.groups.values();
-        groups.flat_map(|it| &it.exclusion.pacts).any(|pact| pact.ally == victim)
-    };
-    if !sim.nodes().into_iter().all(|node| has_recovered(node) && !needs_victim(node)) {
+    if !sim.nodes().into_iter().all(has_recovered) {
         return Ok(());
     }
+    let needed_before = failover::groups_that_need(sim, victim);
     sim.world().hang_disk(victim);
     sim.sleep(failover::WITHIN).await;
-    failover::check_is_replaced(sim, victim)?;
+    let excused = &needed_before & &failover::groups_that_need(sim, victim);
+    failover::check_is_replaced(sim, victim, &excused)?;
     sim.reach("hung disk: places failed over in time");
     strike.last().await;
     sim.world().release_disk(victim);

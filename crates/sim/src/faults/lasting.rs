@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use waypoint_node::{Arrival, Lane, METADATA_GROUP, Membership, NodeId};
+use waypoint_node::{Arrival, ClusterMap, Lane, METADATA_GROUP, Membership, NodeId};
 use waypoint_place::PlaceId;
 
 use crate::check::Checked;
@@ -16,6 +16,8 @@ use crate::random::Random;
 use crate::sim::Sim;
 
 const MEND_EVERY: Duration = Duration::from_millis(500);
+/// For how long the metadata group must stay in one joint stage before that counts as the known issue K6e.
+const JOINT_STALLED_AFTER: Duration = Duration::from_secs(20);
 
 /// Two nodes, with the lower id first.
 type Pair = (NodeId, NodeId);
@@ -70,14 +72,20 @@ pub fn mend_links_between_replicas(sim: &Sim) {
 /// Operators change the groups, and give nodes up, without regard to the cuts. This mends just the links
 /// that progress comes to need. It never returns.
 pub async fn keep_cuts_bearable(sim: &Sim) -> Checked {
+    let (mut epoch, mut epoch_began_at) = (0, sim.now());
     while sim.scenario.lasting_cuts_seed.is_some() {
         sim.sleep(MEND_EVERY).await;
+        let current = sim.map().configuration(METADATA_GROUP).epoch;
+        if std::mem::replace(&mut epoch, current) != current {
+            epoch_began_at = sim.now();
+        }
+        let is_stalled = epoch_began_at + JOINT_STALLED_AFTER <= sim.now();
         let cuts = sim.world().network.lasting_cuts.clone();
         let pairs: BTreeSet<Pair> = cuts.iter().map(|(from, to, _)| pair(*from, *to)).collect();
         let mut kept = BTreeSet::new();
         for link in pairs {
             kept.insert(link);
-            if !is_bearable(sim, &kept) {
+            if !is_bearable(sim, &kept) || (is_stalled && is_needed_in_joint_stage(sim, link)) {
                 kept.remove(&link);
                 sim.tell(format_args!("mended after all: {} and {}", link.0, link.1));
             }
@@ -94,10 +102,26 @@ pub async fn keep_cuts_bearable(sim: &Sim) -> Checked {
     std::future::pending().await
 }
 
+fn is_gone(sim: &Sim, map: &ClusterMap, node: NodeId) -> bool {
+    map.membership(node) == Membership::Removed || sim.world().host(node).is_written_off
+}
+
+/// Whether the link is between two members of the metadata group, while that is in the joint stage and needs
+/// every member that is left. Nobody can cancel its move while it has no quorum.
+fn is_needed_in_joint_stage(sim: &Sim, (a, b): Pair) -> bool {
+    let map = &sim.map();
+    let metadata = map.configuration(METADATA_GROUP);
+    let left: Vec<NodeId> = metadata.members().filter(|node| !is_gone(sim, map, *node)).collect();
+    let is_spare = |spare| metadata.is_quorum(|node| node != spare && left.contains(&node));
+    metadata.is_joint()
+        && left.contains(&a)
+        && left.contains(&b)
+        && !left.iter().copied().any(is_spare)
+}
+
 fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
     let map = &sim.map();
-    let is_gone =
-        |node| map.membership(node) == Membership::Removed || sim.world().host(node).is_written_off;
+    let is_gone = |node| is_gone(sim, map, node);
     let can_talk = |a, b| !broken.contains(&pair(a, b)) && !is_gone(a) && !is_gone(b);
     // A group of three bears one broken link, or one node that is gone, but not both.
     let has_quorum = |slots: &[NodeId]| {
@@ -129,14 +153,6 @@ fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
             None => has_quorum(slots),
         }
     };
-    // Nobody can cancel a move of the metadata group while that has no quorum. So in the joint stage it is
-    // like any group: if it needs every member that is left, it needs their links too.
-    let metadata = map.configuration(METADATA_GROUP);
-    let left: Vec<NodeId> = metadata.members().filter(|node| !is_gone(*node)).collect();
-    let is_spare = |spare: &NodeId| metadata.is_quorum(|node| node != *spare && !is_gone(node));
-    let can_leave_joint_stage = !metadata.is_joint()
-        || left.iter().any(is_spare)
-        || !broken.iter().any(|(a, b)| left.contains(a) && left.contains(b));
     // A move needs some node that the group could bear, though not the one that was chosen.
     let can_move = |(place, arrival): (PlaceId, Arrival)| {
         let mut stay = map.replicas(place).to_vec();
@@ -153,8 +169,5 @@ fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
         let has_detour = circle(*a).any(|near| circle(*b).any(|far| can_talk(near, far)));
         has_detour || is_gone(*a) || is_gone(*b)
     };
-    can_leave_joint_stage
-        && map.groups().all(can_serve)
-        && map.arrivals().all(can_move)
-        && broken.iter().all(has_way)
+    map.groups().all(can_serve) && map.arrivals().all(can_move) && broken.iter().all(has_way)
 }

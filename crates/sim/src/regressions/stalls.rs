@@ -143,6 +143,30 @@ fn a_leader_that_no_large_packet_reaches_gives_up_its_place() {
     }
 }
 
+/// Each short pause makes the sender ask who leads, and so the leader tests its links with large packets.
+#[test]
+fn small_writes_do_not_wait_for_the_test_of_links_that_lose_large_packets() {
+    run(
+        || with_default_settings(4, 1),
+        async |sim| {
+            write_within(sim, N3, 1, SECOND).await?;
+            for from in sim.nodes() {
+                let links = sim.nodes().into_iter().map(|to| (from, to));
+                sim.world().network.narrow.extend(links);
+            }
+            sim.world().network.narrow_hold_up = 5 * SECOND;
+            for number in 0..200 {
+                if number % 50 == 0 {
+                    sim.world().pause(N0, SECOND * 12 / 10);
+                }
+                write_within(sim, N3, 1, 3 * SECOND).await?;
+                sim.sleep(SECOND / 5).await;
+            }
+            Ok(())
+        },
+    );
+}
+
 /// The edit begins by reading the map, which commits nothing large.
 #[test]
 fn the_map_can_be_edited_although_no_large_packet_leaves_the_coordinator() {
@@ -726,4 +750,116 @@ fn a_place_serves_after_a_crash_and_restart_just_after_a_power_cut() {
 #[should_panic(expected = "the write was not confirmed")]
 fn a_place_serves_when_a_node_dies_at_the_end_of_a_long_pause_of_another() {
     die_after_a_pause_of(4 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the write was not confirmed")]
+fn a_place_serves_when_a_disk_hangs_at_the_end_of_a_long_pause_of_another_node() {
+    run(
+        || with_default_settings(3, 1),
+        async |sim| {
+            sim.world().pause(N2, 4 * SECOND);
+            sim.sleep(3 * SECOND).await;
+            sim.world().hang_disk(N1);
+            write_within(sim, N2, 1, 30 * SECOND).await
+        },
+    );
+}
+
+/// Requires that the node is removed within two minutes.
+async fn remove_at_leisure(sim: &Sim, node: NodeId) -> Checked {
+    edit(sim, Edit::DrainNode(node)).await?;
+    sim.sleep(120 * SECOND).await;
+    require!(sim.map().membership(node) == Membership::Removed, "the node is not removed");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the node is not removed")]
+fn a_node_is_removed_beside_a_replica_that_has_restarted_and_is_cut_off_from_both_others() {
+    run(
+        || with_default_settings(6, 6),
+        async |sim| {
+            let (map, coordinator) = (sim.map(), coordinator(sim));
+            let place = map.place_ids().find(|it| !map.replicas(*it).contains(&coordinator));
+            let place = place.expect("no node holds every place");
+            let [first, leaving, apart] = map.replicas(place)[..] else { unreachable!() };
+            [first, leaving].into_iter().for_each(|node| cut(sim, node, apart));
+            sim.sleep(5 * SECOND).await;
+            restart(sim, &[apart])?;
+            sim.sleep(5 * SECOND).await;
+            remove_at_leisure(sim, leaving).await
+        },
+    );
+}
+
+/// The map of a hundred places is a large packet.
+#[test]
+#[should_panic(expected = "the node is not removed")]
+fn a_node_is_removed_beside_one_that_no_new_map_reaches() {
+    run(
+        || with_default_settings(9, 100),
+        async |sim| {
+            let others = sim.nodes().into_iter().filter(|node| *node != N1);
+            sim.world().network.narrow.extend(others.map(|node| (node, N1)));
+            remove_at_leisure(sim, N2).await
+        },
+    );
+}
+
+/// Makes the edits, and returns as soon as some node has the metadata group's joint configuration.
+async fn reach_the_joint_stage(sim: &Sim, edits: impl Future<Output = Checked>) -> Checked {
+    let joint_stage = async {
+        while !sim.map().configuration(METADATA_GROUP).is_joint() {
+            sim.sleep(SECOND / 10_000).await;
+        }
+    };
+    join(edits, joint_stage).await.0
+}
+
+async fn edit_the_map_within(sim: &Sim, node: NodeId, time: Duration) -> Checked {
+    let request = Request::EditMap(Edit::AddTable("ledger".into()));
+    require!(sim.ask(node, request, time).await.is_some(), "the map cannot be edited");
+    Ok(())
+}
+
+/// The two old members that are left can talk. But the one with the longer log needs the newcomer's vote.
+#[test]
+#[should_panic(expected = "the map cannot be edited")]
+fn the_metadata_group_bears_a_death_in_its_joint_stage_beside_a_cut_link_to_the_newcomer() {
+    run(
+        || with_default_settings(4, 1),
+        async |sim| {
+            let dead = coordinator(sim);
+            let others = Vec::from_iter(sim.map().members(METADATA_GROUP).filter(|it| *it != dead));
+            let [staying, leaving] = others[..] else { unreachable!() };
+            cut(sim, staying, N3);
+            let drain = async { edit(sim, Edit::DrainNode(leaving)).await.map(drop) };
+            reach_the_joint_stage(sim, drain).await?;
+            cut(sim, dead, leaving);
+            sim.sleep(SECOND / 10).await;
+            sim.world().stop(dead, Stop::PowerLost)?;
+            sim.sleep(5 * SECOND).await;
+            edit_the_map_within(sim, staying, 120 * SECOND).await
+        },
+    );
+}
+
+/// Both nodes reach a third, but a group's entries take no detour.
+#[test]
+#[should_panic(expected = "the map cannot be edited")]
+fn a_cluster_of_one_grows_although_the_link_to_its_first_newcomer_is_cut() {
+    run(
+        || with_default_settings(1, 1),
+        async |sim| {
+            let add = async {
+                let added = [add_node(sim).await?, add_node(sim).await?];
+                added.into_iter().try_for_each(|node| sim.world().start(node))
+            };
+            reach_the_joint_stage(sim, add).await?;
+            cut(sim, N0, sim.map().configuration(METADATA_GROUP).newcomer().expect("it is joint"));
+            sim.sleep(5 * SECOND).await;
+            edit_the_map_within(sim, N0, 120 * SECOND).await
+        },
+    );
 }

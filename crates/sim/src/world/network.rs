@@ -18,6 +18,8 @@ pub struct Network {
     pub lasting_cuts: BTreeSet<(NodeId, NodeId, Lane)>,
     /// Directions in which only small packets pass, as with a wrong MTU.
     pub narrow: Vec<(NodeId, NodeId)>,
+    /// For how long a packet that is lost there holds up its lane, as it does until TCP gives up.
+    pub narrow_hold_up: Duration,
     /// Places whose replicas' messages reach no other node.
     pub cut_off_places: Vec<PlaceId>,
     /// Places whose letters are dropped, although agents can still leave them.
@@ -73,6 +75,7 @@ impl Network {
             bytes_per_second: BYTES_PER_SECOND,
             cuts,
             narrow: Vec::new(),
+            narrow_hold_up: Duration::ZERO,
             lasting_cuts: BTreeSet::new(),
             cut_off_places,
             gagged_places,
@@ -113,6 +116,8 @@ impl Network {
             return Vec::new();
         }
         if size_bytes > SMALL_BYTES_MAX && self.narrow.contains(&(from, to)) {
+            let last = self.lanes.entry((from, to, lane)).or_default();
+            *last = (*last).max(now + self.narrow_hold_up);
             return Vec::new();
         }
         let (sending, random) = (self.time_to_send(size_bytes), &mut self.random);

@@ -324,7 +324,7 @@ impl Overlay {
         if path.nodes().all(|node| self.relays.grid.has(node)) {
             let padding = Bytes::from_static(if is_padded { &PADDING } else { &[] });
             let ping = Item::PathPing { sent_at, lane, padding };
-            self.send_along(path, lane.unwrap_or(Lane::Normal), ping, 0, outbox);
+            self.send_along(path, lane.unwrap_or(lane_of_test(path, is_padded)), ping, 0, outbox);
         }
     }
 
@@ -342,7 +342,8 @@ impl Overlay {
                 (self.usual_path(now, path.from), Lane::Normal)
             }
             Some(Lane::Bulk | Lane::Control) => (path.reversed(), Lane::Control),
-            Some(Lane::Normal) | None => (path.reversed(), Lane::Normal),
+            Some(Lane::Normal) => (path.reversed(), Lane::Normal),
+            None => (path.reversed(), lane_of_test(path, !padding.is_empty())),
         };
         let padding = if lane == Some(Lane::Bulk) { Bytes::new() } else { padding };
         self.send_along(back, back_lane, Item::PathPong { sent_at, lane, padding }, 0, outbox);
@@ -401,4 +402,10 @@ impl Overlay {
             Output::OutOfReach { detoured: take(detoured), silent: take(silent) }
         })
     }
+}
+
+/// The lane of a ping that tests no lane in particular, and of its pong. A detour has only the normal lane. But
+/// between replicas that lane carries the appends, and padding that is lost would hold them up.
+fn lane_of_test(path: Path, is_padded: bool) -> Lane {
+    if is_padded && !path.is_detour { Lane::Bulk } else { Lane::Normal }
 }
