@@ -338,6 +338,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y1c](Y1c-late-modules-and-other-agents.md) | Late modules gave wrong answers where they met other agents. |
 | [Y1d](Y1d-twins-of-decimals.md) | Every child copied the decimals of a late module's table. |
 | [Y5](Y5-dataclass-keys.md) | Dataclasses that differed were one key, if a field was a property or a descriptor. |
+| [Y5b](Y5b-custom-keys-beside-built-in-ones.md) | One string key made a dict of dataclasses with descriptors run out of fuel. |
 | [Y6](Y6-cache-over-a-decorator.md) | A cache around a decorated function skipped the decorator. |
 | [Y7](Y7-lasting-names.md) | After a message, a class, an enum's member or a time zone was another object (also Y4, Y8 and Y16). |
 | [Y7b](Y7b-aliases.md) | An instance of a late module, or one whose sender had changed it, lost its identity in a message. |
@@ -352,12 +353,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y9f](Y9f-more-generators-are-watched.md) | Dropping a generator of the build's, of `contextmanager`, or beyond the first 256 stopped its agent. |
 | [Y9g](Y9g-crowded-generators.md) | Taking one of thousands of open generators out of its container stopped its agent. |
 | [Y9h](Y9h-many-generators-in-ordinary-programs.md) | Programs with hundreds of open generators stopped, or ran out of fuel. |
+| [Y9i](Y9i-large-variables-of-a-catcher.md) | A caught exception took its catcher's large list along on a hop. |
 | [Y10](Y10-callers-context.md) | An inner agent that hopped inside `with localcontext()` left its caller with that precision. |
 | [Y10b](Y10b-lasting-changes.md) | What an inner agent had set for good before it hopped was put back for its caller. |
 | [Y10c](Y10c-the-caller-cannot-know.md) | What the caller of `agent(f)` should see can depend on what `f` finds after its hop (also Y18c and Y18d). |
 | [Y10d](Y10d-precision-restored-by-hand.md) | A precision that an inner agent restored by hand after its hop stayed changed for its caller. |
 | [Y10e](Y10e-stored-setattr.md) | A stream that an inner agent restored through a stored `setattr` stayed redirected for its caller. |
 | [Y10f](Y10f-locks-released-by-hand.md) | A lock that an inner agent released by hand after its hop stayed held for its caller. |
+| [Y10g](Y10g-traps-restored-by-hand.md) | Decimal traps and limits that an inner agent restored after its hop stayed changed for its caller. |
 | [Y11](Y11-reserved-key.md) | One odd key made a whole batch's results and a whole table unreadable. |
 | [Y11b](Y11b-reserved-key-with-escapes.md) | Input that spelled the reserved key with an escape was refused. |
 | [Y12](Y12-reflected-operators.md) | `3 * x` and `sum` ignored the reflected methods of a subclass of `float`. |
@@ -371,6 +374,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y18b](Y18b-travellers-seeds.md) | Inner agents that hopped drew the same numbers from a seeded generator. |
 | [Y18e](Y18e-join-corrects-the-guess.md) | The caller of `agent(f)` kept a wrong guess even after it had joined `f` (parts of Y10c, Y18c and Y18d). |
 | [Y18g](Y18g-spare-gaussian.md) | Children drew the same number from an unseeded `random.gauss`. |
+| [Y18h](Y18h-harmless-draws.md) | `join` stops a program that draws a seeded number twice, even if its result does not depend on the number. |
 | [Y19](Y19-datetime-as-in-c.md) | `datetime` differed from CPython's. |
 | [Y20](Y20-the-library-of-3-11.md) | Standard modules came from other releases of Python. |
 | [Y21](Y21-slots-are-descriptors.md) | A slot was not a descriptor. |
@@ -378,6 +382,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y22](Y22-questions-about-the-host.md) | Questions about the host got a false answer. |
 | [Y22b](Y22b-hidden-modules.md) | A computed import gave the standard module that one of the program's files hides. |
 | [Y22c](Y22c-versions-and-lines.md) | `metadata.version`, `linecache` and `dateutil` still got false answers about the host. |
+| [Y22d](Y22d-search-paths-in-functions.md) | An import stopped after a function had added a harmless directory to `sys.path`. |
 | [Y23](Y23-recursion-and-weak-references.md) | `setrecursionlimit` was ignored, and weak references never died. |
 | [Y23b](Y23b-lowered-limits-and-weak-caches.md) | A lowered recursion limit was ignored, and a weak cache was `Unsupported`. |
 | [Y23c](Y23c-weak-references-end.md) | A weak reference went on giving an object that nothing else held. |
@@ -391,3 +396,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y25d](Y25d-hints-traps-and-views.md) | Five more small differences from CPython (also Y6b and Y20b). |
 | [Y25e](Y25e-views-and-the-order-of-globals.md) | `BufferError` is never raised, and `globals()` may have another order. |
 | [Y25f](Y25f-annotations-in-an-enum.md) | An annotation in the body of an enum raised `AttributeError`. |
+| [Y25g](Y25g-defaults-and-views.md) | Replacing the defaults of a dataclass's `__init__`, and `type` of a view of `globals()`, were `Unsupported`. |

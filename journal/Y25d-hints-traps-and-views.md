@@ -8,6 +8,6 @@
 | The views of `globals()` were snapshots. | They were views of a copy. | They are live. | `scope/views_of_globals.py` |
 | Errors said `'date'` and `'Decimal'` without the module. `ZoneInfo(None)` and `//` of a weak proxy raised the wrong error. | The classes are written in Python here. | Errors name the module of the commonest such classes. | `exception/names_of_c_classes.py` |
 
-Assigning `__defaults__` or `__kwdefaults__` of a dataclass's `__init__` was silently ignored. It is now `Unsupported`, which `what_differs_from_cpython_cannot_be_caught` tests. Following the new defaults was not tried.
+Assigning `__defaults__` or `__kwdefaults__` of a dataclass's `__init__` was silently ignored. It was made `Unsupported`, and works since [Y25g](Y25g-defaults-and-views.md).
 
-**What it cost.** Making a decimal context takes a little more fuel. `type` of a view of `globals()` is `Unsupported`, as it is for `globals()` itself.
+**What it cost.** Making a decimal context takes a little more fuel. `type` of a view of `globals()` was `Unsupported` until Y25g.

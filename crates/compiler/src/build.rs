@@ -32,6 +32,8 @@ const LIBRARY_BUDGET: Budget = Budget { fuel: 5_000_000, memory_bytes: 1 << 20 }
 const WITH_TWINS_BYTES_MAX: usize = 29 << 20;
 /// A rehearsal runs no more of the program's own modules once so many have exhausted the budget.
 const RUNAWAYS_MAX: usize = 8;
+/// The build answers so many questions about directories that an agent may add to `sys.path`.
+const SEARCHES_MAX: usize = 1000;
 /// Besides `import`, these are the ways in which a module can reach something outside itself.
 const WAYS_OUT: [&str; 6] = ["__import__", "__builtins__", "print", "compile", "eval", "exec"];
 /// No program can change these modules, and they keep no state.
@@ -439,12 +441,27 @@ impl Builder {
 
     fn finish(&mut self, loader: &mut Loader) -> Result<(), BuildError> {
         self.machine.extend_budget(LIBRARY_BUDGET);
+        self.ask_about_search_paths(loader)?;
         self.must_call(loader, "_end_top_levels", &[])?;
         if !self.own_modules().flat_map(Compiled::words).any(|it| USES_OF_SUBCLASSES.contains(&it))
         {
             self.must_call(loader, "_forget_classes", &[])?;
         }
         self.note_installed(loader)
+    }
+
+    /// An agent cannot look into a directory that it adds to `sys.path`. So the build looks for each module that
+    /// the program names, in the directories that a function which uses `sys.path` spells out.
+    fn ask_about_search_paths(&mut self, loader: &mut Loader) -> Result<(), BuildError> {
+        let directories = BTreeSet::from_iter(self.own_modules().flat_map(|it| &it.search_paths));
+        let names = self.own_modules().skip(1).map(|it| &it.unit.name).chain(&self.absent);
+        let names = names.filter(|it| !it.contains(['.', '<']));
+        let questions =
+            names.flat_map(|name| directories.iter().map(move |it| format!("<is {name} in {it}>")));
+        for question in Vec::from_iter(questions.take(SEARCHES_MAX)) {
+            self.must_call(loader, "_find_or_request", &[&question])?;
+        }
+        Ok(())
     }
 
     /// Lets an agent tell a module that is not installed from one that did not ship, and from one that a file hides.

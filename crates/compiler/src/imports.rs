@@ -1,6 +1,9 @@
 //! Lists the modules that a file's `import` statements name, wherever they stand.
 
+use std::collections::BTreeSet;
+
 use ruff_python_ast::statement_visitor::{self, StatementVisitor};
+use ruff_python_ast::visitor::{self, Visitor};
 use ruff_python_ast::{ExceptHandler, Expr, Stmt, StmtImportFrom};
 use ruff_text_size::{Ranged, TextRange};
 
@@ -116,6 +119,52 @@ impl<'t> StatementVisitor<'t> for Finder<'t> {
         }
         statement_visitor::walk_stmt(self, statement);
         (self.class, self.function, self.is_guarded, self.is_conditional) = outer;
+    }
+}
+
+/// The strings in each function or class that uses `sys.path`, and in the globals that it reads.
+pub fn search_paths(body: &[Stmt]) -> BTreeSet<String> {
+    let mut paths = BTreeSet::new();
+    for definition in body.iter().filter(|it| it.is_function_def_stmt() || it.is_class_def_stmt()) {
+        let mut found = PathFinder::default();
+        found.visit_stmt(definition);
+        if found.uses_search_path {
+            for assignment in body.iter().rev().filter_map(Stmt::as_assign_stmt) {
+                if last_name(&assignment.targets[0]).is_some_and(|it| found.names.contains(it)) {
+                    found.visit_expr(&assignment.value);
+                }
+            }
+            paths.extend(found.strings);
+        }
+    }
+    paths.retain(|it| (1..200).contains(&it.len()) && !it.contains(char::is_control));
+    paths
+}
+
+#[derive(Default)]
+struct PathFinder<'t> {
+    uses_search_path: bool,
+    names: BTreeSet<&'t str>,
+    strings: Vec<String>,
+}
+
+impl<'t> Visitor<'t> for PathFinder<'t> {
+    fn visit_expr(&mut self, expression: &'t Expr) {
+        let first = self.strings.len();
+        visitor::walk_expr(self, expression);
+        match expression {
+            Expr::Name(name) => drop(self.names.insert(name.id.as_str())),
+            Expr::StringLiteral(literal) => self.strings.push(literal.value.to_str().to_owned()),
+            Expr::Attribute(it) if it.attr.as_str() == "path" => {
+                self.uses_search_path |= last_name(&it.value) == Some("sys");
+            }
+            Expr::Call(call)
+                if last_name(&call.func) == Some("join") && self.strings.len() - first < 8 =>
+            {
+                self.strings.push(self.strings[first..].join("/"));
+            }
+            _ => {}
+        }
     }
 }
 

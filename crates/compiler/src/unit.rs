@@ -13,6 +13,8 @@ pub struct Compiled {
     /// The globals that it assigns.
     pub defines: BTreeSet<String>,
     pub imports: Vec<Import>,
+    /// The directories that its functions might add to `sys.path`.
+    pub search_paths: BTreeSet<String>,
     pub warnings: Diagnostics,
 }
 
@@ -79,7 +81,8 @@ pub fn compile(file: &File) -> Result<Compiled, BuildError> {
     reporter.verdict()?;
     let defines = scopes[scope::MODULE].bound.keys().cloned().collect();
     let imports = imports::list(&body, file.package());
-    Ok(Compiled { unit, defines, imports, warnings: reporter.take_warnings() })
+    let search_paths = if file.is_own { imports::search_paths(&body) } else { BTreeSet::new() };
+    Ok(Compiled { unit, defines, imports, search_paths, warnings: reporter.take_warnings() })
 }
 
 /// The `a` of `a.b.c`.

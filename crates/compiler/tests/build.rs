@@ -304,6 +304,11 @@ fn a_question_about_the_host_gets_the_true_answer_or_none() {
         ("sys.path.append('next_year')\nimport tariff\ndef main(): return [tariff.RATE]", "[3]"),
         ("sys.path[:0] = '', 'none'\nimport tariff\ndef main(): return [tariff.RATE]", "[3]"),
         ("sys.path.insert(0, 'none')\ndef main():\n import tariff\n return [tariff.RATE]", "[3]"),
+        ("def main():\n sys.path.insert(0, 'none')\n import tariff\n return [tariff.RATE]", "[3]"),
+        (
+            "import os\nLIB = os.path.join('..', 'none')\ndef main():\n sys.path.append(LIB)\n try: import nothing\n except ImportError: return [0]",
+            "[0]",
+        ),
         ("pkg.__path__.append('next_year')\nimport pkg.tariff", "added to `__path__`"),
         ("pkg.__path__ = ['next_year']\nimport pkg.tariff", "added to `__path__`"),
         ("pkg.__path__ = ['elsewhere']\nimport pkg.tariff", "added to `__path__`"),

@@ -160,7 +160,6 @@ def changed():
     for expression in [
         "setattr(json, 'dumps', None)",
         "dir(json.JSONEncoder)",
-        "setattr(Record.__init__, '__defaults__', (1,))",
         "changed() | changed()",
         "changed() == changed()",
     ] {
@@ -226,6 +225,10 @@ BOXES = [[], [], started(rows())]
         ),
         ("agent(lambda: [attempt(started(rows()))]).join(); print('end')", Some("closed end")),
         ("attempt(started(rows())); print('end')", Some("closed end")),
+        (
+            "error = attempt(started(rows()) + ['x' * 100_000]); print('kept'); del error; print('end')",
+            Some("kept closed end"),
+        ),
         (
             "errors = []; Job(errors); sleep(1); print('kept'); drop(errors)",
             Some("kept closed dropped"),

@@ -150,8 +150,9 @@ class _Parting:
 def _parting(value):
     variables, generator = _modules.get("_contextvars"), "_random" in _modules and _modules["_random"].shared_state()
     settings = variables.value_ids() if variables else {}
-    if settings and (context := _decimal_settings()[0]):
-        settings |= {(id(context), name): getattr(context, name) for name in ("prec", "rounding")}
+    context, decimals = _decimal_settings()
+    if settings and context:
+        settings[id(context)] = decimals
     return _Parting(value, settings, generator) if settings or generator else value
 
 
@@ -180,11 +181,11 @@ def _locks():
 
 
 def _decimal_settings():
-    """The decimal context if there is one yet, and the settings that it has or will have."""
+    """The decimal context if there is one yet, and the settings that it has or will have, in the order of `SETTINGS`."""
     module = _modules.get("_pydecimal")
     context = module and module._current_context_var.get(None)
     source = context or module and module.DefaultContext
-    return context, {"prec": source.prec, "rounding": source.rounding} if source else {}
+    return context, _modules["_contextvars"].settings_of(source) if source else ()
 
 
 def _take_back(handle, unfinished, variables, streams, decimals, locks):
@@ -215,13 +216,15 @@ def _take_back(handle, unfinished, variables, streams, decimals, locks):
         object.__setattr__(handle, "_loan", (id(handle), loan))
     if variables and variables[0]._sets != variables[2]:
         _take_back_variables(handle, unfinished, may_use, *variables)
-    earlier, settings = decimals
-    if (context := _decimal_settings()[0]) and (earlier is None or earlier is context):
-        for name, value in settings.items():
-            if (at_hop := getattr(context, name)) != value:
+    (earlier, settings), (context, changed) = decimals, _decimal_settings()
+    if context and (earlier is None or earlier is context):
+        for name, value, at_hop in zip(_modules["_contextvars"].SETTINGS, settings, changed):
+            if at_hop != value:
+                may_set = (may_use(name + "=") or may_use(name) and (name == "traps" or may_use("setattr")) or holds_setter(name)
+                           or name == "traps" and may_use("clear_traps"))
                 # An assignment in a `localcontext` block is to another context.
-                if (may_use(name + "=") or may_use(name) and may_use("setattr") or holds_setter(name)) and not may_use("localcontext"):
-                    setattr(context, name, value)
+                if may_set and not may_use("localcontext"):
+                    _modules["_contextvars"].change_setting(context, name, value)
                 _modules["_contextvars"].Doubt(handle._token, context, name, at_hop)
     for name, stream in zip(("stdout", "stderr"), streams or ()):
         if getattr(_modules["sys"], name) is not stream and (

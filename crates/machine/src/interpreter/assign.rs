@@ -128,13 +128,10 @@ impl Machine {
     ) -> Result<()> {
         // The `__new__` of a named tuple binds its own arguments, and keeps its defaults in its dict.
         let (own, name) = (self.function_dict(function, "__dict__")?, Value::name("__defaults__"));
-        // The `__init__` of a dataclass shows both kinds there, and would ignore others.
-        let shown = |name| self.heap.lookup_str(self.heap.dict(own)?, name);
-        if let (Some(positional), Some(keywords)) =
-            (shown("__defaults__")?, shown("__kwdefaults__")?)
-            && defaults != if are_positional { positional } else { keywords }
-        {
-            return Err(unsupported("replacing the defaults of a dataclass's `__init__`"));
+        // So does the `__init__` of a dataclass, which has a function to change them.
+        if let Some(change) = self.heap.lookup_str(self.heap.dict(own)?, "_change_defaults__")? {
+            let arguments = [change, function, Value::bool(are_positional), defaults];
+            return self.delegate("_call_for_effect", &arguments);
         }
         if are_positional && self.heap.lookup(self.heap.dict(own)?, name)?.is_some() {
             return self.heap.insert(own, name, defaults).map(drop);

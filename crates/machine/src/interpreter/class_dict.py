@@ -177,10 +177,22 @@ class _ClassView:
 
 
 class _GlobalsView(_ClassView):
-    __class__ = property(lambda self: type(self._part({})))
+    __class__ = property(lambda self: self.__stand_in__)
 
     def __iter__(self):
         return iter(self._now())
+
+
+class _GlobalKeys(_GlobalsView):
+    __stand_in__ = type({}.keys())
+
+
+class _GlobalValues(_GlobalsView):
+    __stand_in__ = type({}.values())
+
+
+class _GlobalItems(_GlobalsView):
+    __stand_in__ = type({}.items())
 
 
 class _MappingProxy:

@@ -68,6 +68,8 @@ pub const NATIVES: &[Native] = &[
 
 /// How many values are looked at, in what is dropped, for the generators inside it.
 const VALUES_MAX: usize = 256;
+/// Of a larger variable, a caught exception keeps only the generators.
+const KEPT_BYTES_MAX: usize = 64 << 10;
 /// So many of the build's generators are watched, and as many of its other objects.
 const LOOSE_MAX: usize = 256;
 /// The work after an instruction can grow with the number of loose generators. Watching has become *dear* once a step has
@@ -314,10 +316,36 @@ impl Machine {
         // A list is emptied from its end.
         let count = self.program().routine(self.frame().routine).code.locals.len();
         let variables = self.stack[self.frame().base as usize..][..count].iter().rev().copied();
-        let kept = Vec::from_iter(variables.filter(|it| !self.watched_in(&[*it]).is_empty()));
+        let mut kept = Vec::new();
+        for variable in variables {
+            let inside = self.watched_in(&[variable]);
+            if !inside.is_empty() && self.is_small(variable) {
+                kept.push(variable);
+            } else {
+                // The exception may hop, and must not take a large value along.
+                kept.extend(inside.iter().rev().map(|(id, _)| Value::object(*id)));
+            }
+        }
         self.heap.grow(kept.len() * VALUE_BYTES)?;
         *self.heap.list_mut(self.stack[slot])? = kept;
         Ok(())
+    }
+
+    /// Whether all that a value reaches of the agent's own data fits in `KEPT_BYTES_MAX`.
+    fn is_small(&self, value: Value) -> bool {
+        let (mut waiting, mut seen, mut bytes) = (vec![value], HashSet::default(), 0);
+        while let Some(value) = waiting.pop() {
+            if value.as_object().is_some_and(|id| id.region() != Region::Frozen && seen.insert(id))
+                && let Some(object) = self.heap.peek(value)
+            {
+                bytes += object.size_bytes();
+                if bytes > KEPT_BYTES_MAX {
+                    return false;
+                }
+                object.for_each_value(|part| waiting.push(part));
+            }
+        }
+        true
     }
 
     /// For a value that the top frame returns. If it is an agent's result, the exceptions in it leave without their frames.

@@ -327,8 +327,8 @@ class _Globals:
         return {name: _module_global(self._module, name) for name in _module_names(self._module)}
 
     def __getattr__(self, name):
-        if name in ("keys", "values", "items"):
-            return lambda: _GlobalsView(self, getattr(dict, name))
+        if view := {"keys": _GlobalKeys, "values": _GlobalValues, "items": _GlobalItems}.get(name):
+            return lambda: view(self, getattr(dict, name))
         if name in ("clear", "popitem"):
             _unsupported(f"`{name}` of a module's `__dict__`")
         return getattr(self.copy(), name)

@@ -59,6 +59,11 @@ impl Machine {
             _ => false,
         };
         if is_stand_in && self.program().module_of(self.frame().routine).origin == Origin::Program {
+            // It may name the class that it stands in for.
+            let named = heap.class_attribute(heap.class_of(value)?, "__stand_in__")?;
+            if let Some(class) = named.filter(|it| it.as_type().is_some()) {
+                return Ok(class);
+            }
             return Err(unsupported(format!("the class of this '{}'", heap.type_name(value))));
         }
         heap.class_of(value)

@@ -15,6 +15,7 @@
 
 mod slots;
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use hashbrown::HashTable;
@@ -50,6 +51,8 @@ struct Extra {
     snapshots: Vec<Value>,
     /// How many of the snapshots are integers.
     custom_keys: usize,
+    /// A cache of the positions of the other keys.
+    built_in: OnceLock<BTreeSet<usize>>,
     /// Only for a slotted set.
     slots: Option<slots::Slots>,
 }
@@ -108,6 +111,7 @@ impl Dict {
         let extra = self.extra_mut();
         extra.custom_keys = snapshots.iter().filter(|it| it.as_int().is_some()).count();
         extra.snapshots = snapshots;
+        extra.built_in.take();
     }
 
     #[inline]
@@ -123,6 +127,26 @@ impl Dict {
     /// What `__hash__` gave when the key was inserted, if it is a custom key.
     pub fn custom_hash_at(&self, position: usize) -> Option<i64> {
         self.snapshots().get(position)?.as_int()
+    }
+
+    fn built_in_positions(&self) -> &BTreeSet<usize> {
+        let list = || self.positions().filter(|at| self.custom_hash_at(*at).is_none()).collect();
+        self.extra.get_or_init(Box::default).built_in.get_or_init(list)
+    }
+
+    /// Keeps that cache up to date with an entry that has changed.
+    #[inline]
+    fn relist(&mut self, position: usize) {
+        if let Some(extra) = self.extra.get_mut()
+            && let Some(listed) = extra.built_in.get_mut()
+        {
+            let is_custom = extra.snapshots.get(position).is_some_and(|it| it.as_int().is_some());
+            if is_custom || self.entries[position].0.is_unbound() {
+                listed.remove(&position);
+            } else {
+                listed.insert(position);
+            }
+        }
     }
 
     /// A table of the entries at these positions, which must be distinct.
@@ -240,6 +264,7 @@ impl Dict {
         }
         self.has_complex_keys |= !is_simple(key);
         self.entries.push((key, value));
+        self.relist(position as usize);
     }
 
     fn remove_at(&mut self, position: usize, hash: Option<u64>) -> Value {
@@ -257,6 +282,7 @@ impl Dict {
             self.find_start(position);
         }
         self.holes += 1;
+        self.relist(position);
         if let Some(snapshot) = self.snapshot_at(position) {
             let extra = self.extra_mut();
             extra.snapshots[position] = Value::NONE;
@@ -346,8 +372,8 @@ impl Heap {
         let mut positions = self.custom_positions(dict, hash)?;
         self.charge(positions.len())?;
         if dict.custom_keys() < dict.len() {
-            self.charge(dict.entries.len())?;
-            for position in dict.positions().filter(|at| dict.custom_hash_at(*at).is_none()) {
+            self.charge(dict.len() - dict.custom_keys())?;
+            for &position in dict.built_in_positions() {
                 match self.python_hash(dict.entries[position].0, Demand::Existing) {
                     Ok(own) if own == Some(hash) => positions.push(position),
                     // A key may have changed into something that cannot be hashed.
@@ -543,6 +569,8 @@ impl Heap {
         if !dict.snapshots().is_empty() {
             dict.extra_mut().snapshots.swap(front, position);
         }
+        dict.relist(front);
+        dict.relist(position);
         if let (Some(index), Some(hash)) = (dict.index_mut(), hash)
             && let Some(indexed) = index.find_mut(hash, |it| it.position as usize == position)
         {

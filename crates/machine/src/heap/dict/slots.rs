@@ -133,6 +133,7 @@ impl Dict {
             let indexed = Indexed { hash, position: slot as u32 };
             index.insert_unique(hash, indexed, |each| each.hash);
         }
+        self.relist(slot);
     }
 }
 

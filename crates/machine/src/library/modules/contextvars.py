@@ -67,6 +67,20 @@ def snapshot():
 
 doubts = {}  # Under the ids of a context and a variable, or the id of a decimal context and the name of a setting.
 
+SETTINGS = "prec", "rounding", "Emin", "Emax", "capitals", "clamp", "traps"
+
+
+def settings_of(context):
+    """Those of a decimal context. The traps are a byte each."""
+    return context.prec, context.rounding, context.Emin, context.Emax, context.capitals, context.clamp, bytes(dict.values(context.traps))
+
+
+def change_setting(context, name, value):
+    if name == "traps":
+        context.traps.update(zip(list(context.traps), value))
+    else:
+        setattr(context, name, value)
+
 
 class Doubt:
     """A guess, with the value that the traveller left with and the one that the caller has read.
@@ -76,6 +90,9 @@ class Doubt:
 
     def __init__(self, traveller, owner, setting, at_hop):
         self.traveller, self.owner, self.setting, self.at_hop, self.read = traveller, owner, setting, at_hop, at_hop
+        if setting == "traps":
+            # Nothing tells us when the program sets one of these.
+            self.read = settings_of(owner)[-1]
         doubts[id(owner), setting if type(setting) is str else id(setting)] = self
 
 
@@ -104,8 +121,8 @@ def after_join(traveller, last):
             continue
         del doubts[key]
         if type(doubt.setting) is str:
-            if key in last:
-                setattr(doubt.owner, doubt.setting, last[key])
+            if key[0] in last and (doubt.setting != "traps" or doubt.read == settings_of(doubt.owner)[-1]):
+                change_setting(doubt.owner, doubt.setting, last[key[0]][SETTINGS.index(doubt.setting)])
         elif last.get(key[1], 0) == _id_of(doubt.at_hop):
             if doubt.setting.name != "decimal_context" and not _is_like(doubt.read, doubt.at_hop):
                 _unsupported(f"reading the context variable `{doubt.setting.name}` before joining an inner agent that could have reset it, and did not,")

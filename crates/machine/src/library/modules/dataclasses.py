@@ -194,8 +194,9 @@ def _complete(cls, options, match_args, kw_only, slots):
     # The class's own definition wins over one of these, and is an error beside one of those.
     optional, exclusive = {}, {}
     if options.init:
-        optional["__init__"] = _initializer(cls, entries, bool(options.frozen), slots)
-        _describe(optional["__init__"], entries)
+        signature = _signature(cls, entries)
+        optional["__init__"] = _initializer(cls, entries, signature, bool(options.frozen), slots)
+        _describe(optional["__init__"], entries, signature)
     if options.repr:
         optional["__repr__"] = _printer(tuple([each.name for each in stored if each.repr]))
     if options.eq:
@@ -242,35 +243,54 @@ def _signature(cls, entries):
         if entry.init:
             keywords[entry.name] = index
         defaults.append(None if default is MISSING and not entry.init else default)
-    return f"{cls.__qualname__}.__init__", tuple(positional), keywords, tuple(defaults), MISSING
+    return f"{cls.__qualname__}.__init__", tuple(positional), keywords, defaults, MISSING
 
 
-def _parameters(entries):
+def _parameters(entries, signature):
     """What `inspect.signature` shows of `__init__`: each parameter's name and options, and the options of the whole."""
     listed = [("__dataclass_self__" if any([it.name == "self" for it in entries]) else "self", {})]
     for entry in sorted([it for it in entries if it.init], key=lambda it: bool(it.kw_only)):
-        default = entry.default if entry.default_factory is MISSING else _FROM_FACTORY
+        default = signature[3][signature[2][entry.name]]
         options = {"annotation": entry.type} | ({} if default is MISSING else {"default": default})
         listed.append((entry.name, options | ({"kind": 3} if entry.kw_only else {})))
     return listed, {"return_annotation": None}
 
 
-def _describe(initializer, entries):
-    initializer._parameters__ = lambda: _parameters(entries)
-    listed = _parameters(entries)[0][1:]
+def _change_defaults(signature, initializer, are_positional, given):
+    """The machine calls this for an assignment to `__defaults__` or `__kwdefaults__`."""
+    name, kind = ("__defaults__", tuple) if are_positional else ("__kwdefaults__", dict)
+    if given is not None and not isinstance(given, kind):
+        raise TypeError(f"{name} must be set to a {kind.__name__} object")
+    if not hasattr(initializer, "__wrapped__"):
+        _, positional, keywords, defaults, _ = signature
+        if are_positional:
+            for back, index in enumerate(reversed(positional), 1):
+                defaults[index] = given[-back] if back <= len(given or ()) else MISSING
+        else:
+            for keyword, index in keywords.items():
+                if index not in positional:
+                    defaults[index] = (given or {}).get(keyword, MISSING)
+        vars(initializer)[name] = given
+    elif given is not vars(initializer)[name]:
+        _unsupported("replacing the defaults of a wrapper of a dataclass's `__init__`")
+
+
+def _describe(initializer, entries, signature):
+    initializer._parameters__ = lambda: _parameters(entries, signature)
+    initializer._change_defaults__ = lambda *arguments: _change_defaults(signature, *arguments)
+    listed = _parameters(entries, signature)[0][1:]
     initializer.__annotations__ = {name: options["annotation"] for name, options in listed} | {"return": None}
     positional = tuple([it["default"] for _, it in listed if "default" in it and "kind" not in it])
     keywords = {name: it["default"] for name, it in listed if "default" in it and "kind" in it}
     vars(initializer).update(__defaults__=positional or None, __kwdefaults__=keywords or None)
 
 
-def _initializer(cls, entries, is_frozen, has_slots):
+def _initializer(cls, entries, signature, is_frozen, has_slots):
     def is_stored(entry):
         # Without slots, a default that is no parameter is found in the class.
         has_value = entry.init or entry.default_factory is not MISSING or has_slots and entry.default is not MISSING
         return entry._kind == "field" and has_value
 
-    signature = _signature(cls, entries)
     names = tuple([entry.name if is_stored(entry) else None for entry in entries])
     factories = [entry.default_factory for entry in entries]
     passed_on = [index for index, entry in enumerate(entries) if entry._kind == "InitVar"]

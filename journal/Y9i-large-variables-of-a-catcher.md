@@ -1,0 +1,13 @@
+# Y9i. A caught exception took its catcher's large list along on a hop
+
+**How it showed.** A function kept a generator and 20 MB in one list, and returned an exception that it had caught. The next hop was refused as too large. It had worked before the fix of Y9e.
+
+**The cause.** The exception kept each variable that held a generator, whole.
+
+**The fix.** Of a variable that reaches more than 64 KiB, it keeps only the generators.
+
+**The tests.** The case `hop-with-a-handlers-frame`, and a row of `a_generator_is_closed_where_it_is_dropped_or_else_fails_its_agent`.
+
+**What it cost.** If the program takes the generator out of that large value while it still has the exception, the generator is closed only when the exception goes.
+
+**What is left.** Dropping 6,000 such exceptions one by one still stops, though 3,000 work (`thousands-of-handlers-frames-dropped`). That is part of Y9f. Undoing Y9e for them would silently close their generators too early.
