@@ -10,6 +10,7 @@ The limit on waste did not apply to the build's generators.
 
 - When watching becomes dear, all but about two dozen generators become [crowded](Y9g-crowded-generators.md), and the containers that hold many of them are watched in their place. Only if that wastes as much again does the machine stop.
   A crowded generator is now also seen to leave an attribute, or a container inside an exception.
+- Clearing a watched container closes its crowded generators too, in CPython's order. At first that was `Unsupported`.
 - Slots below the running frame are not compared, since they cannot change.
 - The build's generators then rest until the next step. One that was dropped meanwhile is noticed before the step ends, and is `Unsupported`.
 

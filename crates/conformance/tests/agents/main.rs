@@ -365,6 +365,12 @@ def beneath(depth):
             true,
         ),
         (
+            0,
+            "many = {n: rows(n + 1) for n in range(4000)}; [next(it) for it in many.values()]; many.clear()
+    assert CLOSED == list(range(1, 4001))",
+            false,
+        ),
+        (
             200,
             "for n in range(400_000): BUILT[n % 200] = BUILT.pop(n % 200)\n    del BUILT[7]",
             true,

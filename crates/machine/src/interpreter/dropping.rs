@@ -388,6 +388,9 @@ impl Machine {
                 {
                     let name = callee.get().name;
                     pops = name.contains("pop");
+                    if name.ends_with(".clear") {
+                        self.watch_contents(self.peek(0))?;
+                    }
                     removed = (name.ends_with("remove") || name.ends_with("discard"))
                         .then(|| self.peek(0));
                 }
@@ -403,6 +406,29 @@ impl Machine {
             self.loosen_crowded_in(self.peek(0));
         }
         Ok(flow)
+    }
+
+    /// For a watched container that is about to be cleared. That drops its contents as dropping a copy of it would.
+    fn watch_contents(&mut self, container: Value) -> Result<()> {
+        let container = self.heap.plain(container)?;
+        if let Some(id) = container.as_object()
+            && self.heap.is_own_container(id)
+            && self.watch_of(id) == Some(Watch::Loose)
+        {
+            let mut contents = Vec::new();
+            match self.heap.peek(container) {
+                Some(Object::List(items)) => contents.clone_from(items),
+                // A list is emptied from its end, and a table from its start.
+                Some(Object::Dict(table) | Object::Set(table)) => {
+                    contents.extend(table.iter().rev().flat_map(|(key, value)| [value, key]));
+                }
+                _ => {}
+            }
+            self.heap.charge(contents.len())?;
+            let copy = self.heap.new_list(contents)?;
+            copy.as_object().into_iter().for_each(|id| self.watch(id, Watch::Loose));
+        }
+        Ok(())
     }
 
     /// The item of a list or a dict, if it can be had without running any of the program's code.
