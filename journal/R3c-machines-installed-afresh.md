@@ -20,3 +20,8 @@ Once all its referees have agreed, a disk believes no other id. Our first versio
 **What is left, and why it cannot be fixed.** Take three machines with empty disks and the first `cluster.json`, which reach only each other. In one world the cluster is new, and its other nodes, if it has any, start
 tomorrow. The place must serve, as it always has. In another world they have been installed afresh, and the nodes that knew them are down or cut off. The three have the same disks and the same inputs in both, so they
 do the same in both until such a node is reached. `machines_that_are_a_whole_cluster_do_not_begin_it_again` shows it, and is expected to fail.
+
+**What is left, and can be fixed.** A replica counts as a founder only once it has had all its own answers and an entry. If the three are interrupted just as they begin, and then learn of their earlier disks one by one,
+each passes for a single bad disk, and the place goes on empty. With cuts and power losses aimed at that moment, this happened in 39 of 1,500 simulated runs.
+`a_group_halts_if_its_nodes_learn_of_earlier_disks_one_by_one_as_it_begins` shows it, and is expected to fail. We tried counting every blank replica that has had its answers, and one without entries too. Neither closed it.
+A replica should instead store that it is a founder before it *gives* a blank answer, and forget that if it finds that every replica once had an entry. `crates/model` has no referees, and so does not cover `BegunAgain`.

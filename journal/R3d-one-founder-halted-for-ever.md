@@ -4,9 +4,10 @@
 
 **The cause.** [R3c's fix](R3c-machines-installed-afresh.md) halted every founder that learned of an earlier disk of its node. But that disk may have been emptied before the group had any entry.
 
-**The fix.** A founder halts only if its recovery finds a second one that has learned the same. It then tells its peers, so that the one that learned first halts too. The group stops serving when it did before,
-because one halted replica never stopped the other two.
+**The fix.** A replica halts only if its recovery finds two founders that have learned so. It then tells its peers, so that the one that learned first halts too. The group stops serving when it did before,
+because one halted replica never stopped the other two. The rule is in `find_halt`, so the third replica gives the same reason. It used to advise `accept-loss`, which did nothing.
 
-**The test.** `a_group_halts_only_once_two_of_its_founders_have_learned_of_earlier_disks`, in `crates/node/src/replica/tests/provenance.rs`.
+**The test.** `a_group_halts_only_once_two_of_its_founders_have_learned_of_earlier_disks`, in `crates/node/src/replica/tests/provenance.rs`. `one_machine_that_is_installed_afresh_while_the_cluster_begins_halts_nothing`,
+in `crates/sim/src/regressions/old_disks.rs`, draws the moments at random. Without the fix, one of its first 3,000 seeds failed.
 
 **The cost.** None.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_map::{Configuration, NodeId, Position};
 
-use crate::provenance::{ANY_POSITION, Reach};
+use crate::provenance::{ANY_POSITION, Founding, Reach};
 use crate::recovery::Answer;
 
 /// Why a group cannot go on.
@@ -45,6 +45,10 @@ pub fn find_halt(
     let histories = || answers.values().map(|answer| answer.provenance.history);
     if histories().any(|one| histories().any(|other| one.conflicts_with(other))) {
         return Some(Halt::TwoHistories);
+    }
+    // One such founder is one bad disk, which was emptied before the group began.
+    if answers.values().filter(|it| it.provenance.founding == Founding::Repeated).count() > 1 {
+        return Some(Halt::BegunAgain);
     }
     // As in an election, a log that is no further than another has no committed entry that the other lacks.
     let best = answers.values().map(|answer| answer.position).max().unwrap_or_default();

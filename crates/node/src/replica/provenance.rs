@@ -94,15 +94,14 @@ impl Replica {
         });
         let answers: BTreeMap<NodeId, Answer> =
             others.chain(self.recovery.answers()).chain([(view.me, own)]).collect();
-        // One such founder is one bad disk, which was emptied before the group began.
-        let is_repeated = |it: &&Answer| it.provenance.founding == Founding::Repeated;
-        let is_begun_again = is_repeated(&&own) && answers.values().filter(is_repeated).count() > 1;
-        let lost = if is_begun_again { Some(ANY_POSITION) } else { own.lost(&answers) };
-        self.set_provenance(Provenance { lost, ..own.provenance });
-        self.halt = match find_halt(&self.slots.configuration, &view.topology.removed, &answers) {
-            None | Some(Halt::MayBeBehind) if is_begun_again => Some(Halt::BegunAgain),
-            halt => halt,
-        };
+        self.halt = find_halt(&self.slots.configuration, &view.topology.removed, &answers);
+        if own.provenance.lost.is_none() {
+            // The operator can accept only the loss of a replica that has one.
+            let is_to_blame = self.halt == Some(Halt::BegunAgain)
+                && own.provenance.founding == Founding::Repeated;
+            let lost = own.lost(&answers).or(is_to_blame.then_some(ANY_POSITION));
+            self.set_provenance(Provenance { lost, ..own.provenance });
+        }
         let Some(halt) = self.halt else {
             let is_blank = answers.values().all(|it| it.position.index == 0);
             if is_blank && answers.len() > 1 && self.outputs.provenance.lost.is_none() {

@@ -424,3 +424,47 @@ fn a_first_leader_that_loses_its_unsynced_entries_does_not_count_as_emptied() {
         assert_eq!(told, Ok(()), "with seed {seed}:{}", sim.world().describe_what_is_left());
     }
 }
+
+/// Some nodes start late, so that the machine may learn of its first disk only after its groups have begun.
+#[test]
+fn one_machine_that_is_installed_afresh_while_the_cluster_begins_halts_nothing() {
+    for seed in 0..40 {
+        let mut random = Random::new(seed);
+        let (nodes, places) = random.pick(&[(3, 1), (5, 1), (5, 5), (7, 3)]);
+        let sim = &Sim::of(cluster(nodes, places), Random::new(seed), Detail::Nothing);
+        let told = sim.drive(async {
+            let victim = random.pick(&[N0, N1, N2]);
+            for step in 0..4 {
+                for node in sim.nodes() {
+                    let is_running = sim.world().host(node).life().is_some();
+                    if step == 1 && node == victim {
+                        sim.world().stop(node, Stop::PowerLost)?;
+                        sim.world().host(node).disk.watermark = None;
+                        restart_with(sim, node, Stored::default())?;
+                    } else if step == 3 || random.percent(70) {
+                        if !is_running {
+                            sim.world().start(node)?;
+                        }
+                    } else {
+                        sim.world().stop(node, Stop::PowerLost)?;
+                    }
+                }
+                let longest = random.pick(&[10, 100, 8000]);
+                sim.sleep(random.millis(1..=longest)).await;
+            }
+            sim.sleep(10 * SECOND).await;
+            for node in sim.nodes() {
+                wait_until_recovered(sim, node).await?;
+            }
+            for node in sim.nodes() {
+                sim.world().stop(node, Stop::PowerLost)?;
+                sim.world().host(node).disk.watermark = None;
+                restart_with(sim, node, Stored::default())?;
+                wait_until_recovered(sim, node).await?;
+                sim.sleep(SECOND).await;
+            }
+            Ok::<(), String>(())
+        });
+        assert_eq!(told, Ok(()), "with seed {seed}:{}", sim.world().describe_what_is_left());
+    }
+}

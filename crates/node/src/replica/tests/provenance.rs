@@ -146,9 +146,26 @@ fn a_group_halts_only_once_two_of_its_founders_have_learned_of_earlier_disks() {
             }
             assert!(!group.confirms_a_write());
         }
+        assert_eq!(halts(&mut group), [Some(Halt::BegunAgain); 3], "they give different advice");
         group.give(first, Input::AcceptLoss);
         group.run_for(3000);
         assert_eq!(halts(&mut group), [None; 3]);
         assert!(group.confirms_a_write());
     }
+}
+
+/// What remains of R3c, which is among the known issues. Node 0 begins on the strength of answers from two
+/// nodes that have had none themselves, so only it counts as a founder.
+#[test]
+#[should_panic = "they serve an empty place"]
+fn a_group_halts_if_its_nodes_learn_of_earlier_disks_one_by_one_as_it_begins() {
+    let mut group = Group::new();
+    group.drop_if(|_, to, item| to > 0 && matches!(item, Item::Answer { .. }));
+    restart(&mut group, &[0, 1, 2]);
+    for node in [1, 2, 0] {
+        group.give(node, Input::HadEarlierDisk);
+        group.drop_if(move |_, to, it| (node, to) == (1, 2) && matches!(it, Item::Answer { .. }));
+        group.run_for(5000);
+    }
+    assert!(!group.confirms_a_write(), "they serve an empty place");
 }
