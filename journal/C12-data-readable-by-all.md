@@ -4,7 +4,7 @@
 
 **Cause.** The node created its files with the default modes.
 
-**Fix.** `serve` sets its umask to 077, which covers every file and directory that it creates, in a data directory that existed already too.
+**Fix.** `serve` sets its umask to 077, which covers every file and directory that it creates, in a data directory that existed already too. A local cluster creates each node's `.log` file with the same mode.
 
 **Test.** `other_users_cannot_read_a_nodes_data` in `crates/cli/tests/cluster/strangers.rs`.
 

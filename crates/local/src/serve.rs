@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -32,7 +33,7 @@ impl Serve {
     ) -> Result<Serve, Error> {
         let log = directory.join(format!("{node}.log"));
         let spawn = || -> io::Result<(Child, u64)> {
-            let file = File::options().create(true).append(true).open(&log)?;
+            let file = File::options().create(true).append(true).mode(0o600).open(&log)?;
             let log_start = file.metadata()?.len();
             let mut command = Command::new(binary);
             command.arg("serve").arg(directory).arg(node).process_group(group);

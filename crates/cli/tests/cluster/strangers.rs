@@ -18,7 +18,7 @@ fn other_users_cannot_read_a_nodes_data() {
     let cluster = Cluster::start(1, 1);
     let data = cluster.directory().join("n0");
     let entries = data.read_dir().unwrap().map(|entry| entry.unwrap().path());
-    for path in entries.chain([data.clone()]) {
+    for path in entries.chain([data.clone(), data.with_extension("log")]) {
         let mode = path.metadata().map_or(0, |metadata| metadata.permissions().mode());
         assert_eq!(mode & 0o077, 0, "{}", path.display());
     }
