@@ -66,6 +66,7 @@ pub enum Done {
 pub struct RemoteScan {
     pub offer: Message,
     pub reply_to: Address,
+    pub owner: Name,
     pub table: String,
     pub operation: TableOperation,
 }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use waypoint_machine::TableOperation;
 
+use super::draft::Draft;
 use super::{Leader, QUEUED_BYTES_MAX};
 use crate::host::Context;
 use crate::ids::{Name, PlaceId, Sequence};
@@ -31,12 +32,22 @@ impl PutOff {
         self.offers.contains(&(offer.to, offer.from, offer.sequence))
     }
 
-    fn ready(&self, state: &State) -> Option<(PlaceId, Name)> {
-        self.queues.keys().find(|(to, owner)| state.can_answer(*to, owner)).cloned()
+    /// If too many wait already, the offer is dropped, and is made again.
+    pub fn push(&mut self, offer: &Message, to: PlaceId, owner: &str) {
+        if self.bytes < QUEUED_BYTES_MAX {
+            self.bytes += offer.cargo_bytes();
+            self.offers.insert((offer.to, offer.from, offer.sequence));
+            self.queues.entry((to, owner.into())).or_default().push_back(offer.clone());
+        }
     }
 
-    fn pop(&mut self, state: &State) -> Option<Message> {
-        let key = self.ready(state)?;
+    fn ready(&self, draft: &Draft) -> Option<(PlaceId, Name)> {
+        let is_ready = |to, owner| draft.state().can_answer(to, owner) && !draft.is_resting(owner);
+        self.queues.keys().find(|(to, owner)| is_ready(*to, owner)).cloned()
+    }
+
+    fn pop(&mut self, draft: &Draft) -> Option<Message> {
+        let key = self.ready(draft)?;
         let queue = self.queues.get_mut(&key)?;
         let offer = queue.pop_front()?;
         if queue.is_empty() {
@@ -60,7 +71,7 @@ fn next_join(state: &State) -> Option<Change> {
 }
 
 impl Leader {
-    /// Returns whether the offer must wait. If too many wait already, it is dropped, and offered again.
+    /// Returns whether the offer must wait.
     pub(super) fn put_off_large_answer(&mut self, offer: &Message) -> bool {
         let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return false };
         let state = self.draft.state();
@@ -76,23 +87,19 @@ impl Leader {
             _ => return false,
         };
         let must_wait = bytes > SMALL_ANSWER_BYTES_MAX && !state.can_answer(to, letter.owner());
-        let put_off = &mut self.put_off;
-        if must_wait && put_off.bytes < QUEUED_BYTES_MAX {
-            put_off.bytes += offer.cargo_bytes();
-            put_off.offers.insert((offer.to, offer.from, offer.sequence));
-            put_off.queues.entry((to, letter.owner().into())).or_default().push_back(offer.clone());
+        if must_wait {
+            self.put_off.push(offer, to, letter.owner());
         }
         must_wait
     }
 
     pub(super) fn has_answer_to_give(&self) -> bool {
-        let state = self.draft.state();
-        self.put_off.ready(state).is_some() || next_join(state).is_some()
+        self.put_off.ready(&self.draft).is_some() || next_join(self.draft.state()).is_some()
     }
 
     /// Gives one answer that has had to wait, and returns whether there was any.
     pub(super) fn give_answer(&mut self, context: Context<'_>) -> bool {
-        if let Some(offer) = self.put_off.pop(self.draft.state()) {
+        if let Some(offer) = self.put_off.pop(&self.draft) {
             self.decide(context, offer);
         } else if let Some(change) = next_join(self.draft.state()) {
             self.draft.change(change);

@@ -54,7 +54,9 @@ impl Leader {
 
     pub(super) fn turn_all_away(&mut self) {
         self.input_bytes = 0;
-        for input in self.locks.drain_inputs().chain(self.inputs.drain(..)) {
+        for input in
+            self.locks.drain_inputs().chain(std::iter::from_fn(|| self.inputs.pop(|_, _| true)))
+        {
             if let Input::Command { ticket, .. } = input {
                 let reply = Reply::Rejected(Rejection::Busy);
                 self.outputs.push_back(Output::Reply { ticket, reply });

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use waypoint_machine::ProgramHash;
 
 use super::fair::Tenant;
+use super::rest::Rests;
 use crate::command::{Reply, Ticket};
 use crate::host::Context;
 use crate::host::{Counters, Proposal};
@@ -46,6 +47,8 @@ const NOT_URGENT_DELAY_MAX: Duration = Duration::from_millis(100);
 pub enum Held {
     Verdict(Message),
     Reply(Ticket, Reply),
+    /// No output, but the time at which a tenant made the record heavy.
+    Rest(Tenant, Moment),
 }
 
 #[derive(Default)]
@@ -89,6 +92,7 @@ pub struct Draft {
     step_bytes: BTreeMap<Tenant, usize>,
     /// A tenant takes no more steps while its uncommitted ones are over this, and the others go ahead of it.
     pub step_bytes_max: usize,
+    pub rests: Rests,
 }
 
 impl Draft {
@@ -105,6 +109,7 @@ impl Draft {
             starting_agents: 0,
             step_bytes: BTreeMap::new(),
             step_bytes_max: usize::MAX,
+            rests: Rests::default(),
         }
     }
 
@@ -152,6 +157,18 @@ impl Draft {
             _ => self.open.step_bytes.push((tenant, bytes)),
         }
         *self.step_bytes.entry(tenant).or_default() += bytes;
+    }
+
+    /// Notes that the owner has made the open record heavy.
+    pub fn count_heavy(&mut self, now: Moment, owner: &str) {
+        if let Some(tenant) = Tenant::of_owner(owner) {
+            self.rests.begin(tenant);
+            self.hold(Held::Rest(tenant, now));
+        }
+    }
+
+    pub fn is_resting(&self, owner: &str) -> bool {
+        Tenant::of_owner(owner).is_some_and(|tenant| self.rests.contains(tenant))
     }
 
     pub fn has_room_for(&self, tenant: Tenant) -> bool {

@@ -1,55 +1,79 @@
 //! A queue that serves its tenants in turn, so that no owner's agents can keep another's waiting.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 
 use crate::ids::{LaunchKey, ResidentId};
 
-/// A hash of [`LaunchKey::tenant`], which is cheaper to keep than the name.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// Stands for [`LaunchKey::tenant`]. It is a hash, which is cheaper to keep than the name.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tenant(u64);
 
 impl Tenant {
     pub fn of(launch: &LaunchKey) -> Tenant {
-        Tenant(foldhash::quality::FixedState::default().hash_one(launch.tenant()))
+        Tenant::of_owner(launch.owner()).unwrap_or_else(|| Tenant::hashing((false, &launch.batch)))
+    }
+
+    /// The operator has no one tenant.
+    pub fn of_owner(owner: &str) -> Option<Tenant> {
+        (!owner.is_empty()).then(|| Tenant::hashing((true, owner)))
+    }
+
+    fn hashing(name: impl Hash) -> Tenant {
+        Tenant(foldhash::quality::FixedState::default().hash_one(name))
     }
 }
 
-#[derive(Clone, Default)]
-pub struct FairQueue {
+#[derive(Clone)]
+pub struct FairQueue<T = ResidentId> {
     /// No queue is empty.
-    queues: BTreeMap<Tenant, VecDeque<ResidentId>>,
+    queues: BTreeMap<Tenant, VecDeque<T>>,
     /// The keys of `queues`, with the next to be served first.
     turns: VecDeque<Tenant>,
     len: usize,
 }
 
-impl FairQueue {
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        FairQueue { queues: BTreeMap::new(), turns: VecDeque::new(), len: 0 }
+    }
+}
+
+impl<T> FairQueue<T> {
     pub fn len(&self) -> usize {
         self.len
     }
 
-    pub fn push(&mut self, tenant: Tenant, id: ResidentId) {
+    pub fn push(&mut self, tenant: Tenant, item: T) {
         let queue = self.queues.entry(tenant).or_default();
         self.turns.extend(queue.is_empty().then_some(tenant));
-        queue.push_back(id);
+        queue.push_back(item);
         self.len += 1;
     }
 
-    pub fn has_any(&self, may_go: impl Fn(Tenant) -> bool) -> bool {
-        self.turns.iter().copied().any(may_go)
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.queues.values().flatten()
     }
 
-    /// The oldest resident of the next tenant that may go.
-    pub fn pop(&mut self, may_go: impl Fn(Tenant) -> bool) -> Option<ResidentId> {
-        let tenant = self.turns.remove(self.turns.iter().copied().position(may_go)?)?;
+    pub fn has_any(&self, may_go: impl Fn(Tenant, &T) -> bool) -> bool {
+        self.next_turn(may_go).is_some()
+    }
+
+    /// `may_go` is given a tenant and its oldest item.
+    fn next_turn(&self, may_go: impl Fn(Tenant, &T) -> bool) -> Option<usize> {
+        self.turns.iter().position(|tenant| may_go(*tenant, &self.queues[tenant][0]))
+    }
+
+    /// The oldest item of the next tenant that may go.
+    pub fn pop(&mut self, may_go: impl Fn(Tenant, &T) -> bool) -> Option<T> {
+        let tenant = self.turns.remove(self.next_turn(may_go)?)?;
         let queue = self.queues.get_mut(&tenant)?;
-        let id = queue.pop_front();
+        let item = queue.pop_front();
         match queue.is_empty() {
             true => drop(self.queues.remove(&tenant)),
             false => self.turns.push_back(tenant),
         }
         self.len -= 1;
-        id
+        item
     }
 }

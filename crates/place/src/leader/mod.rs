@@ -18,6 +18,7 @@ mod fair;
 mod inspect;
 mod launch;
 mod locks;
+mod rest;
 mod retire;
 mod room;
 mod scan;
@@ -40,6 +41,7 @@ pub use self::clock::SteadyClock;
 use self::command::Watcher;
 use self::confirm::Unconfirmed;
 use self::draft::{Draft, Held};
+use self::fair::{FairQueue, Tenant};
 use self::inspect::InspectQueue;
 use self::launch::WaitingClients;
 use self::locks::Locks;
@@ -51,7 +53,7 @@ use crate::command::{Command, Rejection, Reply, Ticket};
 use crate::home::Known;
 use crate::host::{Context, Counters, Output, Proposal};
 use crate::ids::{Moment, Name, PlaceId, Sequence};
-use crate::message::{Body, Message};
+use crate::message::{Body, Cargo, Message};
 use crate::record::Change;
 use crate::state::{Event, State};
 use crate::step::AgentStepped;
@@ -65,7 +67,8 @@ const QUEUED_BYTES_MAX: usize = 64 << 20;
 pub struct Leader {
     draft: Draft,
     clock: Clock,
-    inputs: VecDeque<Input>,
+    /// Owners take turns. The clients' commands, and the operator's agents, together have one turn.
+    inputs: FairQueue<Input>,
     input_bytes: usize,
     /// The offers among the inputs, each by its destination, source and number.
     queued_offers: BTreeSet<(PlaceId, PlaceId, Sequence)>,
@@ -101,6 +104,17 @@ enum Input {
 }
 
 impl Input {
+    fn owner(&self) -> &str {
+        match self {
+            Input::Offer(Message { body: Body::Offer { cargo, .. }, .. }) => match cargo {
+                Cargo::Agent(traveller) => traveller.terms.launch.owner(),
+                Cargo::Launch(claimed) => claimed.launch.terms.launch.owner(),
+                Cargo::Letter(letter) => letter.owner(),
+            },
+            _ => "",
+        }
+    }
+
     fn size_bytes(&self) -> usize {
         match self {
             Input::Offer(message) => message.cargo_bytes(),
@@ -125,7 +139,7 @@ impl Leader {
         Leader {
             draft,
             clock: Clock::new(committed, heard, context),
-            inputs: VecDeque::new(),
+            inputs: FairQueue::default(),
             input_bytes: 0,
             queued_offers: BTreeSet::new(),
             queued_launches: 0,
@@ -171,7 +185,6 @@ impl Leader {
         self.shortage.repack();
         self.waiting_clients = self.waiting_clients.clone();
         self.transmitter = self.transmitter.clone();
-        self.inputs.shrink_to_fit();
         self.watchers.shrink_to_fit();
         self.outputs.shrink_to_fit();
     }
@@ -238,7 +251,7 @@ impl Leader {
         let has_room = self.input_bytes < QUEUED_BYTES_MAX;
         if has_room {
             self.input_bytes += input.size_bytes();
-            self.inputs.push_back(input);
+            self.inputs.push(Tenant::of_owner(input.owner()).unwrap_or_default(), input);
         }
         has_room
     }
@@ -278,6 +291,7 @@ impl Leader {
         self.review_held_steps(context);
         self.review_steps(context);
         self.locks.advance(context.now);
+        self.draft.rests.expire(context.now);
         self.draft.step_bytes_max = room::bulk_bytes_max(context);
         for _ in 0..WORK_PER_TURN_MAX / 2 {
             // This is asked once for all four, or one kind of work could fill every record.
@@ -325,9 +339,9 @@ impl Leader {
     }
 
     fn pop_input(&mut self) -> Option<Input> {
-        let input = self.inputs.pop_front()?;
+        let input = self.inputs.pop(|_, _| true)?;
         self.input_bytes -= input.size_bytes();
-        assert!(!self.inputs.is_empty() || self.input_bytes == 0, "an input has changed its size");
+        assert!(self.inputs.len() > 0 || self.input_bytes == 0, "an input has changed its size");
         Some(input)
     }
 
@@ -370,6 +384,10 @@ impl Leader {
                     Output::Send { message, is_retry: false }
                 }
                 Held::Reply(ticket, reply) => Output::Reply { ticket, reply },
+                Held::Rest(tenant, since) => {
+                    self.draft.rests.end(context.now, tenant, context.now.since(since));
+                    continue;
+                }
             });
         }
         for event in &events {
@@ -395,7 +413,7 @@ impl Leader {
     }
 
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
-        let has_work = !self.inputs.is_empty()
+        let has_work = self.inputs.len() > 0
             || self.locks.has_work()
             || self.scheduler.can_start(&self.draft)
             || self.has_answer_to_give();
@@ -416,6 +434,7 @@ impl Leader {
             self.shortage.next_deadline(),
             self.scheduler.next_deadline(),
             self.locks.next_deadline(),
+            self.draft.rests.next_deadline(),
             start.filter(|_| self.can_work()),
             self.announcer.next_deadline(),
             self.transmitter.next_deadline(now),

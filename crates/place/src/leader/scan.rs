@@ -15,6 +15,8 @@ use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
 use super::command::{CommandResult, answered, own};
+use super::fair::Tenant;
+use super::rest::HEAVY_ANSWER_BYTES_MIN;
 use crate::command::{Rejection, Reply, RowCursor, Ticket};
 use crate::home::Verdict;
 use crate::ids::{Moment, Name, PlaceId};
@@ -23,7 +25,7 @@ use crate::long::{RemoteScan, Work};
 use crate::message::{Body, Cargo, CargoKind, Message};
 use crate::record::Change;
 use crate::resident::Wakeup;
-use crate::tables::{QUICK_SCAN_BYTES_MAX, Tables, Transaction, is_write};
+use crate::tables::{QUICK_SCAN_BYTES_MAX, Tables, Transaction, answer_bytes, is_write};
 
 /// Further long scans are rejected, and their senders try again.
 const LONG_SCANS_AT_ONCE_MAX: usize = 4;
@@ -158,7 +160,9 @@ impl Leader {
     /// replicated.
     pub(super) fn put_off_long_scan(&mut self, offer: &Message) -> bool {
         let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return false };
-        let Letter::TableCall { reply_to, table, operation, .. } = &**letter else { return false };
+        let Letter::TableCall { reply_to, table, operation, launch } = &**letter else {
+            return false;
+        };
         let tables = self.draft.tables();
         let is_long = matches!(operation, TableOperation::Scan { .. })
             && offer.to == self.draft.state().id
@@ -170,29 +174,44 @@ impl Leader {
             let call = Box::new(RemoteScan {
                 offer: offer.clone(),
                 reply_to: *reply_to,
+                owner: launch.owner().into(),
                 table,
                 operation,
             });
-            if self.start_scan(Work::RemoteScan { call, tables: tables.clone() }) {
+            if let Some(cancellation) = self.draft.state().cancellation_of_launch(launch) {
+                self.answer_scan(&call, Wakeup::Cancelled(cancellation));
+            } else if self.draft.is_resting(launch.owner()) {
+                self.put_off.push(offer, reply_to.place, launch.owner());
+            } else if self.start_scan(Work::RemoteScan { call, tables: tables.clone() }) {
                 self.scanned_offers.insert((offer.from, offer.sequence));
+                Tenant::of_owner(launch.owner())
+                    .into_iter()
+                    .for_each(|it| self.draft.rests.begin(it));
             }
         }
         is_long
     }
 
-    pub(super) fn finish_remote_scan(&mut self, call: RemoteScan, answer: Answer) {
-        let RemoteScan { offer, reply_to, .. } = call;
+    pub(super) fn finish_remote_scan(&mut self, now: Moment, call: RemoteScan, answer: Answer) {
         self.long_scans -= 1;
-        self.scanned_offers.remove(&(offer.from, offer.sequence));
-        if let Body::Offer { floor, cargo: Cargo::Letter(ref call) } = offer.body
-            && self.is_undecided(&offer)
+        self.scanned_offers.remove(&(call.offer.from, call.offer.sequence));
+        if let Some(tenant) = Tenant::of_owner(&call.owner) {
+            self.draft.rests.end(now, tenant, Duration::ZERO);
+        }
+        if answer_bytes(&answer) >= HEAVY_ANSWER_BYTES_MIN {
+            self.draft.count_heavy(now, &call.owner);
+        }
+        self.answer_scan(&call, Wakeup::Answer(answer));
+    }
+
+    fn answer_scan(&mut self, call: &RemoteScan, wakeup: Wakeup) {
+        let RemoteScan { offer, reply_to, owner, .. } = call;
+        if let Body::Offer { floor, .. } = offer.body
+            && self.is_undecided(offer)
         {
-            self.record_verdict(&offer, floor, CargoKind::Letter, Verdict::Accepted);
-            let letter = Letter::Wakeup {
-                resident: reply_to.resident,
-                owner: call.owner().into(),
-                wakeup: Wakeup::Answer(answer),
-            };
+            self.record_verdict(offer, floor, CargoKind::Letter, Verdict::Accepted);
+            let letter =
+                Letter::Wakeup { resident: reply_to.resident, owner: owner.clone(), wakeup };
             self.draft.change(Change::Mail { to: reply_to.place, letter: Box::new(letter) });
         }
     }

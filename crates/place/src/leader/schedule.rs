@@ -23,6 +23,7 @@ use super::Leader;
 use super::draft::Draft;
 use super::fair::{FairQueue, Tenant};
 use super::locks::Lock;
+use super::rest::HEAVY_ITEMS_MIN;
 use super::room::is_short_of_disk;
 use crate::host::{Context, Output};
 use crate::ids::{Moment, Name, PlaceId, ResidentId};
@@ -131,8 +132,8 @@ impl Scheduler {
 
     pub fn can_start(&self, draft: &Draft) -> bool {
         !self.woken.is_empty()
-            || self.runnable.has_any(|tenant| draft.has_room_for(tenant))
-            || self.long.has_any(|tenant| has_room(&self.running_counts, draft, tenant))
+            || self.runnable.has_any(|tenant, _| draft.has_room_for(tenant))
+            || self.long.has_any(|tenant, id| has_room(&self.running_counts, draft, tenant, *id))
             || self.can_start_isolated()
             || self.drained_home(draft.state()).is_some()
     }
@@ -166,7 +167,9 @@ impl Scheduler {
         draft: &Draft,
         is_isolated: impl Fn(ResidentId) -> bool,
     ) -> Option<(ResidentId, bool)> {
-        while let Some(id) = self.long.pop(|tenant| has_room(&self.running_counts, draft, tenant)) {
+        while let Some(id) =
+            self.long.pop(|tenant, id| has_room(&self.running_counts, draft, tenant, *id))
+        {
             if !is_isolated(id) {
                 return Some((id, false));
             }
@@ -197,9 +200,14 @@ fn has_room(
     running_counts: &BTreeMap<Option<Tenant>, usize>,
     draft: &Draft,
     tenant: Tenant,
+    id: ResidentId,
 ) -> bool {
+    let state = draft.state();
+    let is_cancelled =
+        || state.residents.get(id).is_some_and(|it| state.cancellation_of(it).is_some());
     running_counts.get(&Some(tenant)).is_none_or(|count| *count < LONG_STEPS_AT_ONCE_MAX)
         && draft.has_room_for(tenant)
+        && (!draft.rests.contains(tenant) || is_cancelled())
 }
 
 impl Leader {
@@ -237,7 +245,7 @@ impl Leader {
             .locks
             .pop_released_inline()
             .or_else(|| self.scheduler.release(self.draft.state()))
-            .or_else(|| self.scheduler.runnable.pop(|tenant| self.draft.has_room_for(tenant)))
+            .or_else(|| self.scheduler.runnable.pop(|tenant, _| self.draft.has_room_for(tenant)))
         {
             let (tenant, earlier_bytes) = (self.tenant_of(id), self.draft.open_bytes());
             match self.try_step(context, id, self.runnable(id)) {
@@ -420,7 +428,9 @@ impl Leader {
             Done::Read { ticket, answers, bytes_max } => {
                 self.finish_read(ticket, answers, bytes_max)
             }
-            Done::RemoteScan { call, answer } => self.finish_remote_scan(*call, answer),
+            Done::RemoteScan { call, answer } => {
+                self.finish_remote_scan(context.now, *call, answer)
+            }
             Done::Dump { ticket, view } => self.finish_inspect(ticket, view),
         }
     }
@@ -468,6 +478,9 @@ impl Leader {
             return;
         }
         self.draft.counters().long_steps += 1;
+        if effects.writes.len() + effects.posts.len() + effects.spawned.len() >= HEAVY_ITEMS_MIN {
+            self.draft.count_heavy(context.now, before.terms.launch.owner());
+        }
         let earlier_bytes = self.draft.open_bytes();
         self.record_step(context, id, effects);
         self.draft.count_step(tenant, earlier_bytes);

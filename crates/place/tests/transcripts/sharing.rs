@@ -1,6 +1,7 @@
 //! One owner's long or endless steps must not keep a place from the others, or from a cancel.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde_json::json;
 use waypoint_machine::TableOperation;
@@ -246,6 +247,132 @@ fn an_owners_launch_waits_neither_for_anothers_large_steps_nor_for_all_its_launc
         world.pass(if load_percent > 0 { 0.2 } else { 0.0 });
         assert_eq!(world.summary(A).rows, 1);
     }
+}
+
+fn launch_at_a(world: &mut World, batch: &str, source: &str) {
+    let launch = world.new_launch(Limits::default(), source, "[]");
+    let key = LaunchKey { batch: batch.into(), ..the_launch() };
+    let terms = Arc::new(Terms { launch: key, home: A, ..Terms::clone(&launch.terms) });
+    world.submit(NewLaunch { terms, ..launch });
+}
+
+fn bobs_launch() -> LaunchKey {
+    LaunchKey { batch: "@bob/batch".into(), ..the_launch() }
+}
+
+const ROW_WRITER: &str = "
+def main():
+    for step in range(3):
+        for row in range(5000): stock.put(f'{step} {row}', 0)
+        sleep(0)
+";
+
+/// The first step's record takes a second to commit.
+fn write_rows_slowly(batch: &str) -> World {
+    let mut world = World::new();
+    world.parks_steps = true;
+    launch_at_a(&mut world, batch, ROW_WRITER);
+    world.pass(1.0);
+    world.commit_time = Duration::from_secs(1);
+    world.unpark(A);
+    world.pass(1.0);
+    world
+}
+
+#[test]
+fn an_owner_rests_after_a_heavy_step_for_longer_than_its_commit_took() {
+    assert_eq!(write_rows_slowly("batch").summary(A).rows, 15_000, "the operator rests");
+
+    let mut world = write_rows_slowly("@bob/batch");
+    launch_for_ann(&mut world, "stock.put('ann', sum(it for it in range(100_000)))");
+    assert_eq!(world.summary(A).rows, 5001);
+    world.pass(3.0);
+    assert_eq!(world.summary(A).rows, 15_001);
+
+    let mut world = write_rows_slowly("@bob/batch");
+    assert_eq!(world.ask(A, Command::Cancel(bobs_launch())), Reply::Done);
+    world.pass(1.5);
+    assert_eq!(world.summary(A).agents, 0, "a cancel waits for the rest");
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "they are applied back to back"]
+fn an_owners_heavy_steps_that_end_together_are_recorded_one_at_a_time() {
+    let mut world = World::new();
+    world.parks_steps = true;
+    launch_at_a(&mut world, "@bob/one", ROW_WRITER);
+    launch_at_a(&mut world, "@bob/two", &ROW_WRITER.replace("{row}", "{row}!"));
+    world.pass(1.0);
+    world.commit_time = Duration::from_secs(1);
+    world.unpark(A);
+    assert!(world.summary(A).rows <= 5000, "they are applied back to back");
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "all its letters are offered at once"]
+fn an_owners_letters_are_offered_a_few_at_a_time() {
+    let source = "
+def child():
+    travel('b')
+    sleep(2)
+def main():
+    for _ in range(600): spawn(child)
+";
+    let mut world = World::new();
+    launch_at_a(&mut world, "@bob/batch", source);
+    world.pass(1.0);
+    let first = world.intercept(B, A);
+    let count = world.wire.iter().chain([&first]).filter(|it| it.to == A).count();
+    assert!(count <= 256, "all its letters are offered at once");
+}
+
+#[test]
+fn an_owners_long_remote_scans_run_one_at_a_time_and_not_at_all_once_cancelled() {
+    let source = "
+from waypoint import resource
+def scan(table):
+    travel('b')
+    return len(table.scan(''))
+def main():
+    for row in range(3): stock.put(str(row), 'x' * 2**20)
+    sleep(2)
+    for _ in range(6): spawn(scan, resource('stock'))
+";
+    let mut world = World::new();
+    launch_at_a(&mut world, "@bob/batch", source);
+    world.pass(1.0);
+    world.parks_steps = true;
+    world.pass(2.0);
+    assert_eq!(world.parked.len(), 1);
+    assert_eq!(world.ask(A, Command::Cancel(bobs_launch())), Reply::Done);
+    world.pass(2.0);
+    let earlier_bytes = world.stored_bytes();
+    world.unpark(A);
+    world.pass(10.0);
+    assert_eq!(world.summary(A).launches_running, 0);
+    assert!(world.stored_bytes() < earlier_bytes + (8 << 20), "the scans go on");
+}
+
+#[test]
+fn an_owners_offer_does_not_queue_behind_all_of_anothers() {
+    let mut world = World::new();
+    launch_at_a(
+        &mut world,
+        "@bob/batch",
+        "def main():\n    sleep(1)\n    for _ in range(200): spawn(go, 'b')\n",
+    );
+    launch_at_a(
+        &mut world,
+        "@ann/batch",
+        "def main():\n    sleep(1.1)\n    travel('b')\n    stock.put('ann', 1)\n",
+    );
+    let offers: Vec<_> = (0..201).map(|_| world.intercept(A, B)).collect();
+    offers.into_iter().for_each(|offer| world.enqueue(offer));
+    world.think(B);
+    world.take_turn(B);
+    assert_eq!(world.summary(B).rows, 1);
 }
 
 #[test]

@@ -47,6 +47,8 @@ pub struct World {
     /// The largest that the committed state of any place has been.
     pub peak_bytes: u64,
     pub peak_uncommitted_bytes: usize,
+    /// How long the next commit takes.
+    pub commit_time: Duration,
     around: Surroundings,
     /// Sent and not yet delivered, oldest first.
     pub wire: VecDeque<Message>,
@@ -135,6 +137,7 @@ impl World {
             shares_nodes: false,
             peak_bytes: 0,
             peak_uncommitted_bytes: 0,
+            commit_time: Duration::ZERO,
             around: Surroundings {
                 backstop: &(),
                 now: Moment(0),
@@ -272,6 +275,7 @@ impl World {
 
     /// The place commits one record, if it has one ready, and thinks once.
     pub fn take_turn(&mut self, at: PlaceId) {
+        self.around.now = self.around.now + std::mem::take(&mut self.commit_time);
         let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
         if let Some(proposal) = place.poll_proposal(context.now) {
             place.handle_committed(context, &proposal.record).unwrap();
