@@ -168,7 +168,9 @@ mod tests {
             });
         }
         drop(closed);
-        assert_eq!(finished.iter().take(4).position(|it| it == "modest"), Some(1));
+        // A task that outlived the channel would panic, and so abort every other test too.
+        let order: Vec<&str> = finished.iter().take(4).collect();
+        assert_eq!(order, ["greedy", "modest", "greedy", "greedy"]);
     }
 
     #[test]
