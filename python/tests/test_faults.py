@@ -295,6 +295,34 @@ def test_two_lost_homes_are_reported_after_the_results_that_survive(cluster):
     assert lines[-1]["error"]["code"] == "lease_expired"
 
 
+@pytest.mark.waypoint(timeout=120)
+def test_a_repeat_overtakes_a_dead_launcher_although_some_of_its_ids_are_refused(cluster, tmp_path):
+    path = tmp_path / "program.py"
+    path.write_text("def main(): pass")
+    program = Program.from_source(path.read_text())
+    stream = [Launch(str(number), "depot-2", []) for number in range(60)]
+    cluster.client.launch(program, "b", stream[10:])
+    # It is the only registrar and has a single replica, so its loss leaves the batch in doubt.
+    command(cluster, "place", "declare-lost", "depot-0", "--force")
+    anywhere = route.Route(cluster.client._nodes)
+
+    anywhere.call(Lease("first", 1, "expired").write_request("b"))
+    acknowledged = []
+    with pytest.raises(PlaceLost, match="10 launches were refused"):
+        cluster.client.launch(program, "b", stream, on_acknowledged=acknowledged.append)
+    assert len(acknowledged) == 50
+    with pytest.raises(PlaceLost):
+        list(cluster.client.results("b"))
+
+    anywhere.call(Lease("second", 1, "expired").write_request("b"))
+    line = [cluster.binary, "--cluster", cluster.directory, "launch", path, "--batch", "b"]
+    text = "".join(json.dumps(launch._asdict()) + "\n" for launch in stream)
+    repeat = subprocess.run(line, input=text, text=True, capture_output=True)
+    assert repeat.returncode == 1 and "10 launches were refused" in repeat.stderr
+    with pytest.raises(PlaceLost):
+        list(cluster.client.results("b"))
+
+
 def test_a_timeout_says_what_was_awaited(cluster, caplog):
     cluster.make_unreachable("depot-0")
     client = Client(timeout=3)

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import asdict, dataclass, field
 from typing import NamedTuple
 
-from .errors import Invalid, Problem, Silent, is_transient, parse_problem
+from .errors import Invalid, PlaceLost, Problem, Silent, is_transient, parse_problem
 from .nodes import Nodes, Request
 from .program import Upload
 from .route import Abandoned, Route, check_place
@@ -96,6 +96,8 @@ class Launcher:
         self._window: dict[str, _Pending] = {}
         self._window_bytes = 0
         self._failure: BaseException | None = None
+        # The ids that were refused because their registrars had been lost.
+        self._refused: list[str] = []
 
     def run(self, launches: Iterable[LaunchLike], before_first: Callable[[str], None]) -> int:
         count = 0
@@ -109,14 +111,26 @@ class Launcher:
             except Exception:
                 # Those that came before a bad one stand.
                 self._wait_until(lambda: not self._window)
+                self._report_refused()
                 raise
             self._wait_until(lambda: not self._window)
+            self._report_refused()
             return count
         finally:
             with self._progress:
                 self._over.set()
                 self._fresh.has_work.notify_all()
                 self._again.has_work.notify_all()
+
+    def _report_refused(self) -> None:
+        if self._refused:
+            some = ", ".join(self._refused[:5]) + (", ..." if self._refused[5:] else "")
+            raise PlaceLost(
+                f"{len(self._refused)} launches were refused ({some}): their ids were recorded at a "
+                "place that has been declared lost, so the cluster cannot tell whether they have run "
+                "already",
+                "if you know that they have never been launched, launch them in a new batch",
+            )
 
     def _check(self, number: int, given: LaunchLike) -> _Pending:
         try:
@@ -226,6 +240,11 @@ class Launcher:
                 if "error" not in verdict:
                     self._acknowledge(share.pop(verdict["index"]))
                     continue
+                if verdict["error"]["code"] == "place_lost":
+                    pending = share.pop(verdict["index"])
+                    self._refused.append(pending.id)
+                    self._release(pending)
+                    continue
                 problem = parse_problem(verdict["error"])
                 if not is_transient(problem):
                     raise problem
@@ -245,6 +264,10 @@ class Launcher:
                     # It is not the request's, so it must not be ridden out.
                     self._fail(problem)
                     raise Abandoned from None
+            self._release(pending)
+
+    def _release(self, pending: _Pending) -> None:
+        with self._progress:
             had_room = self._has_room()
             del self._window[pending.id]
             self._window_bytes -= len(pending.text)

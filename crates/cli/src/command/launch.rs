@@ -36,15 +36,24 @@ impl Launch {
         named.with_client(async |client| {
             // The lease comes first, because a program's top level can take long to run.
             let lease = client.take_lease(&self.batch);
-            if let Err(error) = self.build_and_send(&client, &lease).await {
+            let mut has_refusals = false;
+            let sent = self.build_and_send(&client, &lease, &mut has_refusals).await;
+            // Ids that a loss has left in doubt are reported last, when there is nothing more to send.
+            if sent.is_err() && !has_refusals {
                 lease.abandon().await;
-                return Err(error);
+                return sent;
             }
-            Ok(lease.finish().await?)
+            let finished = lease.finish().await;
+            sent.and(finished.map_err(Error::from))
         })
     }
 
-    async fn build_and_send(&self, client: &Client, lease: &HeldLease) -> Result<(), Error> {
+    async fn build_and_send(
+        &self,
+        client: &Client,
+        lease: &HeldLease,
+        has_refusals: &mut bool,
+    ) -> Result<(), Error> {
         let built = program::build(
             &self.imports.sources(&self.file)?,
             self.budget.top_level_budget(),
@@ -65,6 +74,8 @@ impl Launch {
         }
         let launches = stream::iter(first).chain(launches);
         let durable = client.launch(&program, &self.batch, self.budget.limits(), launches);
+        let durable =
+            durable.inspect_err(|it| *has_refusals = it.code() == Some(api::Code::PlaceLost));
         let lines = durable.map_ok(|launch| Acknowledgement { id: launch.id });
         output::json_lines(lines.map_err(|error| input.locate(error))).await?;
         input.finish()
