@@ -244,6 +244,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K3b](K3b-paused-launcher-is-overlooked.md) | A paused launcher could still go unnoticed, by a reader or by itself. |
 | [K3c](K3c-a-loss-hid-a-paused-launcher.md) | After two losses, `results --wait` did not say that it had given up on a launcher. |
 | [K3d](K3d-another-launcher-hid-a-paused-one.md) | If another launcher finished, `results --wait` exited 0 without a paused one's later launches (K3e, before its first line, is open). |
+| [K3f](K3f-a-repeat-with-refused-ids.md) | After two losses and a killed launcher, repeating the launch did not help `results`. |
 | [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
 | [K4b](K4b-a-leader-out-of-reach.md) | A leader whose node lost large packets kept its place, if it had nothing large to commit. |
 | [K4c](K4c-the-test-held-up-small-writes.md) | The test for lost large packets stalled small writes that would have got through. |
@@ -271,6 +272,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K10](K10-witnesses.md) | After one place was lost, launches vanished, `results` failed for ever, and new launches were refused. |
 | [K10b](K10b-fixture-without-a-witness.md) | In the Python fixture, a launch or a cancel hung while every other place was unreachable. |
 | [K10c](K10c-a-place-that-was-alone.md) | `results` exited 1 after one loss, if every open place that was left had been added later. |
+| [K10d](K10d-one-loss-long-after-two.md) | After two losses, a later loss of their stand-in alone put every batch in doubt. |
 | [K11](K11-failed-states.md) | Failed agents' states filled the nodes' memory, and nothing refused. |
 | [K13](K13-colliding-keys.md) | Keys that were chosen to collide made the backstop restart every node. |
 | [K13b](K13b-fuel-and-the-seed.md) | The random seed of a dict's index could change a step's fuel, and with it `now()`. |
@@ -287,6 +289,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [L6](L6-whole-state.md) | The whole state of a failed agent lacked whatever no named variable showed. |
 | [L6b](L6b-frames-behind-a-handler.md) | A whole state still lacked the frames behind a handler that waits, and the servers of a launch in which only a child failed. |
 | [L6c](L6c-a-server-that-a-failed-child-used.md) | A server that a failed child had only called was closed with no report. |
+| [L6d](L6d-what-only-the-home-held.md) | Open: a failed launch does not report unread messages, or the values of children that were not joined. |
 | [L7](L7-smaller-node.md) | A failover to a node with less memory threw a sleeping agent's state away. |
 | [L8](L8-dropped-output.md) | A launch was `done` although part of its output had been dropped. |
 | [L8b](L8b-the-last-lines-of-a-lost-child.md) | A `done` launch can lack the last lines that a lost child printed (open). |

@@ -353,7 +353,8 @@ impl ClusterMap {
         let lost = self.replace(place, |_| Standing::Lost { successor, era });
         // Every launch is known at two places, unless the other has just been lost too, or there was none.
         if self.loss_recovery.is_some() || lacks_witness {
-            lost.iter().for_each(|it| self.places[it.0 as usize].hides_launches = true);
+            let earlier = self.loss_recovery.iter().flat_map(|recovery| &recovery.lost);
+            earlier.chain(&lost).for_each(|it| self.places[it.0 as usize].hides_launches = true);
         }
         let loss_recovery = self.loss_recovery.get_or_insert_default();
         loss_recovery.era = era;

@@ -251,6 +251,14 @@ impl ClusterMap {
         lost.any(|place| self.places.get(place.0 as usize).is_some_and(|it| it.hides_launches))
     }
 
+    /// Whether that is only because the lost place answered for others, whose own loss may have hidden some.
+    pub fn inherits_hidden_launches(&self) -> bool {
+        let era = self.loss_recovery.as_ref().map(|recovery| recovery.era);
+        let is_latest = |it| matches!(it, Standing::Lost { era: of, .. } if Some(of) == era);
+        self.may_have_hidden_launches()
+            && self.places.iter().any(|it| is_latest(it.listing.standing) && !it.hides_launches)
+    }
+
     /// The places of which a node has a replica, the metadata group among them.
     pub fn groups_at(&self, node: NodeId) -> impl Iterator<Item = PlaceId> {
         self.place_ids()

@@ -60,6 +60,8 @@ struct Progress {
     phase: Phase,
     finished: BTreeSet<PlaceId>,
     batches: BTreeSet<Name>,
+    /// The batches that earlier losses left in doubt, if any place that was told of them is left.
+    doubtful: Option<BTreeSet<Name>>,
 }
 
 impl Coordinator {
@@ -118,18 +120,17 @@ impl Coordinator {
         if self.loss_recovery.era != loss_recovery.era {
             self.loss_recovery = Progress { era: loss_recovery.era, ..Progress::default() };
         }
-        let Progress { era, phase, ref finished, ref batches } = self.loss_recovery;
+        let Progress { era, phase, ref finished, ref batches, ref doubtful } = self.loss_recovery;
+        let batches =
+            doubtful.as_ref().filter(|_| map.inherits_hidden_launches()).unwrap_or(batches);
         let directory = map.directory();
         let order = LossRecoveryOrder {
             era,
             phase,
             lost: loss_recovery.lost.iter().map(|lost| (*lost, directory.resolve(*lost))).collect(),
             registrars: map.registrars,
-            batches: if phase == Phase::Judge && map.may_have_hidden_launches() {
-                batches.iter().cloned().collect()
-            } else {
-                Vec::new()
-            },
+            batches: (phase == Phase::Judge && map.may_have_hidden_launches())
+                .then(|| batches.iter().cloned().collect()),
         };
         let remaining = directory.living().filter(|place| !finished.contains(place));
         remaining
@@ -175,11 +176,16 @@ impl Coordinator {
             (CoordinatorTask::Freeze { attempt }, Reply::Occupancy(_)) => {
                 Some(Edit::AbandonHandover { attempt })
             }
-            (CoordinatorTask::LossRecovery { era, phase, place }, Reply::Batches(batches))
-                if (era, phase) == (self.loss_recovery.era, self.loss_recovery.phase) =>
-            {
+            (
+                CoordinatorTask::LossRecovery { era, phase, place },
+                Reply::Batches { known, doubtful },
+            ) if (era, phase) == (self.loss_recovery.era, self.loss_recovery.phase) => {
                 self.loss_recovery.finished.insert(place);
-                self.loss_recovery.batches.extend(batches);
+                self.loss_recovery.batches.extend(known);
+                if let Some(doubtful) = doubtful {
+                    self.loss_recovery.batches.extend(doubtful.iter().cloned());
+                    self.loss_recovery.doubtful.get_or_insert_default().extend(doubtful);
+                }
                 self.review_loss_recovery(map)
             }
             _ => None,

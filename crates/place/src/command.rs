@@ -151,8 +151,12 @@ pub struct Once {
 pub enum Reply {
     Done,
     Occupancy(Occupancy),
-    /// The batches that the place knows of. The list is complete only after `Phase::Report`.
-    Batches(Vec<Name>),
+    Batches {
+        /// The batches that the place knows of. The list is complete only after `Phase::Report`.
+        known: Vec<Name>,
+        /// The latest [`LossRecoveryOrder::batches`] that it was given, less those forgotten since.
+        doubtful: Option<Vec<Name>>,
+    },
     Published(Document),
     Leases(Vec<Lease>),
     KnowsBatch(bool),
@@ -395,9 +399,10 @@ pub struct LossRecoveryOrder {
     pub lost: Vec<(PlaceId, PlaceId)>,
     /// How many places are registrars.
     pub registrars: u32,
-    /// For `Judge`: the batches that may have had launches of which no trace is left. There are none
-    /// after a single loss, and otherwise they are all that any place named in its reply to `Report`.
-    pub batches: Vec<Name>,
+    /// For `Judge`: the batches that may have had launches of which no trace is left. After two losses
+    /// they are all that any place named in its reply to `Report`. After a single one there are none, or
+    /// only those that the lost place doubted as a stand-in.
+    pub batches: Option<Vec<Name>>,
 }
 
 /// What a surviving replica of a lost place had of one batch, for one home.

@@ -280,7 +280,10 @@ impl Leader {
         let owes_copies = phase == Phase::Judge && !self.has_delivered_copies(context);
         let state = self.draft.state();
         match state.is_loss_recovery_phase_over(phase) && !owes_copies {
-            true => Ok(Reply::Batches(state.loss_recovery.batches())),
+            true => Ok(Reply::Batches {
+                known: state.loss_recovery.batches(),
+                doubtful: state.loss_recovery.doubtful_batches(),
+            }),
             false => Err(Rejection::Busy),
         }
     }

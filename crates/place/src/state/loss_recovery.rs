@@ -15,7 +15,8 @@
 //! Every launch is known at two places (`witness.rs`), so one loss hides none. If two places are lost
 //! together, a launch may have run without leaving any trace. In the batches that existed then, the
 //! stand-in therefore refuses ids that it does not know. To find those batches, each place keeps the
-//! name of every batch that has taken a step there, until the batch is forgotten.
+//! name of every batch that has taken a step there, until the batch is forgotten. Every place also keeps
+//! the list that results, so that a later loss of that stand-in alone puts no newer batch in doubt.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,6 +44,8 @@ pub struct LossRecovery {
     parting: BTreeSet<(LaunchKey, AgentId)>,
     /// The batches that have taken a step here, or that had a launch record here during a `Report`.
     batches: BTreeSet<Name>,
+    /// The batches in which a loss may have hidden launches. `None` if the place has seen no such loss.
+    doubtful: Option<BTreeSet<Name>>,
 }
 
 impl LossRecovery {
@@ -78,6 +81,10 @@ impl LossRecovery {
         self.batches.iter().cloned().collect()
     }
 
+    pub fn doubtful_batches(&self) -> Option<Vec<Name>> {
+        Some(self.doubtful.as_ref()?.iter().cloned().collect())
+    }
+
     pub fn note_batch(&mut self, batch: &Name) {
         // This runs for every step, and the name is nearly always known already, so avoid the clone.
         if !self.batches.contains(batch) {
@@ -87,6 +94,7 @@ impl LossRecovery {
 
     pub fn forget(&mut self, batch: &Name) {
         self.batches.remove(batch);
+        self.doubtful.iter_mut().for_each(|doubtful| _ = doubtful.remove(batch));
     }
 
     /// Notes a resident that is being stored. An old copy in doubt does not prove that its agent is
@@ -246,9 +254,13 @@ impl State {
     fn judge(&mut self, order: &LossRecoveryOrder, events: &mut Vec<Event>) {
         // The lost place may have been the witness, or this place may now answer for it.
         self.witness.owe_copies();
+        if let Some(batches) = &order.batches {
+            let kept = batches.iter().filter(|batch| !self.forgotten.contains(*batch));
+            self.loss_recovery.doubtful = Some(kept.cloned().collect());
+        }
         let mut running = Vec::new();
         for (id, home) in &mut self.homes {
-            home.learn_of_lost_batches(&order.batches);
+            home.learn_of_lost_batches(order.batches.as_deref().unwrap_or_default());
             home.for_each_running(|key, _| running.push((*id, key.clone())));
         }
         let latest = order.lost.last().map_or(self.id, |(lost, _)| *lost);

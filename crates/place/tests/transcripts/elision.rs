@@ -75,7 +75,7 @@ def main():
     world.pass(0.5);
     world.unreachable = Some(B);
     world.pass(2.0);
-    let (lost, batches) = (Vec::new(), Vec::new());
+    let (lost, batches) = (Vec::new(), None);
     let order = LossRecoveryOrder { era: Era(0), phase: Phase::Part, lost, registrars: 1, batches };
     world.ask(A, Command::LossRecovery(order));
     world.unreachable = None;

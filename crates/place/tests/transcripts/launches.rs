@@ -49,15 +49,21 @@ fn lose_with(world: &mut World, lost: &[PlaceId], mut before: impl FnMut(&mut Wo
     for phase in [Fence, Watch, List, Part, Report, Judge] {
         before(world, phase);
         let lost = lost.iter().map(|place| (*place, B)).collect();
-        let order =
-            LossRecoveryOrder { era: Era(1), phase, lost, registrars: 1, batches: batches.clone() };
+        let order = LossRecoveryOrder {
+            era: Era(1),
+            phase,
+            lost,
+            registrars: 1,
+            batches: Some(batches.clone()),
+        };
         for place in survivors.clone() {
             world.work(place);
             world.ask(place, Command::LossRecovery(order.clone()));
         }
         world.pass(3.0);
         for place in survivors.clone() {
-            let Reply::Batches(known) = world.ask(place, Command::LossRecovery(order.clone()))
+            let Reply::Batches { known, .. } =
+                world.ask(place, Command::LossRecovery(order.clone()))
             else {
                 panic!("{place:?} has not finished {phase:?}")
             };
@@ -89,7 +95,7 @@ fn lose_but_for_one_replica(world: &mut World, place: PlaceId) {
 
 /// Tells a place of a phase of the recovery from the loss of `A`, ahead of `lose_with`.
 fn begin_early(world: &mut World, place: PlaceId, phase: Phase) {
-    let (lost, batches) = (vec![(A, B)], Vec::new());
+    let (lost, batches) = (vec![(A, B)], None);
     let order = LossRecoveryOrder { era: Era(1), phase, lost, registrars: 1, batches };
     world.ask(place, Command::LossRecovery(order));
 }
@@ -488,9 +494,9 @@ fn a_place_that_waits_in_a_later_phase_of_a_loss_recovery_has_finished_the_earli
     world.set_standing(A, Standing::Lost { successor: B, era: Era(1) });
     world.work(B);
     let mut is_over = |phase| {
-        let (lost, batches) = (vec![(A, B)], Vec::new());
+        let (lost, batches) = (vec![(A, B)], None);
         let order = LossRecoveryOrder { era: Era(1), phase, lost, registrars: 1, batches };
-        matches!(world.ask(B, Command::LossRecovery(order)), Reply::Batches(_))
+        matches!(world.ask(B, Command::LossRecovery(order)), Reply::Batches { .. })
     };
     assert!(is_over(Phase::Fence));
     assert!(!is_over(Phase::Watch), "it waits for the verdict on the hop");
@@ -937,7 +943,7 @@ fn lose_the_stand_in(
         if phase == List {
             early.iter().for_each(|(replica, term)| salvage(world, replica, *term));
         }
-        let (lost, batches) = (vec![(A, REGISTRAR), (B, REGISTRAR)], Vec::new());
+        let (lost, batches) = (vec![(A, REGISTRAR), (B, REGISTRAR)], None);
         let order = LossRecoveryOrder { era, phase, lost, registrars: 1, batches };
         world.work(REGISTRAR);
         world.ask(REGISTRAR, Command::LossRecovery(order));
@@ -1086,6 +1092,29 @@ def main(_):
 }
 
 #[test]
+fn a_child_that_was_joined_is_reported_once_if_main_is_lost_and_not_otherwise() {
+    let source = "
+def main(_):
+    child = spawn(stock.add, 'found', 17)
+    child.join()
+    travel('a')
+    sleep(20)
+    return child.join()
+";
+    for (home, lost, reports) in [(B, A, 2), (A, A, 2), (B, REGISTRAR, 0)] {
+        let mut world = World::new();
+        launch(&mut world, home, "a", source);
+        world.pass(1.0);
+        let replica = world.state(lost).clone();
+        lose_but_for_one_replica(&mut world, lost);
+        let first = outcomes(&mut world, home);
+        assert_eq!(first[0].reports().count(), reports);
+        salvage(&mut world, &replica, 1);
+        assert_eq!(outcomes(&mut world, home), first);
+    }
+}
+
+#[test]
 fn what_a_child_returned_while_its_home_was_down_is_reported_although_its_birth_was_not_lost() {
     let source = "
 def main(_):
@@ -1098,6 +1127,29 @@ def main(_):
     let mut world = launch_and_lose_the_home(source);
     assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost", "Cancelled"]);
     assert_eq!(saved_text(&mut world, A, "a", Some(0)), "17");
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "the findings are nowhere"]
+fn what_a_child_returned_or_sent_is_kept_if_main_fails() {
+    let source = "
+import waypoint
+
+def find(parent):
+    waypoint.send(parent, 'm' * 100_000)
+    return 'v' * 100_000
+
+def main(_):
+    child = spawn(find, waypoint.me())
+    sleep(10)
+    1 / 0
+";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    let outcome = outcomes(&mut world, A).remove(0);
+    assert_eq!((failures(&outcome)[0], outcome.dead_letters), ("ZeroDivisionError", 1));
+    assert!(world.state(A).usage().total_bytes > 200_000, "the findings are nowhere");
 }
 
 #[test]

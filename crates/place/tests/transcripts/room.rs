@@ -483,6 +483,28 @@ def main():
 ";
 
 #[test]
+fn a_state_that_a_cancel_has_not_written_again_outlives_its_leader_and_its_place() {
+    let source = "def main():\n    travel('b')\n    cargo = bytes(10**6)\n    \
+                  for turn in range(3):\n        sleep(0.1)\n    sleep(1000)\n";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(1.0);
+    world.room = |at, size_bytes| little_disk(at, size_bytes + WHOLE_BYTES);
+    world.ask(HOME, Command::Cancel(the_launch()));
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
+    let bytes = left_bytes(&mut world).unwrap();
+    world.fail_over(B);
+    assert_eq!(left_bytes(&mut world), Ok(bytes));
+
+    world.replace_by_replica_of(B, &world.elided(B));
+    let replica = world.state(B).clone();
+    crate::talk::lose(&mut world, B, A);
+    crate::launches::salvage(&mut world, &replica, 1);
+    assert_eq!(left_bytes(&mut world), Ok(bytes));
+    assert!(bytes >= 1_000_000 && !world.state(A).programs().is_empty());
+}
+
+#[test]
 fn a_large_traveller_waits_for_as_long_as_another_batch_fills_its_destination() {
     let holder = "def main():\n    cargo = bytes(12_000_000)\n    sleep(100)\n";
     let mut world = World::new();

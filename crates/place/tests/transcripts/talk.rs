@@ -188,15 +188,14 @@ pub fn lose(world: &mut World, lost: PlaceId, successor: PlaceId) {
     world.set_standing(lost, Standing::Lost { successor, era: Era(1) });
     for phase in [Fence, Watch, List, Part, Report, Judge] {
         let lost = vec![(lost, successor)];
-        let order =
-            LossRecoveryOrder { era: Era(1), phase, lost, registrars: 1, batches: Vec::new() };
+        let order = LossRecoveryOrder { era: Era(1), phase, lost, registrars: 1, batches: None };
         for place in [HOME, successor] {
             world.work(place);
             world.ask(place, Command::LossRecovery(order.clone()));
             world.pass(1.0);
             assert!(matches!(
                 world.ask(place, Command::LossRecovery(order.clone())),
-                Reply::Batches(_)
+                Reply::Batches { .. }
             ));
         }
         world.fail_over(HOME);

@@ -134,6 +134,37 @@ fn a_place_that_was_alone_hides_no_launch_once_the_coordinator_has_had_it_send_i
     );
 }
 
+/// One stand-in is a place that was added after the two losses, and so was never told of them.
+#[test]
+fn the_loss_of_a_stand_in_leaves_in_doubt_only_the_batches_that_were_so_before() {
+    let script = async |sim: &Sim| {
+        let is_in_doubt = async |home, batch: &str| {
+            let results = Command::Results { batch: batch.into(), from: 0, wait: false };
+            match Client::new(sim).command(PlaceId(home), results).await {
+                Reply::Results(results) => results.may_be_incomplete,
+                reply => panic!("the results are {reply:?}"),
+            }
+        };
+        let code = release(source!("lottery"), 0);
+        run_agent(sim, PLACE, &code, "[0]").await;
+        edit(sim, Edit::DeclareLost(PlaceId(2))).await?;
+        lose(sim, PlaceId(3)).await?;
+        require!(is_in_doubt(3, "batch").await, "the two losses did not overlap");
+        let up = sim.nodes().into_iter().map(|it| (it, status(sim, it).incarnation)).collect();
+        edit(sim, Edit::AddPlace { name: "annex".to_owned(), region: None, up }).await?;
+        launch_in(sim, "later", PLACE, &code, "[0]").await;
+        for stand_in in [4, 5, 6] {
+            lose(sim, PlaceId(stand_in)).await?;
+            for home in 2..=stand_in {
+                require!(is_in_doubt(home, "batch").await, "the doubt was lost with {stand_in}");
+                require!(!is_in_doubt(home, "later").await, "the loss of {stand_in} hid launches");
+            }
+        }
+        Ok(())
+    };
+    run(|| cluster(3, 6), script);
+}
+
 fn has_copied_its_replica(sim: &Sim, node: NodeId) -> bool {
     sim.world().host(node).disk.durable.blobs.contains_key(&BlobKey::Salvage(DOOMED))
 }
