@@ -316,6 +316,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [R6](R6-healthy-too-soon.md) | `status --wait-healthy` returned while an emptied node held nothing. |
 | [R6b](R6b-ready-too-soon.md) | `/readyz` succeeded at a restarted node while a peer was down, or while a peer was being readmitted. |
 | [R6c](R6c-healthy-beside-a-cut-link.md) | `status --wait-healthy` returned although two replicas of a place could not reach each other. |
+| [R6d](R6d-recovered-before-the-loss-was-forgotten.md) | A node reported that it had recovered while the note of its loss was still on its disk. |
 | [R7](R7-fetching-many-programs.md) | A replica never caught up if its place's programs took over a minute to fetch. |
 | [R8](R8-revoked-token-works-again.md) | A revoked token worked again (also K12). |
 | [R8b](R8b-confirmed-before-it-was-synced.md) | A revocation was confirmed before the nodes had synced it. |

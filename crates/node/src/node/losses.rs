@@ -87,7 +87,7 @@ impl Node {
         if self.loss.take().is_some() {
             // The replicas must first store what they lack.
             self.drain_replicas();
-            self.writer.write(Write::DropBlob { key: BlobKey::Loss });
+            self.loss_forgotten = self.writer.write(Write::DropBlob { key: BlobKey::Loss });
         }
     }
 

@@ -94,6 +94,8 @@ pub struct Node {
     disk_space: Option<DiskSpace>,
     /// Present if the disk has lost data. See `losses.rs`.
     loss: Option<Watermark>,
+    /// The write that dropped it from the disk.
+    loss_forgotten: WriteNumber,
     disk_ids: DiskIds,
     /// It changes whenever the disk may have become old, so that recovery takes no earlier answer.
     nonce: Incarnation,
@@ -191,6 +193,7 @@ impl Node {
             room: Room::Plenty,
             disk_space: None,
             loss,
+            loss_forgotten: WriteNumber::default(),
             nonce: incarnation,
             synced_map_version: topology.map.version,
             topology,

@@ -1,6 +1,6 @@
 //! A node loses its disk after the cluster has changed, and starts with what it knew long ago.
 
-use waypoint_node::{Halt, METADATA_GROUP, Request, Response, Stored};
+use waypoint_node::{BlobKey, Halt, METADATA_GROUP, Request, Response, Stored};
 
 use super::*;
 use crate::world::Stop;
@@ -467,4 +467,23 @@ fn one_machine_that_is_installed_afresh_while_the_cluster_begins_halts_nothing()
         });
         assert_eq!(told, Ok(()), "with seed {seed}:{}", sim.world().describe_what_is_left());
     }
+}
+
+/// After a crash, the note would make every empty replica count as lost again, when another disk may be bad.
+#[test]
+fn a_node_has_recovered_only_once_its_note_of_the_loss_is_gone_from_its_disk() {
+    run(
+        || cluster(9, 1),
+        async |sim| {
+            let node = NodeId(8);
+            let has_note =
+                || sim.world().host(node).disk.durable.blobs.contains_key(&BlobKey::Loss);
+            sim.world().host(node).disk.slowness = SECOND / 20;
+            restart_with(sim, node, Stored::default())?;
+            wait_until(sim, "it has noted the loss", has_note).await?;
+            wait_until_recovered(sim, node).await?;
+            require!(!has_note(), "a crash would make its disk bad again");
+            Ok(())
+        },
+    );
 }
