@@ -13,4 +13,8 @@ To move a slot beside such a replica, the other two would have to keep its exclu
 
 The simulator keeps such cuts, and mends one only when the group has been in one joint stage for 20 s with no member to spare.
 
+A group of one also stalls before that stage, if its replica restarts while the link to the learner is cut. A replica that hears none of its peers asks none of them, even if there is a detour
+(`ask_peers`). Asking anyway has not been tried. The simulator does not mend that link, so about one seed in 200 fails
+with `--lasting-cuts --member-changes`.
+
 **What is not a bug.** A small edit of the map shares a lane with the large entries of other groups. In the simulator it waited 93 s behind 3 MB on a link of 256 kbit/s, and was confirmed as soon as those had crossed.
