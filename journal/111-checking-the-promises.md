@@ -59,6 +59,22 @@ No run had a violation. The runs differ more among themselves than the two commi
 
 Three nights of 500,000 agents at 7a20df7, with the same places, nodes, mix and crashes, took 208 to 232 s. None had a violation or needed an operator.
 
+Later fixes did slow a long night. Each pair below ran alternately, three times each, with `--agents 500000` and otherwise the same command. No run had a violation or needed an operator.
+
+| | seconds | longest stall after a crash, in seconds | largest node, in MiB |
+|---|---|---|---|
+| 8d0f41d | 229, 213, 193 | 0.4 to 0.5 | 627 to 651 |
+| 38d381c5 | 307, 272, 270 | 1.4 to 2.4 | 789 to 888 |
+| 7a20df7 | 214, 228, 214 | 0.4 to 0.9 | 653 to 686 |
+| a428b724 | 278, 277, 290 | 1.7 to 2.3 | 831 to 932 |
+
+So that night takes about 1.3 times as long. It begins as fast as before, and falls from about 80,000 hops a second to between 25,000 and 60,000 once a node's log has passed 900 MB.
+The log reached 1,500 MB, against 860 MB at 7a20df7, and its size follows that of the checkpoints. The likely cause is [P2b](P2b-arguments-after-two-losses.md): a home keeps the arguments of every launch until its batch is forgotten.
+`--batch-size` forgets each part of a night once it is collected, and should avoid this.
+
+The night of 2,000,000 agents was not repeated. Two nights gave each node as many launches as that one does: 375,000 agents of 2 KiB over 112 places on three nodes, with a crash every two minutes and the data in memory.
+One had `--skew 1.5`, to make its busiest place about as large too. Neither had a violation or needed an operator, and the largest node took 2.2 GiB.
+
 ## The other 57 promises, and the runbooks
 
 A third person, who also wrote none of the code, checked 60b9574 on about 8 cores of a machine whose load average was between 60 and 230.
