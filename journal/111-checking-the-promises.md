@@ -181,6 +181,32 @@ The other failures were the check's own:
 Nodes with 500 MB of rows ran in 591 to 926 MiB, with peaks of up to 1,045, and started in 705 to 781. Peers of protocols 6 and 7 were turned away, and data of formats 7 and 8 was refused and left alone.
 The systemd unit and the full scale were not checked, nor nodes whose limit on open files is lowered while they run.
 
+## The check repeated at bfe1c457
+
+Somebody who wrote none of the code ran both parts once more after the last fixes, with the seeds 276462 to 276502. They had 24 cores of a machine whose load average was about 40 to 150.
+
+| what ran | runs | passed | faults and changes | HTTP requests | commands | launches |
+|---|--:|--:|--:|--:|--:|--:|
+| Every profile | 41 | 40 | 1,738 | 146,214 | 13,647 | 84,276 |
+| The cases for the other promises and the runbooks | 75 | 74 | 1,142 | 13,590 | 4,823 | over 7,503 |
+
+No run lost confirmed data or gave a wrong answer. The judge caught all 41 falsified histories.
+
+- One profile showed K2c. A node died at the end of another's pause of 3.5 s, and a batch waited until the dead node was started.
+- One case cleared a dead launcher's lease with an empty `launch`, as the documents of 38d381c5 allowed. Since [K3d](K3d-another-launcher-hid-a-paused-one.md), only a repeat does that.
+  The case held when it was changed to require that the empty `launch` clears nothing, and that a repeat does.
+- In two profiles, agents waited for over 10 s with no fault, 18 times in all. Each wait was within the judge's limit of 35 s. We did not find their cause.
+
+The same person read the last changes to tests.
+
+- The test of the pool, the polling in `tests/cases/clients.py`, and the tests of leases are as strict as before, or stricter.
+- `dataclasses/replaced_defaults.py` has CPython's output, and so is stricter than the refusal that it replaces. The refusal that remains, for a wrapper of `__init__`, has no test.
+- The simulator is less strict than at 38d381c5 in three ways. It expects no failover of a group whose exclusion has the hung node as its ally (K2c). It does not time doubt while a group waits for a node
+  that is dead for good (K2 and K2c), and if that is the metadata group, this holds for every place. It mends a link that has held the metadata group in its joint stage for 20 s (K6e).
+  Each of those bugs has a test that is expected to fail. The first two excuses look at a group's state and not at how it came about, so they would also hide a wider form of those bugs.
+
+That reading found one wrong answer, which is open. A change to the dict `__init__.__kwdefaults__` of a dataclass is silently ignored, although assigning a whole dict works. 38d381c5 ignores it too, and 8d0f41d raised `TypeError`.
+
 ## Whether the added cases fail without their fixes
 
 Of the 33 cases that had been added to `tests/cases` by 38d381c5, 11 were expected failures. The other 22 each failed at 8d0f41d or, if they cannot run there or their bugs came later, at 1468e66.
