@@ -403,3 +403,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y25e](Y25e-views-and-the-order-of-globals.md) | `BufferError` is never raised, and `globals()` may have another order. |
 | [Y25f](Y25f-annotations-in-an-enum.md) | An annotation in the body of an enum raised `AttributeError`. |
 | [Y25g](Y25g-defaults-and-views.md) | Replacing the defaults of a dataclass's `__init__`, and `type` of a view of `globals()`, were `Unsupported`. |
+| [Y25h](Y25h-keyword-defaults-in-place.md) | A change in place to the `__kwdefaults__` of a dataclass's `__init__` has no effect. |
