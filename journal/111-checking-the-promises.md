@@ -69,7 +69,8 @@ Later fixes did slow a long night. Each pair below ran alternately, three times 
 | a428b724 | 278, 277, 290 | 1.7 to 2.3 | 831 to 932 |
 
 So that night takes about 1.3 times as long. It begins as fast as before, and falls from about 80,000 hops a second to between 25,000 and 60,000 once a node's log has passed 900 MB.
-The log reached 1,500 MB, against 860 MB at 7a20df7, and its size follows that of the checkpoints. The likely cause is [P2b](P2b-arguments-after-two-losses.md): a home keeps the arguments of every launch until its batch is forgotten.
+The log reached 1,500 MB, against 860 MB at 7a20df7, and its size follows that of the checkpoints. The cause is [P2b](P2b-arguments-after-two-losses.md): a home keeps the arguments of every launch until its batch is forgotten.
+At 2b0ac2d the night took 275, 270 and 275 s. Run alternately with it, a build that dropped those arguments took 224, 220 and 213 s. No run had a violation.
 `--batch-size` forgets each part of a night once it is collected, and should avoid this.
 
 The night of 2,000,000 agents was not repeated. Two nights gave each node as many launches as that one does: 375,000 agents of 2 KiB over 112 places on three nodes, with a crash every two minutes and the data in memory.

@@ -9,4 +9,4 @@
 **Test.** `the_arguments_of_a_launch_that_has_ended_outlast_its_registrar`, in `transcripts/launches.rs`.
 
 **Cost.** A home keeps each launch's arguments and about 70 bytes more until the batch is forgotten. They count towards its memory, and towards what it must hand over when it retires.
-This is the likely reason why a night of 500,000 agents in one batch [takes 1.3 times as long](111-checking-the-promises.md#what-the-fixes-cost-the-night).
+This is why a night of 500,000 agents in one batch [takes 1.3 times as long](111-checking-the-promises.md#what-the-fixes-cost-the-night).
