@@ -21,6 +21,14 @@ fn run_text(source: &str) -> World {
     run(&Sources::single("test.py", source), Mode::Plain)
 }
 
+/// Runs one program for each of `bodies`, which is the last line of the `main` that ends `top_level`.
+fn assert_each_succeeds(top_level: &str, bodies: &[&str]) {
+    for body in bodies {
+        let failures = run_text(&format!("{top_level}    {body}\n")).failures;
+        assert!(failures.is_empty(), "{body}: {failures:?}");
+    }
+}
+
 #[test]
 fn each_agent_prints_what_the_reference_says() {
     for path in programs_in(&repository_path("tests/agents")) {
@@ -302,16 +310,14 @@ def main():
     kept = Lease()
     it = weakref.ref(kept)
 ";
-    for body in [
+    let bodies = [
         "[it() for _ in range(200_000)]; del kept; assert it() is None",
         "travel('depot-1'); assert it() is kept; del kept; assert it() is None",
         "kept.own = kept; del kept; assert it(); gc.collect(); assert it() is None",
         "kept.own = kept; some = weakref.WeakSet([kept]); del kept; assert len(some) == len(some) == len(some) == 1; gc.collect(); assert not some",
         "assert len(WEAK) == 2; BUILT.pop(); assert list(WEAK) == BUILT",
-    ] {
-        let failures = run_text(&format!("{top_level}    {body}\n")).failures;
-        assert!(failures.is_empty(), "{body}: {failures:?}");
-    }
+    ];
+    assert_each_succeeds(top_level, &bodies);
 }
 
 #[test]
@@ -466,7 +472,7 @@ class Reader:
 def main():
     large, reader = [[n] for n in range(50_000)], Reader()
 ";
-    for body in [
+    let bodies = [
         "for _ in range(5000): next(rows()), any(row for row in rows()), reader.read()",
         "for _ in range(5000): next(enumerate(rows()))",
         "for _ in range(5000): large.append([Reader().read()])",
@@ -477,10 +483,8 @@ def main():
         "many = [rows() for _ in range(1000)]; [next(each) for each in many]; many.pop(); many = None",
         "cache = weakref.WeakValueDictionary(); cache[1] = Lease(); assert cache.get(1) is None and not cache",
         "large += [Lease() for _ in range(1000)]; some = weakref.WeakSet(large[-1000:]); [len(some) for _ in range(100_000)]",
-    ] {
-        let failures = run_text(&format!("{top_level}    {body}\n")).failures;
-        assert!(failures.is_empty(), "{body}: {failures:?}");
-    }
+    ];
+    assert_each_succeeds(top_level, &bodies);
 }
 
 #[test]
