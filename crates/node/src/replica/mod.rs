@@ -261,9 +261,11 @@ impl Replica {
     }
 
     /// Asks the peers for the answers that recovery needs, and returns when to ask again. A peer that
-    /// stays dead is asked too, if another peer can pass the question on.
+    /// stays dead is asked too, if another peer can pass the question on. A group's only voter always asks
+    /// its learner, since an answer by a detour is all that it needs to serve.
     fn ask_peers(&mut self, view: &View) -> Option<Moment> {
-        let has_relay = self.slots.recovery_peers.iter().any(|node| view.is_alive(*node));
+        let has_relay = self.slots.recovery_peers.iter().any(|node| view.is_alive(*node))
+            || self.slots.has_quorum(|node| node == view.me);
         let may_answer = |node| view.is_alive(node) || (has_relay && !view.node(node).is_disk_hung);
         let is_wanted =
             |node: &&NodeId| self.recovery.wants_answer_from(**node) && may_answer(**node);

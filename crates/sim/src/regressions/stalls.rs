@@ -738,6 +738,27 @@ fn a_newcomer_that_has_its_slot_is_not_given_up_while_its_snapshots_are_moving()
     );
 }
 
+/// It needs the learner's answer, which comes by a detour, and only it can cancel the move.
+#[test]
+fn a_cluster_of_one_that_cannot_reach_its_first_newcomer_serves_after_a_restart() {
+    run(
+        || with_default_settings(1, 1),
+        async |sim| {
+            let added = [add_node(sim).await?, add_node(sim).await?];
+            added.into_iter().try_for_each(|node| sim.world().start(node))?;
+            let newcomer = || sim.map().configuration(METADATA_GROUP).newcomer();
+            wait_until(sim, "the move has begun", || newcomer().is_some()).await?;
+            cut(sim, N0, newcomer().expect("it has begun"));
+            sim.sleep(SECOND / 10).await;
+            let stage = sim.map().configuration(METADATA_GROUP).arrival.map(|it| it.stage);
+            require!(stage == Some(Stage::Learning), "the move is in the stage {stage:?}");
+            restart(sim, &[N0])?;
+            sim.sleep(5 * SECOND).await;
+            edit_the_map_within(sim, N0, 120 * SECOND).await
+        },
+    );
+}
+
 // The tests from here on show the README's known issues, and are expected to fail.
 
 #[test]
@@ -858,28 +879,6 @@ fn a_cluster_of_one_grows_although_the_link_to_its_first_newcomer_is_cut() {
             };
             reach_the_joint_stage(sim, add).await?;
             cut(sim, N0, sim.map().configuration(METADATA_GROUP).newcomer().expect("it is joint"));
-            sim.sleep(5 * SECOND).await;
-            edit_the_map_within(sim, N0, 120 * SECOND).await
-        },
-    );
-}
-
-/// It waits for the learner's answer, and only it could cancel the move.
-#[test]
-#[should_panic(expected = "the map cannot be edited")]
-fn a_cluster_of_one_that_cannot_reach_its_first_newcomer_serves_after_a_restart() {
-    run(
-        || with_default_settings(1, 1),
-        async |sim| {
-            let added = [add_node(sim).await?, add_node(sim).await?];
-            added.into_iter().try_for_each(|node| sim.world().start(node))?;
-            let newcomer = || sim.map().configuration(METADATA_GROUP).newcomer();
-            wait_until(sim, "the move has begun", || newcomer().is_some()).await?;
-            cut(sim, N0, newcomer().expect("it has begun"));
-            sim.sleep(SECOND / 10).await;
-            let stage = sim.map().configuration(METADATA_GROUP).arrival.map(|it| it.stage);
-            require!(stage == Some(Stage::Learning), "the move is in the stage {stage:?}");
-            restart(sim, &[N0])?;
             sim.sleep(5 * SECOND).await;
             edit_the_map_within(sim, N0, 120 * SECOND).await
         },

@@ -291,8 +291,12 @@ impl Overlay {
     /// Some detours to try: through one of our neighbours, one of the node's, or one of each. If the
     /// node has relays, they may take large items too, and the direct path may take small ones.
     fn detours_to(&mut self, to: NodeId, ours: Vec<NodeId>) -> Vec<Path> {
-        let ours = self.draw_neighbours(ours, to);
+        let mut ours = self.draw_neighbours(ours, to);
         let theirs = self.draw_neighbours(self.map.neighbours_of(to).into_iter().collect(), to);
+        // While a cluster of one grows, neither end may have another neighbour yet.
+        if ours.is_empty() && theirs.is_empty() {
+            ours = self.draw_neighbours(self.map.node_ids().collect(), to);
+        }
         let either: BTreeSet<&NodeId> = ours.iter().chain(&theirs).collect();
         let short = either.into_iter().map(|via| [Some(*via), None]);
         let long = ours.iter().cycle().zip(&theirs).filter(|(first, second)| first != second);
