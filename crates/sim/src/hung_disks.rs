@@ -71,7 +71,7 @@ fn an_idle_place_fails_over_when_its_leaders_disk_hangs() {
     run(async |sim| {
         sim.world().hang_disk(VICTIM);
         sim.sleep(failover::WITHIN).await;
-        failover::check_is_replaced(sim, VICTIM, &Default::default())
+        failover::check_is_replaced(sim, VICTIM)
     });
 }
 

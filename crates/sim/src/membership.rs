@@ -149,6 +149,21 @@ async fn force_out_n0(sim: &Sim, client: &mut Client<'_>) -> Checked {
     Ok(())
 }
 
+/// This shows the known issue K2, and is expected to fail.
+#[test]
+#[should_panic(expected = "it is stuck")]
+fn a_dead_metadata_group_is_removed_without_force_although_another_has_restarted() {
+    run(4, async |sim, client| {
+        sim.world().stop(N0, Stop::PowerLost)?;
+        restart(sim, N1, Stop::Killed, SECOND).await?;
+        client.edit_map(Edit::PresumeDead(N0)).await?;
+        wait_until_removed(sim, client, &[N0]).await;
+        let founded = sim.map().slot_assignment(METADATA_GROUP).founded;
+        require!(founded == 0, "the metadata group lost its quorum");
+        Ok(())
+    });
+}
+
 #[test]
 fn a_dead_node_of_the_metadata_group_is_removed_by_force_although_another_has_restarted() {
     run(4, async |sim, client| {

@@ -15,8 +15,7 @@ use crate::sim::Sim;
 
 /// With no fault left, work that has not ended after this long is taken to be stuck.
 const FINISH_WITHIN: Duration = Duration::from_secs(90);
-/// The audit's time limit. It includes the minute for which a node may keep a leadership, and then the time
-/// for which it keeps unused code. Nodes measure both by their own clocks, so the slowest clock counts.
+/// The audit's time limit. It includes the time for which nodes keep unused code.
 const AUDIT_WITHIN: Duration = Duration::from_secs(180);
 
 pub async fn tell(sim: &Sim) -> Checked {
@@ -56,9 +55,7 @@ pub async fn tell(sim: &Sim) -> Checked {
         }
     }
     faults::mend_links_between_replicas(sim);
-    let by_clock = |node| sim.world().host(node).clock.true_length(AUDIT_WITHIN);
-    let limit = sim.nodes().into_iter().map(by_clock).fold(AUDIT_WITHIN, Duration::max);
-    within(sim, limit, "the audit", clients::audit(sim, &ledger)).await
+    within(sim, AUDIT_WITHIN, "the audit", clients::audit(sim, &ledger)).await
 }
 
 async fn work(sim: &Sim, ledger: &Ledger) -> Checked {

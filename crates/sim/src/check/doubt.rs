@@ -3,14 +3,12 @@
 //!
 //! A place without a leader may have hops in its log that no replica has applied yet. So such a
 //! place counts as in doubt until it has a leader, and the hops that it then holds are timed from
-//! the healing. While a place waits for a node that is dead for good (K2 and K2c), the healing is
-//! yet to come for that place, and for the places with hops to it. If the metadata group waits, that
-//! holds for every place, because no place can be declared lost meanwhile.
+//! the healing.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use waypoint_node::{METADATA_GROUP, Settings};
+use waypoint_node::Settings;
 use waypoint_place::{PlaceId, Sequence};
 
 use super::{Checked, require};
@@ -38,23 +36,12 @@ pub async fn watch(sim: &Sim) -> Checked {
         return Ok(());
     }
     let (healed_at, mut has_seen_doubt) = (sim.now(), false);
-    let mut left: Vec<(PlaceId, Duration, Option<Hops>)> =
-        sim.places().into_iter().map(|place| (place, healed_at, None)).collect();
+    let mut left: Vec<(PlaceId, Option<Hops>)> =
+        sim.places().into_iter().map(|place| (place, None)).collect();
     while !left.is_empty() {
-        let stalled: Vec<PlaceId> =
-            sim.map().node_ids().flat_map(|node| sim.groups_that_await(node)).collect();
-        for (place, since, old) in &mut left {
-            let destinations = old.iter().flatten().map(|(to, _)| *to);
-            if destinations.chain([*place, METADATA_GROUP]).any(|it| stalled.contains(&it)) {
-                *since = sim.now();
-            }
-            let waited = sim.now() - *since;
-            require!(
-                waited <= RESOLVED_WITHIN,
-                "{place:?} is in doubt or unled {waited:?} after healing: {old:?}"
-            );
-        }
-        left.retain_mut(|(place, _, old)| {
+        let waited = sim.now() - healed_at;
+        require!(waited <= RESOLVED_WITHIN, "in doubt or unled {waited:?} after healing: {left:?}");
+        left.retain_mut(|(place, old)| {
             let Some(hops) = hops_in_doubt(sim, *place) else { return true };
             let old = old.get_or_insert_with(|| hops.clone());
             old.retain(|hop| hops.contains(hop));

@@ -34,11 +34,9 @@ pub async fn hang_disk_until_failover(strike: Strike<'_>) -> Checked {
     if !sim.nodes().into_iter().all(has_recovered) {
         return Ok(());
     }
-    let needed_before = failover::groups_that_need(sim, victim);
     sim.world().hang_disk(victim);
     sim.sleep(failover::WITHIN).await;
-    let excused = &needed_before & &failover::groups_that_need(sim, victim);
-    failover::check_is_replaced(sim, victim, &excused)?;
+    failover::check_is_replaced(sim, victim)?;
     sim.reach("hung disk: places failed over in time");
     strike.last().await;
     sim.world().release_disk(victim);

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use waypoint_node::{Arrival, ClusterMap, Lane, METADATA_GROUP, Membership, NodeId};
+use waypoint_node::{Arrival, ClusterMap, Lane, Membership, NodeId};
 use waypoint_place::PlaceId;
 
 use crate::check::Checked;
@@ -16,8 +16,6 @@ use crate::random::Random;
 use crate::sim::Sim;
 
 const MEND_EVERY: Duration = Duration::from_millis(500);
-/// For how long the metadata group must stay in one joint stage before that counts as the known issue K6e.
-const JOINT_STALLED_AFTER: Duration = Duration::from_secs(20);
 
 /// Two nodes, with the lower id first.
 type Pair = (NodeId, NodeId);
@@ -72,21 +70,16 @@ pub fn mend_links_between_replicas(sim: &Sim) {
 /// Operators change the groups, and give nodes up, without regard to the cuts. This mends just the links
 /// that progress comes to need. It never returns.
 pub async fn keep_cuts_bearable(sim: &Sim) -> Checked {
-    let (mut epoch, mut epoch_began_at) = (0, sim.now());
     while sim.scenario.lasting_cuts_seed.is_some() {
         sim.sleep(MEND_EVERY).await;
-        let current = sim.map().configuration(METADATA_GROUP).epoch;
-        if std::mem::replace(&mut epoch, current) != current {
-            epoch_began_at = sim.now();
-        }
-        let is_stalled = epoch_began_at + JOINT_STALLED_AFTER <= sim.now();
         let cuts = sim.world().network.lasting_cuts.clone();
         let pairs: BTreeSet<Pair> = cuts.iter().map(|(from, to, _)| pair(*from, *to)).collect();
         let mut kept = BTreeSet::new();
         for link in pairs {
             kept.insert(link);
-            if !is_bearable(sim, &kept) || (is_stalled && is_needed_in_joint_stage(sim, link)) {
+            if !is_bearable(sim, &kept) {
                 kept.remove(&link);
+                sim.reach("cut for good: mended after all");
                 sim.tell(format_args!("mended after all: {} and {}", link.0, link.1));
             }
         }
@@ -104,19 +97,6 @@ pub async fn keep_cuts_bearable(sim: &Sim) -> Checked {
 
 fn is_gone(sim: &Sim, map: &ClusterMap, node: NodeId) -> bool {
     map.membership(node) == Membership::Removed || sim.world().host(node).is_written_off
-}
-
-/// Whether the link is between two members of the metadata group, while that is in the joint stage and needs
-/// every member that is left. Nobody can cancel its move while it has no quorum.
-fn is_needed_in_joint_stage(sim: &Sim, (a, b): Pair) -> bool {
-    let map = &sim.map();
-    let metadata = map.configuration(METADATA_GROUP);
-    let left: Vec<NodeId> = metadata.members().filter(|node| !is_gone(sim, map, *node)).collect();
-    let is_spare = |spare| metadata.is_quorum(|node| node != spare && left.contains(&node));
-    metadata.is_joint()
-        && left.contains(&a)
-        && left.contains(&b)
-        && !left.iter().copied().any(is_spare)
 }
 
 fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {

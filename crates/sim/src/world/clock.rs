@@ -27,11 +27,6 @@ impl Clock {
         }
     }
 
-    /// How long the steady clock takes to count this much.
-    pub fn true_length(&self, counted: Duration) -> Duration {
-        counted * 100 / self.rate_percent as u32
-    }
-
     /// Whether its time of day has always been within a second of the true one.
     pub fn is_right(&self) -> bool {
         self.rate_percent == 100 && !self.has_jumped
