@@ -11,10 +11,13 @@ To move a slot beside such a replica, the other two would have to keep its exclu
 - One old member dies, and the link between the newcomer and the member that stays is cut. Often the leaving member leads, and ends the move. If its log is the shorter, neither can be elected.
 - The group is growing from one replica to two, and the link between them is cut. Both may reach a third node, but entries take no detour.
 
-The simulator keeps such cuts, and mends one only when the group has been in one joint stage for 20 s with no member to spare.
+We built a version in which the metadata group's Raft messages go through its other members, and by any detour, when their receiver is not heard. The first test then passed, and every other scenario did as before.
+We did not keep it. A message that takes a path does not say for which incarnation it is meant, and two nodes that have never heard each other cannot say. A late vote could then count for a node that has
+restarted with an old disk. That is the flaw `NoNonce` of `crates/model`, which gives a term two leaders. The second test still failed, because a leader steps down unless it hears a quorum directly.
+Both would need a new exchange between the two ends.
 
-A group of one also stalls before that stage, if its replica restarts while the link to the learner is cut. A replica that hears none of its peers asks none of them, even if there is a detour
-(`ask_peers`). Asking anyway has not been tried. The simulator does not mend that link, so about one seed in 200 fails
-with `--lasting-cuts --member-changes`.
+**The part of K6e that is fixed.** A group of one also stalled before that stage, if its replica restarted while the link to the learner was cut. It needs the learner's answer, but a replica that heard none of its peers
+asked none of them. And a search tried only the neighbours of the two ends as detours, of which a cluster that is growing from one node has none. A group's only voter now always asks, and such a search tries any
+other nodes. Seed 21002128 of `--lasting-cuts --member-changes` showed it, and the test is `a_cluster_of_one_that_cannot_reach_its_first_newcomer_serves_after_a_restart`. It costs a few small messages while the learner is silent.
 
 **What is not a bug.** A small edit of the map shares a lane with the large entries of other groups. In the simulator it waited 93 s behind 3 MB on a link of 256 kbit/s, and was confirmed as soon as those had crossed.
