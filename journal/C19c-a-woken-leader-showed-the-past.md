@@ -10,5 +10,4 @@
 
 **The cost.** One empty record for such a query.
 
-**What is left (C19d).** A leader that has been cut off, and not paused, answers inspections until it notices that its peers are silent. Closing that would cost a record at every place for each poll of the console, and would hide the places that cannot commit.
-The test in `crates/sim/src/regressions/inspection.rs` is expected to fail.
+The fix of [C19d](C19d-a-cut-off-leader-showed-the-past.md) has since replaced this one, and its test.

@@ -12,5 +12,4 @@ At first, a step in which `now()` had advanced by over 2 s passed for a jump, an
 
 **Cost.** A reading makes three requests of the place, where it made one.
 
-**What is left (K7d).** If two readings are at different places, a clock that is ahead at the second cannot be told from a hop that was long in doubt. Ignoring that time would give wrong readings while every clock is right.
-An exact answer needs each offer to carry how long its hop has waited, and that was not built. `a_hop_to_a_host_that_is_ahead_does_not_move_the_monotonic_clock` is expected to fail.
+A jump between readings at two places was [fixed later](K7d-monotonic-across-a-hop.md).

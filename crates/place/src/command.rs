@@ -102,8 +102,10 @@ pub enum Command {
     /// `Done`. Every place must be told, not only the homes.
     Forget(Name),
 
-    /// `View`. The query changes nothing, and needs no commit.
+    /// `View`. The query changes nothing.
     Inspect(Box<InspectQuery>),
+    /// The same without waiting for a commit, so the view may be a deposed leader's.
+    Glance(Box<InspectQuery>),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the

@@ -13,6 +13,9 @@ use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Timestamp};
 use crate::launch::{NewLaunch, Terms};
 use crate::trail::Trail;
 
+/// If an offer seems to have taken longer than this, one of the two hosts' clocks is taken to be wrong.
+const TRANSIT_MAX_MICROS: u64 = 2_000_000;
+
 /// One machine at a place, with what the runtime knows about the agents in it. A machine usually holds
 /// one agent. It holds more while an agent that was called through `agent(f)` has not left its caller.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +28,8 @@ pub struct Resident {
     /// The machine's last reading of `now()`, plus the time that it has slept since. See
     /// `step/clock.rs`.
     pub last_reading: Option<Timestamp>,
+    /// How far the machine's own steady clock is ahead of this place's. Only a hop changes that.
+    pub steady_lead_micros: i64,
     pub form: Form,
     pub wait: Wait,
     /// When the wait began, by the steady clock. It is set when the resident is stored, so that a hop's
@@ -134,7 +139,18 @@ pub struct Traveller {
     pub boundary: Boundary,
     pub letters_sent: u64,
     pub last_reading: Option<Timestamp>,
+    pub steady_lead_micros: i64,
+    /// The clocks of the place that `steady_lead_micros` refers to, when it made or received the offer.
+    /// An agent that has never read the time needs none.
+    pub clocks: Option<Clocks>,
     pub form: Form,
+}
+
+/// A place's two clocks at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Clocks {
+    pub steady: Timestamp,
+    pub time_of_day: Timestamp,
 }
 
 impl Boundary {
@@ -188,6 +204,7 @@ impl Resident {
             boundaries: [Boundary::new(AgentId::FIRST, false)].into(),
             letters_sent: 0,
             last_reading: None,
+            steady_lead_micros: 0,
             form: Form::Arguments(arguments),
             wait: Wait::Over(Wakeup::Start),
             since: None,
@@ -279,6 +296,8 @@ impl Resident {
             boundary: self.boundaries.last()?.clone(),
             letters_sent: if image.is_some() { 0 } else { self.letters_sent },
             last_reading: self.last_reading,
+            steady_lead_micros: self.steady_lead_micros,
+            clocks: None,
             form: image.map_or_else(|| self.form.clone(), |image| Form::Image(image.clone())),
         })
     }
@@ -291,15 +310,30 @@ impl Traveller {
         self.boundary.hops == 0 && self.boundary.agent != AgentId::FIRST
     }
 
+    /// Keeps the agent's steady clock running from the source's to the destination's. Only the time of
+    /// day can show how long the offer was under way, so that counts unless it is implausible.
+    pub fn set_clock_by(&mut self, here: Clocks) {
+        let Some(source) = self.clocks.as_mut().map(|it| std::mem::replace(it, here)) else {
+            return;
+        };
+        let transit = here.time_of_day.0.wrapping_sub(source.time_of_day.0) as i64;
+        let transit = if transit.unsigned_abs() <= TRANSIT_MAX_MICROS { transit } else { 0 };
+        let gap = source.steady.0.wrapping_sub(here.steady.0) as i64;
+        self.steady_lead_micros = self.steady_lead_micros.wrapping_add(gap).wrapping_add(transit);
+    }
+
     pub fn arrive(mut self, from: PlaceId) -> Resident {
         self.boundary.hops = self.boundary.hops.saturating_add(1);
         self.boundary.trail.leave(from);
-        let Traveller { terms, boundary, letters_sent, last_reading, form } = self;
+        let Traveller {
+            terms, boundary, letters_sent, last_reading, steady_lead_micros, form, ..
+        } = self;
         Resident {
             terms,
             boundaries: [boundary].into(),
             letters_sent,
             last_reading,
+            steady_lead_micros,
             form,
             wait: Wait::Over(Wakeup::Answer(Answer::Arrived)),
             since: None,

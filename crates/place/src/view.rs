@@ -1,8 +1,7 @@
 //! Inspect queries: what a place's agents are waiting for, and how far its batches have got.
 //!
 //! Nothing tracks where agents are, so a client that wants to find one asks every place. The leader
-//! answers a query from its committed state, without committing a record. The answers are therefore for
-//! display only: a leader that has been deposed, and does not know it yet, shows a slightly old state.
+//! answers a query from its committed state.
 //!
 //! Each query does a bounded amount of work. If there is more, the answer contains a [`Bookmark`], and
 //! the client sends another query from there. So the place keeps no state between queries.

@@ -61,7 +61,7 @@ fn describe(
             rows_max,
         ),
     };
-    text + &output::incomplete(&unreachable, "The launches recorded there are not counted.")
+    text + &output::incomplete(&unreachable, "The launches recorded there may not be counted.")
 }
 
 fn row(batch: &BatchProgress, is_whole: bool) -> [String; 7] {
@@ -107,5 +107,5 @@ fn describe_failures(
         let agents = output::count(*failed_children as usize, "agent");
         text += &format!("\n{rows}\n{agents} other than `main` failed in all.\n");
     }
-    text + &output::incomplete(unreachable, "The launches recorded there are not counted.")
+    text + &output::incomplete(unreachable, "The launches recorded there may not be counted.")
 }

@@ -48,7 +48,7 @@ fn describe(
         let headings = ["OTHER WAITS", "FOR EXAMPLE", "AGENTS", "LONGEST"];
         parts.push(table(headings, 2, others.into_iter().map(row), usize::MAX));
     }
-    parts.join("\n") + &output::incomplete(unreachable, "What waits there is not shown.")
+    parts.join("\n") + &output::incomplete(unreachable, "What waits there may not be shown.")
 }
 
 fn describe_failed_children(children: &[FailedChild]) -> String {

@@ -2,7 +2,8 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Run, launches, run, wait_until};
+use crate::harness::{Cluster, Run, launches, run, signal, wait_until};
+use crate::watching::get;
 
 const FAMILY: &str = "
 from waypoint import agent, receive, ref, sleep, spawn, travel
@@ -218,4 +219,32 @@ fn batches_are_counted_and_an_owner_sees_only_its_own() {
     says(&cluster, &["batches", "--failures", "sums"], &["ZeroDivisionError", "40 failed in all"]);
     cluster.run(&["forget", "sums"], "").succeeds();
     assert_eq!(look(&cluster, &["batches"])["batches"][2], Value::Null);
+}
+
+#[test]
+fn a_leader_that_has_just_lost_its_peers_gives_no_whole_answer() {
+    let cluster = Cluster::start(3, 1);
+    cluster.launch(HOPPER, "b", &launches(1, "depot-0"));
+    look_until(&cluster, &["batches"], |it| it["batches"][0]["running"] == 1);
+    let mut leader = Value::Null;
+    wait_until("the place has a leader", || {
+        leader = cluster.status()["places"][0]["leader"].take();
+        leader.is_string()
+    });
+    let leader: usize = leader.as_str().unwrap()[1..].parse().unwrap();
+    for node in (0..3).filter(|node| *node != leader) {
+        let pid = cluster.nodes.pid(node).unwrap();
+        assert!(signal("STOP", pid));
+        let stat = || std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+        wait_until("it has stopped", || stat().contains(") T "));
+    }
+    std::thread::scope(|scope| {
+        for path in ["batches", "batches/b/failures", "batches/b/launches/a0/agents", "stuck"] {
+            let cluster = &cluster;
+            scope.spawn(move || {
+                let (_, answer) = get(cluster, leader, &format!("/v1/{path}"), true).unwrap();
+                assert!(answer.contains(r#""unreachable":["depot-0"]"#), "{answer}");
+            });
+        }
+    });
 }

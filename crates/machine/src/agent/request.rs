@@ -19,7 +19,7 @@ pub enum Request {
     Places,
     /// `Number`: seconds since 1970.
     Now,
-    /// `Number`: seconds on a clock of this place that never jumps. Only differences mean anything.
+    /// `Number`: seconds on a clock that never jumps, even at a hop. Only differences mean anything.
     SteadyClock,
     /// `Bytes`: so many random ones.
     Random { bytes: usize },

@@ -36,7 +36,7 @@ impl Leader {
         &mut self,
         committed: &State,
         context: Context<'_>,
-        message: Message,
+        mut message: Message,
     ) {
         if let Some(Known::Decided(verdict)) = known(committed, &message) {
             let advice = Advice { is_impaired: context.is_impaired, ..Advice::default() };
@@ -50,6 +50,9 @@ impl Leader {
         let is_queued = self.queued_offers.contains(&key) || self.put_off.contains(&message);
         if !self.is_undecided(&message) || is_queued || is_scanned {
             return;
+        }
+        if let Body::Offer { cargo: Cargo::Agent(traveller), .. } = &mut message.body {
+            traveller.set_clock_by(self.clock.steady().with_time_of_day(context));
         }
         match message.body {
             Body::Probe { floor, kind, attempt, .. } => {

@@ -22,6 +22,7 @@ use std::time::Duration;
 use crate::host::Context;
 use crate::ids::{Moment, Timestamp};
 use crate::record::Change;
+use crate::resident::Clocks;
 use crate::state::State;
 use crate::step::STEPS_LEAD_MAX_MICROS;
 
@@ -46,6 +47,10 @@ pub struct SteadyClock {
 impl SteadyClock {
     pub fn at(self, now: Moment) -> Timestamp {
         Timestamp(self.reading.0.saturating_add(now.0.saturating_sub(self.read_at.0)))
+    }
+
+    pub(super) fn with_time_of_day(self, context: Context<'_>) -> Clocks {
+        Clocks { steady: self.at(context.now), time_of_day: context.wall_clock }
     }
 }
 

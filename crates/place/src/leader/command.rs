@@ -157,7 +157,9 @@ impl Leader {
                     .then_some(Reply::Done)
                     .ok_or(Rejection::Busy);
             }
-            Command::Inspect(_) => unreachable!("inspections have a queue of their own"),
+            Command::Inspect(_) | Command::Glance(_) => {
+                unreachable!("inspections have a queue of their own")
+            }
             Command::Read { .. } => unreachable!("a read has been unwrapped"),
             Command::Close => return own(state, at).map(|()| self.close(0)),
             Command::SetCapacity { capacity, session } => {

@@ -1,8 +1,8 @@
-//! Answering inspect queries. They have their own queue and need no commit, so a place can be inspected
-//! even when it cannot commit anything, which is when an operator most needs to inspect it.
+//! Answering inspect queries, which have their own queue.
 //!
-//! The exception is just after the node has woken from a pause. Another replica has probably taken over
-//! meanwhile, so a reply then waits for a commit, as other reads do.
+//! Like any other read, a reply waits for a commit, which shows that this leader has not been deposed. The
+//! reply to a *glance* does not. So a place can be inspected even when it cannot commit anything, which is
+//! when an operator most needs to inspect it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,16 +16,21 @@ use crate::long::Work;
 use crate::state::State;
 use crate::view::{InspectQuery, View};
 
-/// Beyond either of these limits a query is rejected as busy, and its sender tries again.
+/// Beyond this limit a query is rejected as busy, and its sender tries again. So is a second one that needs a
+/// worker thread.
 const WAITING_MAX: usize = 64;
-const PENDING_DUMPS_AT_ONCE_MAX: usize = 1;
+
+#[derive(Clone, Copy)]
+pub struct Asker {
+    pub ticket: Ticket,
+    pub is_glance: bool,
+}
 
 #[derive(Default)]
 pub struct InspectQueue {
-    waiting: VecDeque<(Ticket, PlaceId, InspectQuery)>,
-    /// How many queries worker threads are finishing.
-    pending_dumps: usize,
-    may_be_deposed: bool,
+    waiting: VecDeque<(Asker, PlaceId, InspectQuery)>,
+    /// Who waits for the query that a worker thread is finishing.
+    pending_dump: Option<Asker>,
 }
 
 impl InspectQueue {
@@ -35,17 +40,16 @@ impl InspectQueue {
 }
 
 impl Leader {
-    pub(super) fn handle_inspect(&mut self, ticket: Ticket, at: PlaceId, query: InspectQuery) {
+    pub(super) fn handle_inspect(&mut self, asker: Asker, at: PlaceId, query: InspectQuery) {
         match self.inspect_queue.waiting.len() < WAITING_MAX && !self.is_halted() {
-            true => self.inspect_queue.waiting.push_back((ticket, at, query)),
-            false => self.reply_to_query(ticket, Reply::Rejected(Rejection::Busy)),
+            true => self.inspect_queue.waiting.push_back((asker, at, query)),
+            false => self.reply_to_query(asker, Reply::Rejected(Rejection::Busy)),
         }
     }
 
     /// Runs one query per call of `advance`, so that the place's own work goes on between queries.
     pub(super) fn run_inspect(&mut self, committed: &State, context: Context<'_>) {
-        let Some((ticket, at, query)) = self.inspect_queue.waiting.pop_front() else { return };
-        self.inspect_queue.may_be_deposed = context.now < context.map_freshness.suspect_until;
+        let Some((asker, at, query)) = self.inspect_queue.waiting.pop_front() else { return };
         let offered_for = |to, sequence| self.transmitter.offered_for(context.now, to, sequence);
         let (programs, now) = (context.programs, self.clock.now());
         let lacks_room = |id| self.shortage.is_held(id);
@@ -77,26 +81,28 @@ impl Leader {
                     None => pending_dump.finish(),
                 }))
             }
-            Ok(pending_dump) if self.inspect_queue.pending_dumps < PENDING_DUMPS_AT_ONCE_MAX => {
-                self.inspect_queue.pending_dumps += 1;
-                return self
-                    .run_elsewhere(Work::Dump { ticket, pending_dump: Box::new(pending_dump) });
+            Ok(pending_dump) if self.inspect_queue.pending_dump.is_none() => {
+                self.inspect_queue.pending_dump = Some(asker);
+                return self.run_elsewhere(Work::Dump {
+                    ticket: asker.ticket,
+                    pending_dump: Box::new(pending_dump),
+                });
             }
             Ok(_) => Reply::Rejected(Rejection::Busy),
             Err(rejection) => Reply::Rejected(rejection),
         };
-        self.reply_to_query(ticket, reply);
+        self.reply_to_query(asker, reply);
     }
 
     pub(super) fn finish_inspect(&mut self, ticket: Ticket, view: Box<View>) {
-        self.inspect_queue.pending_dumps -= 1;
-        self.reply_to_query(ticket, Reply::View(view));
+        let is_glance = self.inspect_queue.pending_dump.take().is_some_and(|it| it.is_glance);
+        self.reply_to_query(Asker { ticket, is_glance }, Reply::View(view));
     }
 
-    fn reply_to_query(&mut self, ticket: Ticket, reply: Reply) {
-        match self.inspect_queue.may_be_deposed {
-            true => self.reply(ticket, Ok(reply), usize::MAX),
-            false => self.outputs.push_back(Output::Reply { ticket, reply }),
+    fn reply_to_query(&mut self, Asker { ticket, is_glance }: Asker, reply: Reply) {
+        match is_glance {
+            true => self.outputs.push_back(Output::Reply { ticket, reply }),
+            false => self.reply(ticket, Ok(reply), usize::MAX),
         }
     }
 }

@@ -42,7 +42,7 @@ use self::command::Watcher;
 use self::confirm::Unconfirmed;
 use self::draft::{Draft, Held};
 use self::fair::{FairQueue, Tenant};
-use self::inspect::InspectQueue;
+use self::inspect::{Asker, InspectQueue};
 use self::launch::WaitingClients;
 use self::locks::Locks;
 use self::room::Shortage;
@@ -222,9 +222,13 @@ impl Leader {
             // outbox.
             _ if message.to != committed.id => {}
             Body::Want { attempt } => {
-                self.outputs.extend(
-                    self.transmitter.handle_want(committed, context, from, sequence, attempt),
-                );
+                self.outputs.extend(self.transmitter.handle_want(
+                    committed,
+                    context,
+                    self.clock.steady(),
+                    (from, sequence),
+                    attempt,
+                ));
             }
             Body::Verdict { verdict, advice } => {
                 self.settle(context, from, sequence, verdict, advice)
@@ -233,8 +237,9 @@ impl Leader {
     }
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
-        if let Command::Inspect(query) = command {
-            return self.handle_inspect(ticket, at, *query);
+        let is_glance = matches!(command, Command::Glance(_));
+        if let Command::Inspect(query) | Command::Glance(query) = command {
+            return self.handle_inspect(Asker { ticket, is_glance }, at, *query);
         }
         if !self.enqueue(Input::Command { ticket, at, command }) {
             self.outputs
@@ -316,7 +321,7 @@ impl Leader {
             self.draft.change(Change::HandOver);
         }
         self.announcer.advance(&mut self.draft, context, &mut self.outputs);
-        self.transmitter.retry(committed, context, &mut self.outputs);
+        self.transmitter.retry(committed, context, self.clock.steady(), &mut self.outputs);
         self.answer_watchers(committed, context.now, false);
     }
 
@@ -393,7 +398,8 @@ impl Leader {
         for event in &events {
             match event {
                 Event::Outbound { to, sequence } => {
-                    self.outputs.extend(self.transmitter.offer(committed, context, *to, *sequence))
+                    let (clock, key) = (self.clock.steady(), (*to, *sequence));
+                    self.outputs.extend(self.transmitter.offer(committed, context, clock, key))
                 }
                 Event::Cancelled(target, cancellation) => {
                     self.announcer.hint(Target::clone(target), *cancellation)

@@ -14,6 +14,7 @@ use waypoint_machine::RefusalReason;
 
 use super::Leader;
 use super::admission::{Destinations, PARTS_PER_AGENT, weight};
+use super::clock::SteadyClock;
 use super::window::Windows;
 use crate::home::Verdict;
 use crate::host::{Context, Output};
@@ -22,7 +23,7 @@ use crate::letter::Letter;
 use crate::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::place_summary::OldestDoubt;
 use crate::record::Change;
-use crate::resident::Wait;
+use crate::resident::{Clocks, Wait};
 use crate::state::{Item, State};
 
 /// A larger cargo is preceded by a probe, so that a full place can refuse it without receiving it.
@@ -152,11 +153,10 @@ impl Transmitter {
         &mut self,
         committed: &State,
         context: Context<'_>,
-        to: PlaceId,
-        sequence: Sequence,
+        clock: SteadyClock,
+        key @ (to, _): Key,
     ) -> Option<Output> {
         self.slowdown = self.slowdown.max(context.slowdown);
-        let key = (to, sequence);
         let since = self.unoffered.remove(&key).unwrap_or(context.now);
         let cargo = cargo(committed, key)?;
         if let Cargo::Agent(traveller) = &cargo {
@@ -178,8 +178,11 @@ impl Transmitter {
         self.untimed_due = Some(self.untimed_due.map_or(due, |earliest| earliest.min(due)));
         let (first, probes) = (Attempts::new(since, weight), u32::from(is_large));
         self.insert(key, Attempts { due, probes, is_in_transit, ..first });
-        let message =
-            if is_large { probe(committed, key, &cargo, 1) } else { offer(committed, key, cargo) };
+        let message = if is_large {
+            probe(committed, key, &cargo, 1)
+        } else {
+            offer(committed, key, cargo, clock.with_time_of_day(context))
+        };
         Some(Output::Send { message, is_retry: false })
     }
 
@@ -187,15 +190,15 @@ impl Transmitter {
         &mut self,
         committed: &State,
         context: Context<'_>,
-        to: PlaceId,
-        sequence: Sequence,
+        clock: SteadyClock,
+        key: Key,
         attempt: u32,
     ) -> Option<Output> {
-        let key = (to, sequence);
         // A `Want` that answers a probe from before the cargo was sent does not mean that the cargo was
         // lost.
         self.unsettled.get(&key).filter(|attempts| attempt > attempts.probes_before_cargo)?;
-        let message = offer(committed, key, cargo(committed, key)?);
+        let message =
+            offer(committed, key, cargo(committed, key)?, clock.with_time_of_day(context));
         let attempts = self.untrack(key)?;
         self.track(
             key,
@@ -212,6 +215,7 @@ impl Transmitter {
         &mut self,
         committed: &State,
         context: Context<'_>,
+        clock: SteadyClock,
         outputs: &mut VecDeque<Output>,
     ) {
         let now = context.now;
@@ -219,8 +223,8 @@ impl Transmitter {
             self.hasten(context);
         }
         for _ in 0..RETRIES_PER_TURN_MAX {
-            let Some((to, sequence)) = self.windows.pop() else { break };
-            outputs.extend(self.offer(committed, context, to, sequence));
+            let Some(key) = self.windows.pop() else { break };
+            outputs.extend(self.offer(committed, context, clock, key));
         }
         if self.untimed_due.take_if(|due| *due <= now).is_some() {
             self.timers.extend(self.unsettled.iter().map(|(key, attempts)| (attempts.due, *key)));
@@ -286,7 +290,10 @@ fn cargo(committed: &State, (to, sequence): Key) -> Option<Cargo> {
     })
 }
 
-fn offer(committed: &State, (to, sequence): Key, cargo: Cargo) -> Message {
+fn offer(committed: &State, (to, sequence): Key, mut cargo: Cargo, clocks: Clocks) -> Message {
+    if let Cargo::Agent(traveller) = &mut cargo {
+        traveller.clocks = traveller.last_reading.and(Some(clocks));
+    }
     Message {
         from: committed.id,
         to,

@@ -279,7 +279,8 @@ impl Run<'_> {
             Request::Now => Answer::Number(self.now().seconds_since_1970()),
             // It keeps up with `now`, or a long step would look like a jump of the time of day.
             Request::SteadyClock => {
-                Answer::Number(self.step.clock.max(self.effects.earliest_end).0 as f64 / 1e6)
+                let of_place = self.step.clock.max(self.effects.earliest_end).0 as f64;
+                Answer::Number((of_place + self.step.resident.steady_lead_micros as f64) / 1e6)
             }
             Request::Random { bytes } => Answer::Bytes(self.random(bytes)),
             Request::Table { name, operation } => self.table(name, operation)?,
@@ -414,6 +415,7 @@ impl Run<'_> {
             boundaries: [Boundary::new(agent, is_server)].into(),
             letters_sent: 0,
             last_reading: self.effects.resident.last_reading,
+            steady_lead_micros: self.step.resident.steady_lead_micros,
             form: Form::Task(task),
             wait: Wait::Over(Wakeup::Start),
             since: None,

@@ -5,6 +5,13 @@ use waypoint_place::Limits;
 use crate::world::{A, B, HOME, World, result};
 
 const THREE_DAYS: u64 = 3 * 24 * 3600;
+const TIMED_HOP: &str = "
+import time
+def main():
+    start = time.monotonic()
+    travel('b')
+    return [time.monotonic() - start]
+";
 
 fn numbers(world: &mut World) -> Vec<f64> {
     serde_json::from_value(result(&world.finish())).unwrap()
@@ -124,19 +131,43 @@ def main():
 }
 
 #[test]
-#[should_panic = "K7d"]
 fn a_hop_to_a_host_that_is_ahead_does_not_move_the_monotonic_clock() {
-    let source = "
-import time
-def main():
-    start = time.monotonic()
-    travel('b')
-    return [time.monotonic() - start]
-";
     let mut world = World::new();
     world.set_clock_ahead(B, THREE_DAYS);
-    world.launch(Limits::default(), source);
-    assert!(numbers(&mut world)[0] < 3.0, "K7d");
+    world.launch(Limits::default(), TIMED_HOP);
+    assert!(numbers(&mut world)[0] < 3.0);
+}
+
+#[test]
+fn the_monotonic_clock_counts_the_time_for_which_a_hop_was_in_doubt() {
+    let mut world = World::new();
+    world.set_clock_ahead(B, THREE_DAYS);
+    world.severed = Some((A, B));
+    world.launch(Limits::default(), TIMED_HOP);
+    world.pass(60.0);
+    world.severed = None;
+    assert!((60.0..63.0).contains(&numbers(&mut world)[0]));
+}
+
+#[test]
+fn the_monotonic_clock_counts_waits_at_places_where_it_was_not_read_whoever_hops() {
+    let source = "
+import time
+def tour(start):
+    for place in ['b', 'a', 'b']:
+        travel(place)
+        sleep(5)
+    return round(time.monotonic() - start)
+def main():
+    start = time.monotonic()
+    return [spawn(tour, start).join(), agent(tour, start).join(), tour(start)]
+";
+    for wrong in [A, B] {
+        let mut world = World::new();
+        world.set_clock_ahead(wrong, THREE_DAYS);
+        world.launch(Limits::default(), source);
+        assert_eq!(numbers(&mut world), [15.0, 30.0, 45.0]);
+    }
 }
 
 #[test]

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use waypoint_place::{
-    AgentId, Bookmark, Cause, Command, InspectQuery, Limits, MapFreshness, Moment, PlaceId, Reply,
-    Seen, View, Waited,
+    AgentId, Bookmark, Cause, Command, InspectQuery, Limits, PlaceId, Reply, Seen, View, Waited,
 };
 
 use crate::world::{A, B, HOME, World, the_launch};
@@ -178,16 +177,15 @@ def main():
 }
 
 #[test]
-fn a_look_needs_a_commit_only_if_the_leader_has_just_woken_from_a_pause() {
-    for was_paused in [false, true] {
+fn an_inspection_waits_for_a_commit_and_a_glance_does_not() {
+    for is_glance in [false, true] {
         let mut world = World::new();
-        let suspect_until = Moment(if was_paused { u64::MAX } else { 0 });
-        world.set_map_freshness(Some(MapFreshness { suspect_until, ..MapFreshness::default() }));
+        let command = if is_glance { Command::Glance } else { Command::Inspect };
         let batches = InspectQuery::Batches { prefix: "".into(), after: "".into() };
-        let ticket = world.tell(HOME, Command::Inspect(Box::new(batches)));
+        let ticket = world.tell(HOME, command(Box::new(batches)));
         world.think(HOME);
-        assert_eq!(world.reply(ticket).is_none(), was_paused);
+        assert_eq!(world.reply(ticket).is_some(), is_glance);
         world.work(HOME);
-        assert_eq!(world.reply(ticket).is_some(), was_paused);
+        assert_eq!(world.reply(ticket).is_none(), is_glance);
     }
 }

@@ -117,7 +117,7 @@ impl Call {
         sleep(REGISTRAR_TIMEOUT).await;
         let ask = async |place| {
             let query = InspectQuery::Launch { launch: launch.clone(), agents: Vec::new() };
-            self.ask(place, Command::Inspect(Box::new(query))).await.map(|_| place)
+            self.ask(place, Command::Glance(Box::new(query))).await.map(|_| place)
         };
         match select_ok(self.directory().places().map(|place| Box::pin(ask(place)))).await {
             Ok((home, _)) => home,

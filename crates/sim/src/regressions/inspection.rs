@@ -1,4 +1,4 @@
-//! Inspections, which a leader answers without a commit.
+//! Inspections, which must not show the past of a deposed leader.
 
 use waypoint_node::{Request, Response};
 use waypoint_place::{InspectQuery, View};
@@ -7,7 +7,6 @@ use super::*;
 use crate::programs::{release, source};
 
 #[test]
-#[should_panic = "C19d"]
 fn a_leader_that_is_cut_off_does_not_overlook_a_launch_that_its_successor_has_taken() {
     let script = async |sim: &Sim| {
         require!(leads(sim, N0, PLACE), "another node leads");
@@ -21,7 +20,7 @@ fn a_leader_that_is_cut_off_does_not_overlook_a_launch_that_its_successor_has_ta
         let answer = sim.ask(N0, request, SECOND).await;
         let is_stale = matches!(&answer, Some(Response::Reply(Reply::View(view)))
             if matches!(&**view, View::Batches { batches, .. } if batches.is_empty()));
-        require!(!is_stale, "C19d: it knows no batch");
+        require!(!is_stale, "it knows no batch");
         Ok(())
     };
     run(|| cluster(3, 1), script);

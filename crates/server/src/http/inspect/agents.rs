@@ -14,7 +14,7 @@ use waypoint_api::{Agent, Code, Ending, Inspection, LaunchStatus, Problem, Sourc
 use waypoint_machine::ProgramHash;
 use waypoint_place::{AgentId, Cause, Directory, InspectQuery, LaunchKey, PlaceId, Seen, View};
 
-use super::{full, incomplete, waits};
+use super::{Look, full, incomplete, waits};
 use crate::http::body::large_json;
 use crate::http::gateway::{Call, Held};
 use crate::http::guard::Answered;
@@ -48,6 +48,8 @@ struct Search {
     /// The launch's program, and a place from which its source can be fetched.
     program: Option<(PlaceId, ProgramHash)>,
     silent: Vec<PlaceId>,
+    /// The silent places whose views are shown all the same.
+    unconfirmed: Vec<PlaceId>,
 }
 
 /// Show where a launch's agents are, their frames and variables, and what each waits for.
@@ -68,8 +70,16 @@ pub async fn inspect(
         }
         Err(problem) => return Err(problem.into()),
     };
-    let mut search =
-        Search { call, launch, home, only, found: BTreeMap::new(), program: None, silent };
+    let mut search = Search {
+        call,
+        launch,
+        home,
+        only,
+        found: BTreeMap::new(),
+        program: None,
+        silent,
+        unconfirmed: Vec::new(),
+    };
     let room = search.call.reserve(INSPECTION_BYTES).await;
     // Asking the home first detects a launch that does not exist, and avoids asking every place
     // about a launch that has ended.
@@ -110,6 +120,7 @@ impl Search {
             |from| InspectQuery::Agents { launch: self.launch.clone(), only: self.only, from };
         let sweep = self.call.sweep_everywhere(&self.silent, query).await?;
         self.silent.extend(sweep.silent);
+        self.unconfirmed.extend(sweep.unconfirmed);
         for (place, view) in sweep.views {
             let View::Agents { agents, program, .. } = view else { continue };
             self.program = self.program.or(program.map(|program| (place, program)));
@@ -124,12 +135,23 @@ impl Search {
 
     /// Adds what the home knows of the agents found so far, and gives the rest of its view.
     async fn ask_home(&mut self) -> Result<Option<View>, Problem> {
-        if self.silent.contains(&self.home()) {
-            return Ok(None);
-        }
         let agents = self.found.keys().copied().collect();
         let query = InspectQuery::Launch { launch: self.launch.clone(), agents };
-        let mut view = self.call.inspect(self.home, query).await?;
+        let mut view = if self.unconfirmed.contains(&self.home()) {
+            self.call.glance(self.home, query).await.ok().flatten()
+        } else if self.silent.contains(&self.home()) {
+            return Ok(None);
+        } else {
+            match self.call.inspect(self.home, query).await? {
+                Look::Confirmed(view) => Some(view),
+                Look::Unconfirmed(view) => {
+                    self.unconfirmed.push(self.home());
+                    self.silent.push(self.home());
+                    Some(view)
+                }
+                Look::Silent => None,
+            }
+        };
         match &mut view {
             Some(View::Running { waiting, ended, .. }) => {
                 ended.iter().for_each(|agent| drop(self.found.remove(agent)));
@@ -148,7 +170,7 @@ impl Search {
     async fn sources(&self) -> Result<Vec<SourceFile>, Problem> {
         let Some((place, program)) = self.program else { return Ok(Vec::new()) };
         let Some(View::Sources(files)) =
-            self.call.inspect(place, InspectQuery::Sources(program)).await?
+            self.call.glance(place, InspectQuery::Sources(program)).await?
         else {
             return Ok(Vec::new());
         };
@@ -202,8 +224,11 @@ impl Search {
     /// The silent places, unless the answer is whole without them.
     fn unreachable(&mut self, standing: &Option<View>) -> Vec<String> {
         // An agent that is in doubt may be running at its destination.
-        let is_current = |seen: &Seen| seen.wait.cause != Cause::InDoubt;
+        let is_current = |seen: &Seen| {
+            seen.wait.cause != Cause::InDoubt && !self.unconfirmed.contains(&seen.place)
+        };
         let is_whole = match standing {
+            _ if self.unconfirmed.contains(&self.home()) => false,
             Some(View::Running { live, .. }) => {
                 let wanted = if self.only.is_some() { 1 } else { *live };
                 self.found.values().filter(|seen| is_current(seen)).count() as u64 >= wanted
@@ -211,6 +236,7 @@ impl Search {
             other => other.is_some(),
         };
         self.silent.sort_unstable();
+        self.silent.dedup();
         self.call.place_names(if is_whole { &[] } else { &self.silent })
     }
 

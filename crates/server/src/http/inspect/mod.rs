@@ -7,6 +7,9 @@
 //!
 //! A place answers a query with a *view*. A *walk* fetches all the views of one place, a page at a
 //! time, and a *sweep* walks many places concurrently.
+//!
+//! A place *confirms* a view by committing a record after it. If it cannot do so in time, its view is still
+//! shown, but may be that of a deposed leader. So the place counts as silent.
 
 pub mod agents;
 mod full;
@@ -14,10 +17,11 @@ pub mod progress;
 pub mod stuck;
 mod waits;
 
+use std::future::pending;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use waypoint_api::{Code, FailedChild, Problem, full_batch_name};
 use waypoint_place::{Bookmark, Command, Failed, InspectQuery, Name, PlaceId, Reply, View};
 
@@ -34,12 +38,21 @@ const WALK_TIME_MAX: Duration = Duration::from_secs(3);
 struct Sweep {
     views: Vec<(PlaceId, View)>,
     silent: Vec<PlaceId>,
+    /// The silent places that have views all the same.
+    unconfirmed: Vec<PlaceId>,
+}
+
+enum Look {
+    Confirmed(View),
+    Unconfirmed(View),
+    Silent,
 }
 
 impl Sweep {
     fn absorb(&mut self, other: Sweep) {
         self.views.extend(other.views);
         self.silent.extend(other.silent);
+        self.unconfirmed.extend(other.unconfirmed);
     }
 }
 
@@ -48,9 +61,32 @@ impl Call {
         Call { timeout: self.timeout.min(INSPECT_TIMEOUT), ..self.clone() }
     }
 
-    /// Sends one query to a place. Returns `None` if the place does not answer.
-    async fn inspect(&self, place: PlaceId, query: InspectQuery) -> Result<Option<View>, Problem> {
-        match self.briefly().ask(place, Command::Inspect(Box::new(query))).await {
+    /// Sends one query to a place. If half the time passes without an answer, it also takes a glance.
+    async fn inspect(&self, place: PlaceId, query: InspectQuery) -> Result<Look, Problem> {
+        let (mut glimpsed, half) = (None, self.briefly().timeout / 2);
+        let command = Command::Inspect(Box::new(query.clone()));
+        let glancing = async {
+            sleep(half).await;
+            glimpsed = self.glance(place, query).await.ok().flatten();
+            pending().await
+        };
+        let confirmed = tokio::select! {
+            confirmed = self.view(place, command) => confirmed?,
+            never = glancing => never,
+        };
+        Ok(confirmed
+            .map(Look::Confirmed)
+            .or(glimpsed.map(Look::Unconfirmed))
+            .unwrap_or(Look::Silent))
+    }
+
+    async fn glance(&self, place: PlaceId, query: InspectQuery) -> Result<Option<View>, Problem> {
+        self.view(place, Command::Glance(Box::new(query))).await
+    }
+
+    /// Returns `None` if the place does not answer.
+    async fn view(&self, place: PlaceId, command: Command) -> Result<Option<View>, Problem> {
+        match self.briefly().ask(place, command).await {
             Ok(Reply::View(view)) => Ok(Some(*view)),
             Ok(_) => Err(unexpected()),
             Err(problem) if problem.code == Code::Unavailable => Ok(None),
@@ -104,18 +140,31 @@ impl Call {
         let (mut sweep, deadline) = (Sweep::default(), Instant::now() + WALK_TIME_MAX);
         let mut next = Some(Bookmark::Start);
         while let Some(from) = next.take() {
-            match self.inspect(place, query(from)).await {
-                Ok(Some(view)) if Instant::now() < deadline => {
+            let look = match from {
+                Bookmark::Start => self.inspect(place, query(from)).await,
+                // The first page has shown who leads.
+                _ => self
+                    .glance(place, query(from))
+                    .await
+                    .map(|it| it.map_or(Look::Silent, Look::Confirmed)),
+            };
+            if let Ok(Look::Unconfirmed(_)) = look {
+                (sweep.silent, sweep.unconfirmed) = (vec![place], vec![place]);
+            }
+            match look {
+                Ok(Look::Confirmed(view) | Look::Unconfirmed(view))
+                    if Instant::now() < deadline =>
+                {
                     if let View::Waits { next: more, .. } | View::Agents { next: more, .. } = &view
                     {
                         next = more.clone();
                     }
                     sweep.views.push((place, view));
                 }
-                Ok(_) => sweep.silent.push(place),
+                Ok(_) => sweep.silent = vec![place],
                 // The place has retired meanwhile, and so holds no agents.
                 Err(problem) if problem.code == Code::PlaceRetired => {}
-                Err(problem) if problem.code == Code::PlaceLost => sweep.silent.push(place),
+                Err(problem) if problem.code == Code::PlaceLost => sweep.silent = vec![place],
                 Err(problem) => return Err(problem),
             }
         }

@@ -10,10 +10,10 @@ sleep = _native("waypoint.sleep")
 _DAYS = "Monday Tuesday Wednesday Thursday Friday Saturday Sunday".split()
 _MONTHS = "January February March April May June July August September October November December".split()
 _FIELDS = "tm_year tm_mon tm_mday tm_hour tm_min tm_sec tm_wday tm_yday tm_isdst".split()
-_here, _steady_clock = _native("waypoint.here"), _native("agent.steady_clock")
+_steady_clock = _native("agent.steady_clock")
 # The last reading of `monotonic`, and the sum of the jumps of the time of day that it has left out. Then
-# that reading's place, and how far the time of day was ahead of that place's steady clock.
-_latest = [(0.0, 0.0, None, 0.0)]
+# how far the time of day was ahead of the agent's steady clock, which runs on through hops.
+_latest = [(0.0, 0.0, None)]
 # A smaller difference need not be a jump, because an agent's time may be this far ahead of its place's.
 _JUMP_SECONDS_MIN = 2.0
 
@@ -27,17 +27,14 @@ def time_ns():
 
 
 def monotonic():
-    now, place, steady = time(), _here(), _steady_clock()
-    last, jumps, last_place, offset = _latest[0]
-    if place != last_place:
-        # Two places' steady clocks cannot be compared, so only a jump back can be seen.
-        jump, offset = min(0.0, now - jumps - last), now - steady
-        if jump < -_JUMP_SECONDS_MIN:
-            jumps += jump
+    now, steady = time(), _steady_clock()
+    last, jumps, offset = _latest[0]
+    if offset is None:
+        offset = now - steady
     elif abs(now - steady - offset) > _JUMP_SECONDS_MIN:
         jumps, offset = jumps + (now - steady - offset), now - steady
     last = max(last, now - jumps)
-    _latest[0] = last, jumps, place, offset
+    _latest[0] = last, jumps, offset
     return last
 
 
