@@ -12,5 +12,4 @@
 **Cost.** A launcher writes its lease once more. After a launcher has been killed, sending only the rest of its input no longer lets `results --wait` succeed: repeat it from its first line, or cancel the batch once it has ended.
 Leases have one more field, which changes the protocol and the data format.
 
-**What is left (K3e).** A launcher that is paused before it has read its first line is still overtaken by any other, and so is one by another that begins with the same id. The first cannot be told from a launcher that died in
-its build, whose repeat must let readers succeed. `a_launcher_that_is_paused_before_its_first_line_is_not_overtaken_by_another` is expected to fail.
+A launcher that is paused before its first line, or shares its first id with another, is [K3e](K3e-a-closed-lease-stops-its-launcher.md).

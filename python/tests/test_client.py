@@ -11,7 +11,7 @@ import pytest
 from support import ROOT, command
 
 from waypoint import client as api
-from waypoint.client import Client, Launch, LeaseExpired, Operation, Program, errors
+from waypoint.client import Client, Launch, LeaseExpired, Operation, Program, errors, leases
 from waypoint.client.leases import RENEWAL_MAX, Lease
 from waypoint.client.nodes import Request
 from waypoint.client.route import Route
@@ -24,6 +24,12 @@ AWKWARD = [{"z": 1, "a": 1.0}, 10**400, -0.0, 1e308, 5e-324, "é\n\u2028😀\0",
 
 def nested(depth):
     return json.loads("[" * depth + '"]["' + "]" * depth)
+
+
+def close_lease(cluster):
+    route, path = Route(cluster.client._nodes), "/v1/batches/b/leases"
+    [lease] = route.call(Request("GET", path))["leases"]
+    route.call(Lease(lease["id"], RENEWAL_MAX, "abandoned").write_request("b"))
 
 
 def test_values_pass_exactly(cluster):
@@ -372,15 +378,10 @@ def test_an_agent_adds_no_row_that_could_not_be_loaded_again(cluster):
 def test_a_launcher_fails_if_its_lease_was_closed_while_its_clock_stood_still(
     cluster, tmp_path, uses_command
 ):
-    def close_lease():
-        route, path = Route(cluster.client._nodes), "/v1/batches/b/leases"
-        [lease] = route.call(Request("GET", path))["leases"]
-        route.call(Lease(lease["id"], RENEWAL_MAX, "abandoned").write_request("b"))
-
     if not uses_command:
         with pytest.raises(LeaseExpired):
             launches = [("a", "depot-0", [])]
-            cluster.client.launch(ECHO, "b", launches, on_acknowledged=lambda _: close_lease())
+            cluster.client.launch(ECHO, "b", launches, on_acknowledged=lambda _: close_lease(cluster))
         return
     (tmp_path / "job.py").write_text("def main():\n    pass\n")
     line = [cluster.binary, "--cluster", cluster.directory, "launch", "job.py", "--batch", "b"]
@@ -388,6 +389,25 @@ def test_a_launcher_fails_if_its_lease_was_closed_while_its_clock_stood_still(
     with subprocess.Popen(line, cwd=tmp_path, stdin=pipe, stdout=pipe, bufsize=0) as launcher:
         launcher.stdin.write(b'{"id": "a", "place": "depot-0", "args": []}\n')
         launcher.stdout.readline()
-        close_lease()
+        close_lease(cluster)
         launcher.stdin.close()
         assert launcher.wait() == 1
+
+
+def test_a_launcher_whose_lease_was_closed_during_a_pause_sends_no_more(cluster, monkeypatch):
+    acknowledged, clocks = threading.Semaphore(0), leases._clocks
+
+    def pause(seconds):
+        monkeypatch.setattr(leases, "_clocks", lambda: (clocks()[0], clocks()[1] + seconds))
+
+    def launches():
+        pause(100)
+        yield "early", "depot-0"
+        acknowledged.acquire()
+        close_lease(cluster)
+        pause(200)
+        yield "late", "depot-0"
+
+    with pytest.raises(LeaseExpired, match="has stopped"):
+        cluster.client.launch(ECHO, "b", launches(), on_acknowledged=lambda _: acknowledged.release())
+    assert [outcome.id for outcome in cluster.client.results("b")] == ["early"]

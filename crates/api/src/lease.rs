@@ -7,7 +7,7 @@
 //! A silent launcher may be dead or only paused, so a reader that has given it up fails: it cannot know
 //! that it has every outcome. That lasts until the lease is *overtaken*, by a repeat of its launcher that
 //! finishes, or by a cancellation of the batch. A reader then closes the lease for good, and the launcher
-//! fails instead if it ever goes on. So the two never both succeed while the reader lacks an outcome.
+//! fails instead if it ever goes on, without sending the rest. So a reader that succeeds lacks no outcome.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

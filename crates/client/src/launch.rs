@@ -17,6 +17,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{BoxStream, Stream, StreamExt};
@@ -30,9 +31,10 @@ use crate::api::{
     Code, Launch, Launches, Limits, Problem, Tracing, Verdict, check_name, name_some,
 };
 use crate::due_queue::{DuePlaces, DueQueue, Outlet, produce};
+use crate::lease::Writer;
 use crate::request::{Request, RetryReason};
 use crate::route::time_to_store;
-use crate::{Client, Error, Program, Result};
+use crate::{Client, Error, HeldLease, Program, Result};
 
 /// The most launches that may have been read but not acknowledged, not counting parked ones.
 const WINDOW_MAX: usize = 32_768;
@@ -84,6 +86,7 @@ struct LaunchSender {
     batch: Name,
     limits: Limits,
     trace: Tracing,
+    lease: Option<Arc<Writer>>,
     /// The channel needs no bound, because it carries only launches that are already held.
     news: mpsc::UnboundedSender<News>,
 }
@@ -151,10 +154,22 @@ impl Client {
         trace: Tracing,
         launches: impl Stream<Item = Launch> + Send + 'static,
     ) -> BoxStream<'static, Result<Acknowledged>> {
+        self.launch_under(None, program, batch, limits, trace, launches)
+    }
+
+    fn launch_under(
+        &self,
+        lease: Option<Arc<Writer>>,
+        program: &Program,
+        batch: &str,
+        limits: Limits,
+        trace: Tracing,
+        launches: impl Stream<Item = Launch> + Send + 'static,
+    ) -> BoxStream<'static, Result<Acknowledged>> {
         let (news, inbox) = mpsc::unbounded_channel();
         let (client, program, batch) = (self.clone(), program.clone(), batch.into());
         let launcher = Launcher {
-            launch_sender: LaunchSender { client, program, batch, limits, trace, news },
+            launch_sender: LaunchSender { client, program, batch, limits, trace, lease, news },
             due_queue: DueQueue::new(self, GATHER_PAUSE),
             queues: BTreeMap::new(),
             repeats: HashMap::new(),
@@ -165,6 +180,19 @@ impl Client {
             parked: Size::default(),
         };
         produce(|outlet| launcher.run(launches, inbox, outlet))
+    }
+}
+
+impl HeldLease {
+    /// Like [`Client::launch`], but it fails, and sends no more, once the lease has been closed.
+    pub fn launch(
+        &self,
+        program: &Program,
+        limits: Limits,
+        launches: impl Stream<Item = Launch> + Send + 'static,
+    ) -> BoxStream<'static, Result<Acknowledged>> {
+        let (leases, lease) = (&self.writer.leases, Some(self.writer.clone()));
+        leases.client.launch_under(lease, program, &leases.batch, limits, Tracing::Off, launches)
     }
 }
 
@@ -467,6 +495,9 @@ impl LaunchSender {
         let request = Request::new(Method::POST, &["batches", &self.batch, "launches"])
             .with(&Launches { program, limits, trace: self.trace, launches });
         let timeout = timeout + time_to_store(&request);
+        if let Some(lease) = &self.lease {
+            lease.check_not_closed().await.map_err(RetryReason::Refused)?;
+        }
         let mut response = self.client.nodes.send(node, &request, timeout).await?;
         drop(request);
         loop {

@@ -3,7 +3,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -31,6 +31,9 @@ const TIMEOUT: Duration = Duration::from_secs(16);
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a launcher that knows of no silence waits to see that its lease was not closed.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(1);
+/// After a silence this long, no launch is sent until the lease is known not to have been closed. The rest
+/// of `LEASE_TIME` is for a request to arrive.
+const DOUBT_AFTER: Duration = Duration::from_secs(6);
 /// Other calls usually say sooner, and more exactly, what is down.
 const REPORT_AFTER: Duration = Duration::from_secs(5);
 /// The pause before the next node is tried, after one that has failed at once.
@@ -39,25 +42,33 @@ const ERROR_PAUSE: Duration = Duration::from_millis(2);
 /// A lease that keeps `results` waiting until the lease is ended. If it is dropped instead, it
 /// expires.
 pub struct HeldLease {
-    writer: Arc<Writer>,
+    pub(crate) writer: Arc<Writer>,
     renewing: JoinSet<()>,
 }
 
-struct Writer {
-    leases: BatchLeases,
+pub(crate) struct Writer {
+    pub leases: BatchLeases,
     id: String,
     renewals: AtomicU64,
     fingerprint: OnceLock<u32>,
-    /// `None` until the first write has been answered.
-    history: Mutex<Option<History>>,
+    history: Mutex<History>,
+    /// When the last check of the lease began, and whether it was closed.
+    last_check: tokio::sync::Mutex<(Instant, bool)>,
 }
 
-#[derive(Clone, Copy)]
 struct History {
-    /// When the last write that was answered began.
-    written_at: Instant,
+    /// When the last write that was answered began. Only the second clock runs while the machine is suspended.
+    written_at: (Instant, SystemTime),
     /// Whether two writes have been so far apart that a reader may have given the lease up.
     has_lapsed: bool,
+    /// Whether two have been `DOUBT_AFTER` apart since the last check.
+    is_in_doubt: bool,
+}
+
+impl History {
+    fn silence(&self) -> Duration {
+        self.written_at.0.elapsed().max(self.written_at.1.elapsed().unwrap_or_default())
+    }
 }
 
 #[derive(Clone)]
@@ -70,12 +81,14 @@ impl Client {
     /// Tells readers of the batch that launches are on their way. It returns at once, and renews the
     /// lease in the background. Wait for [`HeldLease::begin_with`] before the first launch.
     pub fn take_lease(&self, batch: &str) -> HeldLease {
+        let written_at = (Instant::now(), SystemTime::now());
         let writer = Arc::new(Writer {
             leases: BatchLeases { client: self.clone(), batch: batch.to_owned() },
             id: format!("{:016x}", fastrand::u64(..)),
             renewals: AtomicU64::new(0),
             fingerprint: OnceLock::new(),
-            history: Mutex::new(None),
+            history: Mutex::new(History { written_at, has_lapsed: false, is_in_doubt: false }),
+            last_check: (written_at.0, false).into(),
         });
         let (mut renewing, renewer) = (JoinSet::new(), writer.clone());
         renewing.spawn(async move {
@@ -102,16 +115,15 @@ impl HeldLease {
     /// succeeded without some of those launches.
     pub async fn finish(mut self) -> Result<()> {
         self.renewing.shutdown().await;
-        let Writer { leases, id, history, .. } = &*self.writer;
+        let Writer { leases, history, .. } = &*self.writer;
         self.writer.write(LeaseState::Finished).await?;
-        let has_lapsed = history.lock().is_some_and(|history| history.has_lapsed);
-        let is_closed = |lease: &Lease| lease.id == *id && lease.state == LeaseState::Abandoned;
-        // Our clock stands still while the machine is suspended, so it is always worth a look.
+        let has_lapsed = history.lock().has_lapsed;
+        // Our clocks may miss a pause of the whole machine, so it is always worth a look.
         let stored = match has_lapsed {
             true => leases.read().await?,
             false => timeout(LOOK_TIMEOUT, leases.read()).await.unwrap_or(Ok(Vec::new()))?,
         };
-        if stored.iter().any(is_closed) {
+        if self.writer.is_closed_among(&stored) {
             let message = "every launch is recorded, but this launcher was silent for so long that \
                            its lease was closed, and a reader of results may have ended early";
             let remedy = "read the results again".to_owned();
@@ -128,6 +140,36 @@ impl HeldLease {
 }
 
 impl Writer {
+    /// Fails if the lease has been closed, because a reader may then have succeeded, and must lack no launch.
+    /// It asks the cluster only after a long silence.
+    pub async fn check_not_closed(&self) -> std::result::Result<(), Problem> {
+        let called_at = Instant::now();
+        let mut last_check = self.last_check.lock().await;
+        let is_in_doubt = {
+            let history = self.history.lock();
+            history.is_in_doubt || history.silence() >= DOUBT_AFTER
+        };
+        if is_in_doubt && !last_check.1 && last_check.0 <= called_at {
+            let began_at = Instant::now();
+            // The launches will report an error, such as a wrong token.
+            let _ = self.write(LeaseState::Sending).await;
+            self.history.lock().is_in_doubt = false;
+            let stored = self.leases.read().await.unwrap_or_default();
+            *last_check = (began_at, self.is_closed_among(&stored));
+        }
+        if !last_check.1 {
+            return Ok(());
+        }
+        let message = "this launcher was silent for so long that its lease was closed, so it has \
+                       stopped before sending all of its input";
+        let remedy = "repeat the launch, and then read the results again".to_owned();
+        Err(Problem { remedy, ..Problem::new(Code::LeaseExpired, message) })
+    }
+
+    fn is_closed_among(&self, stored: &[Lease]) -> bool {
+        stored.iter().any(|lease| lease.id == self.id && lease.state == LeaseState::Abandoned)
+    }
+
     async fn write(&self, state: LeaseState) -> Result<()> {
         // Each try has a new number, so that readers see progress even if no answer gets back.
         let request = || {
@@ -135,12 +177,13 @@ impl Writer {
             let (id, fingerprint) = (self.id.clone(), self.fingerprint.get().copied());
             self.leases.request(Method::POST).with(&Lease { id, renewal, state, fingerprint })
         };
-        let written_at = Instant::now();
+        let written_at = (Instant::now(), SystemTime::now());
         let written = self.leases.client.hedge::<IgnoredAny>(WRITE_HEDGE_INTERVAL, request).await;
         let mut history = self.history.lock();
-        let last = history.unwrap_or(History { written_at, has_lapsed: false });
-        let has_lapsed = last.has_lapsed || last.written_at.elapsed() >= LEASE_TIME / 2;
-        *history = Some(History { written_at, has_lapsed });
+        let silence = history.silence();
+        history.has_lapsed |= silence >= LEASE_TIME / 2;
+        history.is_in_doubt |= silence >= DOUBT_AFTER;
+        history.written_at = written_at;
         written.map(drop)
     }
 }

@@ -77,8 +77,8 @@ class Client:
         check_name("a batch's name", batch)
         with HeldLease(self._nodes, batch) as lease:
             upload = Upload(self._nodes, as_program(program), asdict(limits))
-            launcher = Launcher(self._nodes, upload, batch, limits, on_acknowledged)
-            return launcher.run(launches, before_first=lease.begin_with)
+            launcher = Launcher(self._nodes, lease, upload, batch, limits, on_acknowledged)
+            return launcher.run(launches)
 
     def results(
         self, batch: str, *, wait: bool = True, timeout: float | None = None

@@ -15,6 +15,7 @@ from dataclasses import asdict, dataclass, field
 from typing import NamedTuple
 
 from .errors import Invalid, PlaceLost, Problem, Silent, is_transient, parse_problem
+from .leases import HeldLease
 from .nodes import Nodes, Request
 from .program import Upload
 from .route import Abandoned, Route, check_place
@@ -77,12 +78,14 @@ class Launcher:
     def __init__(
         self,
         nodes: Nodes,
+        lease: HeldLease,
         upload: Upload,
         batch: str,
         limits: Limits,
         on_acknowledged: Callable[[str], object] | None,
     ) -> None:
         self._nodes = nodes
+        self._lease = lease
         self._upload = upload
         self._path = batch_path(batch, "launches")
         self._limits = dump(asdict(limits))
@@ -99,14 +102,14 @@ class Launcher:
         # The ids that were refused because their registrars had been lost.
         self._refused: list[str] = []
 
-    def run(self, launches: Iterable[LaunchLike], before_first: Callable[[str], None]) -> int:
+    def run(self, launches: Iterable[LaunchLike]) -> int:
         count = 0
         try:
             try:
                 for count, launch in enumerate(launches, 1):
                     pending = self._check(count, launch)
                     if count == 1:
-                        before_first(pending.id)
+                        self._lease.begin_with(pending.id)
                     self._admit(pending)
             except Exception:
                 # Those that came before a bad one stand.
@@ -235,6 +238,7 @@ class Launcher:
         body = b'{"program":%s,"limits":%s,"launches":[%s]}' % (program, self._limits, launches)
         request = Request("POST", self._path, body)
         problem: Problem = Silent(f"the response of {node.name} was cut short")
+        self._lease.check_not_closed()
         with self._nodes.send(node, request, route.timeout(request)) as response:
             for verdict in filter(None, response.lines()):
                 if "error" not in verdict:

@@ -6,10 +6,12 @@ reader keeps that time itself, and leaves out outages, during which no launcher 
 
 A silent launcher may be dead or only paused, so a reader that has given it up fails. That lasts
 until the lease is overtaken, by a repeat of its launcher that finishes, or by a cancellation of the
-batch. A reader then closes the lease for good, and the launcher fails instead if it ever goes on.
+batch. A reader then closes the lease for good, and the launcher fails instead if it ever goes on,
+without sending the rest.
 """
 
 import itertools
+import math
 import queue
 import random
 import secrets
@@ -33,6 +35,9 @@ TIMEOUT_SECONDS = 2.0
 ABANDON_SECONDS_MAX = 2.0
 # How long a launcher that knows of no silence waits to see that its lease was not closed.
 LOOK_SECONDS_MAX = 1.0
+# After a silence this long, no launch is sent until the lease is known not to have been closed. The
+# rest of `LEASE_SECONDS` is for a request to arrive.
+DOUBT_SECONDS = 6.0
 
 POLL_SECONDS = 0.1
 # A launcher that has died is waited for this long. The promise is 10 s.
@@ -87,8 +92,13 @@ class HeldLease:
         self._fingerprint: int | None = None
         # When the last write that succeeded began, and whether two have been so far apart that a
         # reader may have given the lease up.
-        self._written_at = time.monotonic()
+        self._written_at = _clocks()
         self._has_lapsed = False
+        # Whether two have been `DOUBT_SECONDS` apart since the last check, and when that began.
+        self._is_in_doubt = False
+        self._checked_at = -math.inf
+        self._checking = threading.Lock()
+        self._is_closed = False
 
     def __enter__(self) -> Self:
         threading.Thread(target=self._renew, daemon=True).start()
@@ -101,7 +111,7 @@ class HeldLease:
             self._hedge("abandoned", time.monotonic() + ABANDON_SECONDS_MAX)
             return
         self._write("finished")
-        # Our clock stands still while the machine is suspended, so it is always worth a look.
+        # Our clocks may miss a pause of the whole machine, so it is always worth a look.
         deadline = None if self._has_lapsed else time.monotonic() + LOOK_SECONDS_MAX
         try:
             leases = _read(Route(self._nodes, deadline=deadline), self._batch)
@@ -109,7 +119,7 @@ class HeldLease:
             if self._has_lapsed:
                 raise
             return
-        if any(lease.id == self._id and lease.state == "abandoned" for lease in leases):
+        if self._is_closed_among(leases):
             raise LeaseExpired(
                 "every launch is recorded, but this launcher was silent for so long that its lease "
                 "was closed, and a reader of results may have ended early",
@@ -121,6 +131,30 @@ class HeldLease:
         self._fingerprint = zlib.crc32(id.encode())
         self._write("sending")
 
+    def check_not_closed(self) -> None:
+        """Raises if it is closed, because a reader may then have succeeded, and must lack no launch.
+
+        It asks the cluster only after a long silence.
+        """
+        called_at = time.monotonic()
+        with self._checking:
+            is_in_doubt = self._silence() >= DOUBT_SECONDS or self._is_in_doubt
+            if is_in_doubt and not self._is_closed and self._checked_at <= called_at:
+                began_at, route = _clocks(), Route(self._nodes, abandoned=self._ended)
+                route.call(self._next_request("sending"))
+                self._note_written(began_at)
+                self._is_closed = self._is_closed_among(_read(route, self._batch))
+                self._checked_at, self._is_in_doubt = began_at[0], False
+        if self._is_closed:
+            raise LeaseExpired(
+                "this launcher was silent for so long that its lease was closed, so it has stopped "
+                "before sending all of its input",
+                "repeat the launch, and then read the results again",
+            )
+
+    def _is_closed_among(self, leases: list[Lease]) -> bool:
+        return any(lease.id == self._id and lease.state == "abandoned" for lease in leases)
+
     def _renew(self) -> None:
         self._hedge("sending")
         while not self._ended.wait(RENEW_SECONDS):
@@ -128,7 +162,7 @@ class HeldLease:
 
     def _write(self, state: str) -> None:
         """Like any other call, it waits out failures and raises what no retry would mend."""
-        started = time.monotonic()
+        started = _clocks()
         Route(self._nodes).call(self._next_request(state))
         self._note_written(started)
 
@@ -161,7 +195,7 @@ class HeldLease:
     def _try_at(
         self, node: Node, request: Request, answers: "queue.SimpleQueue[Problem | None]"
     ) -> None:
-        started = time.monotonic()
+        started = _clocks()
         try:
             with self._nodes.send(node, request, TIMEOUT_SECONDS) as response:
                 response.whole()
@@ -175,10 +209,21 @@ class HeldLease:
         lease = Lease(self._id, next(self._renewals), state, self._fingerprint)
         return lease.write_request(self._batch)
 
-    def _note_written(self, started: float) -> None:
-        if time.monotonic() - self._written_at >= LEASE_SECONDS / 2:
+    def _note_written(self, started: tuple[float, float]) -> None:
+        silence = self._silence()
+        if silence >= LEASE_SECONDS / 2:
             self._has_lapsed = True
+        if silence >= DOUBT_SECONDS:
+            self._is_in_doubt = True
         self._written_at = started
+
+    def _silence(self) -> float:
+        return max(now - then for now, then in zip(_clocks(), self._written_at))
+
+
+def _clocks() -> tuple[float, float]:
+    """Only the second runs while the machine is suspended."""
+    return time.monotonic(), time.time()
 
 
 def _read(route: Route, batch: str) -> list[Lease]:

@@ -73,7 +73,7 @@ impl Launch {
             lease.begin_with(&first.id).await;
         }
         let launches = stream::iter(first).chain(launches);
-        let durable = client.launch(&program, &self.batch, self.budget.limits(), launches);
+        let durable = lease.launch(&program, self.budget.limits(), launches);
         let durable =
             durable.inspect_err(|it| *has_refusals = it.code() == Some(api::Code::PlaceLost));
         let lines = durable.map_ok(|launch| Acknowledgement { id: launch.id });

@@ -122,26 +122,32 @@ fn results_waits_for_a_launcher_that_has_sent_nothing_and_not_for_one_that_has_d
 fn a_paused_launcher_and_a_reader_that_lacks_its_launches_never_both_succeed() {
     let cluster = Cluster::start(1, 2);
     cluster.write("job.py", ECHO);
-    let mut launchers = ["alone", "overtaken"].map(|batch| Launcher::start(&cluster, batch));
-    for launcher in &mut launchers {
-        launcher.send("early");
-        launcher.running.signal("STOP");
+    let batches = ["alone", "overtaken", "unread"];
+    let [mut alone, mut overtaken, unread] = batches.map(|batch| Launcher::start(&cluster, batch));
+    alone.send("early");
+    overtaken.send("early");
+    wait_until("it has a lease", || cluster.run(&["results", "unread"], "").status == Some(0));
+    [&alone, &overtaken, &unread].iter().for_each(|launcher| launcher.running.signal("STOP"));
+    let readers = ["alone", "unread"].map(|batch| wait_for_results(&cluster, batch));
+    for batch in ["overtaken", "unread"] {
+        wait_until("a launcher that may be a repeat has overtaken it", || {
+            cluster.launch(ECHO, batch, &line("early"));
+            wait_for_results(&cluster, batch).finish().status == Some(0)
+        });
     }
-    let results = wait_for_results(&cluster, "alone");
-    wait_until("a repeat has overtaken the other", || {
-        cluster.launch(ECHO, "overtaken", &line("early"));
-        wait_for_results(&cluster, "overtaken").finish().status == Some(0)
-    });
+    let [results, _] = readers;
     assert_eq!(results.finish().fails(1, "lease").lines().len(), 1);
-    for launcher in &mut launchers {
-        launcher.running.signal("CONT");
-        launcher.send("late");
-    }
-    let [alone, overtaken] = launchers;
+    alone.running.signal("CONT");
+    alone.send("late");
     alone.finish();
-    drop(overtaken.stdin);
-    overtaken.running.finish().fails(1, "lease");
-    assert_eq!([cluster.results("alone"), cluster.results("overtaken")], [[0, 0], [0, 0]]);
+    for Launcher { running, mut stdin } in [overtaken, unread] {
+        stdin.write_all(line("late").as_bytes()).unwrap();
+        drop(stdin);
+        running.signal("CONT");
+        running.finish().fails(1, "lease");
+    }
+    // The readers that succeeded have missed nothing.
+    assert_eq!(batches.map(|batch| cluster.results(batch).len()), [2, 1, 1]);
 }
 
 #[test]

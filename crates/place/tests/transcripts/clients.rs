@@ -261,9 +261,8 @@ fn only_a_repeat_overtakes_a_launcher() {
 }
 
 #[test]
-#[should_panic = "K3e"]
-fn a_launcher_that_is_paused_before_its_first_line_is_not_overtaken_by_another() {
-    assert!(!is_overtaken(None, Some(1)), "K3e");
+fn any_launcher_may_be_a_repeat_of_one_that_died_before_its_first_line() {
+    assert!(is_overtaken(None, Some(1)));
 }
 
 #[test]
