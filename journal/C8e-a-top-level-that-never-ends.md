@@ -12,5 +12,4 @@ The same fix made `Program.from_file("/dev/fd/N")` fail for a pipe.
 
 **Cost.** A top level that needs more fuel is refused with `BudgetExceeded`, and must be launched with the command.
 
-**What is left (C8g).** So the Python client refuses some programs that the command runs. An owner's top level has only the default budget, since a higher one would let that owner hold up everybody's builds for longer.
-`a_node_gives_an_owners_top_level_the_budget_that_the_command_gives_it` is expected to fail.
+The fix of [C8g](C8g-large-builds.md) has since replaced that bound, and its test.

@@ -179,7 +179,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [C8b](C8b-python-misses-the-search-path.md) | From Python, a program that adds a directory to `sys.path` ran without the module that is there. |
 | [C8c](C8c-resource-paths.md) | A package's data file was not found if its path had `.`, `..` or a doubled slash. |
 | [C8d](C8d-odd-files.md) | Some programs still meant one thing under `waypoint launch`, and another under the Python client or CPython. |
-| [C8e](C8e-a-top-level-that-never-ends.md) | With a large budget, a top level that never ended could stop every node from building programs (C8g, the refusal of dear top levels, is open). |
+| [C8e](C8e-a-top-level-that-never-ends.md) | With a large budget, a top level that never ended could stop every node from building programs. |
+| [C8g](C8g-large-builds.md) | The Python client was refused for a top level that `waypoint launch` runs. |
 | [C8f](C8f-an-extended-package-path.md) | A module in a directory that a package had added to its `__path__` passed for missing. |
 | [C11](C11-token-in-clear-text.md) | On loopback, the token went in clear text to whoever listened on a node's port. |
 | [C12](C12-data-readable-by-all.md) | Every user of the machine could read a node's data. |

@@ -132,3 +132,27 @@ async fn a_top_level_that_hangs_holds_up_no_upload_and_is_not_taken_for_a_node()
     assert!(!log.contains("program_blamed"), "the upload waited for the top level");
     assert_eq!(nodes, ["n0"]);
 }
+
+#[tokio::test]
+async fn an_endless_top_level_holds_up_no_ordinary_build_and_ends_when_its_client_goes() {
+    let (cluster, operator) = start(1, 1).await;
+    let (api, ann) =
+        (Caller::new(cluster.directory()), admit(&cluster, &operator, "ann", &[]).await);
+    let program = |source: &str, limits| {
+        json!({"main": "a.py", "files": {"a.py": source}, "limits": limits}).to_string()
+    };
+    // The default budget ends it at once, for its memory.
+    let large = "SIZE = len(bytes(270 << 20))\n";
+    let limits = json!({"fuel": u64::MAX, "memory_bytes": 300 << 20});
+    let endless = program(&format!("{large}while True: pass"), limits.clone());
+    let mut socket = TcpStream::connect(&api.address).unwrap();
+    let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", api.token, endless.len());
+    write!(socket, "POST /v1/sources HTTP/1.1\r\nHost: a\r\n{head}\r\n\r\n{endless}").unwrap();
+    // By the last of these, the endless one has had its turn with the default budget.
+    for _ in 0..5 {
+        api.ok("POST", "sources", &program(SOURCE, limits.clone()));
+    }
+    drop(socket);
+    assert_eq!(ann.refused("POST", "sources", &program(large, json!({}))), "400 invalid");
+    ann.ok("POST", "sources", &program(large, json!({"memory_bytes": 300 << 20})));
+}

@@ -19,10 +19,12 @@ use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, Resource, Signal, WaitOptions};
 use waypoint_place::Fault;
 
+use super::Stop;
 use super::watch::{UNPAID_TIME_MAX, watch_in_child};
 
 /// A child that gets no tick of CPU time in this long is taken to be waiting for a lock.
 const DEADLOCK_SECONDS: u32 = 10;
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Each verdict is the child's exit status at the same index.
 const VERDICTS: [Option<Fault>; 3] = [None, Some(Fault::Hang), Some(Fault::Crash)];
@@ -37,25 +39,34 @@ static PEAK_BYTES_MAX: AtomicU64 = AtomicU64::new(u64::MAX);
 ///
 /// An error says nothing about the work: the child could not start, or something else stopped it.
 pub fn isolate<T>(unmetered: Duration, work: impl FnOnce() -> T) -> io::Result<Option<Fault>> {
+    isolate_until(None, unmetered, work)
+}
+
+fn isolate_until<T>(
+    stop: Stop<'_>,
+    unmetered: Duration,
+    work: impl FnOnce() -> T,
+) -> io::Result<Option<Fault>> {
     let mut work = Some(work);
     // Without `black_box`, the compiler could leave out work whose result is not used.
     let mut work = || std::mem::forget(std::hint::black_box(work.take().map(|work| work())));
-    if run_child(UNPAID_TIME_MAX + unmetered, &mut work)?.is_none() {
+    if run_child(UNPAID_TIME_MAX + unmetered, stop, &mut work)?.is_none() {
         return Ok(None);
     }
     // The first child may have inherited a held lock, or the host may have been short of memory. The
     // second gets more time, so that work which is only just over the limit is not blamed.
-    run_child(2 * UNPAID_TIME_MAX + unmetered, &mut work)
+    run_child(2 * UNPAID_TIME_MAX + unmetered, stop, &mut work)
 }
 
 /// Like [`isolate`], but fails with [`io::ErrorKind::OutOfMemory`] if the work takes more than about this
 /// much memory.
 pub fn isolate_within<T>(
     bytes_max: u64,
+    stop: Stop<'_>,
     unmetered: Duration,
     work: impl FnOnce() -> T,
 ) -> io::Result<Option<Fault>> {
-    isolate(unmetered, || {
+    isolate_until(stop, unmetered, || {
         PEAK_BYTES_MAX.store(peak_bytes().saturating_add(bytes_max), Relaxed);
         std::mem::forget(std::hint::black_box(work()));
         exit_if_too_large();
@@ -80,7 +91,11 @@ pub fn exit_if_too_large() {
     }
 }
 
-fn run_child(unpaid_time_max: Duration, work: &mut dyn FnMut()) -> io::Result<Option<Fault>> {
+fn run_child(
+    unpaid_time_max: Duration,
+    stop: Stop<'_>,
+    work: &mut dyn FnMut(),
+) -> io::Result<Option<Fault>> {
     let parent = process::getpid();
     // SAFETY: the child never returns from here, and shares no memory that it could harm. To it, the
     // other threads are paused for ever. That can make it wait, but cannot corrupt its memory.
@@ -89,12 +104,20 @@ fn run_child(unpaid_time_max: Duration, work: &mut dyn FnMut()) -> io::Result<Op
         0 => be_child(parent, unpaid_time_max, work),
         child => Pid::from_raw(child),
     };
-    let status = retry_on_intr(|| process::waitpid(child, WaitOptions::empty()))?;
-    let status = status.map(|(_, status)| status);
-    if status.and_then(|status| status.exit_status()) == Some(OUT_OF_MEMORY) {
+    let options = if stop.is_some() { WaitOptions::NOHANG } else { WaitOptions::empty() };
+    let status = loop {
+        if let Some((_, status)) = retry_on_intr(|| process::waitpid(child, options))? {
+            break status;
+        }
+        if let Some(child) = child.filter(|_| stop.is_some_and(|must_stop| must_stop())) {
+            let _ = process::kill_process(child, Signal::KILL);
+        }
+        std::thread::sleep(STOP_POLL_INTERVAL);
+    };
+    if status.exit_status() == Some(OUT_OF_MEMORY) {
         return Err(io::ErrorKind::OutOfMemory.into());
     }
-    let verdict = status.and_then(|status| VERDICTS.get(status.exit_status()? as usize));
+    let verdict = status.exit_status().and_then(|status| VERDICTS.get(status as usize));
     verdict
         .copied()
         .ok_or_else(|| io::Error::other(format!("the child process ended early: {status:?}")))
@@ -158,7 +181,7 @@ mod tests {
         assert_eq!(verdict.unwrap(), None);
 
         // The handlers can be installed only once, so this shares the test.
-        let fill = |bytes| isolate_within(50 << 20, Duration::ZERO, || vec![1u8; bytes]);
+        let fill = |bytes| isolate_within(50 << 20, None, Duration::ZERO, || vec![1u8; bytes]);
         assert_eq!(fill(1 << 20).unwrap(), None);
         assert_eq!(fill(200 << 20).unwrap_err().kind(), io::ErrorKind::OutOfMemory);
     }

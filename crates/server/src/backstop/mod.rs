@@ -185,6 +185,9 @@ fn tidy_after_restart() {
     let _ = name.map(|name| rustix::thread::set_name(&name));
 }
 
+/// If it is given, a child process is killed as soon as this returns true, and gives no verdict.
+pub type Stop<'a> = Option<&'a dyn Fn() -> bool>;
+
 /// Other systems have no backstop.
 #[cfg(not(target_os = "linux"))]
 pub fn isolate<T>(_: Duration, _: impl FnOnce() -> T) -> io::Result<Option<Fault>> {
@@ -194,6 +197,7 @@ pub fn isolate<T>(_: Duration, _: impl FnOnce() -> T) -> io::Result<Option<Fault
 #[cfg(not(target_os = "linux"))]
 pub fn isolate_within<T>(
     _: u64,
+    _: Stop<'_>,
     unmetered: Duration,
     work: impl FnOnce() -> T,
 ) -> io::Result<Option<Fault>> {

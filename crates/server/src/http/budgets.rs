@@ -43,11 +43,10 @@ pub fn top_level_budget(given: api::Limits) -> Budget {
     }
 }
 
-/// The budget of a top level that a node runs. A node builds one program at a time, and cannot stop a build. So an
-/// owner has the default, and even the operator's fuel is bounded, in case the top level never ends.
+/// The budget of a top level that a node runs. It is the one that the command would give it, unless
+/// the limits are over the owner's ceilings.
 pub fn of_build(given: api::Limits, owner: Option<&Owner>) -> Budget {
-    let asked = owner.map_or(top_level_budget(given), |_| Budget::default());
-    Budget { fuel: asked.fuel.min(DEFAULT_CEILINGS.fuel), ..asked }
+    of_launch(given, owner).map_or_else(|_| Budget::default(), |_| top_level_budget(given))
 }
 
 pub fn ceilings(given: api::Limits) -> Limits {
@@ -73,17 +72,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn no_budget_lets_a_top_level_keep_a_node_from_building_for_ever() {
-        let fuel =
-            |fuel| of_build(api::Limits { fuel: Some(fuel), ..Default::default() }, None).fuel;
-        assert_eq!([200_000_000, u64::MAX].map(fuel), [200_000_000, DEFAULT_CEILINGS.fuel]);
-    }
-
-    #[test]
-    #[should_panic = "C8g"]
     fn a_node_gives_an_owners_top_level_the_budget_that_the_command_gives_it() {
         let limits = api::Limits { fuel: Some(DEFAULT_CEILINGS.fuel), ..Default::default() };
         let owner = Owner { name: "ann".into(), tables: None, ceilings: ceilings(limits) };
-        assert_eq!(of_build(limits, Some(&owner)).fuel, top_level_budget(limits).fuel, "C8g");
+        assert_eq!(of_build(limits, Some(&owner)).fuel, top_level_budget(limits).fuel);
+        let unlimited = api::Limits { fuel: Some(u64::MAX), ..limits };
+        assert_eq!(of_build(unlimited, Some(&owner)), Budget::default());
+        assert_eq!(of_build(unlimited, None).fuel, u64::MAX);
     }
 }

@@ -50,6 +50,8 @@ pub struct Gateway {
     pub sessions: IdleSessions,
     /// One program is compiled at a time, since each may use a whole budget.
     pub compiler: Arc<Semaphore>,
+    /// The same for programs that need more than the default budget, so that they hold up no others.
+    pub large_compiler: Arc<Semaphore>,
     /// The whole state of only one failed agent is rendered at a time, for the same reason.
     pub renderer: Arc<Semaphore>,
     /// Owners' uploads are also checked one at a time. They have their own permit, so that they do
@@ -76,6 +78,7 @@ impl Gateway {
             uploads: Uploads::default(),
             sessions: IdleSessions::default(),
             compiler: Arc::new(Semaphore::new(1)),
+            large_compiler: Arc::new(Semaphore::new(1)),
             renderer: Arc::new(Semaphore::new(1)),
             linker: Arc::new(Semaphore::new(1)),
             overviews: Overviews::default(),

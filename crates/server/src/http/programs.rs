@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::extract::Path;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use tokio::sync::oneshot;
 use waypoint_api::{
     Code, Compiled, Problem, SourceDirectory, SourceFiles, Upload, Uploaded, check_name,
 };
-use waypoint_compiler::{SentDirectory, Sources};
-use waypoint_machine::{Budget, Manifest, Module, Program, ProgramHash};
+use waypoint_compiler::{BuildError, Built, SentDirectory, Sources};
+use waypoint_machine::{BUDGET_EXCEEDED, Budget, Manifest, Module, Program, ProgramHash};
 use waypoint_node::{Request, Response};
 use waypoint_place::unmetered_time;
 
@@ -20,7 +22,8 @@ use super::caller::{Caller, check_seal};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::openapi::SourceText;
-use crate::backstop::{OPERATOR, isolate_within};
+use super::uploads::Size;
+use crate::backstop::{OPERATOR, Stop, isolate_within};
 use crate::memory_limit::build_bytes_max;
 
 /// Give this node a compiled program.
@@ -39,7 +42,7 @@ pub async fn upload(call: Call, mut payload: Payload) -> Answered {
         let caller = call.caller.clone();
         on_a_thread(move || {
             let _turn = turn;
-            try_in_isolation(&caller, size, || Program::link(&modules))
+            try_in_isolation(&caller, size, None, || Program::link(&modules))
         })
         .await?;
     }
@@ -54,11 +57,14 @@ pub async fn upload(call: Call, mut payload: Payload) -> Answered {
     responses((status = OK, body = Uploaded)))]
 pub async fn compile(call: Call, Path(file): Path<String>, payload: Payload) -> Answered {
     check_name("a file's name", &file)?;
-    let modules = build(&call, payload.bytes.len(), Budget::default(), move || {
-        let source = str::from_utf8(&payload.bytes).map_err(invalid)?;
-        Ok(Sources::single(&file, source))
+    let size = payload.bytes.len();
+    let bytes = payload.bytes.clone();
+    let reading = in_proportion(size, move || {
+        Ok(Sources::single(&file, str::from_utf8(&bytes).map_err(invalid)?))
     });
-    store(&call, modules.await?).await
+    let modules = build(&call, size, Budget::default(), reading.await?).await?;
+    drop(payload);
+    store(&call, modules).await
 }
 
 /// Compile a program of several files, and run their top levels.
@@ -81,7 +87,7 @@ pub async fn compile_files(call: Call, mut payload: Payload) -> Answered {
     let own = directories[0].clone().with_searches(searches);
     let sources = Sources::sent(&main, own, &directories[1..]);
     let budget = budgets::of_build(limits, call.caller.owner());
-    let modules = build(&call, size, budget, move || Ok(sources)).await;
+    let modules = build(&call, size, budget, sources).await;
     let wanted: Vec<Vec<String>> = directories.iter().map(SentDirectory::wanted).collect();
     let searches = directories[0].wanted_searches();
     if wanted.iter().chain([&searches]).any(|paths| !paths.is_empty()) {
@@ -101,23 +107,51 @@ fn receive(
     Ok(SentDirectory::new(files, unsent.into_iter().collect()))
 }
 
+/// Tries the default budget first, so that only the programs that need more wait for each other.
 async fn build(
     call: &Call,
     size_bytes: usize,
     budget: Budget,
-    sources: impl FnOnce() -> Result<Sources, Problem> + Send + 'static,
+    sources: Sources,
 ) -> Result<Vec<Module>, Problem> {
-    let own_turn = call.gateway.uploads.take_turn(&call.caller).await;
-    let turn = (own_turn, call.gateway.compiler.clone().acquire_owned().await);
+    let sources = Arc::new(sources);
+    let build_within = |budget| build_within(call, size_bytes, budget, sources.clone());
+    let mut built = build_within(Budget::default()).await?;
+    let may_need_more = match &built {
+        Err(BuildError::Failed { failure, .. }) => failure.kind == BUDGET_EXCEEDED,
+        other => matches!(other, Err(BuildError::Module(_))),
+    };
+    if may_need_more && budget != Budget::default() {
+        built = build_within(budget).await?;
+    }
+    Ok(built.map_err(invalid)?.modules)
+}
+
+async fn build_within(
+    call: &Call,
+    size_bytes: usize,
+    budget: Budget,
+    sources: Arc<Sources>,
+) -> Result<Result<Built, BuildError>, Problem> {
+    let (size, compiler) = match budget == Budget::default() {
+        true => (Size::Ordinary, &call.gateway.compiler),
+        false => (Size::Large, &call.gateway.large_compiler),
+    };
+    let own_turn = call.gateway.uploads.take_turn(&call.caller, size).await;
+    let turn = (own_turn, compiler.clone().acquire_owned().await);
     let caller = call.caller.clone();
-    let built = on_a_thread(move || {
-        let _turn = turn;
-        let sources = sources()?;
+    // A large budget may never run out, so such a build stops when its client goes away.
+    let (channel, _while_awaited) = oneshot::channel::<()>();
+    on_a_thread(move || {
+        let (_turn, is_abandoned) = (turn, || channel.is_closed());
+        let stop: Stop<'_> = (size == Size::Large).then_some(&is_abandoned);
         let build = || waypoint_compiler::build(&sources, budget);
-        try_in_isolation(&caller, size_bytes, || build().map(|it| Program::link(&it.modules)))?;
-        build().map_err(invalid)
-    });
-    Ok(built.await?.modules)
+        try_in_isolation(&caller, size_bytes, stop, || {
+            build().map(|it| Program::link(&it.modules))
+        })?;
+        Ok(build())
+    })
+    .await
 }
 
 /// Tries the work in a child process, and refuses the program if it hangs or crashes there.
@@ -126,10 +160,11 @@ async fn build(
 fn try_in_isolation<T>(
     caller: &Caller,
     size_bytes: usize,
+    stop: Stop<'_>,
     work: impl FnOnce() -> T,
 ) -> Result<(), Problem> {
     let bytes_max = build_bytes_max();
-    let verdict = isolate_within(bytes_max, unmetered_time(size_bytes), work).map_err(|error| {
+    let verdict = isolate_within(bytes_max, stop, unmetered_time(size_bytes), work).map_err(|error| {
         if error.kind() == ErrorKind::OutOfMemory {
             return invalid(format!(
                 "building the program takes more than the {} MiB of memory that the node can spare",

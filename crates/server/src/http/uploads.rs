@@ -25,19 +25,26 @@ const MODULE_BYTES_MIN: usize = 64 << 10;
 /// The size of each module, and when it was last uploaded.
 type Recent = HashMap<ModuleHash, (usize, Instant)>;
 
+/// Whether a build has the default budget, or more. Each size has a compiler of its own.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Size {
+    Ordinary,
+    Large,
+}
+
 /// Both are by owner.
 #[derive(Default)]
 pub struct Uploads {
     recent: Mutex<HashMap<Option<String>, Recent>>,
-    turns: Mutex<HashMap<Option<String>, Arc<Semaphore>>>,
+    turns: Mutex<HashMap<Option<String>, [Arc<Semaphore>; 2]>>,
 }
 
 impl Uploads {
     /// Lets one of a caller's programs at a time wait for the compiler, so that callers take turns.
-    pub async fn take_turn(&self, caller: &Caller) -> impl Send + use<> {
+    pub async fn take_turn(&self, caller: &Caller, size: Size) -> impl Send + use<> {
         let owner = caller.owner().map(|owner| owner.name.to_string());
-        let new = || Arc::new(Semaphore::new(1));
-        let turn = self.turns.lock().entry(owner).or_insert_with(new).clone();
+        let new = || [(); 2].map(|()| Arc::new(Semaphore::new(1)));
+        let turn = self.turns.lock().entry(owner).or_insert_with(new)[size as usize].clone();
         turn.acquire_owned().await
     }
 

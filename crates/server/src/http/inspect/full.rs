@@ -78,7 +78,7 @@ impl<'a> Reader<'a> {
             let bytes_max = EXPANDED_BYTES_BASE + EXPANSION_MAX * saved.bytes.len();
             let render = || saved.frames(program.clone(), bytes_max);
             let time = unmetered_time(bytes_max / EXPANSION_MAX);
-            let fault = match isolate_within(room_bytes, time, render) {
+            let fault = match isolate_within(room_bytes, None, time, render) {
                 Err(error) if error.kind() == ErrorKind::OutOfMemory => return Ok(None),
                 outcome => outcome.map_err(|error| {
                     let message = format!("the node could not read the state: {error}");
