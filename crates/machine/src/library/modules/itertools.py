@@ -293,7 +293,8 @@ class groupby(_Iterator):
         self = _new(cls)
         self._source__, self._function__ = iter(iterable), key
         self._item__ = self._key__ = self._group_key__ = _ABSENT
-        self._group__ = None
+        # The number of the current group. Holding the group itself would make a cycle, which would keep the source open.
+        self._group__ = 0
         return self
 
     def _advance__(self):
@@ -302,12 +303,11 @@ class groupby(_Iterator):
         self._item__ = item
 
     def __next__(self):
-        self._group__ = None
+        self._group__ += 1
         while self._key__ is _ABSENT or self._group_key__ is not _ABSENT and _same(self._group_key__, self._key__):
             self._advance__()
         self._group_key__ = self._key__
-        self._group__ = _grouper(self)
-        return self._key__, self._group__
+        return self._key__, _grouper(self)
 
 
 def _same(left, right):
@@ -315,16 +315,16 @@ def _same(left, right):
 
 
 class _grouper(_Iterator):
-    __slots__ = ("_parent__",)
+    __slots__ = ("_parent__", "_number__")
 
     def __new__(cls, parent):
         self = _new(cls)
-        self._parent__ = parent
+        self._parent__, self._number__ = parent, parent._group__
         return self
 
     def __next__(self):
         parent = self._parent__
-        if parent._group__ is not self:
+        if parent._group__ != self._number__:
             raise StopIteration
         if parent._item__ is _ABSENT:
             parent._advance__()
