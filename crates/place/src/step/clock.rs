@@ -42,6 +42,15 @@ impl AgentClock {
         AgentClock { time_of_day, earliest, readings: 0, spent_micros: 0, by_fuel_micros: 0 }
     }
 
+    /// Moves on to a microsecond after the agent's last reading, and returns that time. A child starts
+    /// with its maker's last reading, so those of a maker that is ahead would otherwise all read the same.
+    pub fn tick(&mut self, last_reading: Timestamp) -> Timestamp {
+        let next = Timestamp(last_reading.0.saturating_add(1));
+        (self.earliest, self.readings) =
+            (AgentClock::new(self.time_of_day, Some(next)).earliest, 0);
+        next
+    }
+
     /// How long the step must last, for the readings so far not to be too far ahead at its end.
     pub fn duration_min_micros(&self) -> u64 {
         self.by_fuel_micros.saturating_sub(LEAD_BY_FUEL_MAX_MICROS)

@@ -403,6 +403,8 @@ impl Run<'_> {
             ));
         }
         self.post(Post::Born { agent, is_server });
+        let reading = &mut self.effects.resident.last_reading;
+        *reading = reading.map(|reading| self.clock.tick(reading));
         Ok(agent)
     }
 

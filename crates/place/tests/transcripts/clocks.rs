@@ -262,6 +262,26 @@ def main():
 }
 
 #[test]
+fn children_read_different_times_though_their_maker_is_ahead_of_its_place() {
+    let source = "
+def abroad():
+    travel('b')
+    return now()
+
+def main():
+    sum(n for n in range(100_000))
+    start = now()
+    groups = [spawn(now) for _ in range(50)], [agent(abroad) for _ in range(5)]
+    times = [[child.join() for child in children] for children in groups]
+    assert start <= min(map(min, times))
+    return [len(set(each)) for each in times]
+";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    assert_eq!(numbers(&mut world), [50.0, 5.0]);
+}
+
+#[test]
 fn a_long_computation_can_watch_the_clock_and_does_not_see_it_go_back() {
     let source = "
 def main():
