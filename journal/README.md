@@ -364,6 +364,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y9g](Y9g-crowded-generators.md) | Taking one of thousands of open generators out of its container stopped its agent. |
 | [Y9h](Y9h-many-generators-in-ordinary-programs.md) | Programs with hundreds of open generators stopped, or ran out of fuel. |
 | [Y9i](Y9i-large-variables-of-a-catcher.md) | A caught exception took its catcher's large list along on a hop. |
+| [Y9k](Y9k-groupby.md) | Leaving a loop over `itertools.groupby` never closed the generator that it read. |
 | [Y10](Y10-callers-context.md) | An inner agent that hopped inside `with localcontext()` left its caller with that precision. |
 | [Y10b](Y10b-lasting-changes.md) | What an inner agent had set for good before it hopped was put back for its caller. |
 | [Y10c](Y10c-the-caller-cannot-know.md) | What the caller of `agent(f)` should see can depend on what `f` finds after its hop (also Y18c and Y18d). |
@@ -371,6 +372,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y10e](Y10e-stored-setattr.md) | A stream that an inner agent restored through a stored `setattr` stayed redirected for its caller. |
 | [Y10f](Y10f-locks-released-by-hand.md) | A lock that an inner agent released by hand after its hop stayed held for its caller. |
 | [Y10g](Y10g-traps-restored-by-hand.md) | Decimal traps and limits that an inner agent restored after its hop stayed changed for its caller. |
+| [Y10h](Y10h-failures-and-streams.md) | `join` left a wrong guess standing if the inner agent had failed, or if it was about a stream (parts of Y10c, Y18c and Y18d). |
 | [Y11](Y11-reserved-key.md) | One odd key made a whole batch's results and a whole table unreadable. |
 | [Y11b](Y11b-reserved-key-with-escapes.md) | Input that spelled the reserved key with an escape was refused. |
 | [Y12](Y12-reflected-operators.md) | `3 * x` and `sum` ignored the reflected methods of a subclass of `float`. |
@@ -385,6 +387,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y18e](Y18e-join-corrects-the-guess.md) | The caller of `agent(f)` kept a wrong guess even after it had joined `f` (parts of Y10c, Y18c and Y18d). |
 | [Y18g](Y18g-spare-gaussian.md) | Children drew the same number from an unseeded `random.gauss`. |
 | [Y18h](Y18h-harmless-draws.md) | `join` stops a program that draws a seeded number twice, even if its result does not depend on the number. |
+| [Y18i](Y18i-children-of-a-maker-that-is-ahead.md) | Children that seeded from the time drew the same numbers, if their maker had worked and then read the clock. |
 | [Y19](Y19-datetime-as-in-c.md) | `datetime` differed from CPython's. |
 | [Y20](Y20-the-library-of-3-11.md) | Standard modules came from other releases of Python. |
 | [Y21](Y21-slots-are-descriptors.md) | A slot was not a descriptor. |

@@ -33,12 +33,15 @@ Until then the whole cluster is in the same state in both. So `look` can do only
 
 No analysis of `f` helps, since the flag is not in the program. Running the caller on a guess and undoing it does not help either, because its messages and its writes to tables are committed before `f` decides.
 
-**What can be done later.** Once the caller has joined `f`, the difference is known. [Y18e](Y18e-join-corrects-the-guess.md) then corrects the guess, or stops a caller that has acted on it. These remain:
+**What can be done later.** Once the caller has joined `f`, the difference is known. [Y18e](Y18e-join-corrects-the-guess.md) then corrects the guess, or stops a caller that has acted on it, and [Y10h](Y10h-failures-and-streams.md) adds failures and streams. These remain:
 
-- A traveller that is never joined, or that fails, gives no result, and the guess stands. A failure's report could carry the same state, but that would change the protocol, and has not been built.
-- Decimal arithmetic and printing before the join use the guess. Stopping for that would fail programs whose sums are the same at either precision.
-- A stream is not corrected by the join, which cannot tell whether the caller has meanwhile assigned the old stream itself.
+- If a traveller is never joined, the guess stands, by the argument above. So it does if the traveller is lost with its place, exceeds a budget or meets `Unsupported`, for which a plain call has no answer.
+- Decimal arithmetic and printing before the join use the guess. We built a stop at the join, for a wrong precision or rounding under which the caller had newly set the flag `Rounded`.
+  It refused the first case below. But it also refused `Decimal("2.675").quantize(Decimal("0.01"))`, which is 2.68 at either precision, and the flag cannot show a sum that is exact only at the guessed one. So it was left out.
 - While a traveller that looks bound to draw is out, the others get numbers that follow from the seed. If any of them draws, nothing stops, though the first may have drawn nothing.
   A stop there would fail a program that samples each depot's rows, on just those nights when its first depot has none.
+
+**A simpler rule that was tried.** We counted every traveller that *might* draw as bound to, so that each took a sequence of its own. The cases `travellers-draw-and-are-not-joined` and `travellers-shuffle-harmlessly` then passed.
+But `tests/agents/travellers_draw_other_numbers.py` failed: callers whose travellers drew nothing silently lost CPython's numbers, which they have always had. That is the table's last row again, with the other column wrong.
 
 **The tests.** The cases `precision-used-before-a-join`, `travellers-draw-and-are-not-joined` and `only-the-second-traveller-draws`, which are expected to fail.

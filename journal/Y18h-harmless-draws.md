@@ -7,7 +7,11 @@
 **What was tried.** Of 18 seeded programs that were compared with CPython, three stop for this reason, and one for a draw before the join of a traveller whose loop was empty (Y18d). No other stopped.
 
 - Undoing the stop would give every traveller of a seeded simulation the same samples, silently. That is the worse bug.
-- Giving each traveller that might draw a sequence of its own would silently change the numbers of programs in which only one of them does, or only their caller, and those are right today.
+- Giving each traveller that might draw a sequence of its own [was built](Y10c-the-caller-cannot-know.md), and passed this case. It silently changed the numbers of callers whose travellers drew nothing, and those are right today.
+
+**Why no fix closes it.** Let two travellers each draw a number in a branch, and return `resource("inventory").get("weight") * number`. With a weight of 0 the results do not depend on the numbers, and with 1 they do.
+The second leaves before anybody knows whether the first draws, so it cannot be given CPython's number both when the first does and when it does not. In one of those runs it computes with a wrong number, and `join` must stop or let that pass.
+To stop only for the weight of 1, it would have to know what the traveller would have done with the other number. That means running it again, and its writes to tables are committed by then.
 
 So the stop stays. Its message says to join each traveller first, or to give each a `Random`.
 

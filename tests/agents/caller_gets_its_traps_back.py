@@ -1,6 +1,6 @@
 """The caller of `agent(f)` is not left with the decimal traps and limits that `f` restores after its hop."""
 
-from decimal import FloatOperation, Inexact, Rounded, getcontext
+from decimal import FloatOperation, Inexact, Rounded, getcontext, setcontext
 
 from waypoint import agent, travel
 
@@ -18,12 +18,20 @@ def for_good():
     travel("depot-1")
 
 
+def by_a_copy(restores):
+    old = getcontext().copy()
+    getcontext().Emax = 7
+    travel("depot-1")
+    if restores:
+        setcontext(old)
+
+
 def show():
     print([getcontext().traps[it] for it in (Inexact, FloatOperation, Rounded)], getcontext().Emax)
 
 
 def main():
-    for arguments in (trapping, True), (for_good,):
+    for arguments in (trapping, True), (by_a_copy, True), (for_good,):
         child = agent(*arguments)
         show()
         child.join()
@@ -32,5 +40,6 @@ def main():
     getcontext().traps[Rounded] = True
     child.join()
     show()
-    agent(trapping, False).join()
-    show()
+    for function in trapping, by_a_copy:
+        agent(function, False).join()
+        show()

@@ -172,11 +172,12 @@ impl Report {
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
-        let Failure { message, traceback, frames, help, memory, .. } = &self.failure;
+        let Failure { message, traceback, frames, help, memory, parting, .. } = &self.failure;
         let variables = frames.iter().flat_map(|frame| &frame.variables);
         size_of::<Report>()
             + memory.as_deref().map_or(0, memory_bytes)
             + help.as_ref().map_or(0, String::len)
+            + parting.as_ref().map_or(0, |it| it.len())
             + message.len()
             + traceback.len()
             + frames.iter().map(|frame| size_of_val(frame) + frame.source.len()).sum::<usize>()

@@ -179,6 +179,7 @@ impl Wakeup {
 pub fn answer_bytes(answer: &Answer) -> usize {
     match answer {
         Answer::Parcel(parcel) => parcel.len(),
+        Answer::Failed(text, parting) => text.len() + parting.len(),
         Answer::Json(text) | Answer::Error(_, text) => text.len(),
         _ => 0,
     }

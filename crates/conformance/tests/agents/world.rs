@@ -130,8 +130,9 @@ impl World {
             Stop::Ended(Ending::Json(value)) => Answer::Json(value),
             Stop::Ended(Ending::Parcel(value)) => Answer::Parcel(value),
             Stop::Failed(failure) => {
+                let answer = failure.answer();
                 self.failures.push(*failure);
-                Answer::Error(Problem::AgentFailed, "it failed".to_owned())
+                answer
             }
             Stop::Paused | Stop::Built | Stop::Import(_) => {
                 panic!("an agent stopped with {stop:?}")

@@ -180,6 +180,11 @@ impl Machine {
             Answer::Json(text) => json::decode(self, &text)?,
             Answer::Bytes(bytes) => self.heap.new_bytes(bytes)?,
             Answer::Parcel(parcel) => return self.deliver_parcel(&parcel),
+            Answer::Failed(message, parting) => {
+                let (message, parting) =
+                    (self.heap.new_str(message)?, self.unpack_objects(&parting)?.0);
+                self.heap.new_tuple(&[Value::EXHAUSTED, message, parting][..])?
+            }
             Answer::Error(problem, message) => return Err(raise(problem.class(), message)),
         };
         self.deliver(value)

@@ -75,7 +75,7 @@ impl Machine {
     }
 
     /// Captures a value that is certain to leave, so what goes by `move` becomes a tombstone now.
-    fn pack(&mut self, value: Value) -> Result<Bytes> {
+    pub(super) fn pack(&mut self, value: Value) -> Result<Bytes> {
         self.require_agent()?;
         let captured = self.capture_value(value)?;
         self.heap.entomb(&captured.moved);

@@ -3,9 +3,10 @@
 use std::fmt::Write;
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{MemoryReport, SavedState};
+use super::{Answer, MemoryReport, Problem, SavedState};
 use crate::bytecode::Origin;
 use crate::error::{Cause, Interrupt, Resource, Result, fault};
 use crate::heap::{Position, View, count_as_spent};
@@ -55,6 +56,8 @@ pub struct Failure {
     pub memory: Option<Box<MemoryReport>>,
     /// The whole of the state that `frames` shows the start of. The host fills this in too.
     pub saved: Option<Box<SavedState>>,
+    /// A parcel with the state in which an inner agent left what its caller had to guess at its hop.
+    pub parting: Option<Bytes>,
 }
 
 /// A line of the program, and the function that it is in.
@@ -76,6 +79,15 @@ pub struct FrameReport {
 }
 
 impl Failure {
+    /// For whoever joins the agent.
+    pub fn answer(&self) -> Answer {
+        let message = format!("{}: {}", self.kind, self.message);
+        match &self.parting {
+            Some(parting) => Answer::Failed(message, parting.clone()),
+            None => Answer::Error(Problem::AgentFailed, message),
+        }
+    }
+
     pub fn is_out_of_memory(&self) -> bool {
         !self.is_exception && self.message == OUT_OF_MEMORY
     }
@@ -183,7 +195,9 @@ impl Machine {
         let frames = self.report_frames(self.live_frames().chain(left).collect());
         let state = self.heap.new_bytes(postcard::to_stdvec(&frames).unwrap_or_default())?;
         let flat = self.flatten_unwound(exception)?;
-        let arguments = [self.heap.new_list(chain)?, state, self.heap.new_tuple(flat)?];
+        let is_inner = self.program().routine(self.frame().routine).code.name == "_enclose";
+        let arguments =
+            [self.heap.new_list(chain)?, state, self.heap.new_tuple(flat)?, Value::bool(is_inner)];
         let reporter = match self.helper("_uncaught") {
             Err(error) if matches!(*error.0, Cause::Fault(_)) => {
                 let class = self.heap.bare_type_name(exception);
@@ -359,13 +373,14 @@ impl Machine {
 
 /// `fail(chain, messages, state)`: the uncaught exception first, then those that led to it.
 pub(super) fn fail(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [chain, messages, state] = args.exactly()?;
+    let [chain, messages, state, parting] = args.exactly()?;
+    let parting = (!parting.is_none()).then(|| machine.pack(parting)).transpose()?;
     let heap = &machine.heap;
     let frames = match heap.view(&state)? {
         View::Bytes(state) => postcard::from_bytes(state).unwrap_or_default(),
         _ => Vec::new(),
     };
-    let mut failure = Failure { frames, is_exception: true, ..Failure::default() };
+    let mut failure = Failure { frames, is_exception: true, parting, ..Failure::default() };
     let latest_first = heap.items(chain)?.iter().zip(heap.items(messages)?);
     for (exception, message) in latest_first.take(CHAIN_LENGTH_MAX).rev() {
         if let Some((_, sentence)) = machine.earlier_exception(*exception)?

@@ -41,7 +41,7 @@ pub enum Request {
     Sleep { seconds: f64 },
     /// `Parcel`: the next message. `Missing` once the time is up.
     Receive { timeout_seconds: Option<f64> },
-    /// `Parcel`, or `Json` for the launch's first agent: its value.
+    /// `Parcel`, or `Json` for the launch's first agent: its value. Or [`Failure::answer`](super::Failure::answer).
     Join { agent: Bytes },
     /// `Parcel`: the server's reply.
     Call { server: Bytes, call: Bytes },
@@ -84,6 +84,8 @@ pub enum Answer {
     Ended,
     /// Raises in the agent.
     Error(Problem, String),
+    /// The joined agent has failed with this message, and left this [`Failure::parting`](super::Failure::parting).
+    Failed(String, Bytes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

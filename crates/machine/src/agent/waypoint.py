@@ -128,23 +128,48 @@ class Handle(_Token):
             raise Deadlock("an agent cannot wait for its own end")
         result = _native("agent.join")(self._token)
         try:
-            if _class_of(result) is not _Parting:
-                return result
+            kind = _class_of(result)
         except Moved:
             return result
-        if self._loan and self._loan[0] == id(self) and result.generator:
-            _modules["_random"].after_join(*self._loan[1], result.generator)
+        if kind is tuple and len(result) == 3 and result[0] is _EXHAUSTED:
+            self._correct_guesses(result[2])
+            raise AgentFailed(result[1])
+        if kind is not _Parting:
+            return result
+        self._correct_guesses(result)
+        return result.value
+
+    def _correct_guesses(self, parting):
+        if self._loan and self._loan[0] == id(self) and parting.generator:
+            _modules["_random"].after_join(*self._loan[1], parting.generator)
             object.__setattr__(self, "_loan", None)
         if "_contextvars" in _modules:
-            _modules["_contextvars"].after_join(self._token, result.settings)
-        return result.value
+            _modules["_contextvars"].after_join(self._token, parting.settings)
+        for name, count in parting.assignments.items():
+            traveller, stream, at_hop, since = _stream_doubts.get(name, (None,) * 4)
+            if traveller == self._token:
+                del _stream_doubts[name]
+                if at_hop == count and since == _assignments()[name]:
+                    setattr(_modules["sys"], name, stream)
 
 
 class _Parting:
     """An inner agent's result, with the state in which it left what its caller had to guess at its hop."""
 
-    def __init__(self, value, settings, generator):
-        self.value, self.settings, self.generator = value, settings, generator
+    def __init__(self, value, settings, generator, assignments):
+        self.value, self.settings, self.generator, self.assignments = value, settings, generator, assignments
+
+
+# For each stream that was put back: the traveller, its stream, and the counts of assignments at the hop and just after it.
+_stream_doubts = {}
+
+
+def _assignments():
+    """How often `sys.stdout` and `sys.stderr` have been assigned, if either ever was."""
+    system = _modules.get("sys")
+    if system and (system._stdout_assignments or system._stderr_assignments):
+        return {"stdout": system._stdout_assignments, "stderr": system._stderr_assignments}
+    return {}
 
 
 def _parting(value):
@@ -152,8 +177,9 @@ def _parting(value):
     settings = variables.value_ids() if variables else {}
     context, decimals = _decimal_settings()
     if settings and context:
-        settings[id(context)] = decimals
-    return _Parting(value, settings, generator) if settings or generator else value
+        settings[id(context)] = settings["current"] = decimals
+    assignments = _assignments()
+    return _Parting(value, settings, generator, assignments) if settings or generator or assignments else value
 
 
 def me():
@@ -190,7 +216,7 @@ def _decimal_settings():
 
 def _take_back(handle, unfinished, variables, streams, decimals, locks):
     """An agent that has hopped away undoes its temporary changes at another place. Its caller must not be left with them."""
-    blocks, exits = unfinished.copy(), []
+    blocks, exits, assignments = unfinished.copy(), [], _assignments()
     while blocks:
         _list_exits(blocks.pop(0)[2], blocks, exits)
     for method in reversed(exits):
@@ -221,16 +247,17 @@ def _take_back(handle, unfinished, variables, streams, decimals, locks):
         for name, value, at_hop in zip(_modules["_contextvars"].SETTINGS, settings, changed):
             if at_hop != value:
                 may_set = (may_use(name + "=") or may_use(name) and (name == "traps" or may_use("setattr")) or holds_setter(name)
-                           or name == "traps" and may_use("clear_traps"))
+                           or name == "traps" and may_use("clear_traps") or may_use("setcontext"))
                 # An assignment in a `localcontext` block is to another context.
                 if may_set and not may_use("localcontext"):
                     _modules["_contextvars"].change_setting(context, name, value)
                 _modules["_contextvars"].Doubt(handle._token, context, name, at_hop)
     for name, stream in zip(("stdout", "stderr"), streams or ()):
-        if getattr(_modules["sys"], name) is not stream and (
+        if (at_hop := getattr(_modules["sys"], name)) is not stream and (
                 may_use(name + "=") or may_use("setattr") or any([it._old_targets for it in _held(unfinished, "contextlib", f"redirect_{name}")])
                 or _held(unfinished, "unittest.mock", "_patch") or holds_setter(name)):
             setattr(_modules["sys"], name, stream)
+            _stream_doubts[name] = handle._token, at_hop, assignments.get(name), _assignments()[name]
 
 
 def _is_among(owner, uses):

@@ -99,7 +99,7 @@ impl Machine {
     }
 
     /// A copy of the value in a parcel, paid for in memory and fuel, and the objects that it consists of.
-    pub(super) fn unpack_objects(&mut self, parcel: &Bytes) -> Result<(Value, Vec<Id>)> {
+    pub(crate) fn unpack_objects(&mut self, parcel: &Bytes) -> Result<(Value, Vec<Id>)> {
         match self.unpack_with(parcel, |roots| roots.value())? {
             (value, changes, ids) if changes.is_empty() => Ok((value, ids)),
             _ => Err(fault("a message holds module state")),

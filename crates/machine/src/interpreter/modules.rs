@@ -200,6 +200,13 @@ impl Machine {
             return Err(self.no_attribute(Value::module(id), name));
         }
         if let Some(&slot) = module.globals.get(text) {
+            let is_stream = module.name == "sys" && matches!(text, "stdout" | "stderr");
+            let counter =
+                is_stream.then(|| module.globals.get(&*format!("_{text}_assignments")).copied());
+            if let Some(counter) = counter.flatten() {
+                let count = self.heap.global_mut(counter)?;
+                *count = Value::int(count.as_int().unwrap_or(0).wrapping_add(1));
+            }
             *self.heap.global_mut(slot)? = value.unwrap_or(Value::UNBOUND);
             return Ok(());
         }

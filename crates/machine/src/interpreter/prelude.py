@@ -319,7 +319,7 @@ def _launch(module, arguments):
 
 def _enclose(function, arguments):
     result = (function, function := None)[0](*(arguments, arguments := None)[0])
-    if ("_contextvars" in _modules or "_random" in _modules) and "waypoint" in _modules:
+    if ("_contextvars" in _modules or "_random" in _modules or "sys" in _modules) and "waypoint" in _modules:
         result = _modules["waypoint"]._parting(result)
     _native("agent.end")(result)
 
@@ -332,7 +332,7 @@ def _spawned(task):
     _native("agent.end")(result)
 
 
-def _uncaught(chain, state, frames):
+def _uncaught(chain, state, frames, is_inner):
     # `frames` is not used here: the host reads it from this frame to save the agent's whole state.
     messages = []
     for error in chain:
@@ -340,6 +340,11 @@ def _uncaught(chain, state, frames):
             messages.append(str(error))
         except BaseException:
             messages.append("<exception str() failed>")
-    _native("agent.fail")(chain, messages, state)
+    try:
+        parting = _modules["waypoint"]._parting(None) if is_inner else None
+    except BaseException:
+        # The stack may be too deep for another call.
+        parting = None
+    _native("agent.fail")(chain, messages, state, parting)
 
 

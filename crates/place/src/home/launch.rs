@@ -540,6 +540,8 @@ impl Launch {
     /// an agent which never began, or which left no copy outside a place that was lost.
     fn complete(&self, agent: AgentId, report: Report) -> Report {
         let mut report = Report { agent, ..report };
+        // Only those who join the agent need this, and its mailbox has it for them.
+        report.failure.parting = None;
         // An image that its host could not restore, or that was salvaged, has no short form.
         if let Some(saved) = &report.failure.saved
             && report.failure.frames.is_empty()

@@ -337,10 +337,7 @@ impl Launch {
         let answer = match end {
             End::Json(value) => Answer::Json(value.clone()),
             End::Parcel(value, _) => Answer::Parcel(value.clone()),
-            End::Failed(report) => Answer::Error(
-                Problem::AgentFailed,
-                format!("{}: {}", report.failure.kind, report.failure.message),
-            ),
+            End::Failed(report) => report.failure.answer(),
             End::Closed => gone(),
         };
         let member = self.members.get_mut(&agent).filter(|member| member.end.is_none())?;

@@ -121,8 +121,11 @@ def after_join(traveller, last):
             continue
         del doubts[key]
         if type(doubt.setting) is str:
-            if key[0] in last and (doubt.setting != "traps" or doubt.read == settings_of(doubt.owner)[-1]):
-                change_setting(doubt.owner, doubt.setting, last[key[0]][SETTINGS.index(doubt.setting)])
+            # The traveller may have ended with another context, such as a copy that it made before its change.
+            is_current = any([value is doubt.owner for value in _current[0]._values.values()])
+            settings = last.get(key[0]) or is_current and last.get("current")
+            if settings and (doubt.setting != "traps" or doubt.read == settings_of(doubt.owner)[-1]):
+                change_setting(doubt.owner, doubt.setting, settings[SETTINGS.index(doubt.setting)])
         elif last.get(key[1], 0) == _id_of(doubt.at_hop):
             if doubt.setting.name != "decimal_context" and not _is_like(doubt.read, doubt.at_hop):
                 _unsupported(f"reading the context variable `{doubt.setting.name}` before joining an inner agent that could have reset it, and did not,")

@@ -105,6 +105,8 @@ class _Output:
 
 stdout = __stdout__ = _Output("<stdout>")
 stderr = __stderr__ = _Output("<stderr>")
+# The machine counts these, so that `join` can tell who has assigned a stream since a hop.
+_stdout_assignments = _stderr_assignments = 0
 stdin = __stdin__ = _stub_getattr("sys")("stdin")
 
 _recursion_limit = 1000
