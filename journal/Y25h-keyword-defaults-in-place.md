@@ -1,11 +1,11 @@
-# Y25h. A change in place to the `__kwdefaults__` of a dataclass's `__init__` has no effect
-
-**This is open.**
+# Y25h. A change in place to the `__kwdefaults__` of a dataclass's `__init__` had no effect
 
 **How it showed.** After `Parcel.__init__.__kwdefaults__["zone"] = "south"`, `Parcel()` still had the old zone. At 8d0f41d such a program raised `TypeError`.
 
-**The cause.** The initializer binds its arguments from its own list of defaults, which [only an assignment](Y25g-defaults-and-views.md) changes.
+**The cause.** The initializer bound its arguments from its own list of defaults, which [only an assignment](Y25g-defaults-and-views.md) changed.
 
-**A likely fix.** The natives `_bind` and `_fill` could read keyword defaults from that dict. Doing so in Python would cost fuel at every call, in programs that are right today.
+**The fix.** The signature holds that very dict, and the native that binds the arguments reads it at each call.
 
-**The test.** The case `language:keyword-default-changed-in-place` is expected to fail.
+**The tests.** `tests/language/dataclasses/keyword_defaults_in_place.py`, and the case `keyword-default-changed-in-place`.
+
+**What it cost.** A dataclass with keyword-only fields pays about one more unit of fuel for each field of a new instance.

@@ -243,6 +243,8 @@ def _signature(cls, entries):
         if entry.init:
             keywords[entry.name] = index
         defaults.append(None if default is MISSING and not entry.init else default)
+    if only := [entry.name for entry in entries if entry.init and entry.kw_only]:
+        keywords[None] = {name: defaults[keywords[name]] for name in only if defaults[keywords[name]] is not MISSING}
     return f"{cls.__qualname__}.__init__", tuple(positional), keywords, defaults, MISSING
 
 
@@ -250,7 +252,7 @@ def _parameters(entries, signature):
     """What `inspect.signature` shows of `__init__`: each parameter's name and options, and the options of the whole."""
     listed = [("__dataclass_self__" if any([it.name == "self" for it in entries]) else "self", {})]
     for entry in sorted([it for it in entries if it.init], key=lambda it: bool(it.kw_only)):
-        default = signature[3][signature[2][entry.name]]
+        default = signature[2][None].get(entry.name, MISSING) if entry.kw_only else signature[3][signature[2][entry.name]]
         options = {"annotation": entry.type} | ({} if default is MISSING else {"default": default})
         listed.append((entry.name, options | ({"kind": 3} if entry.kw_only else {})))
     return listed, {"return_annotation": None}
@@ -267,9 +269,7 @@ def _change_defaults(signature, initializer, are_positional, given):
             for back, index in enumerate(reversed(positional), 1):
                 defaults[index] = given[-back] if back <= len(given or ()) else MISSING
         else:
-            for keyword, index in keywords.items():
-                if index not in positional:
-                    defaults[index] = (given or {}).get(keyword, MISSING)
+            keywords[None] = {} if given is None else given
         vars(initializer)[name] = given
     elif given is not vars(initializer)[name]:
         _unsupported("replacing the defaults of a wrapper of a dataclass's `__init__`")
@@ -281,8 +281,7 @@ def _describe(initializer, entries, signature):
     listed = _parameters(entries, signature)[0][1:]
     initializer.__annotations__ = {name: options["annotation"] for name, options in listed} | {"return": None}
     positional = tuple([it["default"] for _, it in listed if "default" in it and "kind" not in it])
-    keywords = {name: it["default"] for name, it in listed if "default" in it and "kind" in it}
-    vars(initializer).update(__defaults__=positional or None, __kwdefaults__=keywords or None)
+    vars(initializer).update(__defaults__=positional or None, __kwdefaults__=signature[2].get(None) or None)
 
 
 def _initializer(cls, entries, signature, is_frozen, has_slots):

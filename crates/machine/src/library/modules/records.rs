@@ -1,6 +1,8 @@
 //! What dataclasses and named tuples get from generated code in CPython. We have no `exec`, so one
 //! method serves every class, and these natives do its work on each field from a description.
 
+use std::borrow::Cow;
+
 use smallvec::{SmallVec, smallvec};
 
 use crate::bytecode::Origin;
@@ -30,7 +32,8 @@ pub const NATIVES: &[Native] = &[
 /// `bind(signature, args, kwargs)`: a tuple with a value for each field.
 ///
 /// A signature is the function's name; the field of each positional parameter; a dict of the field
-/// of each keyword; each field's default; and the marker that stands for having none.
+/// of each keyword; each field's default; and the marker that stands for having none. Under `None`, that dict
+/// may have the function's `__kwdefaults__`, which then gives the defaults of the keyword-only fields.
 fn bind(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let values = bound_values(&machine.heap, args.exactly()?)?;
     machine.heap.new_tuple(&values[..])
@@ -71,7 +74,18 @@ fn bound_values(heap: &Heap, [signature, positional, keywords]: [Value; 3]) -> R
         };
         return Err(error(&format!("{problem} '{}'", heap.str(&keyword)?)));
     }
-    for (value, default) in values.iter_mut().zip(defaults) {
+    let mut defaults = Cow::Borrowed(defaults);
+    if let Some(current) = heap.lookup_bits(by_keyword, Value::NONE) {
+        heap.charge(by_keyword.len())?;
+        let current = heap.dict(heap.plain(current)?)?;
+        for (keyword, field) in by_keyword.iter().filter(|(keyword, _)| !keyword.is_none()) {
+            if by_position.binary_search_by_key(&field.as_int(), |it| it.as_int()).is_err() {
+                *slot(defaults.to_mut(), field)? =
+                    heap.lookup(current, keyword)?.unwrap_or(required);
+            }
+        }
+    }
+    for (value, default) in values.iter_mut().zip(&*defaults) {
         *value = if value.is_unbound() && *default != required { *default } else { *value };
     }
     if values.iter().any(|value| value.is_unbound()) {
