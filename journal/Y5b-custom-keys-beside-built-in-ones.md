@@ -10,4 +10,6 @@
 
 **What it cost.** Some memory for each built-in key of a table in which a custom key has been sought. The budget does not count it, as it does not count the index.
 
-**What is left.** Thousands of each kind in one table still run out of fuel (`descriptor-keys-among-many-strings`). That needs a second index, by Python's hash, which was not built: the hash of a key may be unknown until the program asks for it.
+**The second fix.** Thousands of each kind in one table still ran out of fuel. That cache is now an index by Python's hash (`heap/dict/by_hash.rs`), so a lookup pays only for the keys that match.
+An object has no hash until it has an id, so the keys of a table with 64 custom ones are given ids, which their agent carries. The tests are `thousands_of_custom_keys_are_cheap_beside_thousands_of_any_other_kind`
+and the case `descriptor-keys-among-many-strings`.

@@ -13,9 +13,9 @@
 //!
 //! Comparing keys needs the heap, so the operations that do are the heap's.
 
+mod by_hash;
 mod slots;
 
-use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use hashbrown::HashTable;
@@ -52,7 +52,7 @@ struct Extra {
     /// How many of the snapshots are integers.
     custom_keys: usize,
     /// A cache of the positions of the other keys.
-    built_in: OnceLock<BTreeSet<usize>>,
+    built_in: OnceLock<by_hash::ByHash>,
     /// Only for a slotted set.
     slots: Option<slots::Slots>,
 }
@@ -129,23 +129,14 @@ impl Dict {
         self.snapshots().get(position)?.as_int()
     }
 
-    fn built_in_positions(&self) -> &BTreeSet<usize> {
-        let list = || self.positions().filter(|at| self.custom_hash_at(*at).is_none()).collect();
-        self.extra.get_or_init(Box::default).built_in.get_or_init(list)
-    }
-
-    /// Keeps that cache up to date with an entry that has changed.
+    /// Keeps the cache of built-in keys up to date with an entry that has changed.
     #[inline]
     fn relist(&mut self, position: usize) {
         if let Some(extra) = self.extra.get_mut()
             && let Some(listed) = extra.built_in.get_mut()
         {
             let is_custom = extra.snapshots.get(position).is_some_and(|it| it.as_int().is_some());
-            if is_custom || self.entries[position].0.is_unbound() {
-                listed.remove(&position);
-            } else {
-                listed.insert(position);
-            }
+            listed.relist(position, !is_custom && !self.entries[position].0.is_unbound());
         }
     }
 
@@ -217,6 +208,7 @@ impl Dict {
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Value> {
         let snapshots = self.extra.get_mut().into_iter().flat_map(|extra| {
             extra.index.take();
+            extra.built_in.take();
             &mut extra.snapshots
         });
         self.entries.iter_mut().flat_map(|(key, value)| [key, value]).chain(snapshots)
@@ -366,21 +358,12 @@ impl Heap {
         Ok(indexed.map(|it| it.position as usize).filter(has_hash).collect())
     }
 
-    /// The positions, in order, of the keys for which `hash` gives this number. The built-in keys are not
-    /// indexed by it, so they are scanned.
+    /// The positions, in order, of the keys for which `hash` gives this number.
     pub fn positions_with_hash(&self, dict: &Dict, hash: i64) -> Result<Vec<usize>> {
         let mut positions = self.custom_positions(dict, hash)?;
         self.charge(positions.len())?;
         if dict.custom_keys() < dict.len() {
-            self.charge(dict.len() - dict.custom_keys())?;
-            for &position in dict.built_in_positions() {
-                match self.python_hash(dict.entries[position].0, Demand::Existing) {
-                    Ok(own) if own == Some(hash) => positions.push(position),
-                    // A key may have changed into something that cannot be hashed.
-                    Err(error) if error.is_fatal() => return Err(error),
-                    _ => {}
-                }
-            }
+            positions.extend(self.built_in_positions(dict, hash)?);
         }
         positions.sort_unstable();
         Ok(positions)
