@@ -10,6 +10,9 @@
 
 **What it cost.** The program is larger by those objects.
 
-**What is left.** A late top level uses the agent's fuel, and the instances of the program's own classes travel with it. So three late modules that each
+**The second fix.** No program can change `dataclasses`, and it keeps no state. So a late module that imports only that is run by the build, as one that imports only `math` is.
+The tests are `a_late_module_that_imports_only_dataclasses_costs_an_agent_nothing` and the case `late-table-of-instances`. A program can change `enum` or `typing`, so the same rule for those would bring Y1 and Y2 back.
+
+**What is left.** Any other late top level uses the agent's fuel, and the instances of the program's own classes travel with it. So three late modules that each
 ran a loop of four million turns exhausted a step's budget, and so did 1,000 children of an agent with a late table of 30,000 dataclass instances. Both worked when the build ran them, and both work if the main file imports them at its top.
-The case `language:late-table-of-instances` is expected to fail.
+The case `language:late-table-beside-an-enum` is expected to fail.

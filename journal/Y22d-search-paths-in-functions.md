@@ -10,4 +10,7 @@
 
 **What it cost.** Such a program ships up to 1,000 answers, and from Python it is built once more.
 
-**What is left.** A directory whose name the agent computes in any other way is still `Unsupported` (`computed-search-path`). Ignoring it would bring Y22 back.
+**The second fix.** Such a build also lists the directories beside the main file whose names have no dot, and looks into those. So a computed path is harmless if it is one of them that lacks the module, or if its first part does not exist.
+The program's hash then depends on those names. The tests are five more rows, and the case `computed-search-path`.
+
+**What is left.** Any other computed path is still `Unsupported` (`computed-absolute-search-path`). It could be anywhere on the launcher's machine, and ignoring it would bring Y22 back.

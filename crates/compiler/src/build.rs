@@ -37,7 +37,7 @@ const SEARCHES_MAX: usize = 1000;
 /// Besides `import`, these are the ways in which a module can reach something outside itself.
 const WAYS_OUT: [&str; 6] = ["__import__", "__builtins__", "print", "compile", "eval", "exec"];
 /// No program can change these modules, and they keep no state.
-const STATELESS: [&str; 4] = ["__future__", "math", "cmath", "itertools"];
+const STATELESS: [&str; 5] = ["__future__", "math", "cmath", "itertools", "dataclasses"];
 /// The library's functions import these in too many places to tell whether the program will get there.
 const ALWAYS_IMPORTED_EARLY: [&str; 3] = ["warnings", "linecache", "copyreg"];
 /// A module that mentions one of these may compute the names that it imports.
@@ -451,13 +451,26 @@ impl Builder {
     }
 
     /// An agent cannot look into a directory that it adds to `sys.path`. So the build looks for each module that
-    /// the program names, in the directories that a function which uses `sys.path` spells out.
+    /// the program names, in the directories that a function which uses `sys.path` spells out, and in those beside the main file.
     fn ask_about_search_paths(&mut self, loader: &mut Loader) -> Result<(), BuildError> {
-        let directories = BTreeSet::from_iter(self.own_modules().flat_map(|it| &it.search_paths));
+        let spelled = Vec::from_iter(self.own_modules().filter_map(|it| it.search_paths.clone()));
+        if spelled.is_empty() {
+            return Ok(());
+        }
+        let beside = loader.sources.plain_directories();
+        if let Some(beside) = &beside {
+            let arguments = Vec::from_iter(["/"].into_iter().chain(beside.iter().map(|it| &**it)));
+            self.must_call(loader, "_note_installed", &arguments)?;
+        }
         let names = self.own_modules().skip(1).map(|it| &it.unit.name).chain(&self.absent);
-        let names = names.filter(|it| !it.contains(['.', '<']));
-        let questions =
-            names.flat_map(|name| directories.iter().map(move |it| format!("<is {name} in {it}>")));
+        let names = Vec::from_iter(names.filter(|it| !it.contains(['.', '<'])));
+        let ask_about = |directories: Vec<String>| {
+            names.iter().flat_map(move |name| {
+                Vec::from_iter(directories.iter().map(|it| format!("<is {name} in {it}>")))
+            })
+        };
+        let spelled = Vec::from_iter(BTreeSet::from_iter(spelled.into_iter().flatten()));
+        let questions = ask_about(spelled).chain(ask_about(beside.unwrap_or_default()));
         for question in Vec::from_iter(questions.take(SEARCHES_MAX)) {
             self.must_call(loader, "_find_or_request", &[&question])?;
         }

@@ -122,9 +122,9 @@ impl<'t> StatementVisitor<'t> for Finder<'t> {
     }
 }
 
-/// The strings in each function or class that uses `sys.path`, and in the globals that it reads.
-pub fn search_paths(body: &[Stmt]) -> BTreeSet<String> {
-    let mut paths = BTreeSet::new();
+/// The strings in each function or class that uses `sys.path`, and in the globals that it reads, if there is such a function or class.
+pub fn search_paths(body: &[Stmt]) -> Option<BTreeSet<String>> {
+    let mut paths = None::<BTreeSet<_>>;
     for definition in body.iter().filter(|it| it.is_function_def_stmt() || it.is_class_def_stmt()) {
         let mut found = PathFinder::default();
         found.visit_stmt(definition);
@@ -134,10 +134,12 @@ pub fn search_paths(body: &[Stmt]) -> BTreeSet<String> {
                     found.visit_expr(&assignment.value);
                 }
             }
-            paths.extend(found.strings);
+            found
+                .strings
+                .retain(|it| (1..200).contains(&it.len()) && !it.contains(char::is_control));
+            paths.get_or_insert_default().extend(found.strings);
         }
     }
-    paths.retain(|it| (1..200).contains(&it.len()) && !it.contains(char::is_control));
     paths
 }
 

@@ -205,6 +205,18 @@ impl Sources {
             && self.locate_in(&[Location { root: 0, path: path.to_owned() }], module).is_some()
     }
 
+    /// The directories beside the main file whose names have no dot. It is `None` if a client has not listed them.
+    pub(crate) fn plain_directories(&self) -> Option<Vec<String>> {
+        if matches!(&self.roots[0], Root::Memory(it) if it.searches.is_some() && it.unsent.is_empty())
+        {
+            return None;
+        }
+        let top = Location { root: 0, path: String::new() };
+        let mut names = self.list(&top);
+        names.retain(|it| !it.contains('.') && it != "__pycache__" && !self.is_file(&top.join(it)));
+        Some(names)
+    }
+
     fn top(&self) -> Vec<Location> {
         (0..self.roots.len()).map(|root| Location { root, path: String::new() }).collect()
     }

@@ -14,7 +14,7 @@ pub struct Compiled {
     pub defines: BTreeSet<String>,
     pub imports: Vec<Import>,
     /// The directories that its functions might add to `sys.path`.
-    pub search_paths: BTreeSet<String>,
+    pub search_paths: Option<BTreeSet<String>>,
     pub warnings: Diagnostics,
 }
 
@@ -81,7 +81,7 @@ pub fn compile(file: &File) -> Result<Compiled, BuildError> {
     reporter.verdict()?;
     let defines = scopes[scope::MODULE].bound.keys().cloned().collect();
     let imports = imports::list(&body, file.package());
-    let search_paths = if file.is_own { imports::search_paths(&body) } else { BTreeSet::new() };
+    let search_paths = if file.is_own { imports::search_paths(&body) } else { None };
     Ok(Compiled { unit, defines, imports, search_paths, warnings: reporter.take_warnings() })
 }
 

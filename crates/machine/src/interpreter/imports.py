@@ -53,8 +53,14 @@ def _check_search_path(name, is_found):
         if entry in ("", "."):
             if is_found:
                 return
-        elif isinstance(entry, str) and (_find_or_request(question := f"<is {name} in {entry}>") or question not in _absent_modules):
+        elif isinstance(entry, str) and not _is_missing_directory(entry) and (_find_or_request(question := f"<is {name} in {entry}>") or question not in _absent_modules):
             _unsupported(f"looking for `{name}` in {entry!r}, which was added to `sys.path`,")
+
+
+def _is_missing_directory(entry):
+    """The build lists the names without a dot beside the main file, if a function uses `sys.path`."""
+    first = entry.removeprefix("./").partition("/")[0]
+    return first != "" and "." not in first and first not in _installed_modules.get("/", (first,))
 
 
 def _own_directory(name):
@@ -227,7 +233,10 @@ def _import_early(name):
 
 def _run_early(name):
     """Runs the top level of a self-contained module, which nobody can see until it is imported."""
-    _top_level(_find_module(name))()
+    # A dataclass looks its module up.
+    _modules[name] = _find_module(name)
+    _top_level(_modules[name])()
+    del _modules[name]
     _run_already.add(name)
 
 
