@@ -102,6 +102,12 @@ impl Heap {
             (self.global(slot), name, true)
         };
         let mut waiting = VecDeque::from_iter(program.module(module).slots.clone().map(global));
+        // The last slot has the dict of the other globals. Their positions there may differ between agents.
+        if let Some((others, ..)) = waiting.pop_back().filter(|it| !it.0.is_unbound()) {
+            for (name, value) in self.dict(others)?.iter() {
+                waiting.push_back((value, Name::new(maker, self.str(&name)?.as_bytes(), 0), false));
+            }
+        }
         let (mut seen, mut named) = (HashSet::default(), Vec::new());
         let mut listed = Vec::new();
         // An object is the same everywhere if a global or a class holds it. Its position in a list may mean nothing.

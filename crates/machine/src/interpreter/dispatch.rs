@@ -51,11 +51,11 @@ impl Machine {
             }
             Op::LoadGlobal(slot) => self.load_global(slot)?,
             Op::StoreGlobal(slot) => {
-                *self.heap.global_mut(slot)? = self.peek(0);
+                self.set_global(slot, self.peek(0))?;
                 return self.finish(pops, []);
             }
             Op::DeleteGlobal(slot) => {
-                if std::mem::replace(self.heap.global_mut(slot)?, Value::UNBOUND).is_unbound() {
+                if self.set_global(slot, Value::UNBOUND)?.is_unbound() {
                     return Err(name_error(&self.heap.program().global_names[slot as usize]));
                 }
                 return self.finish(pops, []);

@@ -2,6 +2,9 @@
 //!
 //! A module has a slot for each global that its own code names. Any others, which `import *` or another
 //! module gave it, are in a dict in the slot [`OTHER_GLOBALS`].
+//!
+//! Globals are listed in the order of their slots, and then in that of the dict. So once a global has been bound
+//! out of that order, the dict also gets the names of all those that are bound from then on.
 
 use super::attribute::Found;
 use crate::bytecode::{Constant, OTHER_GLOBALS, Origin};
@@ -207,18 +210,51 @@ impl Machine {
                 let count = self.heap.global_mut(counter)?;
                 *count = Value::int(count.as_int().unwrap_or(0).wrapping_add(1));
             }
-            *self.heap.global_mut(slot)? = value.unwrap_or(Value::UNBOUND);
-            return Ok(());
+            return self.set_global(slot, value.unwrap_or(Value::UNBOUND)).map(drop);
         }
         let slot = module.globals.get(OTHER_GLOBALS).copied();
         let Some(slot) = slot.filter(|_| !self.binds_builtin(id, text)) else {
             return Err(unsupported(format!("adding the global `{}.{text}`", module.name)));
         };
-        let others = self.other_globals(id).map_or_else(|| self.heap.new_dict(), Ok)?;
-        if self.heap.global(slot) != others {
-            *self.heap.global_mut(slot)? = others;
-        }
+        let others = self.dict_in_global(slot)?;
         self.change_entry(Value::module(id), others, name, value)
+    }
+
+    fn dict_in_global(&mut self, slot: u32) -> Result<Value> {
+        if self.heap.global(slot).is_unbound() {
+            *self.heap.global_mut(slot)? = self.heap.new_dict()?;
+        }
+        Ok(self.heap.global(slot))
+    }
+
+    /// Binds or unbinds a global, and returns what it held.
+    pub(super) fn set_global(&mut self, slot: u32, value: Value) -> Result<Value> {
+        if self.heap.global(slot).is_unbound() != value.is_unbound() {
+            self.keep_order_of_globals(slot, !value.is_unbound())?;
+        }
+        Ok(std::mem::replace(self.heap.global_mut(slot)?, value))
+    }
+
+    fn keep_order_of_globals(&mut self, slot: u32, is_bound: bool) -> Result<()> {
+        let program = self.program().clone();
+        let module =
+            program.modules.get(program.modules.partition_point(|it| it.slots.end <= slot));
+        let module = module.filter(|it| it.origin == Origin::Program);
+        let Some(&last) = module.and_then(|it| it.globals.get(OTHER_GLOBALS)) else {
+            return Ok(());
+        };
+        if self.heap.global(last).is_unbound() {
+            self.heap.charge_bytes(last.saturating_sub(slot) as usize)?;
+            if !is_bound || (slot..last).all(|later| self.heap.global(later).is_unbound()) {
+                return Ok(());
+            }
+        }
+        let others = self.dict_in_global(last)?;
+        let name = self.heap.new_str(program.global_names[slot as usize].as_str())?;
+        match is_bound {
+            true => self.heap.insert(others, name, Value::NONE).map(drop),
+            false => self.heap.remove(others, name).map(drop),
+        }
     }
 
     /// Whether the compiler took this name for a builtin in the module, whose code would then ignore a global.
@@ -301,13 +337,15 @@ fn module_names(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let id = module(args, args.exactly::<1>()?[0])?;
     let (program, mut names) = (machine.program().clone(), Vec::new());
     machine.heap.charge(program.module(id).slots.len())?;
+    let (others, heap) = (machine.other_globals(id), &mut machine.heap);
     for slot in program.module(id).slots.clone() {
         let name = program.global_names[slot as usize].as_str();
-        if name != OTHER_GLOBALS && !machine.heap.global(slot).is_unbound() {
-            names.push(machine.heap.new_str(name)?);
+        let listed = others.map(|it| heap.lookup_str(heap.dict(it)?, name)).transpose()?.flatten();
+        if name != OTHER_GLOBALS && !heap.global(slot).is_unbound() && listed.is_none() {
+            names.push(heap.new_str(name)?);
         }
     }
-    if let Some(others) = machine.other_globals(id) {
+    if let Some(others) = others {
         names.extend(machine.heap.dict(others)?.keys());
     }
     machine.heap.new_list(names)

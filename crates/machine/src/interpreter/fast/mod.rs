@@ -149,7 +149,7 @@ impl Sprint<'_> {
                 self.finish(1)
             }
             Op::StoreGlobal(slot) => {
-                *self.heap.peek_global_mut(slot)? = self.peek(0)?;
+                *self.heap.peek_global_mut(slot).filter(|it| !it.is_unbound())? = self.peek(0)?;
                 self.finish(1)
             }
 
