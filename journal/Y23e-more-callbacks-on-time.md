@@ -12,6 +12,4 @@ Its callbacks run before it is closed, as in CPython. The fast tier also used to
 **What it cost.** Watching the build's objects all the time would slow every agent of a program that connects a `blinker` signal at a top level. So such an object is *dormant*, and costs nothing, until the agent changes the global
 or an object on the shortest path to it. From then on the fast tier rests in that agent. A callback for a class costs nothing.
 
-**What is left.** Only 256 of the build's objects are watched, and none of any kind once [watching has become dear](Y9f-more-generators-are-watched.md). The others wait for `gc.collect()` (`finalizer-of-one-of-thousands`).
-The callback of a `WeakMethod` runs only when the reference is next used, since watching for it would slow every agent that connects a method to a signal.
-No finalizer runs at exit, and no fix for that has been tried. These remain Y23d, among the known issues.
+**What is left.** See [Y23f](Y23f-callbacks-among-thousands.md).

@@ -1,12 +1,19 @@
-# Y25e. `BufferError` is never raised, and `globals()` may have another order
+# Y25e. `BufferError` was never raised, and `globals()` could have another order
 
-Both are open, and both were there before this round.
+**How it showed.** A `bytearray` grew while a `memoryview` of it was held. A global that was bound through `globals()`, by `import *`, in a branch or in a function was listed in the wrong place.
 
-**How it shows.** A `bytearray` grows while a `memoryview` of it is held. If the view is never used again, nothing stops the program. A global that was bound through `globals()` is listed after one that a later statement bound.
+**The cause.** We do not count references, so a resize could not tell whether a view still existed. Globals live in slots, whose order the compiler fixes.
 
-**The cause.** We do not count references, so a resize cannot tell whether a view still exists. Globals live in slots, whose order the compiler fixes.
+**The fix.**
 
-**What was considered, and not built.** A resize could search the heap for a view. A parser that slices a view and then trims its buffer would pay for that search at every turn, and a bounded search would still miss some.
-Stopping with `Unsupported` instead would stop that parser. The true order of globals needs a record at each first assignment, which every agent that binds one would have to carry.
+- The heap lists the views of each `bytearray` (`heap/exports.rs`), and a resize searches for those, as a weak reference does for its object. The list is made again after a hop, so no format has changed.
+- Once a global has been bound out of the order of the slots, the module's dict of other globals also gets the name of each that is bound from then on. That dict gives their order.
 
-**The tests.** The cases `language:resize-under-a-view` and `language:order-of-globals` are expected to fail.
+**The tests.** `bytes/resizing_under_a_view.py` and `scope/order_of_globals.py` in `tests/language`, `a_view_prevents_a_resize_wherever_it_was_made_and_a_parser_pays_nothing_for_that`,
+and the cases `resize-under-a-view` and `order-of-globals`.
+
+**What it cost.** In a program that names `memoryview` or `getbuffer`, the first resize after a hop looks at the kind of every object. The searches use no fuel, but can add some seconds to a step.
+An agent that binds a new global out of order carries that module's dict of other globals.
+
+**What is left.** A search can take time in proportion to the heap, and a parser may need one at every turn. So once the searches of a step have been worth eight million units of fuel, a resize looks only at the top of the stack.
+A view that is elsewhere is then missed, and its next use is `Unsupported`. The case `view-after-a-long-parse` is expected to fail.

@@ -21,5 +21,5 @@ That made room to remove the limit of [Y9e](Y9e-holders-of-generators.md), so a 
 **What it cost.** The fast tier now rests in a program whose generators have become dear, where it used to come back. A program that keeps 6,000 caught exceptions, each with an open generator, and drops them one by one
 now stops, with `Unsupported` or for lack of fuel. It used to finish, with the generators closed too early.
 
-**What is left.** A crowded generator that is dropped by itself in any other way, as in a slice, is `Unsupported` (`two-of-thousands-cut-out`). So is any that is dropped after the machine has stopped watching.
+**What is left.** A crowded generator that is dropped by itself in any other way, as by a dict's `update`, is `Unsupported`. ([Slices](Y23f-callbacks-among-thousands.md) have since been added.) So is any that is dropped after the machine has stopped watching (`thousands-of-handlers-frames-dropped`).
 That remains Y9f, among the known issues. A complete fix needs a check whose cost does not grow with the number watched, which means counting references.

@@ -49,6 +49,8 @@ pub struct Program {
     pub(crate) first_holders: OnceLock<Box<[Option<Changed>]>>,
     /// Whether any generator of the program's has [`Code::cleanups`].
     pub(crate) has_cleanups: bool,
+    /// Whether its own code, or a package's, can get a `memoryview`.
+    pub(crate) names_views: bool,
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
     pub(crate) provenance: Provenance,
@@ -170,6 +172,8 @@ impl Program {
     pub(crate) fn add_unit(&mut self, unit: Unit) -> Result<ModuleId, String> {
         let depths = verify(&unit).map_err(|error| error.to_string())?;
         let module = ModuleId(self.modules.len() as u32);
+        let is_view = |name: &String| name == "memoryview" || name == "getbuffer";
+        self.names_views |= unit.origin == Origin::Program && unit.globals.iter().any(is_view);
         let first_global = self.global_names.len() as u32;
         let first_routine = self.routines.len() as u32;
         for (mut code, depths) in unit.codes.into_iter().zip(depths) {
@@ -185,6 +189,10 @@ impl Program {
             let constants = self.add_constants(&code.constants)?;
             let depths = depths.before;
             self.has_cleanups |= !code.cleanups.is_empty();
+            self.names_views |= unit.origin == Origin::Program
+                && code.constants.iter().any(
+                    |it| matches!(it, Constant::Builtin(it) | Constant::Str(it) if is_view(it)),
+                );
             let (fused, plain_arity) = (fuse(&code.ops), plain_arity(&code));
             let is_builtin = match module {
                 ModuleId::PRELUDE => !code.qualified_name.contains(['_', '.', '<']),

@@ -367,7 +367,15 @@ def beneath(depth):
         ),
         (
             0,
-            "many = [rows() for _ in range(4000)]; [next(it) for it in many]; del many[500:502]",
+            "many = [rows() for _ in range(4000)]; [next(it) for it in many]; del many[500:502]
+    many[1000:2000] = (); assert len(CLOSED) == 1002",
+            false,
+        ),
+        (
+            0,
+            "many = [rows() for _ in range(4000)]; [next(it) for it in many]; it = many.pop(500)
+    many += [it] + [each for each in [rows() for _ in range(99)] if not next(each)]
+    many = dict(enumerate(many)); it = 0; many.update({3999: 0})",
             true,
         ),
         (
@@ -394,7 +402,7 @@ def beneath(depth):
 #[test]
 fn a_packages_finalizer_runs_where_its_object_is_dropped() {
     let package = "import weakref
-def leased(it): weakref.finalize(it, print, 'released'); return it
+def leased(it): weakref.finalize(it, print, 'released').atexit = False; return it
 ";
     let top_level = "from leases import leased
 from waypoint import spawn, travel
@@ -404,9 +412,6 @@ def rows():
     finally: print('closed')
 HELD, PLAIN, ONE = [leased(Lease())], [Lease()], leased(Lease())
 ";
-    let directory = |name: &str, text: &str| {
-        SentDirectory::new([(name.to_owned(), text.into())].into(), Default::default())
-    };
     for (body, printed) in [
         ("pass", "end"),
         ("HELD.clear()", "released end"),
@@ -420,8 +425,7 @@ HELD, PLAIN, ONE = [leased(Lease())], [Lease()], leased(Lease())
         ("it = leased(rows()); list(it); travel('depot-1'); del it", "closed released end"),
         ("leased(it for it in ())", "released end"),
     ] {
-        let main = directory("main.py", &format!("{top_level}def main(): {body}; print('end')"));
-        let sources = Sources::sent("main.py", main, &[directory("leases.py", package)]);
+        let sources = with_leases(&format!("{top_level}def main(): {body}; print('end')"), package);
         for mode in Mode::ALL {
             let world = run(&sources, mode);
             assert!(world.failures.is_empty(), "{body}: {:?}", world.failures);
@@ -430,25 +434,124 @@ HELD, PLAIN, ONE = [leased(Lease())], [Lease()], leased(Lease())
     }
 }
 
-#[test]
-fn a_finalizer_for_an_object_of_the_builds_costs_an_agent_that_leaves_it_alone_nothing() {
-    let main = "import leases
-def main():
-    global total
-    for total in range(1000): pass
-";
+fn with_leases(main: &str, package: &str) -> Sources {
     let directory = |name: &str, text: &str| {
         SentDirectory::new([(name.to_owned(), text.into())].into(), Default::default())
     };
+    Sources::sent("main.py", directory("main.py", main), &[directory("leases.py", package)])
+}
+
+#[test]
+fn a_packages_callbacks_run_among_thousands_for_a_method_and_at_the_end() {
+    let package = "import weakref
+ENDED = []
+class Lease:
+    def __init__(self, name, then=ENDED.append): weakref.finalize(self, then, name)
+    def renew(self): pass
+def follow(lease): return weakref.WeakMethod(lease.renew, lambda _: ENDED.append('method'))
+";
+    let top_level = "from leases import *
+from waypoint import spawn, travel
+KEPT = [Lease('first', print), Lease(0, lambda it: 1 / it), Lease('last', print)]
+def main():
+";
+    for body in [
+        "it = Lease('it'); weak = follow(it); travel('depot-1'); del it; assert ENDED == ['method', 'it']",
+        "spawn(len, KEPT).join()",
+        "many = [Lease(n) for n in range(5000)]; [Lease(n) and 0 for n in range(30_000)]",
+        "many = [Lease(n) for n in range(3000)]; del many[2000]; many.pop(1500); travel('depot-1')
+    many[1000] = None; del many[500:502]; assert ENDED == [2000, 1500, 1000, 501, 500], ENDED
+    many = None; assert len(ENDED) == 3000",
+    ] {
+        let world = run(&with_leases(&format!("{top_level}    {body}\n"), package), Mode::Plain);
+        assert!(world.failures.is_empty(), "{body}: {:?}", world.failures);
+        assert_eq!(world.output, "last\nfirst\n", "{body}");
+    }
+}
+
+#[test]
+fn a_view_prevents_a_resize_wherever_it_was_made_and_a_parser_pays_nothing_for_that() {
+    let top_level = "from waypoint import spawn, travel
+DATA = bytearray(b'ab')
+VIEWS = [memoryview(DATA)]
+def grows(data):
+    try: data.append(0)
+    except BufferError: return False
+    return True
+def main():
+";
+    assert_each_succeeds(
+        top_level,
+        &[
+            "assert not grows(DATA) and not spawn(lambda: grows(DATA)).join(); VIEWS.clear(); assert grows(DATA)",
+            "VIEWS[0].release(); assert grows(DATA)",
+            "data, view = spawn(lambda: (it := bytearray(1), memoryview(it))).join(); assert not grows(data)",
+            "data = bytearray(1); held = {0: memoryview(data)}; travel('depot-1'); assert not grows(data)
+    del held[0]; travel('depot-0'); assert grows(data)",
+            "data, rows = bytearray(100_000), []
+    while data: rows.append(memoryview(data)[:1].tolist()); del data[0]
+    view = memoryview(data); assert not grows(data)",
+        ],
+    );
+}
+
+#[test]
+fn thousands_of_custom_keys_are_cheap_beside_thousands_of_any_other_kind() {
+    let top_level = "from dataclasses import dataclass
+@dataclass(frozen=True)
+class Plain: number: int
+class Custom:
+    def __init__(self, other): self.other = other
+    def __hash__(self): return hash(self.other)
+    def __eq__(self, other): return self.other == other
+def fill(make):
+    keys = [make(n) for n in range(20_000)]
+    table = dict.fromkeys(keys)
+    table.update({Custom(-n - 1): n for n in range(20_000)})
+    assert len(table) == 40_000 and all([Custom(key) in table for key in keys])
+def main():
+";
+    assert_each_succeeds(
+        top_level,
+        &["fill(int); fill(str); fill(Plain); fill(lambda _: object())"],
+    );
+}
+
+#[test]
+fn a_late_module_that_imports_only_dataclasses_costs_an_agent_nothing() {
+    let late = "from dataclasses import dataclass, fields
+import dataclasses
+@dataclass
+class Item:
+    _: 'dataclasses.KW_ONLY'
+    weight: int
+ITEMS = [Item(weight=n) for n in range(3000)]
+";
+    let main = "import sys, waypoint
+def main():
+    assert 'late' not in sys.modules
+    import late
+    waypoint.travel('depot-1')
+    print(late.ITEMS[7])
+";
+    let world = run(&with_late_module(main, late), Mode::Plain);
+    assert_eq!(world.output, "Item(weight=7)\n");
+    assert!(world.hop_bytes[0] < 2000, "{:?}", world.hop_bytes);
+}
+
+#[test]
+fn a_finalizer_for_an_object_of_the_builds_costs_an_agent_that_leaves_it_alone_nothing() {
+    let main = "import leases, waypoint
+def main():
+    global total
+    for total in range(1000): pass
+    waypoint.sleep(1)
+";
     let fuel_left = |count| {
         let package = format!(
             "import weakref\nfor n in range({count}): weakref.finalize(globals().setdefault(f'f{{n}}', set()), print)"
         );
-        let sources = Sources::sent(
-            "main.py",
-            directory("main.py", main),
-            &[directory("leases.py", &package)],
-        );
+        let sources = with_leases(main, &package);
         let built = waypoint_compiler::build(&sources, Budget::default()).unwrap();
         let program = Arc::new(Program::link(&built.modules).unwrap());
         let mut machine = Machine::launch(program, "[]", b"main", Budget::default()).unwrap();

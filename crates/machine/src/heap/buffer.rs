@@ -1,7 +1,6 @@
 //! Reading and changing *buffers*: `bytes`, `bytearray`, and the views of them.
 //!
-//! CPython refuses to resize a `bytearray` while a view of it exists, which it knows by counting references.
-//! We cannot know that, so the resize succeeds, and any later use of the view is `Unsupported`.
+//! If `exports.rs` has missed a view, and so let its `bytearray` be resized, any later use of that view is `Unsupported`.
 
 use std::borrow::Cow;
 
@@ -63,7 +62,11 @@ impl Heap {
         array: Value,
         range: std::ops::Range<usize>,
         new: &[u8],
+        stack: &[Value],
     ) -> Result<()> {
+        if new.len() != range.len() {
+            self.check_resizable(array, stack)?;
+        }
         let length = self.byte_array_mut(array)?.bytes.len();
         let shrinks_at_front = range.start == 0 && new.len() <= range.len();
         let moves_tail = new.len() != range.len() && !shrinks_at_front;

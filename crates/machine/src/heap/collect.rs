@@ -184,6 +184,7 @@ impl Heap {
         }
         let is_live = |id: &Id| marks.is_live(id);
         self.marked_to_move.retain(is_live);
+        self.exports.retain(is_live);
         self.reach.iter_mut().for_each(|reach| reach.retain(is_live));
         self.identities.get_mut().of_objects.retain(|id, _| is_live(id));
         self.identities.get_mut().names.retain(|id, _| is_live(id));

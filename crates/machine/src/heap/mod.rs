@@ -13,6 +13,7 @@ mod buffer;
 mod collect;
 mod dict;
 mod digest;
+mod exports;
 mod fuel;
 mod hash;
 mod identity;
@@ -127,6 +128,7 @@ pub struct Heap {
     pub identities: std::cell::RefCell<Identities>,
     /// What is known of who holds what, once anybody has asked.
     reach: Option<Box<reach::Reach>>,
+    exports: exports::Exports,
     /// Live bytes at the last collection, plus all that was allocated since.
     used_bytes: usize,
     /// How much may be in use before the next collection.
@@ -153,6 +155,7 @@ impl Heap {
             marked_to_move: Default::default(),
             identities: Default::default(),
             reach: None,
+            exports: Default::default(),
             used_bytes: 0,
             threshold_bytes,
             limit_bytes,

@@ -194,9 +194,10 @@ impl Program {
 impl Heap {
     /// For the start of a step.
     pub fn forget_paths(&mut self) {
-        self.reach = None;
+        (self.reach, self.exports.search_fuel) = (None, 0);
         let watched = &mut self.identities.get_mut().generators;
         (watched.waste, watched.is_dear, watched.checks) = (0, false, 0);
+        watched.callback_fuel = 0;
         watched.has_built &= std::mem::take(&mut watched.resting).is_empty();
     }
 

@@ -164,6 +164,7 @@ impl Heap {
             self.young[ids[filled].index()] = object;
             filled += 1;
         })?;
+        ids.iter().for_each(|id| self.list_view(*id));
         Ok(ids)
     }
 

@@ -1,9 +1,12 @@
 //! The generators whose loss must be noticed, because closing them may run code. See `interpreter/dropping.rs`.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::{Changed, GeneratorState, Heap, Id, Object, Position, Region};
 use crate::program::Program;
+
+/// So many are removed one by one, which is quicker than to go through them all.
+const REMOVALS_MAX: usize = 16;
 
 /// How the machine will learn that a generator has lost its last holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +42,8 @@ pub struct Watched {
     pub has_built: bool,
     /// How often this step has checked on a loose one.
     pub checks: usize,
+    /// The fuel that it has spent on finding that objects were dropped, if none was an open generator.
+    pub callback_fuel: u64,
     /// Where one of them waited when it was dropped without being closed.
     pub dropped: Option<Position>,
     /// The fuel that this step has spent on costly checks since it last found one dropped.
@@ -105,6 +110,13 @@ impl Watched {
             .for_each(|it| *it = Watch::Late);
         self.resting.extend(self.loose.drain(..).filter(|id| id.region() == Region::Frozen));
         self.crowded = 0;
+    }
+
+    pub fn remove_all(&mut self, ids: &HashSet<Id>) {
+        if ids.len() > REMOVALS_MAX {
+            return self.retain(|id| !ids.contains(id));
+        }
+        ids.iter().for_each(|id| self.remove(*id));
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(&Id) -> bool) {

@@ -15,6 +15,7 @@ use crate::bytecode::{CAUGHT, Op, Origin};
 use crate::error::{Result, unsupported};
 use crate::heap::{Dict, GeneratorState, Heap, Id, Object, Region, VALUE_BYTES, Watch, Watched};
 use crate::library::container::position;
+use crate::library::container::slice::Selection;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::program::{ModuleId, Routine, RoutineId};
@@ -59,6 +60,7 @@ pub const NATIVES: &[Native] = &[
             Some(id) if id.region() == Region::Frozen => {
                 machine.heap.identities.get_mut().generators.has_built = false;
             }
+            _ if machine.are_callbacks_too_dear() => {}
             Some(id) => machine.watch(id, Watch::Loose),
             None => {}
         }
@@ -73,8 +75,7 @@ const KEPT_BYTES_MAX: usize = 64 << 10;
 /// So many of the build's generators are watched, and as many of its other objects.
 const LOOSE_MAX: usize = 256;
 /// The work after an instruction can grow with the number of loose generators. Watching has become *dear* once a step has
-/// checked on a generator so often and has over `LOOSE_MAX`, or has wasted `WASTE_MAX`. Only a few then stay loose, and no
-/// objects that callbacks wait for.
+/// checked on a generator so often and has over `LOOSE_MAX`, or has wasted `WASTE_MAX`. Only a few then stay loose.
 const CHECKS_MAX: usize = 10_000_000;
 /// The others are *crowded*. One of those is loose again when it is taken out of a container.
 const FEW: usize = 12;
@@ -131,6 +132,10 @@ impl Machine {
 
     fn is_temporary(&self, value: Value) -> bool {
         value.as_object().and_then(|id| self.watch_of(id)) == Some(Watch::Temporary)
+    }
+
+    fn is_a_generator(&self, id: Id) -> bool {
+        matches!(self.heap.peek(Value::object(id)), Some(Object::Generator(_)))
     }
 
     fn loosen(&mut self, id: Id) {
@@ -227,7 +232,7 @@ impl Machine {
     }
 
     /// The watched generators in these values, outer ones first, each with whether it is sure that nothing else holds it.
-    /// That is so if it is a temporary, and so is each generator on the way to it.
+    /// That is so if it is a temporary, and so is each generator on the way to it. Other objects count if they are crowded.
     fn watched_in(&self, values: &[Value]) -> Vec<(Id, bool)> {
         let mut found = Vec::new();
         if self.heap.identities.borrow().generators.all().is_empty() {
@@ -235,11 +240,15 @@ impl Machine {
         }
         let mut waiting = VecDeque::from_iter(values.iter().map(|value| (*value, true)));
         let (mut seen, mut room) = (HashSet::default(), VALUES_MAX);
+        let is_crowded = self.heap.identities.borrow().generators.is_crowded();
         while let Some((value, mut is_owned)) = waiting.pop_front() {
             let Some(id) = value.as_object().filter(|id| id.region() != Region::Frozen) else {
                 continue;
             };
             let Some(object) = self.heap.peek(value) else { continue };
+            if is_crowded && self.watch_of(id) == Some(Watch::Crowded) && !self.is_a_generator(id) {
+                found.push((id, false));
+            }
             let count = match object {
                 Object::List(items) => items.len(),
                 Object::Tuple(items) => items.len(),
@@ -377,7 +386,10 @@ impl Machine {
     pub(super) fn execute_watching(&mut self, routine: &Routine, op: Op) -> Result<Flow> {
         let (mut pops, mut removed) = (false, None);
         match op {
-            Op::SetItem | Op::DeleteItem => removed = self.item_at(self.peek(1), self.peek(0)),
+            Op::SetItem | Op::DeleteItem => match self.slice_of(self.peek(1), self.peek(0)) {
+                Some(items) => self.watch_together(items, false)?,
+                None => removed = self.item_at(self.peek(1), self.peek(0)),
+            },
             Op::SetAttr(name) | Op::DeleteAttr(name) => {
                 let instance = self.heap.instance(self.peek(0)).ok().flatten();
                 let name = routine.constants[name as usize];
@@ -408,12 +420,11 @@ impl Machine {
         Ok(flow)
     }
 
-    /// For a watched container that is about to be cleared. That drops its contents as dropping a copy of it would.
+    /// For a container that is about to be cleared. That drops its contents as dropping a copy of it would.
     fn watch_contents(&mut self, container: Value) -> Result<()> {
         let container = self.heap.plain(container)?;
         if let Some(id) = container.as_object()
             && self.heap.is_own_container(id)
-            && self.watch_of(id) == Some(Watch::Loose)
         {
             let mut contents = Vec::new();
             match self.heap.peek(container) {
@@ -424,11 +435,30 @@ impl Machine {
                 }
                 _ => {}
             }
-            self.heap.charge(contents.len())?;
-            let copy = self.heap.new_list(contents)?;
+            self.watch_together(contents, self.watch_of(id) == Some(Watch::Loose))?;
+        }
+        Ok(())
+    }
+
+    /// For values that are about to leave a container. If any is crowded, a new list of them is watched, which nothing holds.
+    fn watch_together(&mut self, values: Vec<Value>, is_any_crowded: bool) -> Result<()> {
+        self.heap.charge(values.len())?;
+        if is_any_crowded || values.iter().any(|it| !self.crowded_in(*it).is_empty()) {
+            let copy = self.heap.new_list(values)?;
             copy.as_object().into_iter().for_each(|id| self.watch(id, Watch::Loose));
         }
         Ok(())
+    }
+
+    /// The items of a list that a slice of plain numbers selects.
+    fn slice_of(&mut self, list: Value, key: Value) -> Option<Vec<Value>> {
+        let &Object::Slice { start, stop, step } = self.heap.peek(key)? else { return None };
+        let list = self.heap.plain(list).ok()?;
+        let is_plain = [start, stop, step].iter().all(|it| it.is_none() || it.as_int().is_some());
+        let length = self.heap.items(list).ok().filter(|_| is_plain)?.len();
+        let Selection::Slice(span) = self.select(key, length).ok()? else { return None };
+        let items = self.heap.items(list).ok()?;
+        Some(span.positions().map(|at| items[at]).collect())
     }
 
     /// The item of a list or a dict, if it can be had without running any of the program's code.
@@ -441,13 +471,17 @@ impl Machine {
         }
     }
 
-    /// Says whether there were any.
-    fn loosen_crowded_in(&mut self, value: Value) -> bool {
+    fn crowded_in(&self, value: Value) -> Vec<Id> {
         let frames =
             self.heap.exception(value).ok().flatten().map_or(Value::NONE, |it| it.generators);
-        let mut crowded = self.watched_in(&[value, frames]);
-        crowded.retain(|(id, _)| self.watch_of(*id) == Some(Watch::Crowded));
-        crowded.iter().for_each(|(id, _)| self.loosen(*id));
+        let watched = self.watched_in(&[value, frames]).into_iter().map(|(id, _)| id);
+        watched.filter(|id| self.watch_of(*id) == Some(Watch::Crowded)).collect()
+    }
+
+    /// Says whether there were any.
+    fn loosen_crowded_in(&mut self, value: Value) -> bool {
+        let crowded = self.crowded_in(value);
+        crowded.iter().for_each(|id| self.watch(*id, Watch::Loose));
         !crowded.is_empty()
     }
 
@@ -468,7 +502,7 @@ impl Machine {
         let is_wasteful = watched.waste > WASTE_MAX;
         if is_wasteful && watched.is_dear {
             watched.waste = 0;
-            self.unwatch_all_but_generators(&loose).give_up();
+            self.unwatch_all_but_generators().give_up();
         } else if unheld.is_empty() {
             let are_many = watched.checks > CHECKS_MAX && loose.len() > LOOSE_MAX;
             if !watched.is_dear && (is_wasteful || are_many) {
@@ -487,22 +521,36 @@ impl Machine {
         let earlier =
             loose.iter().filter(|id| self.heap.is_own_container(**id) && !holders.contains(id));
         holders.extend(Vec::from_iter(earlier));
-        self.unwatch_all_but_generators(loose).keep_loose(FEW);
+        let is_kept = |id: &Id| {
+            self.is_a_generator(*id) || id.region() != Region::Frozen && self.is_awaited(*id)
+        };
+        let others = HashSet::from_iter(loose.iter().copied().filter(|id| !is_kept(id)));
+        let watched = &mut self.heap.identities.get_mut().generators;
+        others.iter().for_each(|id| watched.remove(*id));
+        watched.keep_loose(FEW);
         holders.into_iter().take(FEW).for_each(|id| self.watch(id, Watch::Loose));
     }
 
-    fn unwatch_all_but_generators(&mut self, loose: &[Id]) -> &mut Watched {
-        for id in loose {
-            if !matches!(self.heap.peek(Value::object(*id)), Some(Object::Generator(_))) {
-                self.heap.identities.get_mut().generators.remove(*id);
-            }
-        }
-        &mut self.heap.identities.get_mut().generators
+    /// To show that an old object was dropped takes a search of the whole heap. A step must not run out of fuel for that.
+    fn are_callbacks_too_dear(&self) -> bool {
+        let watched = &self.heap.identities.borrow().generators;
+        watched.callback_fuel
+            > self.fuel_left().min(if watched.is_dear { WASTE_MAX } else { u64::MAX })
+    }
+
+    fn unwatch_all_but_generators(&mut self) -> &mut Watched {
+        let watched = &self.heap.identities.get_mut().generators;
+        let mut others = HashSet::from_iter(watched.all().keys().chain(watched.loose()).copied());
+        others.retain(|id| !self.is_a_generator(*id));
+        let watched = &mut self.heap.identities.get_mut().generators;
+        watched.remove_all(&others);
+        watched
     }
 
     /// Starts to close the loose generators that the last instruction has dropped.
     #[cold]
     pub(super) fn close_loose_generators(&mut self) -> Result<Flow> {
+        let fuel = self.fuel_left();
         let unheld = self.unheld_generators()?;
         if unheld.is_empty() || self.check_room_for_frame(0).is_err() {
             return Ok(None);
@@ -512,7 +560,9 @@ impl Machine {
         let is_cheap = self.heap.identities.get_mut().generators.all().len() <= LOOSE_MAX;
         let is_holder = self.heap.is_own_container(unheld[0]) && !self.is_awaited(unheld[0]);
         let mut late = if is_cheap || is_holder || unheld.len() > 1 {
-            self.open_generators(Watch::Late)
+            self.watched_as(Watch::Late, |id| {
+                self.heap.open_at(id).is_some() || !self.is_a_generator(id)
+            })
         } else {
             Vec::new()
         };
@@ -535,9 +585,16 @@ impl Machine {
             self.heap.parts_first(unheld.iter().copied(), &mut of_cycles, is_entered)?;
             of_cycles.retain(|id| late.binary_search(id).is_ok());
         }
+        let is_for_callbacks =
+            !open.is_empty() && !open.iter().filter_map(|it| it.as_object()).any(is_open);
+        let spent = if is_for_callbacks { fuel.saturating_sub(self.fuel_left()) } else { 0 };
         let watched = &mut self.heap.identities.get_mut().generators;
-        let settled = if open.is_empty() { is_unheld } else { HashSet::from_iter(freed) };
-        watched.retain(|id| !settled.contains(id) && !of_cycles.contains(id));
+        watched.callback_fuel += spent;
+        watched.remove_all(&if open.is_empty() { is_unheld } else { HashSet::from_iter(freed) });
+        watched.remove_all(&of_cycles);
+        if is_for_callbacks && self.are_callbacks_too_dear() {
+            self.unwatch_all_but_generators();
+        }
         if open.is_empty() && !is_cyclic {
             return Ok(None);
         }
@@ -545,14 +602,18 @@ impl Machine {
         self.enter(self.helper("_close_dropped")?, &arguments, &[], Role::Interlude, Value::NONE)
     }
 
-    /// The crowded ones count as late.
     fn open_generators(&self, watch: Watch) -> Vec<Id> {
+        self.watched_as(watch, |id| self.heap.open_at(id).is_some())
+    }
+
+    /// The crowded ones count as late.
+    fn watched_as(&self, watch: Watch, is_wanted: impl Fn(Id) -> bool) -> Vec<Id> {
         let watched = &self.heap.identities.borrow().generators;
         let is_chosen = |it: Watch| it == watch || (it, watch) == (Watch::Crowded, Watch::Late);
         let chosen = watched.all().iter().filter(|(_, it)| is_chosen(**it)).map(|(id, _)| *id);
-        let mut open = Vec::from_iter(chosen.filter(|id| self.heap.open_at(*id).is_some()));
-        open.sort_unstable();
-        open
+        let mut wanted = Vec::from_iter(chosen.filter(|id| is_wanted(*id)));
+        wanted.sort_unstable();
+        wanted
     }
 
     /// For wherever a step may end, since the next would take a dropped one for another agent's.

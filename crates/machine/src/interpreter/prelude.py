@@ -8,7 +8,7 @@ _run_already = set()  # The modules whose top levels have run early, and which h
 _imported_early = {}  # Its keys are modules that are not among their packages' globals.
 _half_imported = {}  # Its keys are modules whose top levels left with an inner agent.
 _finished_modules = set()  # During an early import, the names that had been imported before it.
-_installed_modules = {}  # What was installed in some packages, or under "" in none.
+_installed_modules = {}  # What was installed in some packages, or under "" in none. Under "/" is what lies beside the main file.
 _classes = []  # Every class that has been made, for `__subclasses__`.
 _made_late = {}  # It keeps alive what the top levels of late modules have named.
 _twins = {}  # For each late module that made much data in its rehearsal, that data.
@@ -314,6 +314,8 @@ def _throw_onward(iterator, error):
 def _launch(module, arguments):
     arguments = _native("agent.from_json")(arguments)
     result = module.main(*(arguments, arguments := None)[0])
+    if _awaited and "weakref" in _modules:
+        result = _modules["weakref"]._exit_with(result)
     _native("agent.end_with_json")(result)
 
 

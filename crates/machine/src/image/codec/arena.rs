@@ -132,6 +132,11 @@ impl Arena {
         Ok(Some(Leaf { bytes, size_bytes: OBJECT_BYTES + contents_bytes }))
     }
 
+    pub fn is_memory_view(&self, index: usize) -> bool {
+        let first = |bytes: Range<usize>| self.read(bytes.start..bytes.end.min(bytes.start + 1));
+        self.extent(index).and_then(first).is_ok_and(|it| *it == [kind::MEMORY_VIEW])
+    }
+
     #[inline]
     fn extent(&self, index: usize) -> Result<Range<usize>> {
         self.lengths().extent(&self.starts, index).ok_or_else(no_such_object)

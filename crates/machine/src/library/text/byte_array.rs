@@ -1,5 +1,7 @@
 //! `bytearray`: the methods that change it. The others are those of `bytes`, with their results copied.
 
+use std::ops::Range;
+
 use super::bytes::{byte, contents_for, plain_contents};
 use crate::bytecode::BinaryOp;
 use crate::error::{Result, raise, type_error, value_error};
@@ -23,10 +25,10 @@ pub const NATIVES: &[Native] = &[
     Native::method("bytearray.append", |machine, args| {
         let [array, item] = args.exactly()?;
         let item = byte(machine, item)?;
-        append(&mut machine.heap, array, &[item])
+        append(machine, array, &[item])
     }),
     Native::method("bytearray.clear", |machine, args| {
-        replace_all(&mut machine.heap, args.exactly::<1>()?[0], &[]).map(|()| Value::NONE)
+        replace_all(machine, args.exactly::<1>()?[0], &[]).map(|()| Value::NONE)
     }),
     Native::method("bytearray.copy", |machine, args| {
         copy_of(&mut machine.heap, args.exactly::<1>()?[0])
@@ -67,19 +69,23 @@ pub fn like_bytes(
     if is_list { heap.new_list(parts) } else { heap.new_tuple(parts) }
 }
 
-fn append(heap: &mut Heap, array: Value, more: &[u8]) -> Result<Value> {
-    let end = heap.buffer(array)?.len();
-    heap.splice_bytes(array, end..end, more).map(|()| Value::NONE)
+fn splice(machine: &mut Machine, array: Value, range: Range<usize>, new: &[u8]) -> Result<()> {
+    machine.heap.splice_bytes(array, range, new, &machine.stack)
 }
 
-fn replace_all(heap: &mut Heap, array: Value, new: &[u8]) -> Result<()> {
-    heap.splice_bytes(array, 0..heap.buffer(array)?.len(), new)
+fn append(machine: &mut Machine, array: Value, more: &[u8]) -> Result<Value> {
+    let end = machine.heap.buffer(array)?.len();
+    splice(machine, array, end..end, more).map(|()| Value::NONE)
+}
+
+fn replace_all(machine: &mut Machine, array: Value, new: &[u8]) -> Result<()> {
+    splice(machine, array, 0..machine.heap.buffer(array)?.len(), new)
 }
 
 fn initialize(machine: &mut Machine, array: Value, args: Args<'_>, result: Value) -> Result<Value> {
     let arguments = args.bind([], ["source", "encoding", "errors"])?.1;
     let contents = contents_for(machine, args, arguments)?;
-    replace_all(&mut machine.heap, array, contents.as_deref().unwrap_or_default())?;
+    replace_all(machine, array, contents.as_deref().unwrap_or_default())?;
     match contents {
         Ok(_) => Ok(result),
         Err(items) => machine.delegate("_initialize_bytes", &[array, items, result]),
@@ -89,7 +95,7 @@ fn initialize(machine: &mut Machine, array: Value, args: Args<'_>, result: Value
 fn extend(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [array, items] = args.exactly()?;
     match plain_contents(machine, items)? {
-        Some(more) => append(&mut machine.heap, array, &more),
+        Some(more) => append(machine, array, &more),
         None => machine.delegate("_extend_bytes", &[array, items, Value::NONE]),
     }
 }
@@ -99,7 +105,7 @@ fn insert(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (index, item) = (machine.index_i64(index)?, byte(machine, item)?);
     let length = machine.heap.buffer(array)?.len() as i64;
     let at = (if index < 0 { index + length } else { index }).clamp(0, length) as usize;
-    machine.heap.splice_bytes(array, at..at, &[item]).map(|()| Value::NONE)
+    splice(machine, array, at..at, &[item]).map(|()| Value::NONE)
 }
 
 fn pop(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -110,7 +116,7 @@ fn pop(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         if bytes.is_empty() { "pop from empty bytearray" } else { "pop index out of range" };
     let at = position(index, bytes.len()).ok_or_else(|| raise(Type::IndexError, problem))?;
     let item = Value::int(bytes[at].into());
-    machine.heap.splice_bytes(array, at..at + 1, &[]).map(|()| item)
+    splice(machine, array, at..at + 1, &[]).map(|()| item)
 }
 
 fn remove(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -119,7 +125,7 @@ fn remove(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let heap = &mut machine.heap;
     let at = super::search::first(heap, heap.buffer(array)?, &[item])?;
     let at = at.ok_or_else(|| value_error("value not found in bytearray"))?;
-    heap.splice_bytes(array, at..at + 1, &[]).map(|()| Value::NONE)
+    splice(machine, array, at..at + 1, &[]).map(|()| Value::NONE)
 }
 
 /// `array += right` and `array *= right`. May ask.
@@ -132,14 +138,14 @@ pub fn in_place(
     match op {
         BinaryOp::Add => {
             let Some(more) = machine.heap.copy_of_bytes(right)? else { return Ok(None) };
-            append(&mut machine.heap, array, &more)?;
+            append(machine, array, &more)?;
         }
         BinaryOp::Multiply => {
             let Some(all) = super::sequence::repeat::<[u8]>(machine, array, right)? else {
                 return Ok(None);
             };
             let all = machine.heap.copy_of_bytes(all)?.unwrap_or_default();
-            replace_all(&mut machine.heap, array, &all)?;
+            replace_all(machine, array, &all)?;
         }
         _ => return Ok(None),
     }
@@ -155,7 +161,7 @@ pub fn set_item(
 ) -> Result<()> {
     let span = match (machine.select(key, machine.heap.buffer(array)?.len())?, value) {
         (Selection::Slice(span), _) => span,
-        (Selection::One(at), None) => return machine.heap.splice_bytes(array, at..at + 1, &[]),
+        (Selection::One(at), None) => return splice(machine, array, at..at + 1, &[]),
         (Selection::One(at), Some(item)) => {
             let item = byte(machine, item)?;
             machine.heap.byte_array_mut(array)?.bytes[at] = item;
@@ -163,7 +169,7 @@ pub fn set_item(
         }
     };
     let new = value.map_or(Ok(Vec::new()), |value| assigned_bytes(machine, value))?;
-    set_slice(&mut machine.heap, array, span, &new)
+    set_slice(machine, array, span, &new)
 }
 
 /// May ask.
@@ -180,21 +186,18 @@ fn assigned_bytes(machine: &mut Machine, value: Value) -> Result<Vec<u8>> {
     Ok(machine.heap.copy_of_bytes(bytes)?.unwrap_or_default())
 }
 
-fn set_slice(heap: &mut Heap, array: Value, span: Span, new: &[u8]) -> Result<()> {
+fn set_slice(machine: &mut Machine, array: Value, span: Span, new: &[u8]) -> Result<()> {
     if span.step == 1 {
-        return heap.splice_bytes(
-            array,
-            span.start as usize..span.start as usize + span.count,
-            new,
-        );
+        return splice(machine, array, span.start as usize..span.start as usize + span.count, new);
     }
+    let heap = &mut machine.heap;
     // As in CPython, assigning no bytes to an extended slice deletes it.
     if new.is_empty() {
         let bytes = heap.buffer(array)?;
         heap.charge(bytes.len())?;
         let mut kept: Vec<_> = bytes.iter().copied().map(Some).collect();
         span.positions().for_each(|at| kept[at] = None);
-        return replace_all(heap, array, &Vec::from_iter(kept.into_iter().flatten()));
+        return replace_all(machine, array, &Vec::from_iter(kept.into_iter().flatten()));
     }
     if new.len() != span.count {
         return Err(value_error(format!(

@@ -12,7 +12,7 @@ use crate::value::Value;
 pub const NATIVES: &[Native] = &[
     Native::constructor("memoryview()", |machine, args| {
         let view = view_of(&machine.heap, args.bind(["object"], [])?.0[0])?;
-        machine.heap.allocate(Object::MemoryView(view))
+        machine.heap.new_view(view)
     }),
     Native::method("memoryview.__enter__", |m, args| receiver(m, args).map(|_| args.positional[0])),
     Native::method("memoryview.__exit__", |m, args| release(&mut m.heap, args.positional[0])),
@@ -21,7 +21,7 @@ pub const NATIVES: &[Native] = &[
     Native::method("memoryview.tobytes", to_bytes),
     Native::method("memoryview.tolist", to_list),
     Native::method("memoryview.toreadonly", |m, args| {
-        m.heap.allocate(Object::MemoryView(MemoryView { is_readonly: true, ..receiver(m, args)? }))
+        m.heap.new_view(MemoryView { is_readonly: true, ..receiver(m, args)? })
     }),
     Native::getter("memoryview.obj", |m, args| Ok(receiver(m, args)?.owner)),
     Native::getter("memoryview.format", |m, args| {
@@ -145,12 +145,7 @@ fn cast(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         }
         _ => {
             let count = u32::try_from(count).map_err(|_| unsupported("a view of over 4 GiB"))?;
-            return heap.allocate(Object::MemoryView(MemoryView {
-                format,
-                count,
-                stride: size as i64,
-                ..view
-            }));
+            return heap.new_view(MemoryView { format, count, stride: size as i64, ..view });
         }
     };
     Err(type_error(format!("memoryview: {problem}")))
@@ -199,7 +194,7 @@ fn select(
 pub fn get_item(machine: &mut Machine, view: Value, key: Value) -> Result<Value> {
     let view = view_of(&machine.heap, view)?;
     match select(machine, &view, key)? {
-        Ok(part) => machine.heap.allocate(Object::MemoryView(part)),
+        Ok(part) => machine.heap.new_view(part),
         Err(index) => item(&mut machine.heap, &view, index),
     }
 }

@@ -259,5 +259,8 @@ fn put(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let bits = packing.pack(machine, value)?;
     let bits = bits
         .ok_or_else(|| raise(Type::OverflowError, "the number is out of range for this array"))?;
-    machine.heap.splice_bytes(bytes, range, &packing.write(bits)).map(|()| Value::NONE)
+    machine
+        .heap
+        .splice_bytes(bytes, range, &packing.write(bits), &machine.stack)
+        .map(|()| Value::NONE)
 }

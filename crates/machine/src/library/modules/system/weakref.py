@@ -20,6 +20,36 @@ def refuse_callback():
         _unsupported("a callback for the end of an object, as in `weakref.finalize`,")
 
 
+def watch(reference):
+    """Makes the reference's callback run as soon as its object ends."""
+    _awaited.setdefault(id(reference._box__[1]), []).append(("<weak>", reference))
+    _watch_for_end(reference._box__[1])
+
+
+def finalize_at_exit(finalize, result):
+    """Runs the finalizers that are left when `main` has returned. Gives its result as it was before that."""
+    def pending():
+        return [each for each, info in finalize._registry.items() if info.atexit and _is_ours(info.weakref)]
+
+    if pending():
+        try:
+            result = _native("waypoint.copy")(result)
+        except Exception:
+            return result
+    while left := pending():
+        for each in reversed(left):
+            try:
+                each()
+            except BaseException:
+                pass
+    return result
+
+
+def _is_ours(reference):
+    """Another agent's callback is left to that agent."""
+    return reference._made__[0] in (None, _current_agent())
+
+
 def _unheld(references):
     return _unheld_references(references) or ()
 
@@ -92,8 +122,7 @@ class ReferenceType:
         self._box__, self.__callback__ = ("<weak>", _check(value)), callback
         self._made__, self._hash__ = (_current_agent(), _collector["runs"]), None
         if is_awaited:
-            _awaited.setdefault(id(value), []).append(("<weak>", self))
-            _watch_for_end(value)
+            watch(self)
         return self
 
     def __init__(self, value, callback=None, /):
@@ -103,8 +132,7 @@ class ReferenceType:
         return _follow(self)
 
     def _call_back__(self, has_ended):
-        # Another agent's callback is left to that agent.
-        if self._made__[0] in (None, _current_agent()):
+        if _is_ours(self):
             _expire(self, True) if has_ended else _follow(self)
 
     def __hash__(self):
