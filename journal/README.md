@@ -401,13 +401,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y23c](Y23c-weak-references-end.md) | A weak reference went on giving an object that nothing else held. |
 | [Y23d](Y23d-callbacks-on-time.md) | In an installed package, `weakref.finalize` never ran. |
 | [Y23e](Y23e-more-callbacks-on-time.md) | A package's finalizer waited for `gc.collect()` if a top level had made its object, or if that was a generator. |
+| [Y23f](Y23f-callbacks-among-thousands.md) | A package's callback ran late among thousands, for a `WeakMethod`, and at exit. |
 | [Y24](Y24-match-in-exec.md) | A `match` that binds a name, in text given to `exec`, panicked the compiler. |
 | [Y25](Y25-smaller-differences.md) | Several smaller things differed from CPython. |
 | [Y25b](Y25b-failed-imports-and-coding-lines.md) | A failed import kept its globals, and a `coding` line was ignored. |
 | [Y25b](Y25b-more-small-differences.md) | More small differences, in dates, slots, dataclasses and subclasses (also Y19b and Y21b). |
 | [Y25c](Y25c-fuel-of-ordered-dicts.md) | Programs that read an `OrderedDict` ran out of fuel. |
 | [Y25d](Y25d-hints-traps-and-views.md) | Five more small differences from CPython (also Y6b and Y20b). |
-| [Y25e](Y25e-views-and-the-order-of-globals.md) | `BufferError` is never raised, and `globals()` may have another order. |
+| [Y25e](Y25e-views-and-the-order-of-globals.md) | `BufferError` was never raised, and `globals()` could have another order. |
 | [Y25f](Y25f-annotations-in-an-enum.md) | An annotation in the body of an enum raised `AttributeError`. |
 | [Y25g](Y25g-defaults-and-views.md) | Replacing the defaults of a dataclass's `__init__`, and `type` of a view of `globals()`, were `Unsupported`. |
-| [Y25h](Y25h-keyword-defaults-in-place.md) | A change in place to the `__kwdefaults__` of a dataclass's `__init__` has no effect. |
+| [Y25h](Y25h-keyword-defaults-in-place.md) | A change in place to the `__kwdefaults__` of a dataclass's `__init__` had no effect. |

@@ -9,7 +9,7 @@
 - The heap lists the views of each `bytearray` (`heap/exports.rs`), and a resize searches for those, as a weak reference does for its object. The list is made again after a hop, so no format has changed.
 - Once a global has been bound out of the order of the slots, the module's dict of other globals also gets the name of each that is bound from then on. That dict gives their order.
 
-**The tests.** `bytes/resizing_under_a_view.py` and `scope/order_of_globals.py` in `tests/language`, `a_view_prevents_a_resize_wherever_it_was_made_and_a_parser_pays_nothing_for_that`,
+**The tests.** `bytes/resizing_under_a_view.py` and `scope/globals_bound_out_of_order.py` in `tests/language`, `a_view_prevents_a_resize_wherever_it_was_made_and_a_parser_pays_nothing_for_that`,
 and the cases `resize-under-a-view` and `order-of-globals`.
 
 **What it cost.** In a program that names `memoryview` or `getbuffer`, the first resize after a hop looks at the kind of every object. The searches use no fuel, but can add some seconds to a step.

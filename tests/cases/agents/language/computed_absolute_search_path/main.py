@@ -1,0 +1,13 @@
+"""A function adds an absolute path that it computes to `sys.path`, and then imports a module from elsewhere."""
+
+import sys
+
+
+def main(year=2027):
+    sys.path.insert(0, f"/srv/rates-{year}")
+    import tariff
+
+    return tariff.RATE
+
+
+# CPython 3.11 gives: 3
