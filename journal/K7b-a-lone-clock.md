@@ -11,4 +11,4 @@ after a restart. While anything waits it is now right to 2 ms.
 **Test.** `a_lone_node_trusts_no_clock_after_a_restart_and_its_sleeps_still_end`, in `crates/sim/src/clocks.rs`. The harness has a new check, `Clocks`: three
 more clients launch agents that sleep and then time out, and no tour's clock may go back.
 
-**Cost.** On one node, a sleep ends late by the time for which the node was down, and by up to a minute more. Such a node writes a small record now and then while an agent sleeps.
+**Cost.** On one node, a sleep ends late by the time for which the node was down, and by up to a minute more. That is [now so only after a reboot](K7e-late-sleeps-on-one-node.md). Such a node writes a small record now and then while an agent sleeps.

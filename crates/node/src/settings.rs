@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use waypoint_place::Boot;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// A neighbour that has been sent nothing for this long gets a ping.
@@ -108,6 +110,8 @@ pub struct Settings {
     pub load_bytes_max: usize,
     /// How much memory the node's host has for it, if that is known. See `account.rs`.
     pub memory_bytes: Option<u64>,
+    /// The boot of the node's host, if that is known.
+    pub boot: Option<Boot>,
 
     /// How many threads may run replicas at once. With one, the node's own thread runs them all.
     pub replica_threads: usize,
@@ -219,6 +223,7 @@ impl Default for Settings {
             unsynced_bytes_max: 64 << 20,
             load_bytes_max: 1 << 30,
             memory_bytes: None,
+            boot: None,
             replica_threads: 1,
             batch_cost_min: 32,
             batch_cost_max: 512,

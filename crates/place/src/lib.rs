@@ -60,7 +60,7 @@ pub use directory::{Directory, Listing, Standing};
 pub use encoding::Malformed;
 pub use hints::{Hint, Hints, Holding, Holdings};
 pub use home::Verdict;
-pub use host::{Context, Counters, Headroom, MapFreshness, Output, Proposal, Room};
+pub use host::{Boot, Context, Counters, Headroom, MapFreshness, Output, Proposal, Room};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
 pub use launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use leader::SteadyClock;

@@ -32,6 +32,8 @@ pub enum Change {
     WallOffset {
         micros: i64,
     },
+    /// In the boot with this id, the steady clock is this far ahead of the host's uptime.
+    UptimeOffset(Option<(u64, i64)>),
 
     // The outcome of a step.
     Write(Write),

@@ -2,17 +2,26 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use rustix::time::{ClockId, clock_gettime};
+use twox_hash::XxHash3_64;
 use waypoint_node::Now;
-use waypoint_place::{Moment, Timestamp};
+use waypoint_place::{Boot, Moment, Timestamp};
 
 /// A monotonic clock. Its moments count microseconds from when the clock was started.
 pub struct Clock {
     started: Instant,
+    uptime_at_start: Duration,
 }
 
 impl Clock {
     pub fn start() -> Clock {
-        Clock { started: Instant::now() }
+        let uptime_at_start = clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default();
+        Clock { started: Instant::now(), uptime_at_start }
+    }
+
+    pub fn boot(&self) -> Option<Boot> {
+        let id = XxHash3_64::oneshot(boot_id()?.as_bytes());
+        Some(Boot { id, uptime_micros: self.uptime_at_start.as_micros() as u64 })
     }
 
     pub fn now(&self) -> Now {
@@ -28,6 +37,10 @@ impl Clock {
     pub fn instant(&self, moment: Moment) -> Option<Instant> {
         self.started.checked_add(Duration::from_micros(moment.0))
     }
+}
+
+pub fn boot_id() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
 }
 
 pub fn wall_clock() -> Timestamp {

@@ -127,7 +127,7 @@ fn assemble(
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
     let (log, node) = recover(
-        settings,
+        &Settings { boot: clock.boot(), ..settings.clone() },
         &Arc::new(cluster.map().clone()),
         id,
         data,

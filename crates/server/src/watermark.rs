@@ -54,7 +54,7 @@ impl WatermarkFile {
             usual_path: cluster.dir().join(format!("{node}.started")),
             spare_path: data.with_file_name(format!("{node}.{}.started", cluster.id())),
             cluster: cluster.id().to_string(),
-            boot: fs::read_to_string("/proc/sys/kernel/random/boot_id").ok(),
+            boot: crate::clock::boot_id(),
             file: None,
             watermark: Watermark::default(),
             opened: None,

@@ -108,6 +108,7 @@ impl View {
             now: self.now,
             wall_clock: self.wall_clock,
             wall_clocks_heard: self.wall_clocks_heard,
+            boot: self.settings.boot,
             directory: &self.topology.directory,
             map_freshness: self.map_freshness,
             needs_witnesses: self.topology.map.needs_witnesses(),

@@ -14,8 +14,9 @@
 //! that the leader has heard of, and the time after a restart from the earliest. As long as one of those
 //! clocks is right each time, a wait may end late, but never early.
 //!
-//! A leader that has heard no other clock cannot tell an outage from a wrong clock, so it does not count the
-//! outage. It records the steady clock now and then instead, so that a restart loses little more than that.
+//! A leader that has heard no other clock cannot tell an outage from a wrong clock, so it goes by its host's
+//! uptime instead. After a reboot it does not count the outage. It records the steady clock now and then, so
+//! that a reboot loses little more than that.
 
 use std::time::Duration;
 
@@ -76,12 +77,19 @@ impl Clock {
     pub fn new(committed: &State, heard: Option<SteadyClock>, context: Context<'_>) -> Clock {
         let [earliest_wall, latest_wall] = wall_clocks(context);
         let is_alone = context.wall_clocks_heard.is_none();
-        let by_wall = || {
-            let offset = committed.wall_offset_micros.saturating_neg();
-            Timestamp(if is_alone { 0 } else { earliest_wall.0.saturating_add_signed(offset) })
+        let by_uptime = || {
+            let (boot, (id, offset)) = context.boot.zip(committed.uptime_offset)?;
+            (boot.id == id)
+                .then(|| (boot.uptime_micros + context.now.0).saturating_add_signed(offset))
+        };
+        let estimate = || {
+            let by_wall = earliest_wall
+                .0
+                .saturating_add_signed(committed.wall_offset_micros.saturating_neg());
+            Timestamp(if is_alone { by_uptime().unwrap_or(0) } else { by_wall })
         };
         let reading =
-            heard.map_or_else(by_wall, |heard| heard.at(context.now)).max(committed.clock);
+            heard.map_or_else(estimate, |heard| heard.at(context.now)).max(committed.clock);
         Clock {
             steady: SteadyClock { reading, read_at: context.now },
             wall: context.wall_clock,
@@ -137,6 +145,16 @@ impl Clock {
             && state.next_alarm().is_some();
         let is_unannounced = std::mem::take(&mut self.is_unannounced);
         (has_changed || is_too_small || is_unannounced).then_some(Change::WallOffset { micros })
+    }
+
+    /// The same for the host's uptime. An earlier leader's offset must not outlast it, because its
+    /// steady clock may have been ahead of this one.
+    pub fn poll_uptime_offset(&self, state: &State, context: Context<'_>) -> Option<Change> {
+        let offset = context.boot.filter(|_| self.alone_since.is_some()).map(|boot| {
+            let uptime = boot.uptime_micros + self.steady.read_at.0;
+            (boot.id, self.now().0.wrapping_sub(uptime) as i64)
+        });
+        (offset != state.uptime_offset).then_some(Change::UptimeOffset(offset))
     }
 
     /// When to check the clocks again, given that the next alarm is set for `due`.

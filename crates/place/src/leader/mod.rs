@@ -279,6 +279,9 @@ impl Leader {
         if let Some(change) = self.clock.poll_offset(self.draft.state()) {
             self.draft.change(change);
         }
+        if let Some(change) = self.clock.poll_uptime_offset(self.draft.state(), context) {
+            self.draft.change(change);
+        }
         self.run_inspect(committed, context);
         self.snapshots.expire(context.now);
         if self.can_work()

@@ -62,6 +62,8 @@ pub struct State {
     pub(crate) clock: Timestamp,
     /// How far the time of day is ahead of that clock.
     pub(crate) wall_offset_micros: i64,
+    /// See [`Change::UptimeOffset`]. Only a leader that has heard no other clock has one.
+    pub(crate) uptime_offset: Option<(u64, i64)>,
     pub(crate) tables: Backlogged,
     pub(crate) residents: Residents,
     pub(crate) alarms: BTreeSet<(Timestamp, Alarm)>,
@@ -138,6 +140,7 @@ impl State {
             capacity_session: SessionId(0),
             clock: Timestamp::default(),
             wall_offset_micros: 0,
+            uptime_offset: None,
             tables: Backlogged::default(),
             residents: Residents::default(),
             alarms: BTreeSet::new(),
@@ -280,6 +283,7 @@ impl State {
         match change {
             Change::Clock(clock) => self.advance_clock(clock, events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
+            Change::UptimeOffset(offset) => self.uptime_offset = offset,
             Change::Write(write) => self.tables.write(write),
             Change::Put { id, resident } => self.put(id, resident, events),
             Change::PutDelta { id, resident_delta } => {

@@ -307,3 +307,22 @@ def main():
     world.pass(1.0);
     assert_eq!(world.summary(A).agents, 0);
 }
+
+#[test]
+fn a_lone_node_counts_the_time_for_which_it_was_down_unless_its_host_has_rebooted() {
+    for (boots, counted) in [([1, 1], 20.0), ([2, 2], 10.0), ([2, 3], 0.0)] {
+        let mut world = World::new();
+        world.restart_alone(0.0, 1);
+        world.launch(Limits::default(), "def main():\n    sleep(30)\n    stock.put('woke', 1)");
+        world.pass(0.1);
+        world.set_clock_ahead(A, THREE_DAYS);
+        for boot in boots {
+            world.restart_alone(10.0, boot);
+            world.pass(0.1);
+        }
+        world.pass(29.6 - counted);
+        assert_eq!(world.row(A, "woke"), None, "{boots:?}");
+        world.pass(0.5);
+        assert!(world.row(A, "woke").is_some(), "{boots:?}");
+    }
+}

@@ -10,7 +10,7 @@ use serde_json::Value;
 use waypoint_compiler::Sources;
 use waypoint_machine::{Answer, Budget, Program, ProgramHash, TableOperation};
 use waypoint_place::{
-    Backstop, Body, Cargo, Command, Context, Directory, Hints, LaunchKey, Limits, Listing,
+    Backstop, Body, Boot, Cargo, Command, Context, Directory, Hints, LaunchKey, Limits, Listing,
     MapFreshness, Message, Moment, NewLaunch, Outcome, Output, Place, PlaceId, Reply, Room,
     Standing, State, Step, Summary, Terms, Ticket, Timestamp,
 };
@@ -68,6 +68,8 @@ struct Surroundings {
     rooms: [Room; 3],
     /// How far ahead the wall clock of each place is.
     skews: [Duration; 3],
+    /// If this is set, the places are on a cluster's only node.
+    lone_boot: Option<Boot>,
     directory: Arc<Directory>,
     /// What the home's node has instead.
     old_directory: Option<Arc<Directory>>,
@@ -82,7 +84,8 @@ impl Surroundings {
         Context {
             now: self.now,
             wall_clock,
-            wall_clocks_heard: Some([wall_clock; 2]),
+            wall_clocks_heard: self.lone_boot.is_none().then_some([wall_clock; 2]),
+            boot: self.lone_boot,
             directory: self
                 .old_directory
                 .as_ref()
@@ -148,6 +151,7 @@ impl World {
                 short_of_room: None,
                 rooms: Default::default(),
                 skews: Default::default(),
+                lone_boot: None,
                 directory,
                 old_directory: None,
                 map_freshness: None,
@@ -223,6 +227,16 @@ impl World {
             tracing: Default::default(),
         });
         NewLaunch { terms, arguments: arguments.into() }
+    }
+
+    /// The places' only node is down for this long, and then starts in the boot with this id.
+    pub fn restart_alone(&mut self, down_seconds: f64, id: u64) {
+        self.around.now = self.after(down_seconds);
+        self.around.lone_boot = Some(Boot { id, uptime_micros: id * 1_000_000_000 });
+        for place in [HOME, A, B] {
+            self.fail_over(place);
+            self.work(place);
+        }
     }
 
     /// A new leader takes over, with the committed state alone, as it would read it from a disk.
