@@ -9,6 +9,8 @@ If the lease is closed, it exits 1, and says to repeat the launch. So it is just
 
 Never overtaking such a lease would have been simpler. But after a launcher was killed in its build, no repeat could then let a reader succeed.
 
+At first the check came only before a request began. A busy Python launcher that was paused then still sent over a thousand launches, so both clients now check again as they write the body.
+
 The check is the launcher's. A request that has passed it can still arrive after the lease is closed: if the pause begins in the instant before it is written, if it is held up for as long on its way,
 or if the launcher wakes in the instant in which a reader closes the lease. The launcher then exits 1, as it did before. Only a registrar that knew of leases could refuse that request.
 

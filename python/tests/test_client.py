@@ -11,7 +11,7 @@ import pytest
 from support import ROOT, command
 
 from waypoint import client as api
-from waypoint.client import Client, Launch, LeaseExpired, Operation, Program, errors, leases
+from waypoint.client import Client, Launch, LeaseExpired, Operation, Program, errors, leases, wire
 from waypoint.client.leases import RENEWAL_MAX, Lease
 from waypoint.client.nodes import Request
 from waypoint.client.route import Route
@@ -395,19 +395,24 @@ def test_a_launcher_fails_if_its_lease_was_closed_while_its_clock_stood_still(
 
 
 def test_a_launcher_whose_lease_was_closed_during_a_pause_sends_no_more(cluster, monkeypatch):
-    acknowledged, clocks = threading.Semaphore(0), leases._clocks
+    acknowledged, clocks, send = threading.Semaphore(0), leases._clocks, wire._WatchedSocket.sendall
 
     def pause(seconds):
         monkeypatch.setattr(leases, "_clocks", lambda: (clocks()[0], clocks()[1] + seconds))
+
+    def send_late(socket, data):
+        if b'"late"' in data:
+            close_lease(cluster)
+            pause(200)
+        send(socket, data)
 
     def launches():
         pause(100)
         yield "early", "depot-0"
         acknowledged.acquire()
-        close_lease(cluster)
-        pause(200)
         yield "late", "depot-0"
 
+    monkeypatch.setattr(wire._WatchedSocket, "sendall", send_late)
     with pytest.raises(LeaseExpired, match="has stopped"):
         cluster.client.launch(ECHO, "b", launches(), on_acknowledged=lambda _: acknowledged.release())
     assert [outcome.id for outcome in cluster.client.results("b")] == ["early"]

@@ -18,7 +18,7 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::stream::{BoxStream, Stream, StreamExt};
 use hyper::Method;
@@ -492,11 +492,13 @@ impl LaunchSender {
         self.program.make_known_at(&self.client, node, timeout).await?;
         let launches = open.iter().flatten().map(|pending| &pending.launch).collect();
         let (program, limits) = (self.program.hash().to_owned(), self.limits);
-        let request = Request::new(Method::POST, &["batches", &self.batch, "launches"])
+        let mut request = Request::new(Method::POST, &["batches", &self.batch, "launches"])
             .with(&Launches { program, limits, trace: self.trace, launches });
         let timeout = timeout + time_to_store(&request);
         if let Some(lease) = &self.lease {
             lease.check_not_closed().await.map_err(RetryReason::Refused)?;
+            let (lease, checked_at) = (lease.clone(), SystemTime::now());
+            request.is_stale = Some(Arc::new(move || lease.needs_another_check(checked_at)));
         }
         let mut response = self.client.nodes.send(node, &request, timeout).await?;
         drop(request);

@@ -145,11 +145,7 @@ impl Writer {
     pub async fn check_not_closed(&self) -> std::result::Result<(), Problem> {
         let called_at = Instant::now();
         let mut last_check = self.last_check.lock().await;
-        let is_in_doubt = {
-            let history = self.history.lock();
-            history.is_in_doubt || history.silence() >= DOUBT_AFTER
-        };
-        if is_in_doubt && !last_check.1 && last_check.0 <= called_at {
+        if self.is_in_doubt() && !last_check.1 && last_check.0 <= called_at {
             let began_at = Instant::now();
             // The launches will report an error, such as a wrong token.
             let _ = self.write(LeaseState::Sending).await;
@@ -164,6 +160,17 @@ impl Writer {
                        stopped before sending all of its input";
         let remedy = "repeat the launch, and then read the results again".to_owned();
         Err(Problem { remedy, ..Problem::new(Code::LeaseExpired, message) })
+    }
+
+    /// Whether there may have been a long pause since a check.
+    pub fn needs_another_check(&self, checked_at: SystemTime) -> bool {
+        checked_at.elapsed().is_ok_and(|time| time >= LEASE_TIME - DOUBT_AFTER)
+            && self.is_in_doubt()
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        let history = self.history.lock();
+        history.is_in_doubt || history.silence() >= DOUBT_AFTER
     }
 
     fn is_closed_among(&self, stored: &[Lease]) -> bool {

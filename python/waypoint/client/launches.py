@@ -236,7 +236,7 @@ class Launcher:
         program = dump(self._upload.name_at(node))
         launches = b",".join(pending.text for pending in share.values())
         body = b'{"program":%s,"limits":%s,"launches":[%s]}' % (program, self._limits, launches)
-        request = Request("POST", self._path, body)
+        request = Request("POST", self._path, body, last_check=self._lease.check_not_closed)
         problem: Problem = Silent(f"the response of {node.name} was cut short")
         self._lease.check_not_closed()
         with self._nodes.send(node, request, route.timeout(request)) as response:
