@@ -3,6 +3,7 @@
 
 use super::inheritance::is_data;
 use super::members::FUNCTION_FIELDS;
+use crate::bytecode::Origin;
 use crate::error::{Interrupt, Result, raise, type_error, unsupported};
 use crate::heap::{Class, Instance, Object, Storage, View};
 use crate::library::{Args, Native};
@@ -32,11 +33,19 @@ impl Machine {
     ) -> Result<()> {
         let hook = if value.is_some() { "__setattr__" } else { "__delattr__" };
         match self.heap.special(object, hook)? {
-            Some(method) => {
+            Some(method) if !self.is_private_state(name) => {
                 self.delegate_method(method, object, &[&[name], value.as_slice()].concat())
             }
-            None => self.change_without_hook(object, name, value),
+            _ => self.change_without_hook(object, name, value),
         }
+    }
+
+    /// Whether the library is changing a slot such as `_year__`, which stands for a field of a C structure.
+    fn is_private_state(&self, name: Value) -> bool {
+        let is_private =
+            |it: &str| it.starts_with('_') && !it.starts_with("__") && it.ends_with("__");
+        self.heap.str(&name).is_ok_and(is_private)
+            && self.program().module_of(self.frame().routine).origin != Origin::Program
     }
 
     fn change_without_hook(
