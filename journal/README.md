@@ -350,6 +350,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y1d](Y1d-twins-of-decimals.md) | Every child copied the decimals of a late module's table. |
 | [Y5](Y5-dataclass-keys.md) | Dataclasses that differed were one key, if a field was a property or a descriptor. |
 | [Y5b](Y5b-custom-keys-beside-built-in-ones.md) | One string key made a dict of dataclasses with descriptors run out of fuel. |
+| [Y5d](Y5d-dataclasses-with-built-in-bases.md) | A hashable dataclass with a built-in base was hashed as that base. |
 | [Y6](Y6-cache-over-a-decorator.md) | A cache around a decorated function skipped the decorator. |
 | [Y7](Y7-lasting-names.md) | After a message, a class, an enum's member or a time zone was another object (also Y4, Y8 and Y16). |
 | [Y7b](Y7b-aliases.md) | An instance of a late module, or one whose sender had changed it, lost its identity in a message. |
@@ -381,6 +382,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y14](Y14-subclasses-of-c-classes.md) | A subclass of `Decimal` changed its value by how it printed. |
 | [Y14c](Y14c-state-of-library-objects.md) | The objects of `itertools` and other C modules showed their state, and `count *= [1]` was accepted (also Y12b). |
 | [Y14d](Y14d-four-small-differences.md) | Four small differences from CPython were silent. |
+| [Y14e](Y14e-immutable-subclasses.md) | An immutable subclass of `Decimal` or `date` raised its own error. |
 | [Y15](Y15-clock-at-a-top-level.md) | A top level could catch the refusal of the clock, and carry on with a fallback. |
 | [Y17](Y17-subclasses-as-json.md) | A result or a row ignored what a subclass of `dict` or `list` said that it held. |
 | [Y18](Y18-childrens-chance.md) | Children drew the same "random" numbers. |

@@ -208,7 +208,7 @@ def _complete(cls, options, match_args, kw_only, slots):
         raise TypeError(f"Cannot overwrite attribute __hash__ in class {cls.__name__}")
     if (options.unsafe_hash or options.eq and options.frozen) and not has_own_hash:
         hashed = tuple([each.name for each in stored if (each.compare if each.hash is None else each.hash)])
-        if hashed == compared and options.eq and "__eq__" not in own:
+        if hashed == compared and options.eq and "__eq__" not in own and not issubclass(cls, _DATA_TYPES):
             # Such a key is hashed and compared by one list of fields, without calling the program.
             optional["__hash_fields__"] = compared
         else:
@@ -342,6 +342,10 @@ def _equality(names):
         return (_values(self, names) or _read(self, names)) == (_values(other, names) or _read(other, names))
 
     return __eq__
+
+
+# The machine hashes an instance of one of these by its plain value, unless its class has a `__hash__`.
+_DATA_TYPES = (int, float, complex, str, bytes, bytearray, list, tuple, dict, set, frozenset)
 
 
 def _hasher(names):
