@@ -162,9 +162,13 @@ def main():
     start = time.monotonic()
     return [spawn(tour, start).join(), agent(tour, start).join(), tour(start)]
 ";
-    for wrong in [A, B] {
+    for (wrong, has_restarted) in [(A, false), (B, false), (A, true), (B, true)] {
         let mut world = World::new();
         world.set_clock_ahead(wrong, THREE_DAYS);
+        // Its steady clock is then ahead of the other's too.
+        if has_restarted {
+            world.fail_over(wrong);
+        }
         world.launch(Limits::default(), source);
         assert_eq!(numbers(&mut world), [15.0, 30.0, 45.0]);
     }
