@@ -245,6 +245,17 @@ def test_results_give_up_on_a_launcher_that_has_died(cluster, tmp_path):
     assert sorted(outcome.id for outcome in cluster.client.results("b")) == ["only", "other"]
 
 
+def test_a_loss_that_the_input_itself_meets_does_not_pass_for_its_end(cluster):
+    def launches():
+        yield ("first", "depot-0")
+        raise errors.PlaceLost("the input came from a batch that was partly lost", "")
+
+    with pytest.raises(errors.PlaceLost):
+        cluster.client.launch(ECHO, "b", launches())
+    leases = Route(cluster.client._nodes).call(Request("GET", "/v1/batches/b/leases"))["leases"]
+    assert [lease["state"] for lease in leases] == ["abandoned"]
+
+
 def write_files(directory, files):
     for name, contents in files.items():
         (directory / name).parent.mkdir(parents=True, exist_ok=True)

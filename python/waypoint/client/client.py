@@ -78,7 +78,10 @@ class Client:
         with HeldLease(self._nodes, batch) as lease:
             upload = Upload(self._nodes, as_program(program), asdict(limits))
             launcher = Launcher(self._nodes, lease, upload, batch, limits, on_acknowledged)
-            return launcher.run(launches)
+            count = launcher.run(launches)
+        # The whole input has been sent, so the lease is finished even if some ids were refused.
+        launcher.report_refused()
+        return count
 
     def results(
         self, batch: str, *, wait: bool = True, timeout: float | None = None
@@ -158,7 +161,8 @@ class Client:
 
         `unlisted` counts the agents that are not shown. The reports on agents that have failed are
         in `failures` while the launch runs, and then in `outcome`. With `full`, each report has the
-        agent's whole last durable state, with no variable cut short.
+        agent's whole last durable state, with no variable cut short, and `outcome` has any `leftovers`,
+        such as the messages that were never received.
 
         It raises `Incomplete` if an agent may be at a place that does not answer.
         """

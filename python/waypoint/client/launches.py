@@ -114,10 +114,9 @@ class Launcher:
             except Exception:
                 # Those that came before a bad one stand.
                 self._wait_until(lambda: not self._window)
-                self._report_refused()
+                self.report_refused()
                 raise
             self._wait_until(lambda: not self._window)
-            self._report_refused()
             return count
         finally:
             with self._progress:
@@ -125,7 +124,8 @@ class Launcher:
                 self._fresh.has_work.notify_all()
                 self._again.has_work.notify_all()
 
-    def _report_refused(self) -> None:
+    def report_refused(self) -> None:
+        """Raises if a loss has left any ids in doubt."""
         if self._refused:
             some = ", ".join(self._refused[:5]) + (", ..." if self._refused[5:] else "")
             raise PlaceLost(

@@ -21,7 +21,7 @@ import zlib
 from typing import NamedTuple, Self
 
 from .directory import Node
-from .errors import LeaseExpired, PlaceLost, Problem, Silent, Unavailable, is_transient
+from .errors import LeaseExpired, Problem, Silent, Unavailable, is_transient
 from .nodes import Nodes, Request
 from .route import Abandoned, Route
 from .values import batch_path, dump
@@ -106,8 +106,7 @@ class HeldLease:
 
     def __exit__(self, failure: object, *details: object) -> None:
         self._ended.set()
-        # Ids that a loss has left in doubt are reported last, when there is nothing more to send.
-        if failure not in (None, PlaceLost):
+        if failure is not None:
             self._hedge("abandoned", time.monotonic() + ABANDON_SECONDS_MAX)
             return
         self._write("finished")
