@@ -77,7 +77,7 @@ fn row(batch: &BatchProgress, is_whole: bool) -> [String; 7] {
 }
 
 fn describe_failures(
-    Failures { failed, failures, failed_children, children, unreachable, .. }: &Failures,
+    Failures { failed, failures, failed_children, children, unreachable, error }: &Failures,
     rows_max: usize,
 ) -> String {
     let row = |FailedLaunch { id, kind, message, place }: &FailedLaunch| {
@@ -106,6 +106,9 @@ fn describe_failures(
         );
         let agents = output::count(*failed_children as usize, "agent");
         text += &format!("\n{rows}\n{agents} other than `main` failed in all.\n");
+    }
+    if error.as_ref().is_some_and(|error| error.code == api::Code::PlaceLost) {
+        return text + "\nINCOMPLETE: some launches may have been lost without a trace.\n";
     }
     text + &output::incomplete(unreachable, "The launches recorded there may not be counted.")
 }

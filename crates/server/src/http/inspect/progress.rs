@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use axum::extract::{Path, Query};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use waypoint_api::{BatchProgress, Batches, Code, FailedLaunch, Failures};
+use waypoint_api::{BatchProgress, Batches, Code, FailedLaunch, Failures, Problem};
 use waypoint_place::{InspectQuery, Name, Tally, Timestamp, View};
 
 use super::incomplete;
@@ -88,10 +88,11 @@ fn publish(name: String, sum: &Tally) -> BatchProgress {
     tag = "launches", responses((status = OK, body = Failures)))]
 pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
     let batch = call.batch_name(&batch)?;
-    let mut sweep = call.sweep_homes(|_| InspectQuery::Failures(batch.clone())).await?;
+    let sweep = call.sweep_homes(|_| InspectQuery::Failures(batch.clone())).await?;
     let directory = call.directory();
     let (mut failed, mut listed) = (0, Vec::new());
     let (mut all_failed_children, mut children) = (0, Vec::new());
+    let mut lost = Vec::new();
     for (home, view) in sweep.views {
         let View::Failures {
             may_be_incomplete,
@@ -104,14 +105,14 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
         else {
             continue;
         };
-        sweep.silent.extend(may_be_incomplete.then_some(home));
+        lost.extend(may_be_incomplete.then_some(home));
         failed += count;
         listed.extend(first);
         all_failed_children += failed_children;
         children.extend(children_of_running.into_iter().map(|child| (child, true)));
         children.extend(children_of_ended.into_iter().map(|child| (child, false)));
     }
-    if failed + all_failed_children == 0 && sweep.silent.is_empty() {
+    if failed + all_failed_children == 0 && sweep.silent.is_empty() && lost.is_empty() {
         // A mistyped name must not pass for a batch in which nothing has failed.
         let checked = call.briefly().check_batch_exists(&batch).await;
         checked.or_else(|it| if it.code == Code::Unavailable { Ok(()) } else { Err(it) })?;
@@ -127,13 +128,21 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
         message: each.message.clone(),
         place: directory.name(each.place).to_owned(),
     });
-    let unreachable = call.place_names(&sweep.silent);
+    let (mut unreachable, lost) = (call.place_names(&sweep.silent), call.place_names(&lost));
+    let error = incomplete(&unreachable).or_else(|| {
+        let message = format!(
+            "the answer is incomplete without any launches that were lost with {}",
+            lost.first()?
+        );
+        Some(Problem::new(Code::PlaceLost, message))
+    });
+    unreachable.extend(lost);
     Ok(json(&Failures {
         failed,
         failures: failures.collect(),
         failed_children: all_failed_children,
         children: children.collect(),
-        error: incomplete(&unreachable),
+        error,
         unreachable,
     }))
 }
