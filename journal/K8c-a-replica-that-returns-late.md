@@ -14,7 +14,7 @@ Replicas that were cut off may end a launch after it was reported as lost. That 
 `an_outcome_that_was_read_comes_back_with_the_leader_whenever_that_returns` in `sim/src/regressions/salvage.rs`. With `--losses`, the simulator now reads the outcomes of lost homes again at the end.
 
 **Cost.** While the node is down, its outcomes still read `PlaceLost`, so a reader may see them change twice. Each outcome is stored with a time. If the lost place's clock was ahead of the
-stand-in's by just so much that a launch seems to have ended between its report and the node's return, that outcome reaches only the files. The formats of records and packets change.
+stand-in's by just so much that a launch seems to have ended between its report and the node's return, that outcome is shown only by `inspect --full` ([K8n](K8n-a-wrong-clock-and-a-late-replica.md)). The formats of records and packets change.
 
 ## Why the rest is still open
 
@@ -31,5 +31,9 @@ comes back later. Until then the rest of the cluster sees the same in both runs,
 So only the last choice is a fix. It would double the room that outcomes take, add two commits to each launch, and make every outcome wait for a second place to be up and to have room. A full cluster could then
 not show the results that its owner must read before `forget`. We judged that worse than a bug which needs the operator's word to be false, and did not build it.
 
-The test that is expected to fail is `an_outcome_does_not_change_while_the_last_replica_of_its_lost_home_is_down`. For the same reason, a late replica adds no report on an agent that nobody else knew of,
-and that agent's image is deleted with the replica.
+The test that is expected to fail is `an_outcome_does_not_change_while_the_last_replica_of_its_lost_home_is_down`.
+
+The first choice does not help even if it is narrowed to nodes that are silent and have not been removed. In `known:launches-vanish-with-one-place` and `ci:cancel-outlives-home` the nodes are just that, and the command must succeed.
+
+A late replica adds no report and no output to an outcome, because that would change it. The agents, output and messages that only it knew of used to be deleted with it. They are now
+[leftovers](L6d-what-only-the-home-held.md) of their launch (`the_mail_output_and_agents_that_only_a_late_replica_knew_of_are_kept`, in `transcripts/leftovers.rs`).

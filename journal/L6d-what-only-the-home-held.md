@@ -1,13 +1,14 @@
-# L6d. When a launch fails or is cancelled, unread messages and the values of children that were not joined are not reported
+# L6d. When a launch failed or was cancelled, unread messages and the values of children that were not joined were not reported
 
-**This bug is open.**
+**How it showed.** A child returned, or sent a message. `main` then raised or was cancelled before it called `join` or `receive`. Its state had only the child's handle. The message was counted as a dead letter, and the value was nowhere.
+The same happened to the mail of a child that failed, to a message or value that was given to a step which was then discarded, and to messages that were sent while a lost home was down.
 
-**How it shows.** A child returns, or sends a message. `main` then raises or is cancelled before it calls `join` or `receive`. Its state has only the child's handle. The message is counted as a dead letter, and the value is nowhere.
+**Cause.** Both wait at the home, which dropped them with the launch's record. They are in no agent's state, and a child that has returned has not failed, so it has no report.
 
-**Cause.** Both wait at the home, which drops them with the launch's record. They are in no agent's state, and a child that has returned has not failed, so it has no report.
+**Fix.** An outcome in which any agent has failed has *leftovers* (`place/src/leftovers.rs`). They are counted as saved states are, and `inspect --full` shows them, in the command, the API and the Python client.
+`failures` and `results` are unchanged. A failed agent sends the messages that it had been handed back to its home. A value counts as taken once the agent that joined it has committed another step.
 
-**What was considered.** [P1c](P1c-values-of-children.md) reports such values if `main` is lost, and doing that after every failure is a change of one line. But `failures` would then list children that had
-succeeded for every launch that raises, and owners read that list as the agents that failed. Messages have no report at all to go in. A fix needs a new part of an outcome, which `inspect --full`
-shows and the home counts against its room. We have not built that.
+**Tests.** `what_a_child_returned_or_sent_is_kept_if_main_fails` in `transcripts/launches.rs`, which was expected to fail until now, `transcripts/leftovers.rs`, and `cluster/reports.rs`.
 
-**Test.** `what_a_child_returned_or_sent_is_kept_if_main_fails`, in `transcripts/launches.rs`, is expected to fail.
+**Cost.** Leftovers take room until the batch is forgotten. So that they cannot fill a place, [there are limits](../docs/api.md#leftovers), and `complete` is false if one was reached.
+A launch in which nothing fails holds up to 1 MiB of dead letters until it ends. The formats of records, states and packets change.

@@ -248,6 +248,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K3d](K3d-another-launcher-hid-a-paused-one.md) | If another launcher finished, `results --wait` exited 0 without a paused one's later launches. |
 | [K3e](K3e-a-closed-lease-stops-its-launcher.md) | `results --wait` exited 0 without the launches of a paused launcher that another had been taken to repeat. |
 | [K3f](K3f-a-repeat-with-refused-ids.md) | After two losses and a killed launcher, repeating the launch did not help `results`. |
+| [K3k](K3k-a-loss-in-the-input-finished-the-lease.md) | In the Python client, a `PlaceLost` from the caller's own input finished the launcher's lease. |
 | [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
 | [K4b](K4b-a-leader-out-of-reach.md) | A leader whose node lost large packets kept its place, if it had nothing large to commit. |
 | [K4c](K4c-the-test-held-up-small-writes.md) | The test for lost large packets stalled small writes that would have got through. |
@@ -273,11 +274,14 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K8i](K8i-states-left-at-a-lost-place.md) | A state that was left at a lost place was not salvaged. |
 | [K8j](K8j-a-stand-in-that-is-lost-too.md) | A `PlaceLost` report could change to a later ending once the stand-in was lost too. |
 | [K8k](K8k-what-a-running-launch-held.md) | Salvage dropped servers, values and reports that a running launch had at a lost place. |
+| [K8m](K8m-salvage-without-room.md) | A stand-in took salvaged states without checking for room. |
+| [K8n](K8n-a-wrong-clock-and-a-late-replica.md) | A wrong clock can keep a late replica from restoring an outcome (open). |
 | [K9](K9-handover-can-be-called-off.md) | Losing a successor also gave up the retiring place, whose disks were sound. |
 | [K10](K10-witnesses.md) | After one place was lost, launches vanished, `results` failed for ever, and new launches were refused. |
 | [K10b](K10b-fixture-without-a-witness.md) | In the Python fixture, a launch or a cancel hung while every other place was unreachable. |
 | [K10c](K10c-a-place-that-was-alone.md) | `results` exited 1 after one loss, if every open place that was left had been added later. |
 | [K10d](K10d-one-loss-long-after-two.md) | After two losses, a later loss of their stand-in alone put every batch in doubt. |
+| [K10e](K10e-failures-said-to-try-again.md) | After two losses, `batches --failures` said to try again. |
 | [K11](K11-failed-states.md) | Failed agents' states filled the nodes' memory, and nothing refused. |
 | [K13](K13-colliding-keys.md) | Keys that were chosen to collide made the backstop restart every node. |
 | [K13b](K13b-fuel-and-the-seed.md) | The random seed of a dict's index could change a step's fuel, and with it `now()`. |
@@ -294,16 +298,18 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [L6](L6-whole-state.md) | The whole state of a failed agent lacked whatever no named variable showed. |
 | [L6b](L6b-frames-behind-a-handler.md) | A whole state still lacked the frames behind a handler that waits, and the servers of a launch in which only a child failed. |
 | [L6c](L6c-a-server-that-a-failed-child-used.md) | A server that a failed child had only called was closed with no report. |
-| [L6d](L6d-what-only-the-home-held.md) | Open: a failed launch does not report unread messages, or the values of children that were not joined. |
+| [L6d](L6d-what-only-the-home-held.md) | A failed launch did not report unread messages, or the values of children that were not joined. |
 | [L7](L7-smaller-node.md) | A failover to a node with less memory threw a sleeping agent's state away. |
 | [L8](L8-dropped-output.md) | A launch was `done` although part of its output had been dropped. |
-| [L8b](L8b-the-last-lines-of-a-lost-child.md) | A `done` launch can lack the last lines that a lost child printed (open). |
+| [L8b](L8b-the-last-lines-of-a-lost-child.md) | A `done` launch could lack the last lines that a lost child printed, and did not say so. |
 | [L9](L9-boundaries.md) | An agent could be reported as failed and also go on at its destination (also C10). |
 | [L12](L12-travel-timeout.md) | `travel` gave up at once after a long step. |
 | [L13](L13-moved-context.md) | Raising while handling an exception that had moved used up the memory budget. |
 | [P1](P1-result-after-a-gap.md) | A result that was safe at a healthy place was thrown away, if the agent had printed a line before its home was lost. |
 | [P1b](P1b-output-around-a-loss.md) | Output was dropped if its agent then waited for a lost home, and `run` skipped or tore the output that survived. |
 | [P1c](P1c-values-of-children.md) | What children had returned was thrown away when `main` was lost. |
+| [P1d](P1d-reports-on-values-had-no-limit.md) | The reports on children that had returned were not held to the limit for reports. |
+| [P1e](P1e-a-hole-in-the-output.md) | After a loss, `output` could have a hole in it, and nothing showed where. |
 | [P2](P2-whole-arguments.md) | When a home was lost, the arguments that were all that was left of a launch were cut to 1,000 bytes. |
 | [P2b](P2b-arguments-after-two-losses.md) | A launch that had ended lost its arguments with its registrar. |
 | [P3](P3-reports-without-state.md) | Some `PlaceLost` reports had no state at all. |

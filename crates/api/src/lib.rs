@@ -34,8 +34,8 @@ pub use lines::Lines;
 pub use lost::{DeclareLost, Loss, Losses};
 pub use members::{AtRisk, NewPlace, Removal, Remove};
 pub use outcome::{
-    Cursor, Ending, Fault, Frame, Holder, Memory, Outcome, Page, Path, Progress, Read, Report,
-    State, Until,
+    Cursor, Ending, Fault, Frame, Holder, Leftover, LeftoverKind, Leftovers, Memory, Outcome, Page,
+    Path, Progress, Read, Report, State, Until,
 };
 pub use overview::{NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Sample};
 pub use problem::{Code, Problem, Refusal};

@@ -21,9 +21,49 @@ pub struct Outcome {
     pub state: Option<State>,
     #[schema(value_type = Vec<String>)]
     pub output: Lines,
+    /// If letters were lost with a place, `output` ends there. This is what survives of the lines that came later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub output_after_gap: Option<Lines>,
+    /// True if lines may be missing from `output`: an agent was lost with a place, or too much was printed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub output_incomplete: bool,
     /// Of its other agents.
     pub failures: Vec<Report>,
     pub dead_letters: u64,
+    /// Only in an inspection with `full`, if an agent has failed and something is left over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leftovers: Option<Leftovers>,
+}
+
+/// A launch's data that is in no agent's state, and in no report.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Leftovers {
+    pub items: Vec<Leftover>,
+    /// False if some were dropped for lack of room, are too large to show, or may have been lost with a place.
+    pub complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Leftover {
+    pub kind: LeftoverKind,
+    /// The agent that a message was for, or that anything else is from.
+    pub agent: String,
+    /// Those of a state. Anything else is one frame, whose first variable is named after the kind.
+    pub frames: Vec<Frame>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LeftoverKind {
+    /// A message that was never received.
+    Message,
+    /// What an agent returned, if nobody had taken it.
+    Result,
+    /// An agent that only a replica of a lost place knew of.
+    State,
+    /// What only such a replica knew to have been printed.
+    Output,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

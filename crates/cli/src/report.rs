@@ -2,7 +2,8 @@
 
 use bytesize::ByteSize;
 use waypoint_client::api::{
-    FailedChild, Frame, Happening, Holder, Memory, Note, Outcome, Path, Report,
+    FailedChild, Frame, Happening, Holder, Leftover, LeftoverKind, Leftovers, Memory, Note,
+    Outcome, Path, Report,
 };
 use waypoint_machine::BUDGET_EXCEEDED;
 
@@ -14,10 +15,30 @@ const REPORTS_MAX: usize = 10;
 const FRAMES_MAX: usize = 8;
 /// A variable that holds less than one part in so many is not worth a line.
 const HOLDER_SHARE_DIVISOR: u64 = 1000;
+const OUTPUT_WARNING: &str = "Lines may be missing from the launch's output.\n\n";
 
 /// `None` if no agent of the launch failed.
 pub fn describe_failures(outcome: &Outcome) -> Option<String> {
-    describe_reports(&outcome.failures, outcome.report().as_ref(), 0)
+    let reports = describe_reports(&outcome.failures, outcome.report().as_ref(), 0)?;
+    let warning = if outcome.output_incomplete { OUTPUT_WARNING } else { "" };
+    Some(outcome.leftovers.iter().map(describe_leftovers).collect::<String>() + warning + &reports)
+}
+
+fn describe_leftovers(Leftovers { items, complete }: &Leftovers) -> String {
+    let mut text = String::new();
+    for Leftover { kind, agent, frames } in items {
+        text += &match kind {
+            LeftoverKind::Message => format!("Left over: a message for {agent}.\n"),
+            LeftoverKind::Result => format!("Left over: what {agent} returned.\n"),
+            LeftoverKind::State => format!("Left over: the last state of {agent}.\n"),
+            LeftoverKind::Output => "Left over: output that a lost place had.\n".to_owned(),
+        };
+        text.extend(frames.iter().map(|frame| match kind {
+            LeftoverKind::State => describe_variables(frame),
+            _ => list_variables(frame),
+        }));
+    }
+    text + if *complete { "\n" } else { "More may have been left over, which cannot be shown.\n\n" }
 }
 
 /// `unlisted` counts further agents that have failed, whose reports are not at hand.
@@ -134,8 +155,11 @@ fn describe_variables(frame: &Frame) -> String {
         true => "  When it was spawned:\n".to_owned(),
         false => format!("  In {} ({}, line {}):\n", frame.function, frame.file, frame.line),
     };
-    let lines = frame.variables.iter().map(|(name, value)| format!("    {name} = {value}\n"));
-    heading + &lines.collect::<String>()
+    heading + &list_variables(frame)
+}
+
+fn list_variables(frame: &Frame) -> String {
+    frame.variables.iter().map(|(name, value)| format!("    {name} = {value}\n")).collect()
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ use waypoint_machine::{Answer, ProgramHash, SavedState, TableOperation};
 
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, SessionId, Timestamp};
 use crate::launch::{KnownLaunch, NewLaunch};
+use crate::leftovers::{Leftovers, Origin};
 use crate::report::{Outcome, Report, outcome_bytes};
 use crate::tables::answer_bytes;
 use crate::trace::Trace;
@@ -182,6 +183,8 @@ pub enum Reply {
         json: String,
         next: Option<RowCursor>,
     },
+    /// The place has taken what was salvaged, except for the whole states, for which it has no room yet.
+    DoneInPart,
 }
 
 impl Reply {
@@ -424,6 +427,16 @@ pub struct Salvaged {
     pub left: Vec<(Name, AgentId, SavedState)>,
     /// The output of the launches that were still running, likewise.
     pub printed: Vec<(Name, Printed)>,
+    pub leftovers: Vec<SalvagedLeftovers>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SalvagedLeftovers {
+    pub id: Name,
+    pub origin: Origin,
+    /// Of two from one origin, the one with the greater age is kept.
+    pub age: u64,
+    pub leftovers: Arc<Leftovers>,
 }
 
 /// What a running launch had printed, as a replica of its lost home has it.
@@ -486,7 +499,15 @@ impl Salvaged {
         let left = self.left.iter().map(|(.., saved)| saved.bytes.len());
         let printed = self.printed.iter().map(|(_, it)| it.text.len());
         let outcomes = self.outcomes.iter().map(|found| found.outcome.size_bytes());
-        outcomes.chain(agents).chain(left).chain(printed).sum()
+        let leftovers = self.leftovers.iter().map(|it| it.leftovers.size_bytes());
+        outcomes.chain(agents).chain(left).chain(printed).chain(leftovers).sum()
+    }
+
+    /// Takes out all that only `inspect --full` shows.
+    pub(crate) fn drop_states(&mut self) {
+        self.outcomes.iter_mut().for_each(|found| Arc::make_mut(&mut found.outcome).drop_states());
+        self.agents.iter_mut().for_each(|(_, report)| report.failure.saved = None);
+        (self.left, self.leftovers) = Default::default();
     }
 }
 

@@ -86,6 +86,7 @@ impl Letter {
         // A home has the code of its own launches, but the stand-in of a lost one may not.
         let of_ends = posts.iter().filter_map(|post| match post {
             Post::Ended { end, .. } => end.program(),
+            Post::Send { message, .. } => waypoint_machine::program_named_in(message),
             _ => None,
         });
         let of_handover_state =

@@ -32,6 +32,7 @@ mod inspect;
 mod launch;
 mod leader;
 mod ledger;
+mod leftovers;
 mod letter;
 mod long;
 mod message;
@@ -65,6 +66,7 @@ pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionI
 pub use launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use leader::SteadyClock;
 pub use ledger::Usage;
+pub use leftovers::{Leftover, LeftoverKind, Leftovers};
 pub use long::{Step, Stepped};
 pub use message::{Advice, Body, Cargo, CargoKind, Message};
 pub use place::Place;

@@ -11,6 +11,7 @@ use crate::cancellation::Cancellation;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
 use crate::launch::Limits;
 use crate::report::Report;
+use crate::resident::Boundary;
 use crate::trace::Note;
 
 /// Everything that one step has to tell the launch's home. Each item is a *post*.
@@ -56,11 +57,13 @@ pub enum Post {
         agent: AgentId,
         awaited: Awaited,
     },
-    /// `unreceived` counts the messages left in its inbox.
+    /// `unreceived` counts the messages left in its inbox. If the agent has failed, `inbox` has them, unless
+    /// there was no room.
     Ended {
         agent: AgentId,
         end: End,
         unreceived: u64,
+        inbox: Vec<Bytes>,
     },
     /// The machine is about to end because its launch was cancelled. A place can learn of a cancelled
     /// batch before the home does. Without this post, another agent could mistake the end for an
@@ -132,11 +135,23 @@ impl End {
 }
 
 impl Post {
+    pub(crate) fn ended(boundary: &Boundary, end: End) -> Post {
+        let has_failed = matches!(end, End::Failed(_));
+        let inbox = boundary.inbox.iter().filter(|_| has_failed).cloned().collect();
+        Post::Ended { agent: boundary.agent, end, unreceived: boundary.inbox.len() as u64, inbox }
+    }
+
+    /// The size of what a failed agent held, which does not count against any of the program's budgets.
+    pub fn bulk_bytes(&self) -> usize {
+        let Post::Ended { end, inbox, .. } = self else { return 0 };
+        end.saved_bytes() + inbox.iter().map(Bytes::len).sum::<usize>()
+    }
+
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
             Post::Output(text) => text.len(),
             Post::Note(note) => note.size_bytes(),
-            Post::Ended { end, .. } => end.size_bytes() + end.saved_bytes(),
+            Post::Ended { end, .. } => end.size_bytes() + self.bulk_bytes(),
             Post::Send { message: parcel, .. }
             | Post::Reply { reply: parcel, .. }
             | Post::Await { awaited: Awaited::Reply { call: parcel, .. }, .. } => parcel.len(),

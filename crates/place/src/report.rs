@@ -1,5 +1,7 @@
 //! How launches and agents end: a launch's outcome, and the report on an agent that failed.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Encoding, Failure, FrameReport, ProgramHash, SavedState};
@@ -7,6 +9,7 @@ use waypoint_machine::{Encoding, Failure, FrameReport, ProgramHash, SavedState};
 use crate::cancellation::Cancellation;
 use crate::ids::{AgentId, Name, PlaceId};
 use crate::launch::ARGUMENTS_SHOWN_BYTES_MAX;
+use crate::leftovers::Leftovers;
 use crate::resident::Boundary;
 use crate::trace::{Trace, memory_bytes};
 use crate::trail::Trail;
@@ -18,10 +21,16 @@ pub struct Outcome {
     /// The JSON that `main` returned, or why it did not.
     pub result: Result<String, Box<Report>>,
     pub output: String,
+    /// How much of the end of `output` was printed after letters had been lost.
+    pub after_gap_bytes: usize,
     /// The reports of the launch's other agents that failed.
     pub failures: Vec<Report>,
     pub dead_letters: u64,
     pub trace: Option<Box<Trace>>,
+    /// The launch printed more than a home keeps.
+    pub has_dropped_output: bool,
+    /// Only if an agent has failed. Like the whole states, they are sent only on request.
+    pub leftovers: Option<Arc<Leftovers>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,15 +47,37 @@ pub struct Report {
 impl Outcome {
     /// Roughly its size, with the whole states of its failed agents.
     pub(crate) fn size_bytes(&self) -> usize {
-        let reports = self.reports().map(|report| report.size_bytes() + report.saved_bytes());
+        let reports = self.reports().map(Report::size_bytes);
         let trace = self.trace.as_ref().map_or(0, |trace| trace.size_bytes());
         let texts = self.id.len() + self.output.len() + self.result.as_ref().map_or(0, String::len);
-        size_of::<Outcome>() + texts + trace + reports.sum::<usize>()
+        size_of::<Outcome>() + texts + trace + reports.sum::<usize>() + self.saved_bytes()
     }
 
     /// Drops the whole states of its failed agents, and keeps their short forms.
     pub(crate) fn drop_states(&mut self) {
         self.reports_mut().for_each(|report| report.failure.saved = None);
+        self.leftovers = None;
+    }
+
+    /// The program that is needed to show the whole states and the leftovers.
+    pub(crate) fn program(&self) -> Option<ProgramHash> {
+        self.reports().find_map(Report::program).or_else(|| self.leftovers.as_ref()?.program())
+    }
+
+    /// The output up to the first lost letter, and what survives of the rest.
+    pub fn output_around_gap(&self) -> (&str, &str) {
+        let gap = self.output.len().saturating_sub(self.after_gap_bytes);
+        self.output.split_at_checked(gap).unwrap_or((&self.output, ""))
+    }
+
+    /// Whether any of its agents was lost with a place, or stopped because of a loss.
+    pub fn has_suffered_a_loss(&self) -> bool {
+        self.reports().any(Report::may_be_stale)
+    }
+
+    /// If an agent is lost together with its last letters, nothing shows whether it had printed.
+    pub fn may_lack_output(&self) -> bool {
+        self.has_dropped_output || self.has_suffered_a_loss()
     }
 
     pub(crate) fn reports_mut(&mut self) -> impl Iterator<Item = &mut Report> {

@@ -9,6 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use waypoint_machine::{FrameReport, MemoryReport, ProgramHash, SavedState};
@@ -37,13 +38,18 @@ pub enum InspectQuery {
     /// `Failures`.
     Failures(Name),
     /// `SavedState`: a failed agent's whole state, from byte `from` on. The agent is `main`, or else the
-    /// child at this position among the launch's reports.
+    /// child at this position among the launch's reports. The position [`InspectQuery::LEFTOVERS`] gives the bytes
+    /// of the launch's [`Leftovers`](crate::Leftovers) instead.
     SavedState { launch: LaunchKey, child: Option<u64>, from: u64 },
     /// `SavedState`, from the place that a `StateLeft` has named.
     LeftState { launch: LaunchKey, agent: AgentId, from: u64 },
 
     /// `Waits`, of the agents at this place that still wait for these answers.
     Addressees { prefix: Name, answers: Vec<Undelivered> },
+}
+
+impl InspectQuery {
+    pub const LEFTOVERS: u64 = u64::MAX;
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,6 +102,8 @@ pub enum View {
     SavedState(Option<(SavedState, u64)>),
     /// The home had no room for this agent's state, which has stayed at this place.
     StateLeft(PlaceId, AgentId),
+    /// A part of their bytes, and how many more come after it.
+    Leftovers(Bytes, u64),
 }
 
 /// An agent, as one place knows it.

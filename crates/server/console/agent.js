@@ -169,6 +169,8 @@ function outcomePanels({ outcome, sources }, frameIndex) {
     state?.path.places.length > 1 && card("", "Path", null, path(state.path)),
     state?.frames.length > 0 && stackPanels(state, sources, frameIndex),
     output.length > 0 && card(".output", "Output", null, block(output.join("\n"))),
+    outcome.output_after_gap &&
+      card("", "Output after a gap", null, block(outcome.output_after_gap.join("\n"))),
     failedAgents(failures, 0),
   ];
 }

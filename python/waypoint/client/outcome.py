@@ -58,6 +58,10 @@ class Outcome:
     """The reports on its other agents that failed."""
     dead_letters: int
     """How many messages were never received."""
+    output_incomplete: bool = False
+    """Whether lines may be missing from `output`, as when an agent was lost with a place."""
+    output_after_gap: list[str] = field(default_factory=list)
+    """If letters were lost, `output` ends there, and this is what survives of the later lines."""
 
     def check(self) -> Any:
         """Returns the result, or raises `LaunchFailed` if any of the launch's agents failed."""
@@ -93,6 +97,8 @@ def parse_outcome(fields: dict[str, Any]) -> Outcome:
         output=fields["output"],
         failures=[_parse_failure(each) for each in fields["failures"]],
         dead_letters=fields["dead_letters"],
+        output_after_gap=fields.get("output_after_gap", []),
+        output_incomplete=fields.get("output_incomplete", False),
     )
 
 

@@ -53,7 +53,7 @@ class Run:
     def result(self, timeout: float | None = None) -> Any:
         """Waits, prints the output, and returns what `main` did, or raises `LaunchFailed`."""
         outcome = self.outcome(timeout)
-        for line in outcome.output:
+        for line in outcome.output + outcome.output_after_gap:
             print(line)
         return outcome.check()
 

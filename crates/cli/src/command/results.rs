@@ -18,10 +18,19 @@ pub struct Results {
 impl Results {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         named.with_client(async |client| {
-            let mut is_empty = true;
+            let (mut is_empty, mut incomplete) = (true, 0);
             let outcomes = client.results(&self.batch, self.wait);
-            let printing = output::json_lines(outcomes.inspect(|_| is_empty = false));
+            let printing = output::json_lines(outcomes.inspect(|outcome| {
+                is_empty = false;
+                incomplete += usize::from(outcome.as_ref().is_ok_and(|it| it.output_incomplete));
+            }));
             child_failures::announce_during(&client, &self.batch, printing).await?;
+            if incomplete > 0 {
+                let outcomes = output::count(incomplete, "outcome");
+                output::note(&format!(
+                    "{outcomes} may lack lines of output: see `output_incomplete`"
+                ));
+            }
             if is_empty {
                 let batch = &self.batch;
                 output::note(&match self.wait {

@@ -255,6 +255,10 @@ async fn try_briefly(
 }
 
 fn conclude(outcome: &Outcome, printer: &Printer) -> Result<(), Error> {
+    if let Some(lines) = &outcome.output_after_gap {
+        output::note("some output may have been lost here, with a place");
+        lines.iter().try_for_each(|line| printer.print_line(line))?;
+    }
     if let Some(result) = outcome.result.as_ref().filter(|result| !result.is_null()) {
         printer.print_line(&result.to_string())?;
     }

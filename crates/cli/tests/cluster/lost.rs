@@ -59,6 +59,7 @@ fn two_places_are_lost_together_and_every_launch_is_accounted_for() {
         let number: usize = outcome["id"].as_str().unwrap()[1..].parse().unwrap();
         if number % 2 == 1 {
             assert_eq!(outcome["error"]["type"], "PlaceLost", "{outcome}");
+            assert_eq!(outcome["output_incomplete"], true, "{outcome}");
             assert!(outcome["error"]["message"].as_str().unwrap().contains("may be stale"));
             assert_eq!(
                 outcome["state"]["frames"][0]["variables"]["number"],
@@ -70,6 +71,7 @@ fn two_places_are_lost_together_and_every_launch_is_accounted_for() {
         }
     }
 
+    cluster.run(&["batches", "--failures", "b"], "").fails(1, "repeat the original launch");
     cluster.run(&["results", "unheard-of"], "").fails(1, "may have been lost");
     cluster.run(&["cancel", "b"], "").succeeds();
     cluster.run(&["forget", "b"], "").succeeds();

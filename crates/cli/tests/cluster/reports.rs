@@ -5,7 +5,7 @@ use serde_json::Value;
 use crate::harness::{Cluster, Running, launches, wait_until};
 
 const AUDITOR: &str = "
-from waypoint import receive, spawn, travel
+from waypoint import receive, send, spawn, travel
 def audit(stops):
     findings = []
     for stop in range(stops):
@@ -13,7 +13,8 @@ def audit(stops):
         findings.append(f'finding {stop}: ' + 'x' * 40_000)
     raise KeyError('sku')
 def main(number):
-    spawn(audit, 29)
+    send(spawn(audit, 29), {'never': 'read'})
+    spawn(list, range(3))
     notes = list(range(1000))
     receive()
 ";
@@ -60,7 +61,13 @@ fn a_failed_child_is_shown_at_once_and_whole_states_outlive_a_restart() {
         assert_eq!(outcome["state"]["complete"], true);
         let notes = outcome["state"]["frames"][0]["variables"]["notes"].as_str().unwrap();
         assert_eq!(notes, format!("{:?}", Vec::from_iter(0..1000)));
+        let left = |index: usize| &outcome["leftovers"]["items"][index]["frames"][0]["variables"];
+        assert_eq!(left(0)["message"], "{'never': 'read'}");
+        assert_eq!(left(1)["result"], "[0, 1, 2]");
+        assert_eq!(outcome["leftovers"]["complete"], true);
     }
+    let shown = cluster.run(&["inspect", "b", id, "--full"], "").succeeds().stdout;
+    assert!(shown.contains("message = {'never': 'read'}"), "{shown}");
     cluster.run(&["forget", "b"], "").succeeds();
     assert!(cluster.run(&["inspect", "b", id, "--full"], "").stderr.contains("forgotten"));
 }

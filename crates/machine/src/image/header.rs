@@ -62,6 +62,11 @@ fn program_hash(magic: Magic, bytes: &[u8]) -> Result<ProgramHash, ImageError> {
     header.last_chunk().copied().map(ProgramHash).ok_or(ImageError::NotAnImage)
 }
 
+/// The program that an image or a parcel belongs to. It reads only the header.
+pub fn program_named_in(bytes: &[u8]) -> Option<ProgramHash> {
+    program_hash(Magic::Parcel, bytes).or_else(|_| program_hash(Magic::Image, bytes)).ok()
+}
+
 pub fn open(magic: Magic, program: &Program, bytes: &Bytes) -> Result<Arena, ImageError> {
     let named = program_hash(magic, bytes)?;
     if bytes[CHECKSUM_AT..PROGRAM_AT] != checksum(bytes) {

@@ -23,6 +23,7 @@ mod tests;
 
 pub use arrival::NATIVES;
 pub use codec::{Arena, Context, Decoder, Encoder, Externals, Leaf, Locals, Names};
+pub use header::program_named_in;
 pub(crate) use restore::read_identities;
 pub use save::History;
 

@@ -12,6 +12,9 @@
 //!    has any trace. Places that fail together are declared lost one at a time, so this waits until
 //!    loss recovery is over.
 //!
+//! A home may have no room for the whole states of step 2. Loss recovery goes on without those, and the node
+//! keeps the replica, and offers them again now and then, until they fit or their batch is forgotten.
+//!
 //! Meanwhile the replica stays on the disk as it is. To copy a large state would silence the node for
 //! seconds, just when loss recovery must hear from it. But a closed replica keeps the log from being
 //! reclaimed, so if the work lasts long, its state is moved into a blob after all.
@@ -31,6 +34,8 @@ use crate::now::Now;
 
 /// How long a lost place's replica may stay in the log.
 const MOVE_AFTER: Duration = Duration::from_secs(30);
+/// How long to wait before states are offered again to a home that had no room for them.
+const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Salvage {
@@ -41,6 +46,8 @@ pub struct Salvage {
     round: u64,
     /// The stage's commands that have yet to succeed, by the place that they go to.
     commands: BTreeMap<PlaceId, VecDeque<Command>>,
+    /// The commands that have succeeded only in part. They are sent again after the names.
+    postponed: Vec<(PlaceId, Command)>,
     /// The places whose first command has no reply yet.
     awaited: BTreeSet<PlaceId>,
     due: Moment,
@@ -142,7 +149,13 @@ impl Node {
             if matches!(self.salvage.stage, Some((Stage::Outcomes, _))) {
                 self.begin_salvage_stage(Stage::Names);
             }
-            let Salvage { remains, commands, .. } = &mut self.salvage;
+            let Salvage { remains, commands, postponed, due, .. } = &mut self.salvage;
+            if commands.is_empty() {
+                for (to, command) in postponed.drain(..) {
+                    commands.entry(to).or_default().push_back(command);
+                    *due = self.now.moment + OFFER_AGAIN_AFTER;
+                }
+            }
             let is_saved = |_: &PlaceId, it: &mut Remains| it.is_set_aside && commands.is_empty();
             for (place, saved) in remains.extract_if(.., is_saved) {
                 if saved.move_at.is_some() {
@@ -165,6 +178,9 @@ impl Node {
         let is_first = salvage.stage.replace((stage, directory.era())).is_none();
         (salvage.round, salvage.commands, salvage.awaited) =
             (salvage.round + 1, [].into(), [].into());
+        if stage == Stage::Outcomes {
+            (salvage.postponed, salvage.due) = (Vec::new(), salvage.due.min(self.now.moment));
+        }
         for (place, Remains { state, term, is_set_aside, .. }) in &salvage.remains {
             if is_first && !is_set_aside {
                 self.outputs
@@ -186,11 +202,14 @@ impl Node {
         if round != salvage.round || !salvage.awaited.remove(&to) {
             return;
         }
-        if reply != Some(Reply::Done) {
+        if !matches!(reply, Some(Reply::Done | Reply::DoneInPart)) {
             salvage.due = self.now.moment + self.settings.ask_again_after;
             return;
         }
-        salvage.commands.entry(to).or_default().pop_front();
+        let command = salvage.commands.entry(to).or_default().pop_front();
+        if reply == Some(Reply::DoneInPart) {
+            salvage.postponed.extend(command.map(|command| (to, command)));
+        }
         salvage.commands.retain(|_, all| !all.is_empty());
     }
 }

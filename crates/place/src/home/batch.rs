@@ -9,8 +9,9 @@ use waypoint_machine::{ProgramHash, SavedState};
 
 use super::launch::Launch;
 use super::outcomes::Outcomes;
-use crate::command::Evidence;
-use crate::ids::{AgentId, Name, Timestamp};
+use crate::command::{Evidence, SalvagedLeftovers};
+use crate::ids::{AgentId, Name, PlaceId, Timestamp};
+use crate::leftovers::{Leftovers, Origin};
 use crate::report::{Outcome, Report};
 use crate::view::{Failed, Tally, View};
 
@@ -32,6 +33,8 @@ pub struct Batch {
     pub provisional: imbl::OrdMap<Name, Evidence>,
     /// By launch and agent: the whole states that other homes had no room for. See `state/left.rs`.
     left: BTreeMap<(Name, AgentId), SavedState>,
+    /// By launch: what the replicas of lost places had that no outcome shows, each with how new it is.
+    pub salvaged: BTreeMap<(Name, Origin), (u64, Arc<Leftovers>)>,
     /// What the batch adds to its home's two ledgers.
     pub counted_bytes: usize,
     pub saved_bytes: usize,
@@ -73,9 +76,9 @@ impl Batch {
     }
 
     fn count(&mut self, outcome: &Outcome, clock: Timestamp) {
-        self.programs_of_failures.extend(outcome.reports().filter_map(Report::program));
+        self.programs_of_failures.extend(outcome.program());
         // A salvaged outcome can bring a program that no launch here has brought.
-        self.programs.extend(outcome.reports().filter_map(Report::program));
+        self.programs.extend(outcome.program());
         self.failed += u64::from(outcome.result.is_err());
         if let Err(report) = &outcome.result
             && self.first_failures.len() < FAILURES_LISTED_MAX
@@ -132,6 +135,28 @@ impl Batch {
         bytes
     }
 
+    /// Keeps salvaged leftovers unless it has newer ones. Returns the sizes of what it had and of what it has.
+    pub fn keep_salvaged(&mut self, salvaged: SalvagedLeftovers) -> (usize, usize) {
+        let SalvagedLeftovers { id, origin, age, leftovers } = salvaged;
+        let (key, bytes) = ((id, origin), leftovers.size_bytes());
+        if self.salvaged.get(&key).is_some_and(|(newest, _)| *newest > age) {
+            return (0, 0);
+        }
+        self.programs_of_failures.extend(leftovers.program());
+        self.programs.extend(leftovers.program());
+        let earlier = self.salvaged.insert(key, (age, leftovers));
+        (earlier.map_or(0, |(_, it)| it.size_bytes()), bytes)
+    }
+
+    /// The leftovers of a launch that has ended. If it has suffered no loss, its outcome is all that counts.
+    pub fn leftovers(&self, id: &Name) -> Vec<Arc<Leftovers>> {
+        let Some(outcome) = self.outcomes.get_with_states(id) else { return Vec::new() };
+        let range = (id.clone(), Origin::Mail(PlaceId(0)))..=(id.clone(), Origin::Outcome);
+        let salvaged = self.salvaged.range(range).map(|(_, (_, it))| it);
+        let salvaged = salvaged.filter(|_| outcome.has_suffered_a_loss());
+        outcome.leftovers.iter().chain(salvaged).cloned().collect()
+    }
+
     pub fn left_state(&self, id: &Name, agent: AgentId) -> Option<SavedState> {
         self.left.get(&(id.clone(), agent)).cloned()
     }
@@ -141,7 +166,8 @@ impl Batch {
     }
 
     pub fn left_bytes(&self) -> u64 {
-        self.left.values().map(|saved| saved.bytes.len() as u64).sum()
+        let salvaged = self.salvaged.values().map(|(_, it)| it.size_bytes());
+        self.left.values().map(|saved| saved.bytes.len()).chain(salvaged).sum::<usize>() as u64
     }
 
     /// What it holds for agents and launches that have ended. This takes time for each running launch.

@@ -7,6 +7,7 @@
 //! the launch has ended by counting the agents that were born and the agents that ended.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use crate::cancellation::Cancellation;
 use crate::command::Printed;
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 use crate::launch::{Limits, NewLaunch};
+use crate::leftovers::{Leftover, LeftoverKind, Leftovers};
 use crate::post::{Address, End, Post, Posts};
 use crate::report::{Outcome, Report};
 use crate::resident::Wakeup;
@@ -50,6 +52,8 @@ pub struct Launch {
     pub(super) members: BTreeMap<AgentId, Member>,
     pub(super) cancellation: Option<Cancellation>,
     pub(super) dead_letters: u64,
+    /// The dead letters themselves, as far as there is room. They are dropped if no agent fails.
+    pub(super) leftovers: Option<Box<Leftovers>>,
     pub(super) loss_check: Option<Box<LossCheck>>,
     /// Whether an agent has been lost with a place.
     pub(super) has_lost_an_agent: bool,
@@ -66,6 +70,8 @@ pub struct Launch {
     /// What was printed after letters were lost. It is shown only with the outcome, because a reader that
     /// has seen the lost output could not tell where to go on from.
     output_after_gap: String,
+    /// How much of the start of that is from a replica of the lost home, and so follows `output` with no gap.
+    restored_bytes: usize,
     trace: Option<Box<Trace>>,
     result: Option<Result<String, Box<Report>>>,
     /// The program that can show the values which children have returned.
@@ -145,6 +151,7 @@ impl Launch {
             members: BTreeMap::new(),
             cancellation: None,
             dead_letters: 0,
+            leftovers: None,
             loss_check: None,
             has_lost_an_agent: false,
             has_lost_letters: false,
@@ -155,6 +162,7 @@ impl Launch {
             output: String::new(),
             has_dropped_output: false,
             output_after_gap: String::new(),
+            restored_bytes: 0,
             trace: None,
             result: None,
             program: ProgramHash::default(),
@@ -187,7 +195,8 @@ impl Launch {
             + (self.kept_bytes + self.saved_bytes) as usize;
         // Copies of the state share nearly everything, but not the output.
         let texts = self.arguments.len() + 2 * self.output.len();
-        size_of::<Launch>() + texts + of_main + of_agents + self.mail_bytes
+        let of_mail = self.mail_bytes + self.leftovers.as_ref().map_or(0, |it| it.size_bytes());
+        size_of::<Launch>() + texts + of_main + of_agents + of_mail
     }
 
     pub fn arguments(&self) -> &Bytes {
@@ -220,6 +229,7 @@ impl Launch {
     pub(super) fn restore_output(&mut self, Printed { text, letters_read }: Printed) {
         let Some(lost) = text.strip_prefix(&self.output) else { return };
         self.output_after_gap.insert_str(0, lost);
+        self.restored_bytes = lost.len();
         for (id, machine) in &mut self.machines {
             for (_, (_, posts)) in machine.early.range_mut(..letters_read.get(id).unwrap_or(&0)) {
                 posts.retain(|post| !matches!(post, Post::Output(_)));
@@ -245,17 +255,47 @@ impl Launch {
     }
 
     /// A report with the value of each child that has returned. If `main` is lost, no other state need have it.
-    pub fn returned_children(&self, home: PlaceId) -> Vec<Report> {
+    pub fn returned_children(&self, home: PlaceId) -> impl Iterator<Item = Report> {
+        self.values().map(move |(agent, value)| self.report_on_value(agent, value, home))
+    }
+
+    fn values(&self) -> impl Iterator<Item = (AgentId, Bytes)> {
+        self.members.iter().filter_map(|(agent, member)| Some((*agent, member.value()?.clone())))
+    }
+
+    fn report_on_value(&self, agent: AgentId, value: Bytes, home: PlaceId) -> Report {
         let (kind, _) = Cancellation::MainFailed.describe();
         let message = "it had returned, but the launch was lost with a place before it could end";
-        let reports = self.members.iter().filter_map(|(&agent, member)| {
-            let value = member.value()?.clone();
-            Some(
-                Report { agent, ..Report::bare(kind, message, home) }
-                    .with_parcel(self.program, value),
-            )
-        });
-        reports.collect()
+        Report { agent, ..Report::bare(kind, message, home) }.with_parcel(self.program, value)
+    }
+
+    /// The messages that would be its leftovers if it ended now.
+    pub fn unreceived(&self) -> impl Iterator<Item = Leftover> {
+        let message =
+            |(to, it): (_, &Bytes)| Leftover::parcel(LeftoverKind::Message, to, it.clone());
+        let dead = self.leftovers.iter().flat_map(|it| it.items()).cloned();
+        dead.chain(self.messages().map(message))
+    }
+
+    /// The letters that cannot be read yet.
+    pub fn unread(&self) -> impl Iterator<Item = (AgentId, &[Post])> {
+        self.machines.iter().flat_map(|(id, it)| it.early.values().map(|(_, it)| (*id, &it[..])))
+    }
+
+    /// Keeps the values of children, for a launch in which an agent has failed. If `main` is lost, they all
+    /// count, and each gets a report while there is room for those.
+    fn keep_values(&mut self, home: PlaceId) {
+        let is_lost = self.main_failure().is_some_and(Report::may_be_stale);
+        for (agent, value) in self.values().collect::<Vec<_>>() {
+            let report = is_lost.then(|| self.report_on_value(agent, value.clone(), home));
+            self.failures_bytes += report.as_ref().map_or(0, Report::size_bytes) as u64;
+            if let Some(report) = report.filter(|_| self.failures_bytes <= WHOLE_FAILURES_BYTES_MAX)
+            {
+                self.failures.push(report);
+            } else if is_lost || !self.members[&agent].is_joined() {
+                self.keep(LeftoverKind::Result, agent, value, usize::MAX);
+            }
+        }
     }
 
     /// The reports on its other agents, in the order in which they came.
@@ -286,9 +326,14 @@ impl Launch {
     /// If the launch ended without a result, the home miscounted its agents. That is reported as a
     /// failure of this launch, so that the place's other launches can continue.
     pub fn into_outcome(mut self, id: Name, home: PlaceId) -> Outcome {
-        if self.main_failure().is_some_and(Report::may_be_stale) {
-            self.failures.extend(self.returned_children(home));
+        let has_failures = !matches!(self.result, Some(Ok(_)))
+            || !self.failures.is_empty()
+            || self.has_dropped_output;
+        if has_failures {
+            self.keep_values(home);
         }
+        let leftovers = self.leftovers.take().filter(|it| has_failures && !it.is_blank());
+        let (leftovers, has_dropped_output) = (leftovers.map(Arc::from), self.has_dropped_output);
         let message = "the launch's home lost count of its agents";
         let miscounted = || Err(Box::new(Report::bare("MachineFault", message, home)));
         let Launch { result, output, output_after_gap, failures, dead_letters, trace, .. } = self;
@@ -300,7 +345,19 @@ impl Launch {
             }
             result => result,
         };
-        Outcome { id, result, output: output + &output_after_gap, failures, dead_letters, trace }
+        let after_gap_bytes = output_after_gap.len().saturating_sub(self.restored_bytes);
+        let output = output + &output_after_gap;
+        Outcome {
+            id,
+            result,
+            output,
+            after_gap_bytes,
+            failures,
+            dead_letters,
+            trace,
+            has_dropped_output,
+            leftovers,
+        }
     }
 
     pub fn is_rebuilt(&self) -> bool {
@@ -310,11 +367,16 @@ impl Launch {
     /// Ends a rebuilt launch with the outcome that it had before its home was lost.
     pub fn end_with(&mut self, outcome: Outcome, effects: &mut Effects) {
         effects.failed_children.extend(outcome.failed_children(effects.clock));
-        let Outcome { result, output, failures, dead_letters, trace, .. } = outcome;
+        let (output, output_after_gap) = outcome.output_around_gap();
+        let (output, output_after_gap) = (output.to_owned(), output_after_gap.to_owned());
+        let Outcome { result, failures, dead_letters, trace, .. } = outcome;
         let (result, live_agents) = (Some(result), 0);
         *self = Launch {
+            has_dropped_output: outcome.has_dropped_output,
+            leftovers: outcome.leftovers.map(|it| Box::new(Arc::unwrap_or_clone(it))),
             result,
             output,
+            output_after_gap,
             failures,
             dead_letters,
             trace,
@@ -341,7 +403,7 @@ impl Launch {
 
     pub fn abandon(&mut self, report: Report, effects: &mut Effects) {
         self.meet_first_agent();
-        self.end(AgentId::FIRST, End::Failed(Box::new(report)), effects);
+        self.end(AgentId::FIRST, End::Failed(Box::new(report)), Vec::new(), effects);
     }
 
     /// Creates the entries for the first agent. That is put off until they are needed, because most
@@ -460,12 +522,15 @@ impl Launch {
             Post::Send { to, message } => self.deposit(to, message, effects),
             Post::Reply { server, reply } => self.reply(server, reply, effects),
             Post::Await { agent, awaited } => self.wait(agent, machine, address, awaited, effects),
-            Post::Ended { agent, end, unreceived } => {
+            Post::Ended { agent, end, unreceived, inbox } => {
                 let note = Note { agent, happening: Happening::Ended, whereabouts: None };
                 self.note(note, address, effects);
                 self.dead_letters += unreceived;
                 let kept_bytes = size_of::<Member>() + end.size_bytes();
-                self.end(agent, end, effects);
+                if unreceived > inbox.len() as u64 {
+                    self.leftovers().is_partial = true;
+                }
+                self.end(agent, end, inbox, effects);
                 self.count_kept(kept_bytes, effects);
             }
         }
@@ -519,8 +584,14 @@ impl Launch {
         }
     }
 
-    pub(super) fn end(&mut self, agent: AgentId, end: End, effects: &mut Effects) {
-        let Some(is_server) = self.close_mailbox(agent, &end, effects) else { return };
+    pub(super) fn end(
+        &mut self,
+        agent: AgentId,
+        end: End,
+        inbox: Vec<Bytes>,
+        effects: &mut Effects,
+    ) {
+        let Some(is_server) = self.close_mailbox(agent, &end, inbox, effects) else { return };
         *(if is_server { &mut self.live_servers } else { &mut self.live_agents }) -= 1;
         self.machines.remove(&agent);
         match end {
@@ -631,5 +702,21 @@ mod tests {
         assert!(launch.has_ended());
         let outcome = launch.into_outcome("a".into(), PlaceId(0));
         assert_eq!(outcome.result.unwrap_err().failure.kind, "MachineFault");
+    }
+
+    #[test]
+    fn the_reports_on_children_that_had_returned_stay_within_the_limit_for_reports() {
+        let failures_bytes = WHOLE_FAILURES_BYTES_MAX - 10_000;
+        let mut launch = Launch { failures_bytes, ..Launch::blank() };
+        let effects = &mut Effects::new(Timestamp(0));
+        launch.meet_first_agent();
+        for child in (1..=100).map(|number| AgentId::FIRST.child(number)) {
+            launch.admit(child, false, effects);
+            launch.end(child, End::Parcel("17".into(), launch.program), Vec::new(), effects);
+        }
+        launch.abandon(Report::bare("PlaceLost", "", PlaceId(0)), effects);
+        let Outcome { failures, leftovers, .. } = launch.into_outcome("a".into(), PlaceId(0));
+        assert!(failures.iter().map(Report::size_bytes).sum::<usize>() <= 10_000);
+        assert_eq!(failures.len() + leftovers.unwrap().items().len(), 100);
     }
 }

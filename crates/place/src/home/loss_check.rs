@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Remains;
 use super::launch::{Effects, Launch};
+use super::mailbox::LEFTOVERS_BYTES_MAX;
 use crate::cancellation::Cancellation;
 use crate::ids::{AgentId, PlaceId};
+use crate::leftovers::LeftoverKind;
 use crate::post::{Address, End, LiveAgents, Post};
 use crate::report::Report;
 use crate::resident::Wakeup;
@@ -154,7 +156,7 @@ impl Launch {
         if let Some(known) = own.or(copy) {
             report = report.with_state_of(known);
         }
-        self.end(agent, End::Failed(Box::new(report)), effects);
+        self.end(agent, End::Failed(Box::new(report)), Vec::new(), effects);
     }
 
     /// Reads a letter of a launch that has lost other letters. Its messages cannot be trusted, and so
@@ -174,7 +176,13 @@ impl Launch {
                     effects.wakeups.push((address, Wakeup::Cancelled(Cancellation::LettersLost)))
                 }
                 Post::Output(text) => self.print_after_gap(&text),
-                Post::Ended { agent, end, .. } => {
+                Post::Send { to, message } => {
+                    self.keep(LeftoverKind::Message, to, message, LEFTOVERS_BYTES_MAX)
+                }
+                Post::Ended { agent, end, inbox, .. } => {
+                    for message in inbox {
+                        self.keep(LeftoverKind::Message, agent, message, LEFTOVERS_BYTES_MAX);
+                    }
                     let own = end.into_report(Cancellation::LettersLost, address.place);
                     self.admit_if_unknown(agent, effects);
                     self.end_as_lost(agent, Cancellation::LettersLost, own, address.place, effects);

@@ -14,6 +14,7 @@ use super::launch::{Effects, Launch};
 use crate::cancellation::Cancellation;
 use crate::ids::{AgentId, PlaceId, Timestamp};
 use crate::ledger::SMALL_ANSWER_BYTES_MAX;
+use crate::leftovers::{Leftover, LeftoverKind, Leftovers};
 use crate::post::{Address, Awaited, End};
 use crate::resident::{Wakeup, answer_bytes};
 use crate::view::{Cause, Seen, Waited};
@@ -21,6 +22,11 @@ use crate::view::{Cause, Seen, Waited};
 /// A receiver is given up to this much at once, to save a round trip for each message.
 const HANDED_MESSAGES_MAX: usize = 32;
 const HANDED_BYTES_MAX: usize = 16 << 10;
+
+/// A launch's leftovers may grow to this size by messages that are sent to an agent which has failed.
+pub(super) const LEFTOVERS_BYTES_MAX: usize = 64 << 20;
+/// The same for the messages of a flood, and for those to an agent that has returned.
+const SAMPLE_BYTES_MAX: usize = 1 << 20;
 
 /// An agent or a server, as its home knows it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,6 +45,10 @@ pub struct Member {
     joiners: Vec<AgentId>,
     /// What `join` gives, once it has ended.
     end: Option<Answer>,
+    /// The agent that its latest wait was a `join` of.
+    joins: Option<AgentId>,
+    /// Whether a step that was given its value has been committed.
+    is_joined: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -91,6 +101,14 @@ impl Member {
         if let Some(Answer::Parcel(value)) = &self.end { Some(value) } else { None }
     }
 
+    pub fn is_joined(&self) -> bool {
+        self.is_joined
+    }
+
+    fn has_failed(&self) -> bool {
+        matches!(self.end, Some(Answer::Error(Problem::AgentFailed, _)))
+    }
+
     fn wants(&self) -> Option<Wants> {
         self.waiter.as_ref().map(|waiter| waiter.wants)
     }
@@ -121,6 +139,15 @@ fn gone() -> Answer {
 impl Launch {
     pub fn members_from(&self, first: AgentId) -> impl Iterator<Item = AgentId> {
         self.members.range(first..).map(|(agent, _)| *agent)
+    }
+
+    /// The messages that wait, each with the agent that it is for.
+    pub fn messages(&self) -> impl Iterator<Item = (AgentId, &Bytes)> {
+        self.members.iter().flat_map(|(agent, it)| it.messages.iter().map(|each| (*agent, each)))
+    }
+
+    pub fn knows(&self, agent: AgentId) -> bool {
+        self.members.contains_key(&agent)
     }
 
     pub fn has_seen_end_of(&self, agent: AgentId) -> bool {
@@ -171,7 +198,11 @@ impl Launch {
         awaited: Awaited,
         effects: &mut Effects,
     ) {
+        self.note_progress(agent);
         let Some(member) = self.members.get_mut(&agent) else { return };
+        if let Awaited::End { agent: other } = awaited {
+            member.joins = Some(other);
+        }
         let wants = match awaited {
             Awaited::Message { timeout_seconds } => {
                 let due = timeout_seconds.map(|seconds| effects.clock.after_seconds(seconds));
@@ -196,6 +227,33 @@ impl Launch {
             Awaited::End { agent: other } => self.join(agent, other, effects),
             Awaited::Reply { server, call } => self.call(agent, machine, server, call, effects),
         }
+    }
+
+    /// Notes that the agent has taken a step since its latest wait, and so has what it waited for.
+    fn note_progress(&mut self, agent: AgentId) {
+        let joined = self.members.get_mut(&agent).and_then(|member| member.joins.take());
+        if let Some(other) = joined.and_then(|other| self.members.get_mut(&other)) {
+            other.is_joined = true;
+        }
+    }
+
+    /// Adds something that was meant for `agent`, or that it has returned, to the leftovers. They stay within
+    /// `bytes_max`. A launch that is stopped to free its room, or for a flood, keeps only a sample.
+    pub(super) fn keep(
+        &mut self,
+        kind: LeftoverKind,
+        agent: AgentId,
+        parcel: Bytes,
+        bytes_max: usize,
+    ) {
+        let is_flood = self.cancellation == Some(Cancellation::OutOfRoom)
+            || self.members.get(&agent).is_some_and(|member| member.has_overflowed);
+        let bytes_max = if is_flood { SAMPLE_BYTES_MAX } else { bytes_max };
+        self.leftovers().push(Leftover::parcel(kind, agent, parcel), bytes_max);
+    }
+
+    pub(super) fn leftovers(&mut self) -> &mut Leftovers {
+        self.leftovers.get_or_insert_default()
     }
 
     /// Gives a waiting member the message or the call that it wants, if there is one.
@@ -240,7 +298,9 @@ impl Launch {
             .filter(|member| member.end.is_none() && !member.has_overflowed);
         let Some(member) = open else {
             self.dead_letters += 1;
-            return;
+            let has_failed = self.members.get(&to).is_some_and(Member::has_failed);
+            let bytes_max = if has_failed { LEFTOVERS_BYTES_MAX } else { SAMPLE_BYTES_MAX };
+            return self.keep(LeftoverKind::Message, to, message, bytes_max);
         };
         self.mail_bytes += mail_bytes(&message);
         member.message_bytes += message.len() as u64;
@@ -327,11 +387,13 @@ impl Launch {
         }
     }
 
-    /// Tells all who wait for a member that it has ended, and says whether it was a server.
+    /// Tells all who wait for a member that it has ended, and says whether it was a server. `inbox` has the
+    /// messages that it was handed, and did not receive.
     pub(super) fn close_mailbox(
         &mut self,
         agent: AgentId,
         end: &End,
+        inbox: Vec<Bytes>,
         effects: &mut Effects,
     ) -> Option<bool> {
         let answer = match end {
@@ -340,15 +402,29 @@ impl Launch {
             End::Failed(report) => report.failure.answer(),
             End::Closed => gone(),
         };
+        // An agent that was stopped may have taken no step since it joined.
+        if !matches!(end, End::Failed(report) if !report.failure.is_exception) {
+            self.note_progress(agent);
+        }
         let member = self.members.get_mut(&agent).filter(|member| member.end.is_none())?;
         let ended = Member {
             end: Some(answer),
             has_called: member.has_called,
+            has_overflowed: member.has_overflowed,
             ..Member::new(member.is_server)
         };
         let member = std::mem::replace(member, ended);
         self.discount_mail(member.messages.iter().chain(member.calls.iter().map(|it| &it.1)));
         self.dead_letters += member.messages.len() as u64;
+        let bytes_max = match end {
+            // The home has had room for them so far, and the launch is about to end.
+            End::Failed(_) if agent == AgentId::FIRST || self.is_cancelled() => usize::MAX,
+            End::Failed(_) => LEFTOVERS_BYTES_MAX,
+            _ => SAMPLE_BYTES_MAX,
+        };
+        for message in inbox.into_iter().chain(member.messages) {
+            self.keep(LeftoverKind::Message, agent, message, bytes_max);
+        }
         self.untimed_waiters -= u64::from(member.waiter.is_some_and(|it| it.is_untimed()));
         // If the first agent has failed, those who wait for it are stopped rather than told.
         if agent != AgentId::FIRST || !matches!(end, End::Failed(_)) {

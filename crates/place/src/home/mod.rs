@@ -20,7 +20,7 @@ pub use self::claims::Claim;
 use self::claims::Claims;
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{CHILD_BYTES, Effects, Launch};
-use crate::command::{Found, Printed, Rejection, Reply, Results};
+use crate::command::{Found, Printed, Rejection, Reply, Results, SalvagedLeftovers};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp, owner_of};
 use crate::launch::KnownLaunch;
 use crate::ledger::Ledger;
@@ -119,18 +119,33 @@ impl Home {
     }
 
     pub fn replace_outcome(&mut self, name: &Name, outcome: Arc<Outcome>) {
-        let (bytes, saved_bytes) = (outcome.stored_bytes(), outcome.saved_bytes());
+        let sizes = (outcome.stored_bytes(), outcome.saved_bytes());
         let Some(batch) = self.batches.get_mut(name) else { return };
         let Some(earlier) = batch.replace(outcome) else { return };
-        batch.saved_bytes = batch.saved_bytes.saturating_sub(earlier.saved_bytes());
-        self.saved_bytes.subtract(owner_of(name), earlier.saved_bytes());
-        self.recount(name, earlier.stored_bytes(), bytes, saved_bytes);
+        self.replace_saved(name, (earlier.stored_bytes(), earlier.saved_bytes()), sizes);
     }
 
     /// Keeps a state that the launch's own home had no room for.
     pub fn keep_left(&mut self, key: &LaunchKey, agent: AgentId, saved: SavedState) {
         let bytes = self.batches.entry(key.batch.clone()).or_default().keep(&key.id, agent, saved);
         self.recount(&key.batch, 0, bytes, bytes);
+    }
+
+    pub fn keep_salvaged(&mut self, name: &Name, salvaged: SalvagedLeftovers) {
+        if salvaged.leftovers.is_blank() {
+            return;
+        }
+        let batch = self.batches.entry(name.clone()).or_default();
+        let (old_bytes, new_bytes) = batch.keep_salvaged(salvaged);
+        self.replace_saved(name, (old_bytes, old_bytes), (new_bytes, new_bytes));
+    }
+
+    /// Counts one thing in place of another, given the size of each and of the saved states in it.
+    fn replace_saved(&mut self, name: &Name, old: (usize, usize), new: (usize, usize)) {
+        let Some(batch) = self.batches.get_mut(name) else { return };
+        batch.saved_bytes = batch.saved_bytes.saturating_sub(old.1);
+        self.saved_bytes.subtract(owner_of(name), old.1);
+        self.recount(name, old.0, new.0, new.1);
     }
 
     pub fn remove_batch(&mut self, name: &Name) {
@@ -160,10 +175,10 @@ impl Home {
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        let reports = self.salvaged.values().flat_map(|found| found.outcome.reports());
-        let reports = reports.chain(self.remains.values().flat_map(|it| it.agents.values()));
+        let of_outcomes = self.salvaged.values().filter_map(|found| found.outcome.program());
+        let reports = self.remains.values().flat_map(|it| it.agents.values());
         let of_batches = self.batches.values().flat_map(|batch| batch.programs.iter().copied());
-        of_batches.chain(reports.filter_map(Report::program))
+        of_batches.chain(of_outcomes).chain(reports.filter_map(Report::program))
     }
 
     pub fn for_each_running(&mut self, mut visit: impl FnMut(&LaunchKey, &mut Launch)) {

@@ -158,7 +158,8 @@ impl Outcomes {
 
 impl Outcome {
     pub(crate) fn saved_bytes(&self) -> usize {
-        self.reports().map(Report::saved_bytes).sum()
+        let leftovers = self.leftovers.as_ref().map_or(0, |it| it.size_bytes());
+        self.reports().map(Report::saved_bytes).sum::<usize>() + leftovers
     }
 
     pub(crate) fn stored_bytes(&self) -> usize {
@@ -235,6 +236,9 @@ mod tests {
             failures: Vec::new(),
             dead_letters: 0,
             trace: None,
+            after_gap_bytes: 0,
+            has_dropped_output: false,
+            leftovers: None,
         }
     }
 

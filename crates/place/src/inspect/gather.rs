@@ -12,6 +12,7 @@ use super::walk::Stop;
 use crate::command::Rejection;
 use crate::home::Home;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Sequence, Timestamp};
+use crate::leftovers::Leftovers;
 use crate::report::Report;
 use crate::resident::{Form, Resident};
 use crate::state::State;
@@ -117,6 +118,12 @@ impl<'a> Inspector<'a> {
         from: u64,
     ) -> Result<View, Rejection> {
         let batch = self.state.home_for(at, &key.batch)?.batch(&key.batch);
+        if child == Some(InspectQuery::LEFTOVERS) {
+            let all = batch.map(|batch| batch.leftovers(&key.id)).unwrap_or_default();
+            let all: Vec<&Leftovers> = all.iter().map(|each| &**each).collect();
+            let (part, rest) = Leftovers::encode_part(&all, from as usize, SAVED_BYTES_MAX);
+            return Ok(View::Leftovers(part, rest));
+        }
         let read = |report: &Report| match report.is_state_left {
             true => View::StateLeft(report.place, report.agent),
             false => part_of(report.failure.saved.as_deref().cloned(), from),

@@ -225,12 +225,20 @@ impl Leader {
                 }
                 Change::Salvage { registrar: at, launches }
             }
-            Command::SalvageOutcomes(salvaged) => {
+            Command::SalvageOutcomes(mut salvaged) => {
                 if !state.homes.contains_key(&at) || state.loss_recovery.era() < salvaged.era {
                     return Err(Rejection::Busy);
                 }
+                // Loss recovery waits for the outcomes, and nobody can make room until it is over.
+                let bytes = state.new_state_bytes(at, &salvaged);
+                let lack = self.lack_for(context, owner_of(&salvaged.batch), bytes);
+                let is_partial = lack == Some(Lack::Memory);
+                if is_partial {
+                    salvaged.drop_states();
+                }
                 self.draft.change(Change::Clock(self.clock.now()));
-                Change::SalvageOutcomes { home: at, salvaged }
+                self.draft.change(Change::SalvageOutcomes { home: at, salvaged });
+                return Ok(if is_partial { Reply::DoneInPart } else { Reply::Done });
             }
             Command::Results { batch, from, .. } => {
                 return Ok(Reply::Results(state.home_for(at, &batch)?.results(&batch, from)));

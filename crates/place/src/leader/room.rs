@@ -479,10 +479,7 @@ impl Leader {
     ) -> Option<Verdict> {
         let (mut verdict, letter_bytes) = (Verdict::Accepted, letter.size_bytes());
         if let Letter::Posts(posts) = letter
-            && posts
-                .posts
-                .iter()
-                .any(|it| matches!(it, Post::Ended { end, .. } if end.saved_bytes() > 0))
+            && posts.posts.iter().any(|post| post.bulk_bytes() > 0)
             && self.lack_for(context, posts.launch.owner(), letter_bytes).is_some()
         {
             posts.take_bulk(RefusalReason::Full);
@@ -521,6 +518,9 @@ impl Leader {
                 if limits.any(|it| it.free_bytes(0) < growth.bytes as i64) {
                     posts.take_bulk(RefusalReason::TooLarge);
                     verdict = Verdict::Refused(RefusalReason::TooLarge);
+                }
+                if record.is_some_and(|record| record.is_cancelled()) {
+                    posts.drop_messages();
                 }
                 if !is_stopping {
                     posts.posts.insert(0, Post::OutOfRoom);

@@ -25,11 +25,14 @@ use crate::resident::Resident;
 const SMALL_BYTES_MAX: usize = 16 << 10;
 
 impl Posts {
-    /// Takes out the whole states of failed agents. `TooLarge` is only for a launch that is being stopped. It
-    /// also drops large messages, and turns each large result into the state of a failed agent.
+    /// Takes out the whole states of failed agents, and drops their inboxes. `TooLarge` is only for a launch that is
+    /// being stopped. It also drops large messages, and turns each large result into the state of a failed agent.
     pub(crate) fn take_bulk(&mut self, reason: RefusalReason) -> Vec<(AgentId, SavedState)> {
         let (place, mut states) = (self.address.place, Vec::new());
         for post in &mut self.posts {
+            if let Post::Ended { inbox, .. } = post {
+                inbox.clear();
+            }
             if reason == RefusalReason::TooLarge && post.size_bytes() > SMALL_BYTES_MAX {
                 fail(post, place);
             }
@@ -41,6 +44,12 @@ impl Posts {
             }
         }
         states
+    }
+
+    /// For a launch whose home knows that it is being stopped, and so would only keep them as leftovers.
+    pub(crate) fn drop_messages(&mut self) {
+        let messages = self.posts.iter_mut().filter(|post| matches!(post, Post::Send { .. }));
+        messages.for_each(|post| fail(post, self.address.place));
     }
 
     /// Takes out the whole states that are mostly what the resident stored before its step.

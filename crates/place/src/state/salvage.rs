@@ -14,6 +14,10 @@
 //! already been reported as lost. That report came first, so it stays. Only the time of day can tell the
 //! two cases apart, and a wrong clock can at worst make the cluster keep the other of the two. The
 //! time of the first report is salvaged with it, so all this still holds if the stand-in is lost in turn.
+//!
+//! What a replica has and no outcome can show is kept as leftovers (`leftovers.rs`): messages, output and agents
+//! that come too late, and the outcome that was not believed. If the home has no room, it takes only what
+//! `results` shows, and the node sends the command again later.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,11 +27,12 @@ use waypoint_machine::{Encoding, ProgramHash, SavedState};
 
 use super::{Event, State};
 use crate::cancellation::Cancellation;
-use crate::command::{Command, Evidence, Found, Salvaged, Trust};
+use crate::command::{Command, Evidence, Found, Salvaged, SalvagedLeftovers, Trust};
 use crate::directory::{Directory, Standing};
 use crate::home::{Home, Launch, Loss, Remains};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp};
 use crate::launch::{KnownLaunch, Terms};
+use crate::leftovers::{Leftover, LeftoverKind, Leftovers, Origin};
 use crate::post::{End, Post};
 use crate::report::{Outcome, Report};
 use crate::resident::{Form, Resident};
@@ -59,8 +64,18 @@ impl Parts {
         let (parts, last_bytes) = self.all.entry((home, batch.clone(), program)).or_default();
         if parts.is_empty() || *last_bytes + bytes > PART_BYTES_MAX {
             let (era, clock, batch) = (self.era, self.clock, batch.clone());
-            let (outcomes, agents, left, printed) = Default::default();
-            parts.push(Salvaged { era, clock, batch, program, outcomes, agents, left, printed });
+            let (outcomes, agents, left, printed, leftovers) = Default::default();
+            parts.push(Salvaged {
+                era,
+                clock,
+                batch,
+                program,
+                outcomes,
+                agents,
+                left,
+                printed,
+                leftovers,
+            });
             *last_bytes = 0;
         }
         *last_bytes += bytes;
@@ -112,8 +127,13 @@ impl State {
                     };
                     let running = sure.and_then(|it| it.running.get(&outcome.id));
                     let output = running.map_or("", Launch::output).to_owned();
-                    let outcome =
-                        Outcome { result: Err(report.into()), output, trace: None, ..outcome };
+                    let outcome = Outcome {
+                        result: Err(report.into()),
+                        output,
+                        after_gap_bytes: 0,
+                        trace: None,
+                        ..outcome
+                    };
                     home.replace_outcome(&name, Arc::new(outcome));
                 }
             }
@@ -133,7 +153,7 @@ impl State {
         let is_lost = |id| matches!(directory.standing(id), Standing::Lost { .. });
         for (id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
             for (batch, mut found) in outcomes_of(home, term) {
-                let mut program = found.outcome.reports().find_map(Report::program);
+                let mut program = found.outcome.program();
                 if program.take_if(|program| !has_program(*program)).is_some() {
                     Arc::make_mut(&mut found.outcome).drop_states();
                 }
@@ -159,6 +179,12 @@ impl State {
             if is_lost(at) && program.is_none_or(&has_program) {
                 let part = parts.with_room(at, &launch.batch, program, saved.bytes.len());
                 part.left.push((launch.id, agent, saved));
+            }
+        }
+        for (home, batch, salvaged) in self.leftovers(is_lost) {
+            let (program, bytes) = (salvaged.leftovers.program(), salvaged.leftovers.size_bytes());
+            if program.is_none_or(&has_program) {
+                parts.with_room(home, &batch, program, bytes).leftovers.push(salvaged);
             }
         }
         let all = parts.all.into_iter();
@@ -191,6 +217,45 @@ impl State {
                 let reports = reports.chain(launch.returned_children(*id));
                 all.extend(reports.map(|it| (*id, key.clone(), it)));
             }
+        }
+        all
+    }
+
+    /// The messages and output that were waiting here, and what lost homes had been given by other replicas. Each
+    /// comes with its home and its batch.
+    fn leftovers(
+        &self,
+        is_lost: impl Fn(PlaceId) -> bool,
+    ) -> Vec<(PlaceId, Name, SalvagedLeftovers)> {
+        let (mut all, mut mail) = (Vec::new(), BTreeMap::<_, Vec<Leftover>>::new());
+        let mut add =
+            |home, key: &LaunchKey, item| mail.entry((home, key.clone())).or_default().push(item);
+        for (_, resident) in self.residents.iter() {
+            let Terms { launch, home, .. } = &*resident.terms;
+            for boundary in resident.boundaries.iter() {
+                boundary
+                    .inbox
+                    .iter()
+                    .for_each(|it| add(*home, launch, message(boundary.agent, it)));
+            }
+        }
+        for (id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
+            for (key, launch) in home.running_from(None) {
+                let unread = launch.unread().flat_map(|(machine, posts)| mail_in(machine, posts));
+                launch.unreceived().chain(unread).for_each(|item| add(*id, &key, item));
+            }
+            for (name, batch) in &home.batches {
+                for ((launch, origin), (age, leftovers)) in batch.salvaged.clone() {
+                    let salvaged = SalvagedLeftovers { id: launch, origin, age, leftovers };
+                    all.push((*id, name.clone(), salvaged));
+                }
+            }
+        }
+        for (home, letter) in self.outbox.posts() {
+            mail_in(letter.machine, &letter.posts).for_each(|it| add(home, &letter.launch, it));
+        }
+        for ((home, LaunchKey { batch, id }), items) in mail {
+            all.push((home, batch, salvaged(id, Origin::Mail(self.id), self.clock.0, items)));
         }
         all
     }
@@ -234,13 +299,37 @@ impl State {
         commands.collect()
     }
 
-    pub(super) fn keep_salvaged(
-        &mut self,
-        at: PlaceId,
-        salvaged: Salvaged,
-        events: &mut Vec<Event>,
-    ) {
-        let Salvaged { clock, batch, outcomes, mut agents, left, printed, .. } = salvaged;
+    /// The size of the whole states and leftovers of which the home `at` has no copy from another replica.
+    pub(crate) fn new_state_bytes(&self, at: PlaceId, given: &Salvaged) -> usize {
+        let Some(home) = self.homes.get(&at).filter(|_| !self.forgotten.contains(&given.batch))
+        else {
+            return 0;
+        };
+        let batch = home.batch(&given.batch);
+        let key = |id: &Name| LaunchKey { batch: given.batch.clone(), id: id.clone() };
+        let outcomes =
+            given.outcomes.iter().map(|it| &it.outcome).filter(|it| it.saved_bytes() > 0);
+        let outcomes = outcomes.map(|outcome| {
+            let kept = home.salvaged.get(&key(&outcome.id)).map(|found| found.outcome.clone());
+            let kept = kept.or_else(|| batch?.outcomes.get_with_states(&outcome.id));
+            outcome.saved_bytes().saturating_sub(kept.map_or(0, |kept| kept.saved_bytes()))
+        });
+        let is_new = |id, agent| !home.newest_images.contains_key(&(key(id), agent));
+        let agents = given.agents.iter().filter(|(id, it)| is_new(id, it.agent));
+        let agents = agents.map(|(_, it)| it.saved_bytes());
+        let left = given.left.iter().filter_map(|(id, agent, saved)| {
+            batch.and_then(|it| it.left_state(id, *agent)).is_none().then_some(saved.bytes.len())
+        });
+        let leftovers = given.leftovers.iter().filter_map(|it| {
+            let is_kept =
+                batch.is_some_and(|batch| batch.salvaged.contains_key(&(it.id.clone(), it.origin)));
+            (!is_kept).then(|| it.leftovers.size_bytes())
+        });
+        outcomes.chain(agents).chain(left).chain(leftovers).sum()
+    }
+
+    pub(super) fn keep_salvaged(&mut self, at: PlaceId, given: Salvaged, events: &mut Vec<Event>) {
+        let Salvaged { clock, batch, outcomes, mut agents, left, printed, leftovers, .. } = given;
         let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
         let latest = self.time_of_day().after_seconds(CLOCK_ERROR_SECONDS_MAX);
         let Some(home) = self.homes.get_mut(&at).filter(|_| !self.forgotten.contains(&batch))
@@ -255,8 +344,13 @@ impl State {
             keep_outcome(home, key(&found.outcome.id), found);
         }
         left.into_iter().for_each(|(id, agent, saved)| home.keep_left(&key(&id), agent, saved));
+        leftovers.into_iter().for_each(|each| home.keep_salvaged(&batch, each));
         // Replicas come in any order, and some are far behind.
         agents.retain(|(id, copy)| {
+            // A report whose state is yet to come must not pass for the state, nor replace one.
+            if copy.saved_bytes() == 0 && !copy.is_state_left {
+                return !home.newest_images.contains_key(&(key(id), copy.agent));
+            }
             let newest = home.newest_images.entry((key(id), copy.agent)).or_default();
             *newest = (copy.progress(), clock).max(*newest);
             *newest == (copy.progress(), clock)
@@ -273,6 +367,11 @@ impl State {
                 if kept.text.len() < printed.text.len() {
                     *kept = printed;
                 }
+            } else if home.outcome(&key(&id)).is_none_or(|it| !it.output.starts_with(&printed.text))
+            {
+                let (age, output) =
+                    (printed.text.len(), Leftover::output(AgentId::FIRST, &printed.text));
+                home.keep_salvaged(&batch, salvaged(id, Origin::Output, age as u64, [output]));
             }
         }
         for (id, copy) in agents {
@@ -288,8 +387,22 @@ impl State {
         let Some(home) = self.homes.get_mut(&at) else { return };
         let Some(batch) = home.batches.get_mut(&key.batch) else { return };
         batch.programs.extend(copy.program().filter(|_| is_taken));
-        let Some(mut outcome) = batch.outcomes.get_with_states(&key.id) else { return };
-        if Arc::make_mut(&mut outcome).reports_mut().any(|report| report.take_newer_state(&copy)) {
+        let outcome = batch.outcomes.get_with_states(&key.id);
+        let is_unknown = match (&outcome, batch.running.get(&key.id)) {
+            (Some(outcome), _) => {
+                outcome.has_suffered_a_loss() && outcome.reports().all(|it| it.agent != copy.agent)
+            }
+            (_, Some(launch)) => {
+                !self.loss_recovery.is_judgement_due() && !launch.knows(copy.agent)
+            }
+            _ => false,
+        };
+        if is_unknown {
+            let (origin, state) = (Origin::Agent(copy.agent), state_in(&copy));
+            home.keep_salvaged(&key.batch, salvaged(key.id.clone(), origin, 0, state));
+        } else if let Some(mut outcome) = outcome
+            && Arc::make_mut(&mut outcome).reports_mut().any(|it| it.take_newer_state(&copy))
+        {
             home.replace_outcome(&key.batch, outcome);
         }
     }
@@ -352,6 +465,44 @@ impl State {
     }
 }
 
+fn salvaged(
+    id: Name,
+    origin: Origin,
+    age: u64,
+    items: impl IntoIterator<Item = Leftover>,
+) -> SalvagedLeftovers {
+    SalvagedLeftovers { id, origin, age, leftovers: Arc::new(items.into_iter().collect()) }
+}
+
+fn message(to: AgentId, parcel: &Bytes) -> Leftover {
+    Leftover::parcel(LeftoverKind::Message, to, parcel.clone())
+}
+
+fn state_in(report: &Report) -> Option<Leftover> {
+    Some(Leftover::of_state(report.agent, report.failure.saved.as_ref()?))
+}
+
+/// All that an outcome holds, for a launch that keeps another outcome.
+fn all_in(outcome: &Outcome) -> Leftovers {
+    let result = outcome.result.as_ref().ok().and_then(|json| {
+        state_in(&Report::bare("", "", PlaceId::default()).with_result(json.clone()))
+    });
+    let states = outcome.reports().filter_map(state_in);
+    let output = Leftover::output(AgentId::FIRST, &outcome.output);
+    let own = outcome.leftovers.iter().flat_map(|it| it.items().iter().cloned());
+    result.into_iter().chain(states).chain([output]).chain(own).collect()
+}
+
+/// The messages and the output in one of a machine's letters.
+fn mail_in(machine: AgentId, posts: &[Post]) -> impl Iterator<Item = Leftover> {
+    posts.iter().flat_map(move |post| match post {
+        Post::Output(text) => vec![Leftover::output(machine, text)],
+        Post::Send { to, message: parcel } => vec![message(*to, parcel)],
+        Post::Ended { agent, inbox, .. } => inbox.iter().map(|it| message(*agent, it)).collect(),
+        _ => Vec::new(),
+    })
+}
+
 /// The outcomes at a home, each with its batch, in a log whose last entry has this term.
 fn outcomes_of(home: &Home, term: u64) -> impl Iterator<Item = (&Name, Found)> {
     let trust = if home.loss == Loss::None { Trust::Logged(term) } else { Trust::Continued(term) };
@@ -372,12 +523,39 @@ fn outcomes_of(home: &Home, term: u64) -> impl Iterator<Item = (&Name, Found)> {
 fn keep_outcome(home: &mut Home, key: LaunchKey, found: Found) {
     if !home.has_record_of(&key) || home.launch(&key).is_some_and(Launch::is_rebuilt) {
         let kept = home.salvaged.entry(key).or_insert_with(|| found.clone());
-        if kept.evidence.yield_to(found.evidence) {
+        if kept.evidence.yield_to(found.evidence) || completes(&found.outcome, &kept.outcome) {
             kept.outcome = found.outcome;
         }
     } else if let Some(batch) = home.batches.get_mut(&key.batch)
-        && batch.provisional.get_mut(&key.id).is_some_and(|it| it.yield_to(found.evidence))
+        && let Some(evidence) = batch.provisional.get_mut(&key.id)
     {
-        home.replace_outcome(&key.batch, found.outcome);
+        if evidence.yield_to(found.evidence) {
+            return home.replace_outcome(&key.batch, found.outcome);
+        }
+        // Every replica sends every outcome, and to read the one that is kept takes time.
+        let is_late = found.evidence.ended_at > evidence.judged_at;
+        let may_add = is_late || found.outcome.saved_bytes() > 0;
+        let Some(kept) = may_add.then(|| batch.outcomes.get_with_states(&key.id)).flatten() else {
+            return;
+        };
+        if completes(&found.outcome, &kept) {
+            home.replace_outcome(&key.batch, found.outcome);
+        } else if is_late && shown(&found.outcome) != shown(&kept) {
+            let leftovers = Arc::new(all_in(&found.outcome));
+            let (id, origin, age) = (key.id, Origin::Outcome, leftovers.size_bytes() as u64);
+            home.keep_salvaged(&key.batch, SalvagedLeftovers { id, origin, age, leftovers });
+        }
     }
+}
+
+/// Whether `kept` is the same outcome, and has come without its whole states.
+fn completes(whole: &Outcome, kept: &Outcome) -> bool {
+    kept.saved_bytes() == 0 && whole.saved_bytes() > 0 && shown(whole) == *kept
+}
+
+/// An outcome as `results` shows it.
+fn shown(outcome: &Outcome) -> Outcome {
+    let mut shown = outcome.clone();
+    shown.drop_states();
+    shown
 }

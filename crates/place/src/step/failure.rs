@@ -151,11 +151,7 @@ impl AgentStep {
             let report = |failure| Box::new(Report::new(failure, self.place, &boundary));
             let end = failure.map(report).map_or(End::Closed, End::Failed);
             saved_bytes += end.saved_bytes();
-            effects.posts.push(Post::Ended {
-                agent: boundary.agent,
-                end,
-                unreceived: boundary.inbox.len() as u64,
-            });
+            effects.posts.push(Post::ended(&boundary, end));
             let Some(machine) = machine.as_mut().filter(|machine| machine.has_caller()) else {
                 continue;
             };

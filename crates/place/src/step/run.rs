@@ -246,12 +246,11 @@ impl Run<'_> {
     }
 
     fn end(&mut self, end: End) -> Result<Next, Dropped> {
-        let Boundary { agent, ref inbox, .. } = *self.innermost()?;
-        let unreceived = inbox.len() as u64;
-        let saved_bytes = end.saved_bytes();
-        self.post(Post::Ended { agent, end, unreceived });
+        let post = Post::ended(self.innermost()?, end);
+        let bulk_bytes = post.bulk_bytes();
+        self.post(post);
         // Keeping a failed agent's state must not exhaust its caller's budget.
-        self.posted_bytes -= saved_bytes;
+        self.posted_bytes -= bulk_bytes;
         self.effects.resident.boundaries.pop();
         Ok(match self.effects.resident.boundaries.len() {
             0 => Next::Finish,

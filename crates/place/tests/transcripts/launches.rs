@@ -19,12 +19,12 @@ fn starting_at(world: &mut World, home: PlaceId, id: &str, source: &str) -> NewL
     NewLaunch { terms, ..launch }
 }
 
-fn launch(world: &mut World, home: PlaceId, id: &str, source: &str) -> Reply {
+pub fn launch(world: &mut World, home: PlaceId, id: &str, source: &str) -> Reply {
     let launch = starting_at(world, home, id, source);
     world.submit(launch)
 }
 
-fn outcomes(world: &mut World, home: PlaceId) -> Vec<Arc<Outcome>> {
+pub fn outcomes(world: &mut World, home: PlaceId) -> Vec<Arc<Outcome>> {
     world.pass(30.0);
     match world.ask(home, Command::Results { batch: "batch".into(), from: 0, wait: false }) {
         Reply::Results(results) => results.outcomes,
@@ -33,12 +33,12 @@ fn outcomes(world: &mut World, home: PlaceId) -> Vec<Arc<Outcome>> {
 }
 
 /// Declares places lost, and holds the loss recovery. `B` answers for them from then on.
-fn lose(world: &mut World, lost: &[PlaceId]) {
+pub fn lose(world: &mut World, lost: &[PlaceId]) {
     lose_with(world, lost, |_, _| {});
 }
 
 /// The same, with something to do before each phase.
-fn lose_with(world: &mut World, lost: &[PlaceId], mut before: impl FnMut(&mut World, Phase)) {
+pub fn lose_with(world: &mut World, lost: &[PlaceId], mut before: impl FnMut(&mut World, Phase)) {
     use Phase::{Fence, Judge, List, Part, Report, Watch};
     for place in lost {
         world.set_standing(*place, Standing::Lost { successor: B, era: Era(1) });
@@ -84,7 +84,7 @@ fn launch_and_lose_the_home(source: &str) -> World {
     world
 }
 
-fn lose_but_for_one_replica(world: &mut World, place: PlaceId) {
+pub fn lose_but_for_one_replica(world: &mut World, place: PlaceId) {
     let replica = world.state(place).clone();
     lose_with(world, &[place], |world, phase| {
         if phase == Phase::List {
@@ -504,7 +504,7 @@ fn a_place_that_waits_in_a_later_phase_of_a_loss_recovery_has_finished_the_earli
 }
 
 /// The first variable in the whole state of a launch's `main`, or of one of its failed children.
-fn saved_text(world: &mut World, home: PlaceId, id: &str, child: Option<u64>) -> String {
+pub fn saved_text(world: &mut World, home: PlaceId, id: &str, child: Option<u64>) -> String {
     let launch = LaunchKey { id: id.into(), ..the_launch() };
     let query = InspectQuery::SavedState { launch, child, from: 0 };
     let Reply::View(view) = world.ask(home, Command::Inspect(Box::new(query))) else { panic!() };
@@ -594,6 +594,7 @@ def main(_):
     let mut world = launch_and_lose_the_home(source);
     let outcome = &outcomes(&mut world, A)[0];
     assert_eq!((failures(outcome), &*outcome.output), (vec!["PlaceLost"], "kept\n"));
+    assert_eq!(outcome.output_around_gap(), ("", "kept\n"));
     assert_eq!(saved_text(&mut world, A, "a", None), json!("x".repeat(5000)).to_string());
 }
 
@@ -1129,9 +1130,7 @@ def main(_):
     assert_eq!(saved_text(&mut world, A, "a", Some(0)), "17");
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "the findings are nowhere"]
 fn what_a_child_returned_or_sent_is_kept_if_main_fails() {
     let source = "
 import waypoint
@@ -1180,7 +1179,9 @@ def main(_):
             }
         });
         world.pass(3600.0);
-        assert_eq!(outcomes(&mut world, A)[0].output, format!("{first}two\nthree\n"));
+        let outcome = outcomes(&mut world, A).remove(0);
+        assert_eq!(outcome.output, format!("{first}two\nthree\n"));
+        assert_eq!(outcome.output_around_gap().0, format!("{first}two\n"));
     }
 }
 

@@ -11,6 +11,7 @@ mod elision;
 mod handoff;
 mod inspection;
 mod launches;
+mod leftovers;
 mod messages;
 mod reports;
 mod retirement;

@@ -13,7 +13,7 @@ use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
 const WHOLE_BYTES: u64 = 16 << 20;
 
-fn little_memory(_: PlaceId, size_bytes: u64) -> Room {
+pub fn little_memory(_: PlaceId, size_bytes: u64) -> Room {
     Room {
         memory: Some(Headroom::new(WHOLE_BYTES, size_bytes)),
         disk: None,

@@ -7,6 +7,7 @@ use waypoint_place::{AgentId, Directory, Outcome, PlaceId, Report, Trail};
 pub const MAIN: &str = "main";
 
 pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome, Problem> {
+    let (output, after_gap) = outcome.output_around_gap();
     let mut published = api::Outcome {
         id: outcome.id.to_string(),
         status: Ending::Done,
@@ -14,9 +15,12 @@ pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome,
         error: None,
         place: None,
         state: None,
-        output: api::Lines::of(&outcome.output),
+        output: api::Lines::of(output),
+        output_after_gap: (!after_gap.is_empty()).then(|| api::Lines::of(after_gap)),
         failures: outcome.failures.iter().map(|each| report(directory, each)).collect(),
+        output_incomplete: outcome.may_lack_output(),
         dead_letters: outcome.dead_letters,
+        leftovers: None,
     };
     match &outcome.result {
         Ok(json) => published.result = Some(Json::from_cluster(json.clone())?),

@@ -2,7 +2,7 @@
 
 use futures_util::future::join;
 use waypoint_node::BlobKey;
-use waypoint_place::State;
+use waypoint_place::{InspectQuery, State, View};
 
 use super::*;
 use crate::programs::{Source, release, source};
@@ -202,8 +202,7 @@ fn a_replica_is_copied_only_if_its_salvage_lasts_and_its_outcomes_survive_restar
 }
 
 #[test]
-#[should_panic = "L8b"]
-fn a_launch_is_not_done_without_what_its_lost_child_had_printed() {
+fn a_launch_that_is_done_without_what_its_lost_child_had_printed_says_so() {
     let text = "
 from waypoint import sleep, spawn, travel
 def child():
@@ -239,8 +238,41 @@ def main():
         let (outcome, lost) =
             join(run_agent(sim, PLACE, &code, "[]"), lose_after_it_has_printed).await;
         lost?;
-        require!(outcome.result.is_err() || !outcome.output.is_empty(), "L8b: {outcome:?}");
+        require!(outcome.result.is_ok() && outcome.may_lack_output(), "it ended so: {outcome:?}");
         Ok(())
     };
     run(|| cluster(9, 5), script);
+}
+
+#[test]
+fn a_replica_is_kept_until_the_stand_in_has_room_for_its_states() {
+    let text = "def main():\n    cargo = 'x' * 3_000_000\n    1 / 0\n";
+    let scenario = || {
+        let mut scenario = cluster(9, 5);
+        scenario.settings.memory_bytes = Some(40 << 20);
+        scenario
+    };
+    run(scenario, async |sim| {
+        let (code, stand_in) = (release(Source { name: "heavy", text }, 0), PlaceId(0));
+        let real = run_agent(sim, DOOMED, &code, "[]").await;
+        launch_in(sim, "other", stand_in, &code, "[]").await;
+        sim.sleep(5 * SECOND).await;
+        lose(sim, DOOMED).await?;
+        let has_state = async || {
+            let launch = LaunchKey { batch: "batch".into(), id: "a".into() };
+            let query = Box::new(InspectQuery::SavedState { launch, child: None, from: 0 });
+            let reply = Client::new(sim).command(DOOMED, Command::Inspect(query)).await;
+            matches!(reply, Reply::View(view) if matches!(*view, View::SavedState(Some(_))))
+        };
+        sim.sleep(60 * SECOND).await;
+        require!(results_of(sim, DOOMED).await == [real.clone()], "the outcome has changed");
+        require!(!has_state().await, "the stand-in took a state that it had no room for");
+        require!(has_copied_its_replica(sim, LEADER), "the replica was deleted");
+        Client::new(sim).command(stand_in, Command::Forget("other".into())).await;
+        let is_kept = || (4..7).any(|node| has_copied_its_replica(sim, NodeId(node)));
+        wait_until(sim, "the copies are deleted", || !is_kept()).await?;
+        require!(has_state().await, "the state is lost");
+        require!(results_of(sim, DOOMED).await == [real], "the outcome has changed");
+        Ok(())
+    });
 }

@@ -241,7 +241,7 @@ impl Search {
     }
 
     /// Replaces the short state in each failure report with the whole state. If one agent was asked
-    /// for, only its report is changed.
+    /// for, only its report is changed. The leftovers go with `main`.
     async fn complete_states(&self, inspection: &mut Inspection) -> Result<(), Problem> {
         let mains = inspection.failures.iter().take_while(|report| report.agent == MAIN).count();
         let (main, children) = inspection.failures.split_at_mut(mains);
@@ -259,6 +259,13 @@ impl Search {
             if is_wanted(&child.agent) {
                 reader.fill(&mut child.state, &child.error.kind, Some(position)).await?;
             }
+        }
+        if let Some(outcome) = inspection.outcome.as_mut().filter(|_| is_wanted(MAIN))
+            && (outcome.error.is_some() || !outcome.failures.is_empty())
+        {
+            let mut states =
+                outcome.state.iter().chain(outcome.failures.iter().map(|it| &it.state));
+            outcome.leftovers = reader.leftovers(!states.any(|state| state.stale)).await?;
         }
         Ok(())
     }

@@ -130,10 +130,7 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
     });
     let (mut unreachable, lost) = (call.place_names(&sweep.silent), call.place_names(&lost));
     let error = incomplete(&unreachable).or_else(|| {
-        let message = format!(
-            "the answer is incomplete without any launches that were lost with {}",
-            lost.first()?
-        );
+        let message = format!("the answer is incomplete without {}, which was lost", lost.first()?);
         Some(Problem::new(Code::PlaceLost, message))
     });
     unreachable.extend(lost);

@@ -1,0 +1,14 @@
+# K8n. A wrong clock can keep a late replica from restoring an outcome (open)
+
+**How it shows.** A launch returns at a home whose clock is a minute ahead. The home's nodes are killed, it is declared lost within that minute, and a node returns after it. The launch stays `PlaceLost`.
+Its result used to reach only the files that the node sets aside.
+
+**Cause.** Replicas that are cut off may end a launch after it has been reported as lost, and that must not change the report ([K8c](K8c-a-replica-that-returns-late.md)). The times of day decide which came first.
+
+**What is fixed.** The outcome that is not believed is no longer dropped. Its result, states and output become [leftovers](L6d-what-only-the-home-held.md), which `inspect --full` shows.
+
+**Why the rest is open.** Take a second run, with right clocks. The launch begins a minute later, and the home's nodes are cut off at once. It is declared lost, and then they end the launch, and are killed.
+The times in the replica's log are the same in both runs, and the nodes' monotonic clocks have not outlived them. The first run needs the result and the second needs the report. Nothing that the cluster stores
+tells them apart. It would have to time each claim by its registrar's steady clock, and carry that age through loss recovery. That changes the rules of recovery, and was not built. Always believing the replica would break the second run, which needs no wrong clock.
+
+**Tests.** `an_outcome_that_is_not_believed_because_of_a_wrong_clock_is_kept`, in `transcripts/leftovers.rs`. The test after it is expected to fail.
