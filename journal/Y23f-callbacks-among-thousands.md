@@ -15,6 +15,7 @@ A program that held 6,000 leases, and made and dropped 100,000 more, ran out of 
 **The tests.** `a_packages_callbacks_run_among_thousands_for_a_method_and_at_the_end`, and the cases `finalizer-of-one-of-thousands` and `two-of-thousands-cut-out`.
 
 **What it cost.** The fast tier rests while any object is crowded, and while an agent holds an object for which a `WeakMethod` with a callback waits, as a receiver of a `blinker` signal is.
+With one such receiver, 50,000 signals took 2.4 s instead of 0.9 s, and a loop of ten million additions 6.5 s instead of 0.4 s.
 
 **What is left.** A crowded object that is dropped in another way, as by a dict's `update`, ends late (`finalizer-after-an-update`). So do all once a step has stopped watching, and those of the build's beyond the first 256.
 Without that last limit on fuel, popping 20,000 leases one by one had not ended after 100 s on a busy machine, since each needs a search of the whole heap. Stopping with `Unsupported` would stop the packages that only tidy up.

@@ -23,3 +23,6 @@ now stops, with `Unsupported` or for lack of fuel. It used to finish, with the g
 
 **What is left.** A crowded generator that is dropped by itself in any other way, as by a dict's `update`, is `Unsupported`. ([Slices](Y23f-callbacks-among-thousands.md) have since been added.) So is any that is dropped after the machine has stopped watching (`thousands-of-handlers-frames-dropped`).
 That remains Y9f, among the known issues. A complete fix needs a check whose cost does not grow with the number watched, which means counting references.
+
+**What else was tried.** With 6,000 caught exceptions the machine stops watching while the list is still being filled, because the list floods each short search. A second short search that takes only the end of a large list was built.
+It let 6,000 be dropped one by one, in 14 s, but 8,000 then ran out of fuel, since each drop of an old object needs a search of the whole heap. That gain was too narrow to keep.
