@@ -17,11 +17,18 @@ Once all its referees have agreed, a disk believes no other id. Our first versio
 
 **The cost.** Two kinds of message at each start, a stored list of ids, and a byte in each provenance. A new cluster's places begin 3 s later if a referee of their nodes has not started.
 
+**A gap, closed later.** A replica counted as a founder only once it had had all its own answers and an entry. If the three were interrupted just as they began, and then learned of their earlier disks one by one,
+each passed for a single bad disk, and the place went on empty. A replica now stores that it is a founder before it *gives* an answer in term 0, and forgets that if it finds that every replica once had an entry.
+The first replica to finish its recovery has seen at most one known loss, so at least two are marked by then. A node that learns of an earlier disk also drops the answers to its earlier questions, as the model showed that it must.
+Two founders without entries leave the other reasons for a halt as they were, so that the operator is still offered a third replica's copy. This costs one more sync before a new group's first answers.
+
+The tests are the last three in `crates/node/src/replica/tests/provenance.rs`, of which the first was expected to fail, and `crates/model` with `--afresh`, which runs the real rules. With one term, it finds no violation in
+145,000 states, and it finds this gap, the stale answers and [R3d](R3d-one-founder-halted-for-ever.md) when they are planted. `machines_that_are_installed_afresh_and_interrupted_do_not_go_on_with_an_empty_place`
+aims cuts and power losses at that moment. Of its first 1,500 seeds, 15 failed before the fix and none after it.
+
+We also emptied one disk after another from the first milliseconds of a cluster, in 1,500 runs. One halted, and none had before the fix, which moves the timings. In it, a founder reported that it had recovered before its referees' replies arrived,
+and a second disk was emptied 0.1 ms later. The two losses then became known together, and the halt was the one that `accept-loss` ends. The fix did not change that rule.
+
 **What is left, and why it cannot be fixed.** Take three machines with empty disks and the first `cluster.json`, which reach only each other. In one world the cluster is new, and its other nodes, if it has any, start
 tomorrow. The place must serve, as it always has. In another world they have been installed afresh, and the nodes that knew them are down or cut off. The three have the same disks and the same inputs in both, so they
 do the same in both until such a node is reached. `machines_that_are_a_whole_cluster_do_not_begin_it_again` shows it, and is expected to fail.
-
-**What is left, and can be fixed.** A replica counts as a founder only once it has had all its own answers and an entry. If the three are interrupted just as they begin, and then learn of their earlier disks one by one,
-each passes for a single bad disk, and the place goes on empty. With cuts and power losses aimed at that moment, this happened in 39 of 1,500 simulated runs.
-`a_group_halts_if_its_nodes_learn_of_earlier_disks_one_by_one_as_it_begins` shows it, and is expected to fail. We tried counting every blank replica that has had its answers, and one without entries too. Neither closed it.
-A replica should instead store that it is a founder before it *gives* a blank answer, and forget that if it finds that every replica once had an entry. `crates/model` has no referees, and so does not cover `BegunAgain`.

@@ -30,9 +30,17 @@ impl Halt {
 impl Answer {
     /// How far the replica's log may have reached before it lost entries, given all the answers.
     pub fn lost(&self, answers: &BTreeMap<NodeId, Answer>) -> Option<Position> {
-        let had_entries =
-            answers.values().any(|it| it.provenance.history.reach == Reach::HeldByAll);
-        self.provenance.lost.or((had_entries && self.position.index == 0).then_some(ANY_POSITION))
+        self.provenance.lost.or(self.was_emptied(answers).then_some(ANY_POSITION))
+    }
+
+    /// A disk that came after the group's first entry took no part in beginning it.
+    pub fn founding(&self, answers: &BTreeMap<NodeId, Answer>) -> Founding {
+        if self.was_emptied(answers) { Founding::None } else { self.provenance.founding }
+    }
+
+    fn was_emptied(&self, answers: &BTreeMap<NodeId, Answer>) -> bool {
+        self.position.index == 0
+            && answers.values().any(|it| it.provenance.history.reach == Reach::HeldByAll)
     }
 }
 
@@ -46,10 +54,6 @@ pub fn find_halt(
     if histories().any(|one| histories().any(|other| one.conflicts_with(other))) {
         return Some(Halt::TwoHistories);
     }
-    // One such founder is one bad disk, which was emptied before the group began.
-    if answers.values().filter(|it| it.provenance.founding == Founding::Repeated).count() > 1 {
-        return Some(Halt::BegunAgain);
-    }
     // As in an election, a log that is no further than another has no committed entry that the other lacks.
     let best = answers.values().map(|answer| answer.position).max().unwrap_or_default();
     let is_gone = |node: NodeId| {
@@ -57,5 +61,11 @@ pub fn find_halt(
             || answers.get(&node).is_some_and(|it| it.lost(answers) > Some(best))
     };
     let halt = if best.index == 0 { Halt::NoCopy } else { Halt::MayBeBehind };
-    configuration.has_lost_a_quorum(is_gone).then_some(halt)
+    let halt = configuration.has_lost_a_quorum(is_gone).then_some(halt);
+    // One such founder is one bad disk, which was emptied before the group began. If they have no entries, they
+    // may have begun nothing, and a third replica may have the true history.
+    let repeated = || answers.values().filter(|it| it.founding(answers) == Founding::Repeated);
+    let is_begun_again =
+        repeated().count() > 1 && (halt.is_none() || repeated().any(|it| it.position.index > 0));
+    if is_begun_again { Some(Halt::BegunAgain) } else { halt }
 }

@@ -29,8 +29,10 @@ pub struct Provenance {
     pub founding: Founding,
 }
 
-/// Whether the replica helped to begin its group from nothing. See `node/disk_ids.rs`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Whether the replica may have helped to begin its group from nothing. See `node/disk_ids.rs`.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub enum Founding {
     /// It did not, or it knew what it had lost.
     #[default]
@@ -39,6 +41,27 @@ pub enum Founding {
     Trusted,
     /// It has since learned that the node had run before.
     Repeated,
+}
+
+impl Provenance {
+    /// What a replica must store before it, or any peer, counts its answer towards beginning the group.
+    #[must_use]
+    pub fn as_founder(self) -> Provenance {
+        let founding = if self.lost.is_none() { Founding::Trusted } else { Founding::None };
+        Provenance { founding: founding.max(self.founding), ..self }
+    }
+
+    /// What follows when the node learns that it has run before. A replica that has been filled from its peers
+    /// has lost nothing, unless it began the group with them.
+    pub fn with_earlier_disk(self, is_filled: bool) -> Option<Provenance> {
+        let founding = match self.founding {
+            _ if self.is_accepted => return None,
+            Founding::None if is_filled => return None,
+            Founding::None => Founding::None,
+            Founding::Trusted | Founding::Repeated => Founding::Repeated,
+        };
+        Some(Provenance { lost: Some(ANY_POSITION), founding, ..self })
+    }
 }
 
 #[derive(

@@ -14,6 +14,7 @@ const BOUNDS: RecoveryModel = RecoveryModel {
     empty_together: false,
     histories: false,
     second_history: false,
+    afresh: false,
     snapshots: false,
     delayed: 0,
     epochs: 4,

@@ -4,7 +4,7 @@
 use waypoint_map::{Configuration, NodeId};
 use waypoint_node::exclusion::{Exclusion, Pact, Pledge, Promises, Stance};
 use waypoint_node::halt::find_halt;
-use waypoint_node::provenance::{ANY_POSITION, History, Provenance, Reach};
+use waypoint_node::provenance::{ANY_POSITION, Founding, History, Provenance, Reach};
 use waypoint_node::recovery::{Answer, Position, Recovery};
 
 use super::{Flaw, NODES_MAX};
@@ -25,6 +25,9 @@ pub struct Disk {
     pub promises: Promises,
     /// Whether the disk was emptied, and its replica has not recovered since.
     pub is_lost: bool,
+    /// Whether the disk was emptied with its watermark, and the node has yet to learn of that.
+    pub is_unaware: bool,
+    pub founding: Founding,
     pub history: History,
     /// The id of the history whose leader last wrote the log. Only the properties look at it.
     pub author: u8,
@@ -45,6 +48,7 @@ pub enum Message {
         last: Position,
         stance: Stance,
         is_lost: bool,
+        founding: Founding,
     },
     /// The receiver may agree or not, so the model chooses: with no node, it refuses.
     Propose(Option<u8>),
@@ -98,6 +102,8 @@ pub struct Replica {
 pub struct Context<'a> {
     pub configuration: &'a Configuration,
     pub flaw: Option<Flaw>,
+    /// Without them there are fewer states.
+    pub notes_founders: bool,
 }
 
 impl Context<'_> {
@@ -143,10 +149,8 @@ impl Context<'_> {
     }
 }
 
-fn answer(term: u8, position: Position, is_lost: bool, history: History) -> Answer {
-    let provenance =
-        Provenance { lost: is_lost.then_some(ANY_POSITION), history, ..Provenance::default() };
-    Answer { term: term.into(), position, provenance }
+fn provenance(is_lost: bool, history: History, founding: Founding) -> Provenance {
+    Provenance { lost: is_lost.then_some(ANY_POSITION), history, founding, is_accepted: false }
 }
 
 pub fn node(replica: u8) -> NodeId {
@@ -256,6 +260,25 @@ impl Replica {
         self.recovery = context.new_recovery(self.me, self.disk.removed);
     }
 
+    fn provenance(&self) -> Provenance {
+        provenance(self.disk.is_lost, self.disk.history, self.disk.founding)
+    }
+
+    fn become_founder(&mut self, context: Context<'_>) {
+        if context.notes_founders {
+            self.disk.founding = self.provenance().as_founder().founding;
+        }
+    }
+
+    pub fn learn_of_earlier_disk(&mut self, context: Context<'_>) {
+        self.disk.is_unaware = false;
+        let is_filled = !self.disk.log.is_empty() && self.recovery.is_done();
+        if let Some(provenance) = self.provenance().with_earlier_disk(is_filled) {
+            (self.disk.is_lost, self.disk.founding) = (true, provenance.founding);
+            self.recover_again(context);
+        }
+    }
+
     /// Returns whether Raft may see the message.
     fn hear_history(&mut self, message: &Message, theirs: History, flaw: Option<Flaw>) -> bool {
         let is_from_leader =
@@ -281,6 +304,9 @@ impl Replica {
         self.unsynced = 0;
         let outcome = match message {
             Message::Question => {
+                if self.disk.term == 0 && flaw != Some(Flaw::FounderOnlyOnceAnswered) {
+                    self.become_founder(context);
+                }
                 let may_lead =
                     !context.is_learner(self.me) || flaw == Some(Flaw::LearnerSetsTheTarget);
                 let last = if may_lead { self.last() } else { Position::default() };
@@ -290,13 +316,16 @@ impl Replica {
                     last,
                     stance,
                     is_lost: self.disk.is_lost,
+                    founding: self.disk.founding,
                 })
             }
-            Message::Answer { term, last, stance, is_lost } => {
+            Message::Answer { term, last, stance, is_lost, founding } => {
                 self.handle_stance(from, stance, flaw);
                 let is_compared = flaw != Some(Flaw::HistoriesNotCompared);
                 let history = if is_compared { history } else { History::default() };
-                self.handle_answer(from, answer(term, last, is_lost, history), context)
+                let provenance = provenance(is_lost, history, founding);
+                let answer = Answer { term: term.into(), position: last, provenance };
+                self.handle_answer(from, answer, context)
             }
             _ if self.disk.removed == Some(from) => Outcome::Nothing,
             Message::Propose(wish) => self.handle_proposal(from, wish.map(node), context),
@@ -335,7 +364,7 @@ impl Replica {
         outcome
     }
 
-    fn ignores(&self, peer: u8, Context { configuration, flaw }: Context<'_>) -> bool {
+    fn ignores(&self, peer: u8, Context { configuration, flaw, .. }: Context<'_>) -> bool {
         match flaw {
             Some(Flaw::HearTheExcluded) => false,
             _ => self.exclusion.ignores(node(peer), configuration),
@@ -428,13 +457,20 @@ impl Replica {
 
     fn handle_answer(&mut self, from: u8, theirs: Answer, context: Context<'_>) -> Outcome {
         if let Some(highest) = self.recovery.handle_answer(node(from), theirs) {
-            let own = answer(self.disk.term, self.last(), self.disk.is_lost, self.disk.history);
+            let (term, position) = (self.disk.term.into(), self.last());
+            let own = Answer { term, position, provenance: self.provenance() };
             let answers = self.recovery.answers().chain([(node(self.me), own)]).collect();
             let removed = self.disk.removed.map(node).into_iter().collect();
-            match find_halt(context.configuration, &removed, &answers) {
-                Some(_) => self.recovery = context.new_recovery(self.me, self.disk.removed),
-                None => self.take_term_as_voted(highest as u8, context.flaw),
+            let halts_alone = context.flaw == Some(Flaw::OneFounderHalts)
+                && self.disk.founding == Founding::Repeated;
+            if halts_alone || find_halt(context.configuration, &removed, &answers).is_some() {
+                self.recovery = context.new_recovery(self.me, self.disk.removed);
+                return Outcome::Nothing;
             }
+            if answers.values().all(|it| it.position.index == 0) {
+                self.become_founder(context);
+            }
+            self.take_term_as_voted(highest as u8, context.flaw);
         }
         Outcome::Nothing
     }

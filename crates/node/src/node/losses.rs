@@ -64,22 +64,26 @@ impl Node {
     ) {
         if length >= SUSPENSION_MIN && !was_paused() {
             self.note_input(now);
-            self.nonce = Incarnation(self.random.bytes());
-            for id in self.scheduler.ids().collect::<Vec<_>>() {
-                self.scheduler.post(id, Input::Suspended);
-            }
+            self.recover_again(|| Input::Suspended);
+        }
+    }
+
+    /// Gives every replica the reason for a new recovery, in which no answer to an earlier question counts.
+    fn recover_again(&mut self, reason: impl Fn() -> Input) {
+        self.nonce = Incarnation(self.random.bytes());
+        for id in self.scheduler.ids().collect::<Vec<_>>() {
+            self.scheduler.post(id, reason());
         }
     }
 
     /// The node had taken its disk for its first, and another node has shown it wrong.
     pub(super) fn note_earlier_disk(&mut self) {
+        self.recover_again(|| Input::HadEarlierDisk);
+        // After a crash, the note would stop the node from asking again, so the founders must be marked first.
+        self.drain_replicas();
         if !self.freshness.is_confirmed_since_start() {
             self.loss = Some(store(Watermark::default(), &mut self.writer));
         }
-        for id in self.scheduler.ids().collect::<Vec<_>>() {
-            self.scheduler.post(id, Input::HadEarlierDisk);
-        }
-        self.drain_replicas();
     }
 
     /// Call this once the node has opened a replica of every group that it may have lost.

@@ -73,13 +73,22 @@ impl Replica {
         }
     }
 
-    pub(super) fn own_answer(&self, view: &View) -> Answer {
+    fn own_answer(&self, view: &View) -> Answer {
         // A learner cannot lead, so a peer might never be able to catch up with it.
         let (mut position, mut provenance) = (self.raft.last_position(), self.outputs.provenance);
         if self.slots.configuration.learner() == Some(view.me) {
             (position, provenance.lost) = (Position::default(), Some(Position::default()));
         }
         Answer { term: self.raft.term(), position, provenance }
+    }
+
+    /// A peer may begin the group on the strength of this answer, even if this replica never gets its own.
+    /// Once there is a term, some replica has had all its answers already.
+    pub(super) fn give_answer(&mut self, view: &View) -> Answer {
+        if self.raft.term() == 0 {
+            self.set_provenance(self.outputs.provenance.as_founder());
+        }
+        self.own_answer(view)
     }
 
     /// Call this whenever recovery has all its answers. Returns whether it may go on. If not, it asks again.
@@ -95,17 +104,18 @@ impl Replica {
         let answers: BTreeMap<NodeId, Answer> =
             others.chain(self.recovery.answers()).chain([(view.me, own)]).collect();
         self.halt = find_halt(&self.slots.configuration, &view.topology.removed, &answers);
+        let mut provenance =
+            Provenance { founding: own.founding(&answers), ..self.outputs.provenance };
         if own.provenance.lost.is_none() {
             // The operator can accept only the loss of a replica that has one.
-            let is_to_blame = self.halt == Some(Halt::BegunAgain)
-                && own.provenance.founding == Founding::Repeated;
-            let lost = own.lost(&answers).or(is_to_blame.then_some(ANY_POSITION));
-            self.set_provenance(Provenance { lost, ..own.provenance });
+            let is_to_blame =
+                self.halt == Some(Halt::BegunAgain) && provenance.founding == Founding::Repeated;
+            provenance.lost = own.lost(&answers).or(is_to_blame.then_some(ANY_POSITION));
         }
+        self.set_provenance(provenance);
         let Some(halt) = self.halt else {
-            let is_blank = answers.values().all(|it| it.position.index == 0);
-            if is_blank && answers.len() > 1 && self.outputs.provenance.lost.is_none() {
-                self.set_provenance(Provenance { founding: Founding::Trusted, ..own.provenance });
+            if answers.len() > 1 && answers.values().all(|it| it.position.index == 0) {
+                self.set_provenance(provenance.as_founder());
             }
             return true;
         };
@@ -157,19 +167,13 @@ impl Replica {
         }
     }
 
-    /// A replica that has been filled from its peers has lost nothing, unless it began the group with them.
     pub(super) fn handle_earlier_disk(&mut self, view: &View) {
-        let provenance = self.outputs.provenance;
-        let founding = match provenance.founding {
-            _ if provenance.is_accepted => return,
-            _ if !self.has_entries() => Founding::None,
-            Founding::None if self.recovery.is_done() => return,
-            Founding::None => Founding::None,
-            Founding::Trusted | Founding::Repeated => Founding::Repeated,
-        };
-        self.set_provenance(Provenance { lost: Some(ANY_POSITION), founding, ..provenance });
-        self.raft.step_down();
-        self.begin_recovery(view);
+        let is_filled = self.has_entries() && self.recovery.is_done();
+        if let Some(provenance) = self.outputs.provenance.with_earlier_disk(is_filled) {
+            self.set_provenance(provenance);
+            self.raft.step_down();
+            self.begin_recovery(view);
+        }
     }
 
     /// Takes in the history that came with a message, and returns whether Raft may see the message.

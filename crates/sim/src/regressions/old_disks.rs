@@ -487,3 +487,55 @@ fn a_node_has_recovered_only_once_its_note_of_the_loss_is_gone_from_its_disk() {
         },
     );
 }
+
+/// Cuts links and takes the power from these nodes, a few milliseconds apart.
+async fn interrupt(sim: &Sim, nodes: &[NodeId], random: &mut Random) -> Checked {
+    for _ in 0..random.pick(&[2, 4, 8]) {
+        let (one, other) = (random.pick(nodes), random.pick(&sim.nodes()));
+        if random.percent(30) {
+            sim.world().stop(one, Stop::PowerLost)?;
+            sim.world().start(one)?;
+        } else if random.percent(25) {
+            heal(sim);
+        } else if one != other {
+            cut(sim, one, other);
+        }
+        let longest = random.pick(&[2, 10, 50]);
+        sim.sleep(random.millis(0..=longest)).await;
+    }
+    Ok(())
+}
+
+/// They are interrupted as they begin the place, and then reach the other nodes one by one.
+#[test]
+fn machines_that_are_installed_afresh_and_interrupted_do_not_go_on_with_an_empty_place() {
+    for seed in 0..20 {
+        let mut random = Random::new(seed);
+        let sim = &Sim::of(cluster(5, 1), Random::new(seed), Detail::Nothing);
+        let told = sim.drive(async {
+            sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+            write(sim, PLACE).await;
+            sim.sleep(SECOND).await;
+            isolate(sim, &[N0, N1, N2]);
+            let mut nodes = install_afresh(sim, PLACE)?;
+            sim.sleep(random.millis(2990..=3030)).await;
+            for _ in 0..3 {
+                interrupt(sim, &[N0, N1, N2], &mut random).await?;
+                let next = random.pick(&nodes);
+                nodes.retain(|it| *it != next);
+                heal(sim);
+                for referee in [N3, NodeId(4)] {
+                    nodes.iter().for_each(|node| cut(sim, *node, referee));
+                }
+                let longest = random.pick(&[10, 1000, 8000]);
+                sim.sleep(random.millis(1..=longest)).await;
+            }
+            sim.sleep(20 * SECOND).await;
+            let request = Request::Command { place: PLACE, command: Command::OpenSession };
+            let response = sim.ask(N0, request, 10 * SECOND).await;
+            require!(response.is_none(), "they serve an empty place");
+            Ok::<(), String>(())
+        });
+        assert_eq!(told, Ok(()), "with seed {seed}:{}", sim.world().describe_what_is_left());
+    }
+}

@@ -15,10 +15,6 @@ fn restart(sim: &Sim, nodes: &[NodeId]) -> Checked {
     nodes.iter().try_for_each(|node| sim.world().start(*node))
 }
 
-fn cut(sim: &Sim, a: NodeId, b: NodeId) {
-    sim.world().network.cuts.extend([(a, b), (b, a)]);
-}
-
 fn replacing_after(seconds: u32) -> Settings {
     Settings { replace_after: seconds * SECOND, ..Settings::default() }
 }

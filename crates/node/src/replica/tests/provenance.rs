@@ -3,7 +3,7 @@ use waypoint_map::Position;
 use super::group::{Group, PLACE};
 use crate::halt::Halt;
 use crate::packet::Item;
-use crate::provenance::ANY_POSITION;
+use crate::provenance::{ANY_POSITION, Reach};
 use crate::replica::Input;
 
 /// Every replica holds the entries up to 1.2.
@@ -154,10 +154,8 @@ fn a_group_halts_only_once_two_of_its_founders_have_learned_of_earlier_disks() {
     }
 }
 
-/// What remains of R3c, which is among the known issues. Node 0 begins on the strength of answers from two
-/// nodes that have had none themselves, so only it counts as a founder.
+/// Node 0 begins on the strength of answers from two nodes that have had none themselves.
 #[test]
-#[should_panic = "they serve an empty place"]
 fn a_group_halts_if_its_nodes_learn_of_earlier_disks_one_by_one_as_it_begins() {
     let mut group = Group::new();
     group.drop_if(|_, to, item| to > 0 && matches!(item, Item::Answer { .. }));
@@ -168,4 +166,39 @@ fn a_group_halts_if_its_nodes_learn_of_earlier_disks_one_by_one_as_it_begins() {
         group.run_for(5000);
     }
     assert!(!group.confirms_a_write(), "they serve an empty place");
+}
+
+/// Each answers a peer before it has had an answer itself, and so takes itself for a founder at first.
+#[test]
+fn machines_that_are_installed_afresh_one_after_another_halt_nothing() {
+    let mut group = group_with_a_write();
+    for node in [0, 1, 2] {
+        group.empty(node, None);
+        group.drop_if(move |_, to, item| to == node && matches!(item, Item::Answer { .. }));
+        restart(&mut group, &[0, 1, 2]);
+        group.give(node, Input::HadEarlierDisk);
+        group.drop_if(|_, _, _| false);
+        group.run_for(5000);
+        restart(&mut group, &[0, 1, 2]);
+        assert_eq!(halts(&mut group), [None; 3]);
+        assert!(group.confirms_a_write());
+    }
+}
+
+/// They answer each other while the third is down. The operator must not be told that no copy is left.
+#[test]
+fn two_machines_that_are_installed_afresh_leave_the_third_copy_to_go_on_from() {
+    for reach in [Reach::Committed, Reach::HeldByAll] {
+        let mut group = group_with_a_write();
+        group.kill(2);
+        group.disk(2).groups.get_mut(&PLACE.into()).unwrap().provenance.history.reach = reach;
+        [0, 1].into_iter().for_each(|node| _ = group.empty(node, None));
+        restart(&mut group, &[0, 1]);
+        [0, 1].into_iter().for_each(|node| group.give(node, Input::HadEarlierDisk));
+        restart(&mut group, &[2]);
+        assert_eq!(halts(&mut group), [Some(Halt::MayBeBehind); 3]);
+        group.give(0, Input::AcceptLoss);
+        group.run_for(3000);
+        assert_eq!((halts(&mut group), applied(&mut group)), ([None; 3], [3; 3]));
+    }
 }
