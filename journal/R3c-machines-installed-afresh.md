@@ -26,9 +26,6 @@ The tests are the last three in `crates/node/src/replica/tests/provenance.rs`, o
 145,000 states, and it finds this gap, the stale answers and [R3d](R3d-one-founder-halted-for-ever.md) when they are planted. `machines_that_are_installed_afresh_and_interrupted_do_not_go_on_with_an_empty_place`
 aims cuts and power losses at that moment. Of its first 1,500 seeds, 15 failed before the fix and none after it.
 
-We also emptied one disk after another from the first milliseconds of a cluster, in 1,500 runs. One halted, and none had before the fix, which moves the timings. In it, a founder reported that it had recovered before its referees' replies arrived,
-and a second disk was emptied 0.1 ms later. The two losses then became known together, and the halt was the one that `accept-loss` ends. The fix did not change that rule.
-
 **What is left, and why it cannot be fixed.** Take three machines with empty disks and the first `cluster.json`, which reach only each other. In one world the cluster is new, and its other nodes, if it has any, start
 tomorrow. The place must serve, as it always has. In another world they have been installed afresh, and the nodes that knew them are down or cut off. The three have the same disks and the same inputs in both, so they
 do the same in both until such a node is reached. `machines_that_are_a_whole_cluster_do_not_begin_it_again` shows it, and is expected to fail.

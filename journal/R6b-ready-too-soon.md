@@ -7,6 +7,9 @@
 **The fix.** A node becomes ready only once it has been recovered with all its neighbours up, and it is not ready while it readmits one. It stays ready if a neighbour dies later. That neighbour fails its own probe,
 and in a cluster of three a load balancer would otherwise have no node left after a single death.
 
+That is deliberate, and is the one way in which `/readyz` falls short of "safe to stop another node". No probe of one node could say that: two other nodes may share a place of which it knows nothing.
+A rolling restart that requires the probe of *every* node is held up by the dead one.
+
 **The test.** `a_node_that_restarts_beside_a_dead_one_is_not_ready_until_that_is_back`, in `crates/sim/src/regressions/old_disks.rs`.
 
 **The cost.** Two more fields in a node's metrics. A node that restarts beside a dead one serves, but a load balancer leaves it out until that one is back, replaced or removed.

@@ -258,6 +258,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K6b](K6b-moves-beside-cut-links.md) | Cut links could still stall a move, or a group in its joint stage, for good. |
 | [K6c](K6c-two-more-stalled-moves.md) | A move could still stall beside cut links, and `node remove` did not always say what it waited for. |
 | [K6d, K6e](K6d-changes-that-wait-for-a-link.md) | Some changes of members wait until a broken link is mended. These are open. |
+| [K6f](K6f-a-cut-off-replica-keeps-its-slot.md) | A replica that stays cut off from both others is not replaced, if the coordinator still hears its node. |
 | [K7](K7-wrong-clock-after-restart.md) | `sleep(3600)` returned after 6 s if all nodes restarted and one clock was wrong. |
 | [K7b](K7b-a-lone-clock.md) | On a cluster of one node, a sleep still ended early if the clock was wrong after a restart. |
 | [K7c](K7c-monotonic-followed-the-time-of-day.md) | A deadline by `time.monotonic()` ended early if one host's clock was wrong. |
@@ -323,11 +324,13 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [R4b](R4b-whole-first-machine-restored.md) | The first machine of a cluster that grew from one confirmed writes alone after it was restored whole. |
 | [R4c](R4c-a-moved-cluster-of-one.md) | A cluster of one halted after its directory was copied, or moved to another disk. |
 | [R4d](R4d-first-machine-installed-afresh.md) | The first machine of a cluster that grew from one answered from nothing for a moment, if it was installed afresh with its first files. |
+| [R4e](R4e-an-alarm-before-the-peers-could-call.md) | A restored first machine logged that its places had halted, before its peers could call. |
 | [R5](R5-lost-region.md) | After a region was lost, the map could never be edited again. |
 | [R6](R6-healthy-too-soon.md) | `status --wait-healthy` returned while an emptied node held nothing. |
 | [R6b](R6b-ready-too-soon.md) | `/readyz` succeeded at a restarted node while a peer was down, or while a peer was being readmitted. |
 | [R6c](R6c-healthy-beside-a-cut-link.md) | `status --wait-healthy` returned although two replicas of a place could not reach each other. |
 | [R6d](R6d-recovered-before-the-loss-was-forgotten.md) | A node reported that it had recovered while the note of its loss was still on its disk. |
+| [R6e](R6e-a-recovered-disk-turned-bad-again.md) | A disk that had recovered counted as bad again, and one more bad disk then halted its places. |
 | [R7](R7-fetching-many-programs.md) | A replica never caught up if its place's programs took over a minute to fetch. |
 | [R8](R8-revoked-token-works-again.md) | A revoked token worked again (also K12). |
 | [R8b](R8b-confirmed-before-it-was-synced.md) | A revocation was confirmed before the nodes had synced it. |

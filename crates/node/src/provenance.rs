@@ -51,16 +51,17 @@ impl Provenance {
         Provenance { founding: founding.max(self.founding), ..self }
     }
 
-    /// What follows when the node learns that it has run before. A replica that has been filled from its peers
-    /// has lost nothing, unless it began the group with them.
-    pub fn with_earlier_disk(self, is_filled: bool) -> Option<Provenance> {
+    /// What follows when the node learns that it has run before. A replica that has recovered on this disk has
+    /// made that loss good, so it only matters whether it began the group.
+    pub fn with_earlier_disk(self, has_recovered: bool) -> Option<Provenance> {
         let founding = match self.founding {
             _ if self.is_accepted => return None,
-            Founding::None if is_filled => return None,
+            Founding::None if has_recovered => return None,
             Founding::None => Founding::None,
             Founding::Trusted | Founding::Repeated => Founding::Repeated,
         };
-        Some(Provenance { lost: Some(ANY_POSITION), founding, ..self })
+        let lost = if has_recovered { self.lost } else { Some(ANY_POSITION) };
+        Some(Provenance { lost, founding, ..self })
     }
 }
 

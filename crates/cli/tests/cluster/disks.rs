@@ -5,6 +5,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use crate::harness::{Cluster, Running, run, text, wait_until, waypoint};
+use crate::warnings::has_logged;
 
 fn start_with_a_row(nodes: usize) -> Cluster {
     let cluster = Cluster::start(nodes, 1);
@@ -82,6 +83,7 @@ fn the_only_node_halts_after_a_restore_of_all_its_files_until_the_loss_is_accept
     fs::remove_dir_all(directory.join("n0")).unwrap();
     fs::remove_file(directory.join("n0.started")).unwrap();
     fs::rename(directory.join("backup"), directory.join("n0")).unwrap();
+    let began = Instant::now();
     for _ in 0..2 {
         cluster.start_nodes([0]);
         wait_until_halted(&cluster, "restored or copied");
@@ -90,6 +92,8 @@ fn the_only_node_halts_after_a_restore_of_all_its_files_until_the_loss_is_accept
     cluster.start_nodes([0]);
     let wait = Running::start(&mut waypoint(&["status", "--wait", "--cluster", text(&directory)]));
     wait_until("a command that waits says why", || wait.stderr().contains("depot-0 has halted"));
+    wait_until("it logs the halt", || has_logged(&cluster, "places_halted", "depot-0"));
+    assert!(began.elapsed() >= Duration::from_secs(15), "it gave its peers no time to call");
     cluster.accept_losses_at("depot-0");
     assert_eq!(cluster.stock("depot-0", "bolts"), 40);
 }

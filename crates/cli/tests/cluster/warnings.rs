@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::harness::{BINARY, Cluster, Running, launches, text, wait_until, waypoint};
 use crate::watching::{PROGRAM, events, get, metric, overview, probe};
 
-fn has_logged(cluster: &Cluster, event: &str, field: &str) -> bool {
+pub fn has_logged(cluster: &Cluster, event: &str, field: &str) -> bool {
     let path = |node| cluster.directory().join(format!("n{node}.log"));
     let logs = (0..cluster.nodes.node_count()).filter_map(|n| fs::read_to_string(path(n)).ok());
     let is_it = |line: &str| line.contains(&format!("event=\"{event}\"")) && line.contains(field);

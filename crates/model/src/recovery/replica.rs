@@ -27,6 +27,8 @@ pub struct Disk {
     pub is_lost: bool,
     /// Whether the disk was emptied with its watermark, and the node has yet to learn of that.
     pub is_unaware: bool,
+    /// Whether its replica has recovered meanwhile.
+    pub has_recovered: bool,
     pub founding: Founding,
     pub history: History,
     /// The id of the history whose leader last wrote the log. Only the properties look at it.
@@ -272,9 +274,9 @@ impl Replica {
 
     pub fn learn_of_earlier_disk(&mut self, context: Context<'_>) {
         self.disk.is_unaware = false;
-        let is_filled = !self.disk.log.is_empty() && self.recovery.is_done();
-        if let Some(provenance) = self.provenance().with_earlier_disk(is_filled) {
-            (self.disk.is_lost, self.disk.founding) = (true, provenance.founding);
+        let has_recovered = std::mem::take(&mut self.disk.has_recovered);
+        if let Some(new) = self.provenance().with_earlier_disk(has_recovered) {
+            (self.disk.is_lost, self.disk.founding) = (new.lost.is_some(), new.founding);
             self.recover_again(context);
         }
     }
@@ -359,6 +361,7 @@ impl Replica {
         };
         self.recovery.handle_own_position(self.last());
         self.disk.is_lost &= !self.recovery.is_done();
+        self.disk.has_recovered |= self.disk.is_unaware && self.recovery.is_done();
         self.propose_barrier(context);
         self.advance_exclusion(context);
         outcome

@@ -28,6 +28,7 @@ impl Node {
         self.release_early_packets();
         self.deliver_locally();
         self.run_replicas();
+        self.note_if_disk_is_good();
         self.note_if_rejoined();
         self.free_code();
         self.flush();

@@ -34,6 +34,8 @@ struct Register {
     /// Whether the node knows of a loss, or all its referees have known of none. Another id then tells it
     /// nothing, since that may be of a later disk, if this one has been put back.
     is_settled: bool,
+    /// Whether the node has recovered before that. The disk is then good, whatever came before it.
+    has_recovered: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +60,11 @@ impl DiskIds {
 
     pub fn next_deadline(&self) -> Option<Moment> {
         self.ask_at
+    }
+
+    /// Whether a referee's reply could still make the disk count as bad.
+    pub fn may_turn_out_bad(&self) -> bool {
+        !self.register.is_settled && !self.register.has_recovered
     }
 
     /// Call this when the referees may have changed.
@@ -141,10 +148,10 @@ impl Node {
 
     pub(super) fn handle_first_disk_id(&mut self, from: NodeId, id: Incarnation) {
         self.disk_ids.replied.insert(from);
-        let Register { ids, is_settled } = &self.disk_ids.register;
+        let Register { ref ids, is_settled, has_recovered } = self.disk_ids.register;
         let is_another = id != ids[&self.me];
         if is_another && !is_settled {
-            self.note_earlier_disk();
+            self.note_earlier_disk(has_recovered);
         }
         if is_another || self.awaited_referees().is_empty() {
             self.settle();
@@ -155,6 +162,18 @@ impl Node {
     fn settle(&mut self) {
         if !std::mem::replace(&mut self.disk_ids.register.is_settled, true) {
             self.store_register();
+        }
+    }
+
+    /// Once the node has said that it has recovered, another disk may be bad. So it first stores that.
+    pub(super) fn note_if_disk_is_good(&mut self) {
+        if self.disk_ids.may_turn_out_bad()
+            && self.freshness.is_confirmed_since_start()
+            && self.scheduler.recovering().len() == 0
+        {
+            self.disk_ids.register.has_recovered = true;
+            self.store_register();
+            self.loss_forgotten = self.disk_ids.written;
         }
     }
 

@@ -77,11 +77,11 @@ impl Node {
     }
 
     /// The node had taken its disk for its first, and another node has shown it wrong.
-    pub(super) fn note_earlier_disk(&mut self) {
-        self.recover_again(|| Input::HadEarlierDisk);
+    pub(super) fn note_earlier_disk(&mut self, has_recovered: bool) {
+        self.recover_again(|| Input::HadEarlierDisk { has_recovered });
         // After a crash, the note would stop the node from asking again, so the founders must be marked first.
         self.drain_replicas();
-        if !self.freshness.is_confirmed_since_start() {
+        if !has_recovered && !self.freshness.is_confirmed_since_start() {
             self.loss = Some(store(Watermark::default(), &mut self.writer));
         }
     }

@@ -94,7 +94,7 @@ pub struct Node {
     disk_space: Option<DiskSpace>,
     /// Present if the disk has lost data. See `losses.rs`.
     loss: Option<Watermark>,
-    /// The write that dropped it from the disk.
+    /// The write that dropped it from the disk, or after which no referee can bring it about.
     loss_forgotten: WriteNumber,
     disk_ids: DiskIds,
     /// It changes whenever the disk may have become old, so that recovery takes no earlier answer.

@@ -52,7 +52,10 @@ pub enum Input {
     },
     AcceptLoss,
     /// The node has run before, on a disk that it no longer has.
-    HadEarlierDisk,
+    HadEarlierDisk {
+        /// Whether all the node's replicas have once recovered on this disk.
+        has_recovered: bool,
+    },
     Message {
         from: NodeId,
         term: u64,

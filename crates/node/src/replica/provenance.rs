@@ -167,9 +167,9 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_earlier_disk(&mut self, view: &View) {
-        let is_filled = self.has_entries() && self.recovery.is_done();
-        if let Some(provenance) = self.outputs.provenance.with_earlier_disk(is_filled) {
+    pub(super) fn handle_earlier_disk(&mut self, view: &View, has_recovered: bool) {
+        let has_recovered = has_recovered || (self.has_entries() && self.recovery.is_done());
+        if let Some(provenance) = self.outputs.provenance.with_earlier_disk(has_recovered) {
             self.set_provenance(provenance);
             self.raft.step_down();
             self.begin_recovery(view);

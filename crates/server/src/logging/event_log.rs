@@ -15,6 +15,10 @@ use super::news::{self, Outlook};
 const POLL_EVERY: Duration = Duration::from_secs(1);
 /// For this long after the start, unreachable peers and missing leaders are not reported.
 const GREETING_TIME: Duration = Duration::from_secs(2);
+/// A node that takes itself for the only one, and halts at its start, may have been restored to before its
+/// cluster grew. Its peers then put it right, and an operator who accepted the loss would do harm. So for this
+/// long, which is several of their calls, it says that it waits for them.
+const CALLING_TIME: Duration = Duration::from_secs(15);
 /// A hop is reported once it has been in doubt for this long, which is longer than a failover
 /// takes.
 const LONG_DOUBT: Duration = Duration::from_secs(10);
@@ -24,7 +28,7 @@ pub struct EventLog {
     /// The places that had no leader at the last poll. A place is reported only if it has no leader
     /// at two polls in a row, so that a quick election is not reported.
     leaderless: BTreeSet<PlaceId>,
-    greeted_at: Moment,
+    started_at: Moment,
     poll_at: Moment,
     /// Whether the node has run a round since the last poll.
     is_behind: bool,
@@ -33,13 +37,7 @@ pub struct EventLog {
 impl EventLog {
     pub fn new(now: Moment) -> EventLog {
         let (told, leaderless) = Default::default();
-        EventLog {
-            told,
-            leaderless,
-            greeted_at: now + GREETING_TIME,
-            poll_at: now,
-            is_behind: false,
-        }
+        EventLog { told, leaderless, started_at: now, poll_at: now, is_behind: false }
     }
 
     /// Polls the node if a poll is due. Call this after each round.
@@ -58,7 +56,10 @@ impl EventLog {
 
     pub fn poll(&mut self, now: Moment, node: &mut Node) {
         self.poll_at = now + POLL_EVERY;
-        let mut outlook = self.outlook(now, node.metrics(u64::MAX));
+        let mut metrics = node.metrics(u64::MAX);
+        let may_be_called = node.map().nodes.len() == 1 && now < self.started_at + CALLING_TIME;
+        let awaits_callers = may_be_called && !std::mem::take(&mut metrics.halted).is_empty();
+        let mut outlook = Outlook { awaits_callers, ..self.outlook(now, metrics) };
         outlook.replaced.clone_from(&node.map().down);
         news::tell(&self.told, &outlook, node.map());
         self.told = outlook;
@@ -79,7 +80,7 @@ impl EventLog {
             is_disk_hung: metrics.is_disk_hung,
             ..Outlook::default()
         };
-        if now >= self.greeted_at {
+        if now >= self.started_at + GREETING_TIME {
             outlook.leaderless = &were_leaderless & &self.leaderless;
             outlook.unreachable = metrics.unreachable.iter().map(|peer| peer.node).collect();
             let heard = metrics.unreachable.iter().filter(|peer| peer.is_heard);

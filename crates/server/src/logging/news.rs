@@ -27,6 +27,8 @@ pub struct Outlook {
     pub deaf: BTreeSet<NodeId>,
     /// The nodes that the map marks as down for long.
     pub replaced: BTreeSet<NodeId>,
+    /// Whether the only node has halted, and may yet be put right by nodes that it does not know of.
+    pub awaits_callers: bool,
     pub is_recovering: bool,
     pub is_disk_hung: bool,
 }
@@ -107,6 +109,10 @@ fn tell_of_places(before: &Outlook, after: &Outlook, map: &ClusterMap) {
     }
     if !before.awaited.is_empty() && after.awaited.is_empty() {
         info!(event = "hops_moving", "no hop from here has long been in doubt any more");
+    }
+    if after.awaits_callers && !before.awaits_callers {
+        let message = "this node's files look restored, so it serves nothing: if its cluster has other nodes, let them reach it";
+        warn!(event = "peers_awaited", "{message}");
     }
     if let Some((count, places)) = places(map, &after.halted - &before.halted) {
         let message = "places have lost committed data, or may have, and have stopped: `waypoint status` says what to do";

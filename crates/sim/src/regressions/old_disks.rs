@@ -539,3 +539,30 @@ fn machines_that_are_installed_afresh_and_interrupted_do_not_go_on_with_an_empty
         assert_eq!(told, Ok(()), "with seed {seed}:{}", sim.world().describe_what_is_left());
     }
 }
+
+/// Only n3 knows of n0's first disk, and n0 hears of that while another disk is bad.
+#[test]
+fn a_disk_that_has_recovered_is_not_bad_again_when_its_node_learns_of_an_earlier_one() {
+    for seed in 0..TIMINGS {
+        let sim = &Sim::of(cluster(4, 1), Random::new(seed), Detail::Nothing);
+        let told = sim.drive(async {
+            [N0, N3].into_iter().try_for_each(|node| sim.world().start(node))?;
+            sim.sleep(SECOND).await;
+            [N0, N3].into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
+            sim.world().host(N0).disk = Default::default();
+            [N0, N1, N2].into_iter().try_for_each(|node| sim.world().start(node))?;
+            let before = write(sim, PLACE).await;
+            wait_until_recovered(sim, N0).await?;
+            sim.sleep(SECOND).await;
+            [N0, N1].into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
+            [N0, N3].into_iter().try_for_each(|node| sim.world().start(node))?;
+            sim.sleep(5 * SECOND).await;
+            sim.world().host(N1).disk.watermark = None;
+            restart_with(sim, N1, Stored::default())?;
+            let after = sim.at_most(30 * SECOND, write(sim, PLACE)).await;
+            require!(after > Some(before), "one bad disk has halted the place");
+            Ok::<(), String>(())
+        });
+        assert_eq!(told, Ok(()), "with seed {seed}:{}", sim.world().describe_what_is_left());
+    }
+}

@@ -244,16 +244,20 @@ fn a_replica_moves_although_the_only_leader_that_can_fill_the_newcomer_misses_a_
     );
 }
 
+/// The coordinator must hear a replica that is cut off from the others, or it would replace it as a silent one.
+fn place_apart_from_the_coordinator(sim: &Sim) -> (PlaceId, [NodeId; 3]) {
+    let (map, coordinator) = (sim.map(), coordinator(sim));
+    let place = map.place_ids().find(|it| !map.replicas(*it).contains(&coordinator));
+    let place = place.expect("no node holds every place");
+    (place, map.replicas(place).try_into().expect("it has three replicas"))
+}
+
 #[test]
 fn a_replica_that_has_restarted_and_is_cut_off_from_both_others_can_be_moved() {
     run(
         || with_default_settings(6, 6),
         async |sim| {
-            // The coordinator must hear the node, or it would replace it as a silent one.
-            let (map, coordinator) = (sim.map(), coordinator(sim));
-            let place = map.place_ids().find(|it| !map.replicas(*it).contains(&coordinator));
-            let place = place.expect("no node holds every place");
-            let [first, second, leaving] = map.replicas(place)[..] else { unreachable!() };
+            let (place, [first, second, leaving]) = place_apart_from_the_coordinator(sim);
             [first, second].into_iter().for_each(|node| cut(sim, node, leaving));
             sim.sleep(5 * SECOND).await;
             restart(sim, &[leaving])?;
@@ -264,16 +268,28 @@ fn a_replica_that_has_restarted_and_is_cut_off_from_both_others_can_be_moved() {
     );
 }
 
+/// This is K6f, which is among the known issues.
+#[test]
+#[should_panic(expected = "until the replica is replaced")]
+fn a_replica_that_stays_cut_off_from_both_others_is_replaced() {
+    run(
+        || with_settings(cluster(6, 6), replacing_after(5)),
+        async |sim| {
+            let (place, [first, second, apart]) = place_apart_from_the_coordinator(sim);
+            [first, second].into_iter().for_each(|node| cut(sim, node, apart));
+            let is_replaced = || !sim.map().replicas(place).contains(&apart);
+            wait_until(sim, "the replica is replaced", is_replaced).await
+        },
+    );
+}
+
 /// The other two have excluded the old replica, so they ignore the newcomer too while it has a vote.
 #[test]
 fn a_replica_that_is_cut_off_from_both_others_moves_although_the_newcomer_restarts() {
     run(
         || with_default_settings(6, 6),
         async |sim| {
-            let (map, coordinator) = (sim.map(), coordinator(sim));
-            let place = map.place_ids().find(|it| !map.replicas(*it).contains(&coordinator));
-            let place = place.expect("no node holds every place");
-            let [first, second, leaving] = map.replicas(place)[..] else { unreachable!() };
+            let (place, [first, second, leaving]) = place_apart_from_the_coordinator(sim);
             [first, second].into_iter().for_each(|node| cut(sim, node, leaving));
             sim.sleep(5 * SECOND).await;
             let fault = async {
