@@ -1,4 +1,4 @@
-"""The `__setattr__` of a subclass never sees the state of a class that CPython writes in C."""
+"""The `__setattr__` and `__getattribute__` of a subclass never see the state of a class that CPython writes in C."""
 
 import copy
 import io
@@ -31,3 +31,14 @@ class Money(Decimal):
 
 
 print(Money(3) * 2)
+
+
+class Discreet:
+    def __getattribute__(self, name):
+        if name.startswith("_") and not name.startswith("__"):
+            raise AttributeError(f"{name} is private")
+        return super().__getattribute__(name)
+
+
+number, day = type("Mine", (Discreet, Decimal), {})(2), type("Mine", (Discreet, date), {})(2026, 1, 2)
+print(number, number.sqrt(), number.is_zero(), day, day + timedelta(1))

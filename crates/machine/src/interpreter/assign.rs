@@ -40,8 +40,8 @@ impl Machine {
         }
     }
 
-    /// Whether the library is changing a slot such as `_year__`, which stands for a field of a C structure.
-    fn is_private_state(&self, name: Value) -> bool {
+    /// Whether the library is using a slot such as `_year__`, which stands for a field of a C structure.
+    pub(super) fn is_private_state(&self, name: Value) -> bool {
         let is_private =
             |it: &str| it.starts_with('_') && !it.starts_with("__") && it.ends_with("__");
         self.heap.str(&name).is_ok_and(is_private)

@@ -68,6 +68,7 @@ impl Machine {
         if let Some(class) = self.heap.overriding_class(object)?
             && self.heap.access(class, const { Value::name("__class__") }) == Access::Intercepted
             && let Some(method) = self.heap.class_attribute(class, "__getattribute__")?
+            && !self.is_private_state(name)
         {
             self.heap.str(&name)?;
             let (function, arguments) = self.method_call(method, object, &[name])?;
