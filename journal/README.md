@@ -215,6 +215,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [H1c](H1c-spread-thinly.md) | A launch that was spread over many places, or a batch of small greedy launches, waited for ever at the limit of memory. |
 | [H1d](H1d-waiting-for-another-batch.md) | The fix of H1c stopped a launch that was only waiting for another batch to end. |
 | [H1e](H1e-tiny-agents.md) | Launches whose agents kept spawning, and held next to nothing, still killed their nodes. |
+| [H1f](H1f-steps-that-ended-after-a-stop.md) | Children that returned large values killed their nodes, again at every start. |
 | [H2](H2-messages-and-rows.md) | Unread messages, or rows, grew until the cluster was down for good. |
 | [H2b](H2b-states-that-stay.md) | A failed agent's whole state was dropped when its home had no memory left. |
 | [H2c](H2c-leases-and-names.md) | Leases, sessions and the names of closed batches were in no account of memory. |
@@ -223,6 +224,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [H5](H5-upload-that-prints.md) | An upload of 93 bytes killed the node that built it. |
 | [H6](H6-whole-state-as-text.md) | `inspect --full` on one failed agent killed the nodes that were asked. |
 | [H7](H7-spare-capacity.md) | Short strings kept the room of the long ones that they were cut from. |
+| [H7b](H7b-long-names-of-tables.md) | An agent that asked for tables with very long names took gigabytes outside its budget. |
 | [H8](H8-endless-children.md) | One launch of endless loops stopped every other owner's long steps at its place. |
 | [H8b](H8b-a-crowd-of-hops.md) | One owner's crowd of hopping agents kept another owner's hops in doubt for a minute. |
 | [H8c](H8c-a-flood-of-large-steps.md) | A few dozen agents that stored some megabytes at each step killed their nodes, and kept other owners' launches from starting. |
@@ -292,6 +294,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K16b](K16b-two-losses-at-once.md) | Two `declare-lost` commands at once could give up the last places that knew the closed batches' names. |
 | [L1](L1-waiting-launches-never-start.md) | Waiting launches could fill a node's memory allowance, and then none of them ever started. |
 | [L2](L2-copies-of-one-answer.md) | Children that read one large value killed all three replicas. |
+| [L2b](L2b-an-answer-that-waited-for-itself.md) | A scan of over 2 MiB through `resource`, at the table's own place, never ended. |
+| [L2c](L2c-large-rows-between-places.md) | Agents that read or wrote large rows from other places killed their nodes. |
 | [L3](L3-retire-then-lose.md) | `place retire` and `place declare-lost` waited for each other for ever. |
 | [L4](L4-large-step.md) | A step that wrote many rows never committed, and unseated one leader after another. |
 | [L5](L5-children-of-a-lost-home.md) | When a launch's home was lost, its children at healthy places were stopped with no report. |

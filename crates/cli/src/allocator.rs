@@ -10,10 +10,12 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Without a background thread, free memory is returned only while the process allocates, so an
 /// idle node would keep its peak. Transparent huge pages would keep 2 MiB resident for one block.
+/// Free pages are kept for 2 s and not 10, in which a node that moves large values frees a gigabyte.
 /// The environment variable `_RJEM_MALLOC_CONF` overrides these settings.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 // SAFETY: `jemalloc` declares this symbol weakly, so that a program can define it. It expects a
 // pointer to a string that ends with a zero byte.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static SETTINGS: &u8 = &b"background_thread:true,max_background_threads:1,thp:never\0"[0];
+static SETTINGS: &u8 =
+    &b"background_thread:true,max_background_threads:1,thp:never,dirty_decay_ms:2000\0"[0];

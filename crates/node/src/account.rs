@@ -13,6 +13,8 @@ use waypoint_place::Headroom;
 const MEMORY_RESERVED_FRACTION: u64 = 3;
 /// Each byte that is on its way exists about six times, so only this part of the memory may be.
 const MEMORY_MOVING_FRACTION: u64 = 40;
+/// A letter is copied into a packet, into its destination's inputs, and into a record there.
+const MAIL_COPIES: u64 = 4;
 /// What is kept free on a disk for small records, and for the segments that wait to be reused.
 const DISK_RESERVED_BYTES: u64 = 48 << 20;
 /// The bounds on what each owner and each table may hold at a place in any case.
@@ -37,6 +39,8 @@ pub struct Holdings {
     pub largest_state_bytes: u64,
     /// The records that are not committed, and the writes that are not synced.
     pub moving_bytes: u64,
+    /// The part of `state_bytes` that is being sent from place to place.
+    pub mail_bytes: u64,
     /// The size of the programs in memory, and of their modules on the disk.
     pub code_bytes: u64,
     pub module_bytes: u64,
@@ -60,7 +64,8 @@ impl Account {
         // state. A disk holds the old checkpoint until the new one is written, and may have to copy that of
         // another place before it can free the old one.
         let memory = memory_bytes.map(|bytes| {
-            held.headroom(bytes - bytes / MEMORY_RESERVED_FRACTION, (4, 5), held.code_bytes)
+            let other_bytes = held.code_bytes + MAIL_COPIES * held.mail_bytes;
+            held.headroom(bytes - bytes / MEMORY_RESERVED_FRACTION, (4, 5), other_bytes)
         });
         let reserved_bytes = disk.map_or(0, |it| DISK_RESERVED_BYTES.min(it.usable_bytes / 2));
         let usable_bytes = disk.map(|it| it.usable_bytes - reserved_bytes);
@@ -119,5 +124,26 @@ impl Holdings {
         let of_states = (of_all * self.state_bytes + of_largest * self.largest_state_bytes) / 2;
         let as_growth = |bytes: u64| bytes.saturating_mul(2) / (of_all + of_largest);
         Headroom::new(as_growth(limit_bytes), as_growth(of_states + other_bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn letters_leave_less_room_than_rows_of_the_same_size() {
+        let free_mib = |mail_bytes| {
+            let held = Holdings {
+                state_bytes: 384 << 20,
+                largest_state_bytes: 64 << 20,
+                moving_bytes: 0,
+                mail_bytes,
+                code_bytes: 0,
+                module_bytes: 0,
+            };
+            Account::new(held, Some(3_000_000_000), None).memory.unwrap().free_mib
+        };
+        assert!(free_mib(0) > 200 && free_mib(384 << 20) < 0);
     }
 }

@@ -16,6 +16,9 @@ use crate::state::{State, Summary};
 use crate::stored;
 use crate::stored::Elided;
 
+/// About as much as the queues of a link hold.
+const MAIL_BYTES_MAX: u64 = 64 << 20;
+
 /// One replica of a place. A replica that is not the leader ignores the inputs that are meant for a
 /// leader.
 ///
@@ -61,6 +64,12 @@ impl Place {
     pub fn size_bytes(&self) -> u64 {
         let speculative = self.leader.as_ref().map_or(0, |it| it.speculative().size_bytes());
         self.committed.size_bytes().max(speculative)
+    }
+
+    /// The size of the letters and launches in the outbox, as far as they may all be on their way at once.
+    pub fn mail_bytes(&self) -> u64 {
+        let state = self.leader.as_ref().map_or(&self.committed, |leader| leader.speculative());
+        state.outbox.bytes().total().min(MAIL_BYTES_MAX)
     }
 
     /// The size of the changes that this replica has made as a leader, and that are not committed yet.

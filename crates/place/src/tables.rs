@@ -14,6 +14,8 @@ use crate::rows::Rows;
 const SCAN_BYTES_MAX: usize = 512 << 20;
 /// A larger scan takes too long to run inline.
 pub const QUICK_SCAN_BYTES_MAX: usize = 128 << 10;
+/// No table has a longer name.
+pub const TABLE_NAME_BYTES_MAX: usize = 256;
 /// A client's transaction may not go on once its answers have passed this.
 const ANSWERS_BYTES_MAX: usize = 64 << 20;
 
@@ -311,6 +313,7 @@ pub fn answer_bytes(answer: &Answer) -> usize {
 }
 
 pub fn no_such_table(name: &str) -> Answer {
+    let name = &name[..name.floor_char_boundary(TABLE_NAME_BYTES_MAX)];
     Answer::Error(Problem::NoSuchResource, format!("this place has no resource named '{name}'"))
 }
 

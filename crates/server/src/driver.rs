@@ -7,14 +7,14 @@
 //! next, so batching grows with the load: each record, write and packet carries more.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use foldhash::HashMap;
 use tokio::sync::{Notify, oneshot, watch};
 use waypoint_config::Cluster;
 use waypoint_node::{
-    ClusterMap, Encoded, Job, Node, NodeId, Now, Output, ReplicaBatch, RequestId, Response,
+    ClusterMap, Encoded, Job, JobDone, Node, NodeId, Now, Output, ReplicaBatch, RequestId, Response,
 };
 use waypoint_place::{Backstop, PlaceId, State};
 
@@ -85,13 +85,21 @@ impl Workers {
     fn run(&self, job: Job, inbox: Arc<Inbox>) {
         let supervisor = self.supervisor;
         if job.owners_work().is_some_and(|(launch, _)| supervisor.is_isolated(launch)) {
-            let run = move || inbox.push(Input::JobDone(supervisor.run_isolated(job)));
+            let run = move || hand_in(supervisor.run_isolated(job), inbox);
             return self.isolated_steps.run(run);
         }
         let pool = if job.is_step() { &self.steps } else { &self.checkpoints };
         let tenant = job.owners_work().map_or("", |(launch, _)| launch.tenant()).to_owned();
-        pool.run_for(tenant, move || inbox.push(Input::JobDone(supervisor.run_watched(job))));
+        pool.run_for(tenant, move || hand_in(supervisor.run_watched(job), inbox));
     }
+}
+
+/// After a large step the worker waits until the node has taken it, because no account has what waits in the inbox.
+fn hand_in(done: JobDone, inbox: Arc<Inbox>) {
+    let (receipt, taken) = done.is_large_step().then(mpsc::channel).unzip();
+    inbox.push(Input::JobDone(done, receipt));
+    drop(inbox);
+    taken.into_iter().flatten().for_each(drop);
 }
 
 pub struct Driver {
@@ -226,7 +234,7 @@ impl Driver {
             }
             Input::Synced(number) => self.node.handle_synced(now, number),
             Input::BatchDone(batch) => self.node.handle_batch_done(now, batch),
-            Input::JobDone(done) => {
+            Input::JobDone(done, _receipt) => {
                 if done.is_large_step() {
                     self.keepalive.expect_large_record(self.node.pings());
                 }

@@ -26,7 +26,8 @@ pub enum Input {
     RepeatedPing(Event, Instant),
     Synced(WriteNumber),
     BatchDone(ReplicaBatch),
-    JobDone(JobDone),
+    /// The worker may wait until the sender is dropped.
+    JobDone(JobDone, Option<std::sync::mpsc::Sender<()>>),
     SetAside(PlaceId),
     Request {
         id: RequestId,

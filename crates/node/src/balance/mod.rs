@@ -49,6 +49,9 @@ const ROUNDS_BEFORE_RETURNING: u32 = 8;
 const WELCOME_PERCENT: u64 = 67;
 /// A place with less than this fraction of its node's load is not worth an election.
 const NEGLIGIBLE_DIVISOR: u64 = 500;
+/// A new leader copies the whole state, and offers everything again. With more agents than this, that costs more
+/// than an even load gains, so only a slow node sheds the place.
+const SHED_AGENTS_MAX: u64 = 20_000;
 
 /// What things cost, in microseconds. Only their proportions matter, and those only roughly.
 const RECORD_COST: u64 = 6;
@@ -99,6 +102,7 @@ impl LoadReport {
 pub struct Lead {
     pub group: GroupId,
     pub load: Load,
+    pub agents: u64,
     /// The other replicas that could take over now.
     pub transferees: Vec<NodeId>,
     pub preferred_leader: NodeId,
@@ -242,7 +246,8 @@ impl Balancer {
         mean: Load,
     ) -> Option<NodeId> {
         let (own, relief) = (self.load(), self.weigh(lead.load));
-        let must_stay = lead.is_tied || !self.pauses.is_over(lead.group);
+        let is_too_large = lead.agents > SHED_AGENTS_MAX && self.health.status != Status::Slow;
+        let must_stay = lead.is_tied || is_too_large || !self.pauses.is_over(lead.group);
         if must_stay || relief <= own / NEGLIGIBLE_DIVISOR || own < mean + relief / 2 {
             return None;
         }

@@ -28,6 +28,7 @@ fn plan(loads: [Load; 3], places: &[(Load, NodeId)], is_tied: bool) -> Vec<(u32,
     let leads = places.iter().zip(0..).map(|(&(load, preferred_leader), number)| Lead {
         group: PlaceId(number).into(),
         load,
+        agents: 0,
         transferees: vec![A, B],
         preferred_leader,
         is_tied,
@@ -49,8 +50,14 @@ fn a_passing_surge_moves_nothing_and_nor_does_a_load_without_a_queue() {
     for (load, status) in surges.into_iter().chain([(600, Status::Healthy); 5]) {
         (balancer.meter.load, balancer.health.status) = (load, status);
         let group = PlaceId(0).into();
-        let lead =
-            Lead { group, load: 100, transferees: vec![A], preferred_leader: ME, is_tied: false };
+        let lead = Lead {
+            group,
+            load: 100,
+            agents: 0,
+            transferees: vec![A],
+            preferred_leader: ME,
+            is_tied: false,
+        };
         assert_eq!(
             balancer.plan(vec![lead], &BTreeMap::from([(A, load_report(300))]), &settings()),
             []
@@ -84,8 +91,14 @@ fn count_sheddings(rounds_away: u32) -> u32 {
     for round in 0..2400 {
         balancer.meter.load = 600;
         let group = PlaceId(0).into();
-        let lead =
-            Lead { group, load: 100, transferees: vec![A], preferred_leader: ME, is_tied: false };
+        let lead = Lead {
+            group,
+            load: 100,
+            agents: 0,
+            transferees: vec![A],
+            preferred_leader: ME,
+            is_tied: false,
+        };
         let leads = if round < back_in_round { Vec::new() } else { vec![lead] };
         if !balancer.plan(leads, &load_reports, &settings()).is_empty() {
             (count, back_in_round) = (count + 1, round + rounds_away);
@@ -130,4 +143,23 @@ fn a_place_goes_home_once_there_is_room() {
 fn a_tied_place_is_led_at_home_whatever_the_load() {
     assert_eq!(plan([900, 0, 0], &[(100, ME)], true), []);
     assert_eq!(plan([100, 900, 0], &[(100, A)], true), [(0, A)]);
+}
+
+#[test]
+fn a_place_with_a_crowd_of_agents_is_shed_only_by_a_slow_node() {
+    let reports = BTreeMap::from([(A, load_report(100))]);
+    for (status, moves) in [(Status::Overloaded, 0), (Status::Slow, 1)] {
+        let mut balancer = Balancer { rounds_overloaded: ROUNDS_BEFORE_SHEDDING, ..overloaded() };
+        (balancer.meter.load, balancer.health.status) = (600, status);
+        let (group, transferees) = (PlaceId(0).into(), vec![A]);
+        let lead = Lead {
+            group,
+            load: 100,
+            agents: 50_000,
+            transferees,
+            preferred_leader: ME,
+            is_tied: false,
+        };
+        assert_eq!(balancer.plan(vec![lead], &reports, &settings()).len(), moves);
+    }
 }

@@ -71,6 +71,7 @@ impl Node {
             largest_state_bytes: self.scheduler.largest_state_bytes() as u64,
             moving_bytes: (self.scheduler.load().uncommitted_bytes + self.writer.unsynced_bytes())
                 as u64,
+            mail_bytes: self.scheduler.load().mail_bytes as u64,
             code_bytes: self.code.linked_bytes() + self.code.module_bytes(),
             module_bytes: self.code.module_bytes(),
         };

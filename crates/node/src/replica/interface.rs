@@ -214,6 +214,7 @@ pub struct Totals {
     pub load_bytes: usize,
     pub state_bytes: usize,
     pub uncommitted_bytes: usize,
+    pub mail_bytes: usize,
     pub retained_bytes: usize,
 }
 
@@ -225,6 +226,7 @@ impl Totals {
         self.load_bytes = self.load_bytes + new.load_bytes - old.load_bytes;
         self.uncommitted_bytes =
             self.uncommitted_bytes + new.uncommitted_bytes - old.uncommitted_bytes;
+        self.mail_bytes = self.mail_bytes + new.mail_bytes - old.mail_bytes;
         self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;
         self.retained_bytes = self.retained_bytes + new.retained_bytes - old.retained_bytes;
     }

@@ -242,6 +242,7 @@ impl Replica {
                 agent_bytes: usage.agent_bytes as usize,
                 load_bytes: usage.load_bytes() as usize,
                 uncommitted_bytes: self.place.uncommitted_bytes(),
+                mail_bytes: self.place.mail_bytes() as usize,
                 state_bytes: self.outputs.counted_bytes as usize,
                 retained_bytes: self.raft.log().size_bytes(),
             },
@@ -522,7 +523,8 @@ impl Replica {
             .fit_to_lead(view, &self.raft, &self.slots)
             .filter(|node| load == 0 || !view.followers.is_slow(*node))
             .collect();
-        Some(Lead { group, load, transferees, preferred_leader, is_tied })
+        let agents = self.place.state().agents();
+        Some(Lead { group, load, agents, transferees, preferred_leader, is_tied })
     }
 
     /// How long the commit that is being timed has taken so far.

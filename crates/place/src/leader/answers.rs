@@ -2,7 +2,7 @@
 //!
 //! Any number of agents may join one agent, or read one row through `resource`, and each gets a copy of the
 //! value. So a place makes a copy only while few are on their way to that agent's place, and accepts one
-//! only while few wait there for their agents' steps. See [`State::can_answer`].
+//! only while few wait there for their agents' steps. See [`Draft::can_answer`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -10,13 +10,17 @@ use waypoint_machine::TableOperation;
 
 use super::draft::Draft;
 use super::{Leader, QUEUED_BYTES_MAX};
+use crate::cancellation::Cancellation;
 use crate::host::Context;
 use crate::ids::{Name, PlaceId, Sequence};
 use crate::ledger::SMALL_ANSWER_BYTES_MAX;
 use crate::letter::Letter;
 use crate::message::{Body, Cargo, Message};
+use crate::post::Address;
 use crate::record::Change;
+use crate::resident::Wakeup;
 use crate::state::State;
+use crate::tables::is_write;
 
 /// The offers that would make or bring a large answer, and wait for their turn.
 #[derive(Clone, Default)]
@@ -42,8 +46,12 @@ impl PutOff {
     }
 
     fn ready(&self, draft: &Draft) -> Option<(PlaceId, Name)> {
-        let is_ready = |to, owner| draft.state().can_answer(to, owner) && !draft.is_resting(owner);
-        self.queues.keys().find(|(to, owner)| is_ready(*to, owner)).cloned()
+        let is_ready = |to, owner| draft.can_answer(to, owner) && !draft.is_resting(owner);
+        let mut queues = self.queues.iter();
+        let ready = queues.find(|((to, owner), queue)| {
+            is_ready(*to, owner) || cancelled_read(draft.state(), &queue[0]).is_some()
+        });
+        ready.map(|(key, _)| key.clone())
     }
 
     fn pop(&mut self, draft: &Draft) -> Option<Message> {
@@ -59,19 +67,26 @@ impl PutOff {
     }
 }
 
+/// If the offer is a read whose launch is cancelled: who waits for it, and why it is to stop.
+fn cancelled_read(state: &State, offer: &Message) -> Option<(Address, Cancellation)> {
+    let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return None };
+    let Letter::TableCall { reply_to, launch, operation, .. } = &**letter else { return None };
+    Some((*reply_to, state.cancellation_of_launch(launch).filter(|_| !is_write(operation))?))
+}
+
 /// The change that answers a join which can be answered now.
-fn next_join(state: &State) -> Option<Change> {
-    state.homes.iter().find_map(|(id, home)| {
+fn next_join(draft: &Draft) -> Option<Change> {
+    draft.state().homes.iter().find_map(|(id, home)| {
         home.owing.iter().find_map(|key| {
             let to =
-                home.launch(key)?.owed_places().find(|to| state.can_answer(*to, key.owner()))?;
+                home.launch(key)?.owed_places().find(|to| draft.can_answer(*to, key.owner()))?;
             Some(Change::AnswerJoin { home: *id, launch: Box::new(key.clone()), to })
         })
     })
 }
 
 impl Leader {
-    /// Returns whether the offer must wait.
+    /// Returns whether the offer must wait, or is a cancelled launch's read, which is not made.
     pub(super) fn put_off_large_answer(&mut self, offer: &Message) -> bool {
         let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return false };
         let state = self.draft.state();
@@ -86,7 +101,14 @@ impl Leader {
             },
             _ => return false,
         };
-        let must_wait = bytes > SMALL_ANSWER_BYTES_MAX && !state.can_answer(to, letter.owner());
+        if bytes <= SMALL_ANSWER_BYTES_MAX {
+            return false;
+        }
+        if let Some((reply_to, cancellation)) = cancelled_read(state, offer) {
+            self.answer_call(offer, reply_to, letter.owner(), Wakeup::Cancelled(cancellation));
+            return true;
+        }
+        let must_wait = !self.draft.can_answer(to, letter.owner());
         if must_wait {
             self.put_off.push(offer, to, letter.owner());
         }
@@ -94,14 +116,14 @@ impl Leader {
     }
 
     pub(super) fn has_answer_to_give(&self) -> bool {
-        self.put_off.ready(&self.draft).is_some() || next_join(self.draft.state()).is_some()
+        self.put_off.ready(&self.draft).is_some() || next_join(&self.draft).is_some()
     }
 
     /// Gives one answer that has had to wait, and returns whether there was any.
     pub(super) fn give_answer(&mut self, context: Context<'_>) -> bool {
         if let Some(offer) = self.put_off.pop(&self.draft) {
             self.decide(context, offer);
-        } else if let Some(change) = next_join(self.draft.state()) {
+        } else if let Some(change) = next_join(&self.draft) {
             self.draft.change(change);
         } else {
             return false;

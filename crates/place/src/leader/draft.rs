@@ -16,7 +16,7 @@ use super::rest::Rests;
 use crate::command::{Reply, Ticket};
 use crate::host::Context;
 use crate::host::{Counters, Proposal};
-use crate::ids::Moment;
+use crate::ids::{Moment, PlaceId};
 use crate::message::Message;
 use crate::record::{Change, ResidentDelta};
 use crate::state::{Event, State};
@@ -92,6 +92,8 @@ pub struct Draft {
     step_bytes: BTreeMap<Tenant, usize>,
     /// A tenant takes no more steps while its uncommitted ones are over this, and the others go ahead of it.
     pub step_bytes_max: usize,
+    /// See [`Draft::can_answer`].
+    pub roomy_bytes_max: u64,
     pub rests: Rests,
 }
 
@@ -109,6 +111,7 @@ impl Draft {
             starting_agents: 0,
             step_bytes: BTreeMap::new(),
             step_bytes_max: usize::MAX,
+            roomy_bytes_max: u64::MAX,
             rests: Rests::default(),
         }
     }
@@ -169,6 +172,15 @@ impl Draft {
 
     pub fn is_resting(&self, owner: &str) -> bool {
         Tenant::of_owner(owner).is_some_and(|tenant| self.rests.contains(tenant))
+    }
+
+    /// Whether a large answer may be made for an agent at `to`, or accepted for one here. While memory is in
+    /// demand, an owner's answers to all other places share one limit.
+    pub fn can_answer(&self, to: PlaceId, owner: &str) -> bool {
+        self.state.can_answer(to, owner)
+            && (to == self.state.id
+                || self.state.size_bytes() <= self.roomy_bytes_max
+                || !self.state.outbox.are_any_answers_backed_up(owner))
     }
 
     pub fn has_room_for(&self, tenant: Tenant) -> bool {

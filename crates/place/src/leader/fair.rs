@@ -51,6 +51,12 @@ impl<T> FairQueue<T> {
         self.len += 1;
     }
 
+    /// The same, but the item comes before the tenant's others.
+    pub fn push_front(&mut self, tenant: Tenant, item: T) {
+        self.push(tenant, item);
+        self.queues.entry(tenant).or_default().rotate_right(1);
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.queues.values().flatten()
     }

@@ -301,6 +301,7 @@ impl Leader {
         self.locks.advance(context.now);
         self.draft.rests.expire(context.now);
         self.draft.step_bytes_max = room::bulk_bytes_max(context);
+        self.draft.roomy_bytes_max = room::roomy_bytes_max(context);
         for _ in 0..WORK_PER_TURN_MAX / 2 {
             // This is asked once for all four, or one kind of work could fill every record.
             if !self.can_work() {

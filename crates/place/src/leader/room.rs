@@ -34,7 +34,7 @@ use super::Leader;
 use crate::cancellation::Cancellation;
 use crate::hints::Holding;
 use crate::home::{CHILD_BYTES, Verdict};
-use crate::host::{Context, Headroom};
+use crate::host::{Context, Headroom, Room};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, ResidentId};
 use crate::letter::Letter;
 use crate::post::{Post, Posts};
@@ -209,6 +209,13 @@ pub fn bulk_bytes_max(context: Context<'_>) -> usize {
     if context.room.is_busy { share_bytes.min(BULK_BYTES_MAX) } else { BULK_BYTES_MAX }
 }
 
+/// The size up to which the place may grow by sending one owner's large answers to several places at once. Other
+/// places count on the same free memory, so it is only a part of that.
+pub fn roomy_bytes_max(context: Context<'_>) -> u64 {
+    let Room { memory, counted_bytes, .. } = context.room;
+    memory.map_or(u64::MAX, |it| counted_bytes.saturating_add_signed(it.free_bytes(16) / 4))
+}
+
 /// What an agent may add to the place as it leaves or ends is not counted, because that frees room.
 fn net_bytes(bytes: usize, is_leaving: bool) -> u64 {
     Some(bytes as u64).filter(|it| !is_leaving || *it > SMALL_BYTES_MAX).unwrap_or(0)
@@ -274,17 +281,14 @@ impl Leader {
         self.check_growth(context, &growth).err()
     }
 
-    /// Why a step cannot be recorded now, if it cannot. `before` is the resident that took it.
+    /// Why a step cannot be recorded now, if it cannot. `before` is the resident that took it. A step that
+    /// only stops its agent needs no room, and is not asked about.
     pub(super) fn lack_for_step(
         &self,
         context: Context<'_>,
-        id: ResidentId,
         before: &Resident,
         effects: &Effects,
     ) -> Option<Obstacle> {
-        if self.must_stop(context, id, before) {
-            return None;
-        }
         let (after, has_ended) = (&effects.resident, effects.resident.boundaries.is_empty());
         let call = effects.table_call.as_ref();
         let new_bytes = (if has_ended { 0 } else { after.size_bytes() })
@@ -326,7 +330,12 @@ impl Leader {
             || check(state, context, Priority::Start, state.size_bytes(), 0).is_err()
     }
 
-    fn must_stop(&self, context: Context<'_>, id: ResidentId, resident: &Resident) -> bool {
+    pub(super) fn must_stop(
+        &self,
+        context: Context<'_>,
+        id: ResidentId,
+        resident: &Resident,
+    ) -> bool {
         matches!(resident.wait, Wait::Over(Wakeup::Cancelled(_) | Wakeup::Stranded))
             || self.draft.state().cancellation_of(resident).is_some()
             || context.hints.cancellation_of(resident).is_some()

@@ -23,6 +23,7 @@ use crate::ids::{Moment, Name, PlaceId};
 use crate::letter::Letter;
 use crate::long::{RemoteScan, Work};
 use crate::message::{Body, Cargo, CargoKind, Message};
+use crate::post::Address;
 use crate::record::Change;
 use crate::resident::Wakeup;
 use crate::tables::{QUICK_SCAN_BYTES_MAX, Tables, Transaction, answer_bytes, is_write};
@@ -178,9 +179,7 @@ impl Leader {
                 table,
                 operation,
             });
-            if let Some(cancellation) = self.draft.state().cancellation_of_launch(launch) {
-                self.answer_scan(&call, Wakeup::Cancelled(cancellation));
-            } else if self.draft.is_resting(launch.owner()) {
+            if self.draft.is_resting(launch.owner()) {
                 self.put_off.push(offer, reply_to.place, launch.owner());
             } else if self.start_scan(Work::RemoteScan { call, tables: tables.clone() }) {
                 self.scanned_offers.insert((offer.from, offer.sequence));
@@ -201,17 +200,23 @@ impl Leader {
         if answer_bytes(&answer) >= HEAVY_ANSWER_BYTES_MIN {
             self.draft.count_heavy(now, &call.owner);
         }
-        self.answer_scan(&call, Wakeup::Answer(answer));
+        self.answer_call(&call.offer, call.reply_to, &call.owner, Wakeup::Answer(answer));
     }
 
-    fn answer_scan(&mut self, call: &RemoteScan, wakeup: Wakeup) {
-        let RemoteScan { offer, reply_to, owner, .. } = call;
+    /// Accepts an offer of a table call, and answers it without making the call.
+    pub(super) fn answer_call(
+        &mut self,
+        offer: &Message,
+        reply_to: Address,
+        owner: &str,
+        wakeup: Wakeup,
+    ) {
         if let Body::Offer { floor, .. } = offer.body
             && self.is_undecided(offer)
         {
             self.record_verdict(offer, floor, CargoKind::Letter, Verdict::Accepted);
             let letter =
-                Letter::Wakeup { resident: reply_to.resident, owner: owner.clone(), wakeup };
+                Letter::Wakeup { resident: reply_to.resident, owner: owner.into(), wakeup };
             self.draft.change(Change::Mail { to: reply_to.place, letter: Box::new(letter) });
         }
     }

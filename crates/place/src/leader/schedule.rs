@@ -69,6 +69,8 @@ pub struct Scheduler {
     running: BTreeMap<ResidentId, Running>,
     /// How many of the running steps each tenant has, or with `None`, how many are isolated.
     running_counts: BTreeMap<Option<Tenant>, usize>,
+    /// The residents whose heavy steps were discarded because their owner was resting. See `rest.rs`.
+    postponed: BTreeMap<ResidentId, Tenant>,
     /// The residents that this host is too small for, which wait until `patient_until`.
     oversized: Vec<ResidentId>,
     patient_until: Moment,
@@ -78,6 +80,8 @@ pub struct Scheduler {
 struct Running {
     counted_for: Option<Tenant>,
     stop: Arc<AtomicBool>,
+    /// The agent had to stop when the step began, so none of its code runs.
+    only_stops: bool,
 }
 
 /// Why a step was not recorded after its inline attempt.
@@ -113,6 +117,7 @@ impl Scheduler {
             held: BTreeMap::new(),
             running: BTreeMap::new(),
             running_counts: BTreeMap::new(),
+            postponed: BTreeMap::new(),
             oversized: Vec::new(),
             patient_until: now + LARGER_HOST_PATIENCE,
         }
@@ -133,7 +138,9 @@ impl Scheduler {
     pub fn can_start(&self, draft: &Draft) -> bool {
         !self.woken.is_empty()
             || self.runnable.has_any(|tenant, _| draft.has_room_for(tenant))
-            || self.long.has_any(|tenant, id| has_room(&self.running_counts, draft, tenant, *id))
+            || self.long.has_any(|tenant, id| {
+                has_room(&self.running_counts, &self.postponed, draft, tenant, *id)
+            })
             || self.can_start_isolated()
             || self.drained_home(draft.state()).is_some()
     }
@@ -167,8 +174,9 @@ impl Scheduler {
         draft: &Draft,
         is_isolated: impl Fn(ResidentId) -> bool,
     ) -> Option<(ResidentId, bool)> {
-        while let Some(id) =
-            self.long.pop(|tenant, id| has_room(&self.running_counts, draft, tenant, *id))
+        while let Some(id) = self
+            .long
+            .pop(|tenant, id| has_room(&self.running_counts, &self.postponed, draft, tenant, *id))
         {
             if !is_isolated(id) {
                 return Some((id, false));
@@ -198,6 +206,7 @@ impl Scheduler {
 
 fn has_room(
     running_counts: &BTreeMap<Option<Tenant>, usize>,
+    postponed: &BTreeMap<ResidentId, Tenant>,
     draft: &Draft,
     tenant: Tenant,
     id: ResidentId,
@@ -205,7 +214,9 @@ fn has_room(
     let state = draft.state();
     let is_cancelled =
         || state.residents.get(id).is_some_and(|it| state.cancellation_of(it).is_some());
-    running_counts.get(&Some(tenant)).is_none_or(|count| *count < LONG_STEPS_AT_ONCE_MAX)
+    let at_once_max =
+        if postponed.values().any(|it| *it == tenant) { 1 } else { LONG_STEPS_AT_ONCE_MAX };
+    running_counts.get(&Some(tenant)).is_none_or(|count| *count < at_once_max)
         && draft.has_room_for(tenant)
         && (!draft.rests.contains(tenant) || is_cancelled())
 }
@@ -383,7 +394,9 @@ impl Leader {
         {
             return Err(Deferred::BackedUp { home });
         }
-        if let Some(obstacle) = self.lack_for_step(context, id, before, &effects) {
+        if !self.must_stop(context, id, before)
+            && let Some(obstacle) = self.lack_for_step(context, before, &effects)
+        {
             self.shortage.hold(id, obstacle);
             return Err(Deferred::NoRoom);
         }
@@ -411,8 +424,12 @@ impl Leader {
     fn start_long(&mut self, context: Context<'_>, id: ResidentId, is_isolated: bool) {
         let (counted_for, stop) = ((!is_isolated).then(|| self.tenant_of(id)), Arc::default());
         *self.scheduler.running_counts.entry(counted_for).or_default() += 1;
-        self.scheduler.running.insert(id, Running { counted_for, stop: Arc::clone(&stop) });
-        let step = AgentStep { stop: Some(stop), ..self.prepare(context, id, self.runnable(id)) };
+        let resident = self.runnable(id);
+        let only_stops = self.must_stop(context, id, &resident);
+        self.scheduler
+            .running
+            .insert(id, Running { counted_for, stop: Arc::clone(&stop), only_stops });
+        let step = AgentStep { stop: Some(stop), ..self.prepare(context, id, resident) };
         self.scheduler.keep_seed(id, step.seed);
         self.run_elsewhere(Work::Agent(Box::new(step)));
     }
@@ -444,7 +461,9 @@ impl Leader {
             return self.early_steps.push((due, stepped));
         }
         let id = stepped.id;
-        if let Some(Running { counted_for, .. }) = self.scheduler.running.remove(&id) {
+        let running = self.scheduler.running.remove(&id);
+        let only_stops = running.as_ref().is_some_and(|it| it.only_stops);
+        if let Some(Running { counted_for, .. }) = running {
             let counts = &mut self.scheduler.running_counts;
             counts.entry(counted_for).and_modify(|count| *count -= 1);
             counts.retain(|_, count| *count > 0);
@@ -454,6 +473,15 @@ impl Leader {
             return self.scheduler.wake(id);
         };
         let tenant = self.tenant_of(id);
+        let is_heavy =
+            effects.writes.len() + effects.posts.len() + effects.spawned.len() >= HEAVY_ITEMS_MIN;
+        if is_heavy
+            && self.draft.rests.contains(tenant)
+            && self.scheduler.postponed.insert(id, tenant).is_none()
+        {
+            self.locks.release(id);
+            return self.scheduler.long.push_front(tenant, id);
+        }
         let must_wait = self.locks.forbid(id, tenant, &effects.writes);
         let precedes_writers = effects.writes.is_empty() && self.locks.has_lapsed(id);
         if must_wait || !(precedes_writers || reads.still_hold(self.draft.tables())) {
@@ -471,14 +499,14 @@ impl Leader {
             return self.defer(id, Deferred::Oversized);
         }
         let before = self.runnable(id);
-        if let Some(obstacle) = self.lack_for_step(context, id, &before, &effects) {
+        if !only_stops && let Some(obstacle) = self.lack_for_step(context, &before, &effects) {
             return self.shortage.hold(id, obstacle);
         }
         if self.must_confirm_map(context, id, &effects) {
             return;
         }
         self.draft.counters().long_steps += 1;
-        if effects.writes.len() + effects.posts.len() + effects.spawned.len() >= HEAVY_ITEMS_MIN {
+        if is_heavy {
             self.draft.count_heavy(context.now, before.terms.launch.owner());
         }
         let earlier_bytes = self.draft.open_bytes();
@@ -503,6 +531,7 @@ impl Leader {
         } = effects;
         let address = Address { place: self.draft.state().id, resident: id };
         self.scheduler.seeds.remove(&id);
+        self.scheduler.postponed.remove(&id);
         let earlier = self.draft.state().residents.get(id).map(|earlier| &earlier.wait);
         assert!(matches!(earlier, None | Some(Wait::Over(_))), "a waiting agent has taken a step");
         // A sleep counts from the end of its step, which may have run for a long time.

@@ -211,6 +211,10 @@ impl State {
         total_bytes + name_bytes + self.tables.size_bytes() + self.sessions.size_bytes()
     }
 
+    pub fn agents(&self) -> u64 {
+        self.residents.agents()
+    }
+
     /// What all owners together hold.
     pub fn usage(&self) -> Usage {
         self.sum_ledgers(Ledger::total)
@@ -236,8 +240,11 @@ impl State {
 
     /// Whether another large answer may be given to one of the owner's agents at the place `to`.
     pub(crate) fn can_answer(&self, to: PlaceId, owner: &str) -> bool {
-        !self.outbox.are_answers_backed_up(to, owner)
-            && (to != self.id || self.residents.answer_bytes().of(owner) < UNUSED_ANSWERS_BYTES_MAX)
+        match to == self.id {
+            // The outbox is left out, or an answer that this place sends to itself would wait for itself.
+            true => self.residents.answer_bytes().of(owner) < UNUSED_ANSWERS_BYTES_MAX,
+            false => !self.outbox.are_answers_backed_up(to, owner),
+        }
     }
 
     pub fn document(&self) -> &Document {

@@ -90,6 +90,10 @@ impl Outbox {
         self.backlog_bytes.get(&(to, true)).is_some_and(|it| it.of(owner) >= BACKLOG_BYTES_MAX)
     }
 
+    pub fn are_any_answers_backed_up(&self, owner: &str) -> bool {
+        self.backlog_bytes.keys().any(|(to, _)| self.are_answers_backed_up(*to, owner))
+    }
+
     pub fn has_issued(&self, to: PlaceId, sequence: Sequence) -> bool {
         // The number is nearly always among the items, which the caller is about to read anyway.
         self.get(to, sequence).is_some() || sequence < self.next.get(to)

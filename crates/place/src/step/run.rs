@@ -15,7 +15,8 @@ use crate::post::{Awaited, End, Post};
 use crate::report::Report;
 use crate::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::tables::{
-    QUICK_SCAN_BYTES_MAX, Transaction, answer_bytes, no_such_table, operation_bytes,
+    QUICK_SCAN_BYTES_MAX, TABLE_NAME_BYTES_MAX, Transaction, answer_bytes, no_such_table,
+    operation_bytes,
 };
 
 /// A larger image is refused as `too_large`.
@@ -351,9 +352,11 @@ impl Run<'_> {
         bytes.into()
     }
 
+    /// A name that passes is kept outside the agent's budget, so it must be short.
     fn may_use(&self, table: &str) -> bool {
         let allowed = self.step.resident.terms.tables.as_ref();
-        allowed.is_none_or(|allowed| allowed.iter().any(|name| **name == *table))
+        table.len() <= TABLE_NAME_BYTES_MAX
+            && allowed.is_none_or(|allowed| allowed.iter().any(|name| **name == *table))
     }
 
     fn table(&mut self, name: String, operation: TableOperation) -> Result<Answer, Dropped> {

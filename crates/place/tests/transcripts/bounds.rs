@@ -195,3 +195,15 @@ fn what_an_agent_holds_does_not_slow_its_small_messages_or_its_steps() {
         assert!(many < 10.0 * few + 5.0, "`{body}` took {many} s, and not {few} s");
     }
 }
+
+/// A step keeps the names of the tables that it has asked for, outside its agent's budget.
+#[test]
+fn a_name_that_is_too_long_for_a_table_is_not_kept() {
+    let source = "
+from waypoint import NoSuchResource, resource
+def main():
+    try: resource('x' * 1_000_000)
+    except NoSuchResource as error: return len(str(error)) < 1000
+";
+    assert_eq!(result(&World::run(Limits::default(), source)), json!(true));
+}

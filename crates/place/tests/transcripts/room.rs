@@ -686,3 +686,62 @@ fn a_state_that_was_left_at_a_lost_place_is_salvaged() {
         assert_eq!(world.state(A).usage().total_bytes, 0);
     }
 }
+
+#[test]
+fn a_long_step_that_ends_after_a_cancel_still_needs_room() {
+    let mut world = World::new();
+    (world.room, world.parks_steps) = (little_memory, true);
+    world.launch(Limits::default(), "def main():\n    return 'x' * 20_000_000\n");
+    world.pass(1.0);
+    let steps: Vec<_> = world.parked.drain(..).map(|step| step.run()).collect();
+    world.ask(HOME, Command::Cancel(the_launch()));
+    world.pass(2.0);
+    world.parks_steps = false;
+    steps.into_iter().for_each(|stepped| world.hand_in(A, stepped));
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
+    assert!(world.peak_bytes < WHOLE_BYTES, "a place reached {}", world.peak_bytes);
+}
+
+/// Ten agents at each of the two other places will read a row of 3 MB at `a`, in a second.
+fn launch_readers(room: fn(PlaceId, u64) -> Room) -> World {
+    let source = "
+from waypoint import resource
+def read(table, place):
+    travel(place)
+    sleep(2)
+    return len(table.get('k'))
+def main():
+    stock.put('k', 'x' * 3_000_000)
+    for place in ['home', 'b'] * 10: spawn(read, resource('stock'), place)
+";
+    let mut world = World::new();
+    world.room = room;
+    launch_as(&mut world, "batch", 0, source);
+    world.pass(1.0);
+    world
+}
+
+#[test]
+fn a_large_row_goes_to_one_place_at_a_time_while_memory_is_in_demand() {
+    let half_full = |at, size_bytes| match at {
+        A => little_memory(at, size_bytes + WHOLE_BYTES / 4),
+        _ => Room::default(),
+    };
+    let mut world = launch_readers(half_full);
+    let calls = [HOME, B].map(|from| world.intercept(from, A));
+    calls.iter().for_each(|call| world.deliver(call));
+    assert_eq!(world.summary(A).unsettled, 1);
+    world.pass(10.0);
+    assert_eq!(world.summary(A).launches_running, 0);
+}
+
+#[test]
+fn a_cancelled_launch_is_sent_no_more_copies_of_a_large_row() {
+    let mut world = launch_readers(|_, _| Room::default());
+    let _lost = world.intercept(B, A);
+    let earlier_bytes = world.stored_bytes();
+    assert_eq!(world.ask(A, Command::CancelBatch("batch".into())), Reply::Done);
+    world.pass(10.0);
+    assert_eq!(world.summary(A).launches_running, 0);
+    assert!(world.stored_bytes() < earlier_bytes + (15 << 20), "the reads go on");
+}

@@ -295,18 +295,35 @@ fn an_owner_rests_after_a_heavy_step_for_longer_than_its_commit_took() {
     assert_eq!(world.summary(A).agents, 0, "a cancel waits for the rest");
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "they are applied back to back"]
 fn an_owners_heavy_steps_that_end_together_are_recorded_one_at_a_time() {
     let mut world = World::new();
     world.parks_steps = true;
-    launch_at_a(&mut world, "@bob/one", ROW_WRITER);
-    launch_at_a(&mut world, "@bob/two", &ROW_WRITER.replace("{row}", "{row}!"));
+    for batch in ["@bob/one", "@bob/two", "@bob/three"] {
+        launch_at_a(&mut world, batch, &ROW_WRITER.replace("{row}", &format!("{{row}} {batch}")));
+    }
     world.pass(1.0);
     world.commit_time = Duration::from_secs(1);
     world.unpark(A);
     assert!(world.summary(A).rows <= 5000, "they are applied back to back");
+
+    world.parks_steps = true;
+    world.pass(10.0);
+    assert_eq!(world.parked.len(), 1, "they will end together again");
+    world.unpark(A);
+    world.pass(10.0);
+    assert_eq!(world.summary(A).rows, 45_000);
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "the other place does not wait"]
+fn an_owners_heavy_steps_at_two_places_of_a_node_are_recorded_one_at_a_time() {
+    let mut world = write_rows_slowly("@bob/one");
+    world.shares_nodes = true;
+    launch_at_a(&mut world, "@bob/two", &ROW_WRITER.replace("main():", "main():\n    travel('b')"));
+    world.pass(0.5);
+    assert_eq!(world.summary(B).rows, 0, "the other place does not wait");
 }
 
 /// This is an open bug, which the README lists among the known issues.

@@ -12,7 +12,7 @@ use waypoint_machine::{Answer, Budget, Program, ProgramHash, TableOperation};
 use waypoint_place::{
     Backstop, Body, Boot, Cargo, Command, Context, Directory, Hints, LaunchKey, Limits, Listing,
     MapFreshness, Message, Moment, NewLaunch, Outcome, Output, Place, PlaceId, Reply, Room,
-    Standing, State, Step, Summary, Terms, Ticket, Timestamp,
+    Standing, State, Step, Stepped, Summary, Terms, Ticket, Timestamp,
 };
 
 /// The registrar and the home of every launch.
@@ -352,9 +352,13 @@ impl World {
 
     pub fn unpark_and_keep_parking(&mut self, at: PlaceId) {
         for step in std::mem::take(&mut self.parked) {
-            self.places[at.0 as usize].handle_stepped(self.around.context(at), step.run());
+            self.hand_in(at, step.run());
         }
         self.work(at);
+    }
+
+    pub fn hand_in(&mut self, at: PlaceId, stepped: Stepped) {
+        self.places[at.0 as usize].handle_stepped(self.around.context(at), stepped);
     }
 
     fn deadline(&self, at: PlaceId) -> Option<Moment> {
