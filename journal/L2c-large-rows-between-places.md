@@ -12,5 +12,6 @@ Free pages are returned after 2 s. A cancelled launch's large reads are not made
 **Tests.** `a_large_row_goes_to_one_place_at_a_time_while_memory_is_in_demand` and `a_cancelled_launch_is_sent_no_more_copies_of_a_large_row`, in `crates/place/tests/transcripts/room.rs`,
 and `letters_leave_less_room_than_rows_of_the_same_size`, in `crates/node/src/account.rs`.
 
-**Cost.** Nodes of 3,000 MB hold about 330 MB of letters at once, if those are spread over many places, where they held 800 MB. Further steps wait. While nodes are half full, answers that wait for a place that is down
+**Cost.** Nodes of 3,000 MB hold about 330 MB of letters at once, if those are spread over many places, where they held 800 MB. Further steps wait, so a launch whose owner has 4 MiB of letters on their way
+is stopped only after 30 s without room, and not 5 (`a_launch_waits_for_the_room_that_its_letters_will_free`). While nodes are half full, answers that wait for a place that is down
 hold back that owner's other large answers from the same place.

@@ -55,7 +55,7 @@ impl Blame {
         }
     }
 
-    fn has_stalled(&self, now: Moment, launch: &LaunchKey) -> bool {
+    pub fn has_stalled(&self, now: Moment, launch: &LaunchKey) -> bool {
         self.stalled.get(&launch.batch).is_some_and(|(since, _)| now.since(*since) >= DEADLOCK_TIME)
     }
 

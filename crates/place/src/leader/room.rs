@@ -438,7 +438,10 @@ impl Leader {
         let (_, sizes) = survey.get_or_insert_with(|| (context.now, agent_bytes_by_launch(state)));
         let agent_bytes = sizes.get(launch).copied().unwrap_or(0);
         self.shortage.favoured.take_if(|favoured| !sizes.contains_key(favoured));
-        let is_at_fault = self.is_at_fault(context, launch, agent_bytes, &growth);
+        // Letters that are on their way will probably make room by themselves.
+        let is_at_fault = self.is_at_fault(context, launch, agent_bytes, &growth)
+            && (state.outbox.bytes().of(launch.owner()) < BULK_BYTES_MAX as u64
+                || self.blame.has_stalled(context.now, launch));
         if is_at_fault {
             self.shortage.at_fault.insert(id, Cancellation::OutOfRoom);
         } else if self.shortage.favoured.is_none()

@@ -745,3 +745,24 @@ fn a_cancelled_launch_is_sent_no_more_copies_of_a_large_row() {
     assert_eq!(world.summary(A).launches_running, 0);
     assert!(world.stored_bytes() < earlier_bytes + (15 << 20), "the reads go on");
 }
+
+#[test]
+fn a_launch_waits_for_the_room_that_its_letters_will_free() {
+    let source = "
+from waypoint import resource
+def put(table):
+    travel('b')
+    sleep(1)
+    table.put('k', 'x' * 3_000_000)
+def main():
+    return len([child.join() for child in [spawn(put, resource('stock')) for _ in range(8)]])
+";
+    let mut world = World::new();
+    world.room = little_memory;
+    world.launch(Limits::default(), source);
+    world.pass(0.5);
+    world.severed = Some((B, A));
+    world.pass(15.0);
+    world.severed = None;
+    assert_eq!(result(&world.finish()), json!(8));
+}
