@@ -10,3 +10,6 @@ And a home read the news of births however little room it had.
 **Test.** `a_launch_whose_tiny_agents_keep_spawning_is_stopped_with_room_left_for_their_reports`, in `crates/place/tests/transcripts/room.rs`.
 
 **Cost.** One place holds about 65,000 tiny children for each gigabyte of its hosts' memory, where it held 160,000. So on a host of 1 GB, a launch with 99,000 children at once, which used to finish, now fails with `BudgetExceeded`. It finishes on 2 GB.
+
+We measured whether that is too much. With 99,000 children a node's peak was 580 MB, and the account charges it about 780 MB, with the room for a snapshot. With 384 bytes more for each child instead of a kibibyte,
+sixty trees took a node of 3,000 MB to 1,930 MB instead of 1,420, and paused another owner for longer. So we kept the charge.
