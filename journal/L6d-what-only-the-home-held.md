@@ -1,7 +1,7 @@
 # L6d. When a launch failed or was cancelled, unread messages and the values of children that were not joined were not reported
 
 **How it showed.** A child returned, or sent a message. `main` then raised or was cancelled before it called `join` or `receive`. Its state had only the child's handle. The message was counted as a dead letter, and the value was nowhere.
-The same happened to the mail of a child that failed, to a message or value that was given to a step which was then discarded, and to messages that were sent while a lost home was down.
+The same happened to the mail of a child that failed, to a message, reply or value that was given to a step which was then discarded, and to messages that were sent while a lost home was down.
 
 **Cause.** Both wait at the home, which dropped them with the launch's record. They are in no agent's state, and a child that has returned has not failed, so it has no report.
 

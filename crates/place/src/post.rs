@@ -64,6 +64,9 @@ pub enum Post {
         end: End,
         unreceived: u64,
         inbox: Vec<Bytes>,
+        /// The value that ended its last wait, if it was stopped before a step had taken that. It is empty if
+        /// it was large, because many agents may have a copy.
+        answer: Option<Bytes>,
     },
     /// The machine is about to end because its launch was cancelled. A place can learn of a cancelled
     /// batch before the home does. Without this post, another agent could mistake the end for an
@@ -135,16 +138,22 @@ impl End {
 }
 
 impl Post {
-    pub(crate) fn ended(boundary: &Boundary, end: End) -> Post {
+    pub(crate) fn ended(boundary: &Boundary, end: End, answer: Option<Bytes>) -> Post {
         let has_failed = matches!(end, End::Failed(_));
         let inbox = boundary.inbox.iter().filter(|_| has_failed).cloned().collect();
-        Post::Ended { agent: boundary.agent, end, unreceived: boundary.inbox.len() as u64, inbox }
+        Post::Ended {
+            agent: boundary.agent,
+            end,
+            unreceived: boundary.inbox.len() as u64,
+            inbox,
+            answer,
+        }
     }
 
     /// The size of what a failed agent held, which does not count against any of the program's budgets.
     pub fn bulk_bytes(&self) -> usize {
-        let Post::Ended { end, inbox, .. } = self else { return 0 };
-        end.saved_bytes() + inbox.iter().map(Bytes::len).sum::<usize>()
+        let Post::Ended { end, inbox, answer, .. } = self else { return 0 };
+        end.saved_bytes() + inbox.iter().chain(answer).map(Bytes::len).sum::<usize>()
     }
 
     pub fn size_bytes(&self) -> usize {

@@ -522,7 +522,7 @@ impl Launch {
             Post::Send { to, message } => self.deposit(to, message, effects),
             Post::Reply { server, reply } => self.reply(server, reply, effects),
             Post::Await { agent, awaited } => self.wait(agent, machine, address, awaited, effects),
-            Post::Ended { agent, end, unreceived, inbox } => {
+            Post::Ended { agent, end, unreceived, mut inbox, answer } => {
                 let note = Note { agent, happening: Happening::Ended, whereabouts: None };
                 self.note(note, address, effects);
                 self.dead_letters += unreceived;
@@ -530,6 +530,10 @@ impl Launch {
                 if unreceived > inbox.len() as u64 {
                     self.leftovers().is_partial = true;
                 }
+                // The value of a child is still here.
+                inbox.extend(
+                    answer.filter(|_| !self.members.get(&agent).is_some_and(Member::has_joined)),
+                );
                 self.end(agent, end, inbox, effects);
                 self.count_kept(kept_bytes, effects);
             }

@@ -105,6 +105,11 @@ impl Member {
         self.is_joined
     }
 
+    /// Whether its latest wait was a `join`.
+    pub fn has_joined(&self) -> bool {
+        self.joins.is_some()
+    }
+
     fn has_failed(&self) -> bool {
         matches!(self.end, Some(Answer::Error(Problem::AgentFailed, _)))
     }
@@ -383,7 +388,10 @@ impl Launch {
     pub(super) fn reply(&mut self, server: AgentId, reply: Bytes, effects: &mut Effects) {
         if let Some(caller) = self.members.get_mut(&server).and_then(|member| member.serving.take())
         {
-            self.answer(caller, Answer::Parcel(reply), effects);
+            match self.members.get(&caller).is_some_and(Member::is_waiting) {
+                true => self.answer(caller, Answer::Parcel(reply), effects),
+                false => self.keep(LeftoverKind::Message, caller, reply, LEFTOVERS_BYTES_MAX),
+            }
         }
     }
 

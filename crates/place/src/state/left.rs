@@ -30,8 +30,9 @@ impl Posts {
     pub(crate) fn take_bulk(&mut self, reason: RefusalReason) -> Vec<(AgentId, SavedState)> {
         let (place, mut states) = (self.address.place, Vec::new());
         for post in &mut self.posts {
-            if let Post::Ended { inbox, .. } = post {
+            if let Post::Ended { inbox, answer, .. } = post {
                 inbox.clear();
+                answer.iter_mut().for_each(Bytes::clear);
             }
             if reason == RefusalReason::TooLarge && post.size_bytes() > SMALL_BYTES_MAX {
                 fail(post, place);

@@ -3,6 +3,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use bytes::Bytes;
 use waypoint_machine::{Answer, Encoding, Failure, Machine, SavedState};
 
 use super::{AgentStep, Dropped, Effects};
@@ -16,6 +17,8 @@ use crate::resident::{Form, Wait, Wakeup};
 /// machine's data. Once their saved states reach this total, only the outermost agent's state is still
 /// saved.
 pub(super) const SAVED_BYTES_MAX: usize = 64 << 20;
+/// A larger call or reply is not sent back to the home when its agent is stopped.
+const KEPT_ANSWER_BYTES_MAX: usize = 16 << 10;
 
 pub(super) fn dropped(kind: &str, message: &str) -> Dropped {
     Dropped::Failed(Box::new(Report::bare(kind, message, Default::default()).failure))
@@ -137,6 +140,16 @@ impl AgentStep {
         describe: impl Fn(Option<&Machine>, bool) -> Option<Failure>,
     ) -> Effects {
         let (mut effects, mut saved_bytes) = (self.no_effects(), 0);
+        let mut answer = match &self.resident.wait {
+            Wait::Over(Wakeup::Answer(Answer::Parcel(value))) => {
+                Some(if value.len() <= KEPT_ANSWER_BYTES_MAX {
+                    value.clone()
+                } else {
+                    Bytes::new()
+                })
+            }
+            _ => None,
+        };
         while let Some(boundary) = effects.resident.boundaries.pop() {
             let mut failure = describe(machine.as_ref(), boundary.is_server);
             if let Some(failure) = &mut failure
@@ -151,7 +164,7 @@ impl AgentStep {
             let report = |failure| Box::new(Report::new(failure, self.place, &boundary));
             let end = failure.map(report).map_or(End::Closed, End::Failed);
             saved_bytes += end.saved_bytes();
-            effects.posts.push(Post::ended(&boundary, end));
+            effects.posts.push(Post::ended(&boundary, end, answer.take()));
             let Some(machine) = machine.as_mut().filter(|machine| machine.has_caller()) else {
                 continue;
             };

@@ -247,7 +247,7 @@ impl Run<'_> {
     }
 
     fn end(&mut self, end: End) -> Result<Next, Dropped> {
-        let post = Post::ended(self.innermost()?, end);
+        let post = Post::ended(self.innermost()?, end, None);
         let bulk_bytes = post.bulk_bytes();
         self.post(post);
         // Keeping a failed agent's state must not exhaust its caller's budget.

@@ -277,3 +277,24 @@ fn a_stand_in_takes_whole_states_only_once_it_has_room() {
     assert_eq!(outcomes(&mut world, A), after);
     assert_all_is_freed(&mut world, B);
 }
+
+#[test]
+fn a_reply_is_kept_if_its_caller_is_stopped_before_it_has_taken_a_step_with_it() {
+    for (size, kept) in [(5, true), (100_000, false)] {
+        let source = format!(
+            "
+class Box:
+    def take(self):
+        return 'x' * {size}
+
+def main(_):
+    found = ref(Box()).take()
+    'x' * 10**10
+"
+        );
+        let mut world = launched(A, &source);
+        let expected = Vec::from_iter(kept.then_some("Message (True, 'xxxxx')"));
+        assert_eq!(leftovers(&mut world, A), expected);
+        assert_eq!(read(&mut world, A).is_partial, !kept);
+    }
+}
