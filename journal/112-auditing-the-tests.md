@@ -1,6 +1,6 @@
 # Auditing the tests after the round of fixes
 
-Before the round, a review listed the tests that had been eased to fit a bug, the simulator's own faults, the fixes without a test, and the failures that were never explained. This is what became of each.
+Before the round, a review listed the tests that had been eased to fit a bug, the simulator's own faults, the fixes without a test, and the failures that were never explained. This is what became of each. [Entry 114](114-how-the-fault-tests-differ.md) is later, and covers the tests that the round itself changed.
 
 ## Tests that had been eased
 

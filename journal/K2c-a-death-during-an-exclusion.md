@@ -40,11 +40,10 @@ So from the moment that X falls silent, a place bears either a restart beside it
 `a_place_serves_when_a_node_dies_at_the_end_of_a_long_pause_of_another` in `sim/src/regressions/stalls.rs`, are expected to fail.
 
 The operators of the fault tests still have to force some removals, but fewer. The simulator's do so only if a group has been without a quorum for 20 s after the storm, with all its other members up, because
-one of them has yet to recover or has the dead node as its ally. They never do for a group that had excluded the dead node. The harness's forces one only while every other node is up, and then only if
+one of them has yet to recover or has the dead node as its ally. They never do for a group that had excluded the dead node, and a run in which they do fails at its end. The harness's forces one only while every other node is up, and then only if
 a node that shares a group with the dead one is recovering, or a group has no leader after an earlier fault that may have caused an exclusion.
 
 An ally whose disk hangs stalls the place too, as `a_place_serves_when_a_disk_hangs_at_the_end_of_a_long_pause_of_another_node` shows. One seed hung it 26 ms after another disk had come back.
-The simulator still hangs such disks. Its check of the failover excuses only the groups that had that ally before the hang, and have it still. Its check of hops in doubt excuses only a stalled place
-and those with hops to it, unless the metadata group is stalled.
+No check of the simulator excuses these stalls. [Entry 114](114-how-the-fault-tests-differ.md) says how many seeds meet them.
 
 **The cost.** The recovery of a node that was excluded takes one more round trip and sync. A node's status has one more number.

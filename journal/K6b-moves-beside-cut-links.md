@@ -20,7 +20,7 @@
 and `a_replica_that_has_restarted_and_is_cut_off_from_both_others_can_be_moved`.
 
 **The limit.** A place's entries take no detour, so a replica that is cut off from both others is as good as dead to its place. The simulator mends one of the two links if the other two restart before they
-have excluded it. In runs in which members change, it also does so while the replica that is cut off has yet to recover. With such cuts and changes, one seed in a few hundred had a leader that never handed over to the replica that reached both
+have excluded it. A run fails as K6d if such a replica, which has yet to recover, holds up a move. With such cuts and changes, one seed in a few hundred had a leader that never handed over to the replica that reached both
 others. Its cause was not found, and the seed no longer shows it.
 
 **A later survey with those cuts and with member changes** stalled in 6 of 1,200 seeds.

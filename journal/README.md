@@ -114,6 +114,7 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [110](110-replicas-on-any-thread.md) | A node runs its replicas on any of its threads. Fixing each to one thread was tried and removed. | |
 | [112](112-auditing-the-tests.md) | What became of each test that had been eased to fit a bug. | |
 | [113](113-tests-that-failed-by-chance.md) | Tests that failed only now and then, and why. | |
+| [114](114-how-the-fault-tests-differ.md) | How each fault test differs from what it was before the round of fixes, and which are less strict. | |
 | [90](90-what-a-hop-costs-its-places.md) | Where a hop's CPU goes within the places, and what did not reduce it. | |
 | [40](40-balance.md) | Moving leaders away from busy nodes. | In part by [50](50-separate-machines.md): slow machines now get less work. |
 | [93](93-one-health-tracker.md) | One tracker says whether a node is healthy, slow or overloaded. | |
@@ -254,6 +255,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
 | [K4b](K4b-a-leader-out-of-reach.md) | A leader whose node lost large packets kept its place, if it had nothing large to commit. |
 | [K4c](K4c-the-test-held-up-small-writes.md) | The test for lost large packets stalled small writes that would have got through. |
+| [K4d](K4d-leaders-return-after-a-minute.md) | A leader that has handed over gets its place back only after a minute. This is open. |
 | [K5](K5-recovery-through-the-third-replica.md) | One cut link and two restarts stalled a place whose three nodes were all up. |
 | [K5b](K5b-recovery-by-a-detour.md) | A replica never recovered if its only way to a peer was a detour whose control lane was cut. |
 | [K6](K6-moves-that-make-no-progress.md) | A move over a cut link never ended, and 64 such moves stopped all repair. |

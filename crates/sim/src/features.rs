@@ -69,6 +69,10 @@ pub struct Features {
     /// Adds launches in which several agents talk to one.
     #[arg(long)]
     pub tellers: bool,
+
+    /// A run that shows only a known issue does not fail. This is for finding other bugs, and changes nothing else.
+    #[arg(long)]
+    pub known_issues: bool,
 }
 
 impl Features {
@@ -85,6 +89,7 @@ impl Features {
         scenario.workloads.extend(self.references.then_some(workloads::REFERENCES));
         scenario.workloads.extend(self.conversations.then(|| workloads::talkative(self.losses)));
         scenario.workloads.extend(self.tellers.then_some(workloads::TELLERS));
+        scenario.allows_known_issues = self.known_issues;
         if self.timed {
             scenario.keep_default_settings();
         }

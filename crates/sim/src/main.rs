@@ -95,15 +95,17 @@ fn survey(
     for (path, (seeds, times)) in &survey.paths {
         println!("{path:<48} {seeds:>8} {times:>12}");
     }
+    for (seed, violation) in &survey.expected_failures {
+        println!("as expected, seed {seed}: {violation}");
+    }
     for (seed, violation) in &survey.violations {
         println!("seed {seed}: {violation}");
     }
     let (failed, seconds) = (survey.violations.len(), began.elapsed().as_secs_f64());
     let note = if features == Features::default() { ", with no features (see --help)" } else { "" };
-    println!(
-        "{} seeds, {failed} failed, in {seconds:.1} s on {threads} threads{note}",
-        survey.seeds
-    );
+    let (seeds, expected) = (survey.seeds, survey.expected_failures.len());
+    let more = if expected > 0 { format!(" and {expected} more as expected") } else { "".into() };
+    println!("{seeds} seeds, {failed} failed{more}, in {seconds:.1} s on {threads} threads{note}");
     failed == 0
 }
 

@@ -8,7 +8,7 @@ use futures_util::future::{
     Either, join_all, select, try_join, try_join_all, try_join3, try_join4,
 };
 
-use crate::check::{Checked, doubt};
+use crate::check::{Checked, doubt, require};
 use crate::clients::{self, Client, Ledger};
 use crate::faults;
 use crate::sim::Sim;
@@ -55,7 +55,18 @@ pub async fn tell(sim: &Sim) -> Checked {
         }
     }
     faults::mend_links_between_replicas(sim);
-    within(sim, AUDIT_WITHIN, "the audit", clients::audit(sim, &ledger)).await
+    let began_at = sim.now();
+    within(sim, 2 * AUDIT_WITHIN, "the audit", clients::audit(sim, &ledger)).await?;
+    let (took, for_leaders) = (sim.now() - began_at, ledger.waited_for_leaders.get());
+    require!(took <= AUDIT_WITHIN + for_leaders, "the audit took {took:?}");
+
+    // These failures come last, so that a run that has one is still held to every other promise.
+    let late =
+        (took > AUDIT_WITHIN).then_some("K4d: the audit was late, after a wait for a leader");
+    match sim.world().known_issue.or(late) {
+        Some(issue) if !scenario.allows_known_issues => Err(issue.to_owned()),
+        _ => Ok(()),
+    }
 }
 
 async fn work(sim: &Sim, ledger: &Ledger) -> Checked {

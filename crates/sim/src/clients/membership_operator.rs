@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use waypoint_machine::TableOperation;
 use waypoint_node::{
-    BlobKey, ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeEntry, NodeId, Request,
+    ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeEntry, NodeId, Request,
 };
 use waypoint_place::{Command, PlaceId, Reply};
 
@@ -119,15 +119,7 @@ async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let is_shared = |it| {
         it != METADATA_GROUP && metadata_replicas.iter().all(|node| map.replicas(it).contains(node))
     };
-    // If the newest map were lost with those two, an earlier one might still need their disks.
-    let is_kept_at = |node: NodeId| {
-        let stored = sim.world().host(node).disk.durable.blobs.get(&BlobKey::Map).cloned();
-        stored.and_then(|it| ClusterMap::decode(&it)).is_some_and(|it| it.version == map.version)
-    };
-    let mut others = map.metadata_replicas.iter().skip(2);
-    let is_settled =
-        !map.needs_arranging() && (map.version == 1 || others.all(|it| is_kept_at(*it)));
-    let victims = match !is_settled || map.groups().any(is_shared) {
+    let victims = match map.needs_arranging() || map.groups().any(is_shared) {
         true => vec![client.random.pick(&sim.nodes())],
         false => metadata_replicas,
     };

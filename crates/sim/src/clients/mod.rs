@@ -15,6 +15,7 @@ mod table_client;
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use waypoint_place::{LaunchKey, Name, Outcome, PlaceId};
 
@@ -38,6 +39,8 @@ pub struct Ledger {
     /// The launches whose homes may be lost, each with whether its outcome was read before the loss.
     at_risk: RefCell<BTreeMap<LaunchKey, (PlaceId, bool)>>,
     has_cancelled_batch: Cell<bool>,
+    /// For how long the audit waited for idle places to be led by their first replicas.
+    pub waited_for_leaders: Cell<Duration>,
     /// The launches whose agents may be lost, each with how many children it has.
     castaways: RefCell<BTreeMap<Name, usize>>,
     /// The launches that were never acknowledged, because their registrars had been lost.
@@ -51,6 +54,7 @@ impl Ledger {
             outcomes: RefCell::default(),
             at_risk: RefCell::default(),
             has_cancelled_batch: Cell::new(false),
+            waited_for_leaders: Cell::default(),
             castaways: RefCell::default(),
             refused: RefCell::default(),
         }

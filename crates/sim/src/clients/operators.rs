@@ -159,7 +159,7 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
 
 /// A replica keeps waiting for a dead node that it had no time to exclude, or that was its ally. The command
 /// says so, and this operator knows that the dead node's disk is the only bad one. It first waits for long
-/// enough to show that the group cannot do without its help.
+/// enough to show that the group cannot do without its help. The run goes on, but fails at its end.
 async fn force_if_told_to(
     sim: &Sim,
     client: &mut Client<'_>,
@@ -172,6 +172,12 @@ async fn force_if_told_to(
     } else if *calm_at + 2 * sim.scenario.settings.presumed_dead_after <= sim.now() {
         sim.tell(format_args!("{node} is to be removed by force, for the sake of {waiting:?}"));
         sim.reach("operators: told to force the removal of a dead node");
+        let is_recovering = |it| sim.world().host(it).status().is_some_and(|it| it.recovering > 0);
+        let issue = match sim.nodes().into_iter().any(is_recovering) {
+            true => "K2: a removal had to be forced, because a replica could not recover",
+            false => "K2c: a removal had to be forced, because an exclusion could not end",
+        };
+        sim.world().known_issue.get_or_insert(issue);
         sim.world().host(node).is_forced_out = true;
         let request = Request::ForceRemoval { node, may_lose: BTreeSet::new() };
         sim.ask(client.random.pick(&sim.nodes()), request, POLL_EVERY).await;

@@ -16,6 +16,8 @@ use crate::random::Random;
 use crate::sim::Sim;
 
 const MEND_EVERY: Duration = Duration::from_millis(500);
+/// A move that is still held up this long after the storm is let through. The run goes on, but fails at its end.
+const HELD_UP_AFTER: Duration = Duration::from_secs(45);
 
 /// Two nodes, with the lower id first.
 type Pair = (NodeId, NodeId);
@@ -77,16 +79,18 @@ pub async fn keep_cuts_bearable(sim: &Sim) -> Checked {
         let mut kept = BTreeSet::new();
         for link in pairs {
             kept.insert(link);
-            if !is_bearable(sim, &kept) {
+            let is_k6d =
+                sim.now() > sim.scenario.storm + HELD_UP_AFTER && holds_up_a_move(sim, &kept);
+            if is_k6d {
+                sim.world().known_issue.get_or_insert("K6d: a link had to be mended for a move");
+            }
+            if is_k6d || !is_bearable(sim, &kept) {
                 kept.remove(&link);
                 sim.reach("cut for good: mended after all");
                 sim.tell(format_args!("mended after all: {} and {}", link.0, link.1));
             }
         }
-        let is_kept_twice = |place| {
-            let slots = sim.map().replicas(place).to_vec();
-            kept.iter().filter(|(a, b)| slots.contains(a) && slots.contains(b)).count() == 2
-        };
+        let is_kept_twice = |place| cut_off_replica(sim.map().replicas(place), &kept).is_some();
         if !sim.is_stormy() && sim.map().groups().any(is_kept_twice) {
             sim.reach("cut for good: a replica from both others");
         }
@@ -97,6 +101,25 @@ pub async fn keep_cuts_bearable(sim: &Sim) -> Checked {
 
 fn is_gone(sim: &Sim, map: &ClusterMap, node: NodeId) -> bool {
     map.membership(node) == Membership::Removed || sim.world().host(node).is_written_off
+}
+
+fn is_unsettled(sim: &Sim, place: PlaceId, node: NodeId) -> bool {
+    sim.world().host(node).status().is_some_and(|it| it.unsettled.contains(&place))
+}
+
+/// The replica that is cut off from both others.
+fn cut_off_replica(slots: &[NodeId], broken: &BTreeSet<Pair>) -> Option<NodeId> {
+    let cuts_of = |node| slots.iter().filter(|it| broken.contains(&pair(node, **it))).count();
+    slots.iter().copied().find(|node| cuts_of(*node) == 2)
+}
+
+/// Whether slots have yet to move, and a replica cannot recover because it is cut off from both others.
+fn holds_up_a_move(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
+    let map = sim.map();
+    let is_held_up = |place| {
+        cut_off_replica(map.replicas(place), broken).is_some_and(|it| is_unsettled(sim, place, it))
+    };
+    map.needs_arranging() && map.groups().any(is_held_up)
 }
 
 fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
@@ -110,23 +133,16 @@ fn is_bearable(sim: &Sim, broken: &BTreeSet<Pair>) -> bool {
         cut.count() <= usize::from(left.len() == 3)
     };
     // A replica that is cut off from both others is as good as dead, and they need it if they have restarted
-    // before they could exclude it. If it has restarted itself, it holds up the moves of their slots.
+    // before they could exclude it.
     let is_done_without = |place: PlaceId, node: NodeId| {
         let mut others = map.replicas(place).iter().filter(|it| **it != node);
-        let is_unsettled = |it: &NodeId| {
-            sim.world().host(*it).status().is_some_and(|it| it.unsettled.contains(&place))
-        };
-        (sim.scenario.member_changes == 0 || !is_unsettled(&node))
-            && (sim.is_excluded(place, node) || !others.any(is_unsettled))
+        sim.is_excluded(place, node) || !others.any(|it| is_unsettled(sim, place, *it))
     };
     let can_serve = |place: PlaceId| {
         let slots = map.replicas(place);
-        let is_cut_off = |node: &&NodeId| {
-            slots.iter().filter(|it| broken.contains(&pair(**node, **it))).count() == 2
-        };
         let pair_without = |node| Vec::from_iter(slots.iter().copied().filter(|it| *it != node));
-        match slots.iter().find(is_cut_off) {
-            Some(&node) => {
+        match cut_off_replica(slots, broken) {
+            Some(node) => {
                 let others = pair_without(node);
                 can_talk(others[0], others[1]) && is_done_without(place, node)
             }

@@ -799,6 +799,20 @@ fn a_place_serves_when_a_disk_hangs_at_the_end_of_a_long_pause_of_another_node()
     );
 }
 
+#[test]
+#[should_panic(expected = "waited in vain until it leads again")]
+fn a_leader_that_has_handed_over_leads_again_soon_after_its_links_are_mended() {
+    run(
+        || with_default_settings(4, 1),
+        async |sim| {
+            sim.world().network.narrow.extend([N1, N2, N3].map(|node| (node, N0)));
+            write_within(sim, N3, 4000, 15 * SECOND).await?;
+            sim.world().network.narrow.clear();
+            wait_until(sim, "it leads again", || leads(sim, N0, PLACE)).await
+        },
+    );
+}
+
 /// Requires that the node is removed within two minutes.
 async fn remove_at_leisure(sim: &Sim, node: NodeId) -> Checked {
     edit(sim, Edit::DrainNode(node)).await?;

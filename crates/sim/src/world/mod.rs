@@ -43,6 +43,8 @@ pub struct World {
     pub is_observed: bool,
     pub newest_map: Arc<ClusterMap>,
     pub places_being_added: usize,
+    /// The first known issue that the run had to be helped over.
+    pub known_issue: Option<&'static str>,
     /// By version.
     pub maps: BTreeMap<u64, Arc<ClusterMap>>,
     settings: Settings,
@@ -125,6 +127,7 @@ impl World {
             newest_map: scenario.map.clone(),
             maps: BTreeMap::new(),
             places_being_added: 0,
+            known_issue: None,
             settings: scenario.settings.clone(),
             pace: scenario.pace,
             random,

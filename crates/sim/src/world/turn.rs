@@ -136,6 +136,7 @@ impl World {
             }
             Output::Forked(map) => {
                 require!(self.host(node).disk.is_bad, "{node} takes itself to have forked");
+                self.log.count("node: found that it had forked", 1);
                 self.stop(node, Stop::Killed)?;
                 (self.host(node).first_map, self.host(node).disk.durable) =
                     (Some(map), Stored::default());

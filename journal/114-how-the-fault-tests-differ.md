@@ -1,0 +1,62 @@
+# How the fault tests differ from those before the round of fixes
+
+A fault test must not be eased to fit a bug, and several had been. This compares the simulator, the harness, the model and the tests in `crates/cli/tests` with 8d0f41d. It leaves out new tests, added
+faults and checks, and changes that only follow a type or a name.
+
+## Restored
+
+| test | how it had been eased | now |
+|---|---|---|
+| `sim/src/check/doubt.rs` | The 10 s began again while a place, or the metadata group, waited for a dead node. | The file is as it was. |
+| `sim/src/check/failover.rs` | Groups whose ally's disk hung were excused. | The file is as it was. |
+| `harness/src/check/doubt.rs` | c31e4a2 allowed 10 s more during a removal. | The file is as it was before that commit. |
+| The simulator's audit | Its 180 s were measured by the slowest node's clock. | They are true seconds. A run that is late only because it waited for a leader fails as [K4d](K4d-leaders-return-after-a-minute.md). |
+| The simulator's operators | They forced a removal that waited for a dead node, and the run passed. | They still force it, so that the other checks are made. The run then fails as K2 or K2c. At 8d0f41d, some forced removals passed. |
+| Lasting cuts | A link was mended for a metadata group in its joint stage (K6e). | It is not. |
+| Lasting cuts | A link was mended at once if a replica that could not recover might hold up a move. | It is mended only 45 s after the storm, and the run then fails as K6d. |
+| `sim/src/clients/membership_operator.rs` | Two metadata replicas were given up only once the third had the newest map. | That condition is gone. |
+| `a_dead_metadata_group_is_removed_without_force_although_another_has_restarted` | It was changed to use force. | It is back, and is expected to fail (K2). The one that uses force stays beside it. |
+
+## The seeds that fail
+
+`crates/sim/expected-failures` names each seed of `.ci/run` and `cargo test` that fails, with its bug. A survey fails if such a seed passes, or fails in another way. When this was written:
+
+| seeds | how many fail | why |
+|---|---|---|
+| The 400 of `.ci/run` with `--overlapping-commands` | about 105 | Nearly all are K2, and one or two K2c. A few commits earlier, K2c had 3 and K6d had 3. A run counts as K2 if any replica has yet to recover, even if an exclusion is in its way too. |
+| The 25 of `cargo test` with that flag | 2 | K2 |
+| 400 with `--timed --overlapping-commands`, not in CI | 68 | A place is without a leader, or in doubt, for over 10 s. The one that we traced was K2. |
+| 400 with `--hung-disks`, of which CI has 20 that pass | 21 | K2c. In each, the second disk hung within 20 ms of the first one's return. |
+
+So **about half of the removals of a dead node need `--force` in the simulator.** Its storms have a fault every second or so. In each of the twenty or so runs that we read, the death was close to another fault,
+or came while another node was down. [K2c's entry](K2c-a-death-during-an-exclusion.md) shows why three replicas cannot bear both. At 8d0f41d most of those removals went ahead, by the rule that lost data in
+[K1](K1-removal-beside-a-bad-disk.md). Seed 21000020 with `--lasting-cuts --overlapping-commands` has been among those that fail at some commits, and not at others.
+
+## Still less strict
+
+| test | the difference | why it stays |
+|---|---|---|
+| The harness's operator | It forces the removal of a dead node that has been held up for 3 s while every other node is up. Before, an unforced removal had to end by itself. | This is K2 and K2c. Runs with real processes do not replay, so they cannot be named one by one. Hops in doubt still have only 10 s. |
+| `removing_a_dead_node_by_force_frees_...` in `cluster/members.rs` | It gives `--force`, after it has seen the unforced command ask for that. | This is K2. The simulator has the unforced test. |
+| `writes_apply_once_while_their_node_freezes_and_dies` in `api/client.rs` | It waits for the cluster to be healthy between the pause and the kill. | It met K2c only now and then, so it cannot be expected to fail. The case `known:death-beside-a-paused-node` fails every time. |
+| `sim/src/clients/owner.rs` | If faults have spoiled two disks or more, and destroyed a lost place's replica, an owner whose launch has no trace repeats it. | The old check demanded data whose every copy was destroyed ([K8g](K8g-wiped-before-salvage.md)). No seed of CI's lines with `--losses` needed this when we looked. |
+| `Output::Forked` in `sim/src/world/turn.rs` | It failed the run. Now it does so only if the node's disk is good. | It now also means that a founder has set an old log aside before using it (R4). One seed in about 4,000 did that. A second history that is used still fails the comparison of the replicas. |
+| The tests in `cluster/lost.rs` and `cluster/warnings.rs` that empty three disks | They accept the loss at a place that has lost two of its three. It used to go on by itself. | Two bad disks are beyond the promise, and going on unasked could lose confirmed writes (R3, R10). The rest of each test is as strict, or stricter. |
+
+## Different, and as strict
+
+| test | the difference | why |
+|---|---|---|
+| Lasting cuts | A link is mended if a group has no two living replicas that can talk, a move has no possible newcomer, or two nodes have no detour. So is one of a replica's two links, if the others restart before they have excluded it (K2). | At 8d0f41d no replica was cut off from both others, and CI changed no members beside such cuts. Every cut that was kept then is kept now. But a dead node and a cut between the other two stall a place, and no test says otherwise. |
+| `launches_that_the_replicas_of_a_lost_place_acknowledge_...` in `cluster/lost.rs` | It has nine places instead of seven, and loses five. A launch that was never claimed is `Refused`. | It now takes two places to acknowledge a launch (K10), so the old layout acknowledges none. Every acknowledged launch must still be `PlaceLost`. |
+| `cluster/inspect_edges.rs`, the rest of `cluster/lost.rs`, and the harness's `check/` | A batch may be incomplete only after two losses, and no longer after one. | That is stricter. |
+| `place declare-lost --force`, in the harness and several tests | The command now refuses to give up a place that serves. | With the flag it does what it did. |
+| `cluster/inspect.rs`, `documents.rs`, `scripts.rs`, `stale_maps.rs`, `tokens.rs` | A command that cannot give a whole answer must now exit 1, or wait. | They used to accept success there. |
+| The founder that has forgotten all growth, in `cluster/members.rs` | It must catch up by itself, and no longer just stop. | That is stricter. |
+| `harness/src/check/mod.rs` | A run that was given up has one violation. | It fails as it did. |
+| Output after a lost home, in `sim/src/clients/owner.rs` | It may have gaps and later lines, where it could only be cut short. | No line may be repeated, torn or reordered, and the home must really be lost. |
+| `sim/src/check/replicas.rs` | A learner may go back to an empty log after an accepted loss. | Accepting a loss is new, and only scripts do it. |
+| `Output::Restored` in `sim/src/world/turn.rs` | A node may restart itself. | That is new (R14). A late packet can cause it too, so it does not fail a run. |
+| `sim/src/features.rs` | `--member-changes` adds no retirements beside `--losses` or `--lasting-cuts`. | Neither pair was in CI. |
+| `sim/src/regressions/removals.rs` | The newer map is put on the disk, and not in `cluster.json`. | A node now takes only the first map from that file (R1). |
+| `crates/model` | A presumed death no longer counts as the bad disk of a group of three, and the flaw for that is replaced by `StopWaitingForTheDead`. A node that is removed by force counts as bad while it vouches. | The first is stricter. The second applies only with `--exclusions`, which is new. |
