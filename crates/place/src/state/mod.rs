@@ -241,7 +241,6 @@ impl State {
     /// Whether another large answer may be given to one of the owner's agents at the place `to`.
     pub(crate) fn can_answer(&self, to: PlaceId, owner: &str) -> bool {
         match to == self.id {
-            // The outbox is left out, or an answer that this place sends to itself would wait for itself.
             true => self.residents.answer_bytes().of(owner) < UNUSED_ANSWERS_BYTES_MAX,
             false => !self.outbox.are_answers_backed_up(to, owner),
         }
@@ -303,6 +302,9 @@ impl State {
                 self.loss_recovery.notice_letter(to, &letter);
                 match *letter {
                     Letter::Posts(posts) if self.is_here(to) => self.read_posts(to, posts, events),
+                    Letter::Wakeup { resident, wakeup, .. } if self.is_here(to) => {
+                        self.wake_by_letter(resident, wakeup, events)
+                    }
                     _ => self.outbox.push(to, Item::Letter(letter), events),
                 }
             }

@@ -766,3 +766,20 @@ def main():
     world.severed = None;
     assert_eq!(result(&world.finish()), json!(8));
 }
+
+#[test]
+fn a_large_scan_through_a_handle_is_answered_at_the_tables_own_place() {
+    let source = "
+from waypoint import resource
+def scan():
+    return len(resource('stock').scan(''))
+def main():
+    for row in range(3): stock.put(str(row), 'x' * 1_000_000)
+    return sum(child.join() for child in [spawn(scan) for _ in range(30)])
+";
+    let mut world = World::new();
+    launch_as(&mut world, "@bob/batch", 0, source);
+    world.pass(10.0);
+    assert_eq!(world.summary(A).launches_running, 0);
+    assert!(world.peak_bytes < 30 << 20, "a place reached {}", world.peak_bytes);
+}

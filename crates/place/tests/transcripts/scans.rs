@@ -67,14 +67,3 @@ def main():
     world.unpark(B);
     assert_eq!(result(&world.finish()), json!(ROWS));
 }
-
-#[test]
-fn a_large_scan_through_a_handle_is_answered_at_the_tables_own_place() {
-    let source = "
-from waypoint import resource
-def main():
-    for row in range(3): stock.put(str(row), 'x' * 1_000_000)
-    return len(resource('stock').scan(''))
-";
-    assert_eq!(result(&World::run(Limits::default(), source)), json!(3));
-}
