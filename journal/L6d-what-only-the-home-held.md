@@ -11,4 +11,5 @@ The same happened to the mail of a child that failed, to a message, reply or val
 **Tests.** `what_a_child_returned_or_sent_is_kept_if_main_fails` in `transcripts/launches.rs`, which was expected to fail until now, `transcripts/leftovers.rs`, and `cluster/reports.rs`.
 
 **Cost.** Leftovers take room until the batch is forgotten. So that they cannot fill a place, [there are limits](../docs/api.md#leftovers), and `complete` is false if one was reached.
-A launch in which nothing fails holds up to 1 MiB of dead letters until it ends. The formats of records, states and packets change.
+So `cancel` alone no longer frees the room of unread messages, and they count towards what `place retire` can hand over.
+`inspect --full` takes longer: 35 s for 270,000 small messages, on a busy machine. A launch in which nothing fails holds up to 1 MiB of dead letters until it ends. The formats of records, states and packets change.

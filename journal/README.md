@@ -317,6 +317,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [P1c](P1c-values-of-children.md) | What children had returned was thrown away when `main` was lost. |
 | [P1d](P1d-reports-on-values-had-no-limit.md) | The reports on children that had returned were not held to the limit for reports. |
 | [P1e](P1e-a-hole-in-the-output.md) | After a loss, `output` could have a hole in it, and nothing showed where. |
+| [P1f](P1f-a-gap-where-no-line-was-lost.md) | After a home was lost, `output` ended early although every line had survived, and one line could be dropped. |
 | [P2](P2-whole-arguments.md) | When a home was lost, the arguments that were all that was left of a launch were cut to 1,000 bytes. |
 | [P2b](P2b-arguments-after-two-losses.md) | A launch that had ended lost its arguments with its registrar. |
 | [P3](P3-reports-without-state.md) | Some `PlaceLost` reports had no state at all. |

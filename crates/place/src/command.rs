@@ -447,6 +447,19 @@ pub struct Printed {
     pub letters_read: BTreeMap<AgentId, u64>,
 }
 
+impl Printed {
+    pub(crate) fn size_bytes(&self) -> usize {
+        size_of::<Printed>()
+            + self.text.len()
+            + self.letters_read.len() * size_of::<(AgentId, u64)>()
+    }
+
+    /// This is greater for a replica that is more up to date.
+    pub(crate) fn extent(&self) -> (usize, u128) {
+        (self.text.len(), self.letters_read.values().copied().map(u128::from).sum())
+    }
+}
+
 /// An outcome that a replica of a lost place has.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Found {
@@ -497,7 +510,7 @@ impl Salvaged {
     pub(crate) fn size_bytes(&self) -> usize {
         let agents = self.agents.iter().map(|(_, it)| it.size_bytes() + it.saved_bytes());
         let left = self.left.iter().map(|(.., saved)| saved.bytes.len());
-        let printed = self.printed.iter().map(|(_, it)| it.text.len());
+        let printed = self.printed.iter().map(|(_, it)| it.size_bytes());
         let outcomes = self.outcomes.iter().map(|found| found.outcome.size_bytes());
         let leftovers = self.leftovers.iter().map(|it| it.leftovers.size_bytes());
         outcomes.chain(agents).chain(left).chain(printed).chain(leftovers).sum()

@@ -72,6 +72,8 @@ pub struct Launch {
     output_after_gap: String,
     /// How much of the start of that is from a replica of the lost home, and so follows `output` with no gap.
     restored_bytes: usize,
+    /// How many of each machine's letters the output up to there covers, unless that is just those that were read.
+    letters_printed: Option<BTreeMap<AgentId, u64>>,
     trace: Option<Box<Trace>>,
     result: Option<Result<String, Box<Report>>>,
     /// The program that can show the values which children have returned.
@@ -163,6 +165,7 @@ impl Launch {
             has_dropped_output: false,
             output_after_gap: String::new(),
             restored_bytes: 0,
+            letters_printed: None,
             trace: None,
             result: None,
             program: ProgramHash::default(),
@@ -213,28 +216,53 @@ impl Launch {
         &self.output
     }
 
+    /// The output up to its first gap.
     pub fn printed(&self) -> Printed {
-        let ended = self.members.iter().filter(|(_, it)| !it.has_mailbox());
-        let letters_read = self.machines.iter().map(|(id, it)| (*id, it.letters_read));
-        let letters_read = letters_read.chain(ended.map(|(id, _)| (*id, u64::MAX))).collect();
-        Printed { text: self.output.clone(), letters_read }
+        let letters_read = self.letters_printed.clone().unwrap_or_else(|| {
+            let ended = self.members.iter().filter(|(_, it)| !it.has_mailbox());
+            let announced = self.machines.iter().filter(|(_, it)| it.is_announced);
+            let read = announced.map(|(id, it)| (*id, it.letters_read));
+            read.chain(ended.map(|(id, _)| (*id, u64::MAX))).collect()
+        });
+        let restored = self.output_after_gap.get(..self.restored_bytes).unwrap_or_default();
+        Printed { text: self.output.clone() + restored, letters_read }
     }
 
     /// Leaves out what has been printed since this record was `earlier`.
     pub fn take_back_output(&mut self, earlier: Option<&Launch>) {
         self.output.truncate(earlier.map_or(0, |it| it.output.len()));
+        self.restored_bytes = earlier.map_or(0, |it| it.restored_bytes);
+        self.letters_printed = Some(earlier.map(Launch::printed).unwrap_or_default().letters_read);
     }
 
-    /// Adds the output that the lost home had, and takes it out of the letters that have been sent again.
+    /// Adds the output that the lost home had, and that of the letters which continue it.
     pub(super) fn restore_output(&mut self, Printed { text, letters_read }: Printed) {
         let Some(lost) = text.strip_prefix(&self.output) else { return };
         self.output_after_gap.insert_str(0, lost);
-        self.restored_bytes = lost.len();
-        for (id, machine) in &mut self.machines {
-            for (_, (_, posts)) in machine.early.range_mut(..letters_read.get(id).unwrap_or(&0)) {
-                posts.retain(|post| !matches!(post, Post::Output(_)));
+        (self.restored_bytes, self.letters_printed) = (lost.len(), Some(letters_read));
+        let mut machines = std::mem::take(&mut self.machines);
+        for (id, machine) in &mut machines {
+            for (number, (_, posts)) in &mut machine.early {
+                self.continue_output(*id, *number, posts);
             }
         }
+        self.machines = machines;
+    }
+
+    /// Takes the output out of a letter, if the restored output has it already or ends just before it.
+    fn continue_output(&mut self, machine: AgentId, number: u64, posts: &mut Vec<Post>) {
+        let count = self.letters_printed.as_mut().and_then(|all| all.get_mut(&machine));
+        let Some(count) = count.filter(|count| number <= **count) else { return };
+        let is_next = number == *count;
+        *count += u64::from(is_next);
+        posts.retain(|post| {
+            let Post::Output(text) = post else { return true };
+            if is_next && self.output.len() + self.restored_bytes <= OUTPUT_BYTES_MAX {
+                self.output_after_gap.insert_str(self.restored_bytes, text);
+                self.restored_bytes += text.len();
+            }
+            false
+        });
     }
 
     pub fn trace(&self) -> Option<&Trace> {
@@ -415,11 +443,12 @@ impl Launch {
         }
     }
 
-    pub fn read(&mut self, letter: Posts, effects: &mut Effects) {
+    pub fn read(&mut self, mut letter: Posts, effects: &mut Effects) {
         self.meet_first_agent();
         if self.has_lost_letters {
             // The launch must wait for an agent that was born after the loss recovery had counted them.
             births(&letter.posts).for_each(|agent| self.admit_if_unknown(agent, effects));
+            self.continue_output(letter.machine, letter.number, &mut letter.posts);
             return self.read_after_gap(letter.address, letter.posts, effects);
         }
         self.mail_bytes += posts_bytes(&letter.posts);

@@ -27,7 +27,7 @@ use waypoint_machine::{Encoding, ProgramHash, SavedState};
 
 use super::{Event, State};
 use crate::cancellation::Cancellation;
-use crate::command::{Command, Evidence, Found, Salvaged, SalvagedLeftovers, Trust};
+use crate::command::{Command, Evidence, Found, Printed, Salvaged, SalvagedLeftovers, Trust};
 use crate::directory::{Directory, Standing};
 use crate::home::{Home, Launch, Loss, Remains};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp};
@@ -162,9 +162,10 @@ impl State {
                     .outcomes
                     .push(found);
             }
-            for (key, launch) in home.running_from(None).filter(|(_, it)| !it.output().is_empty()) {
-                let part = parts.with_room(*id, &key.batch, None, launch.output().len());
-                part.printed.push((key.id, launch.printed()));
+            let printed = home.running_from(None).map(|(key, launch)| (key, launch.printed()));
+            for (key, printed) in printed.filter(|(_, it)| *it != Printed::default()) {
+                let part = parts.with_room(*id, &key.batch, None, printed.size_bytes());
+                part.printed.push((key.id, printed));
             }
         }
         for (home, launch, report) in self.last_states(is_lost) {
@@ -364,7 +365,7 @@ impl State {
         for (id, printed) in printed {
             if is_due || home.may_yet_learn_of(&key(&id)) {
                 let kept = &mut home.remains.entry(key(&id)).or_default().printed;
-                if kept.text.len() < printed.text.len() {
+                if kept.extent() <= printed.extent() {
                     *kept = printed;
                 }
             } else if home.outcome(&key(&id)).is_none_or(|it| !it.output.starts_with(&printed.text))

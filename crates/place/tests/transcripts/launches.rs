@@ -1180,8 +1180,52 @@ def main(_):
         });
         world.pass(3600.0);
         let outcome = outcomes(&mut world, A).remove(0);
-        assert_eq!(outcome.output, format!("{first}two\nthree\n"));
-        assert_eq!(outcome.output_around_gap().0, format!("{first}two\n"));
+        assert_eq!(outcome.output_around_gap(), (&*format!("{first}two\nthree\n"), ""));
+    }
+}
+
+/// The agent prints a number every second, before, during and after the loss recovery.
+#[test]
+fn output_has_a_gap_only_if_the_replica_of_a_lost_home_lacks_a_letter() {
+    let source = "
+def main(_):
+    spawn(int).join()
+    travel('b')
+    for number in range(100):
+        sleep(1)
+        print(number)
+";
+    for (read, is_behind, is_in_doubt) in
+        [(0, false, false), (2, false, false), (2, true, false), (2, false, true)]
+    {
+        let mut world = World::new();
+        launch(&mut world, A, "a", source);
+        world.pass(f64::from(read) + 0.5);
+        let (mut replica, known) = (world.state(A).clone(), world.elided(A).len());
+        if is_behind {
+            world.pass(1.0);
+        } else if is_in_doubt {
+            world.intercept(A, B);
+            replica = replica.with_doubtful_records(world.elided(A)[known..].iter());
+        }
+        world.unreachable = Some(A);
+        world.pass(3.0);
+        lose_with(&mut world, &[A], |world, phase| {
+            if phase == Phase::List {
+                salvage(world, &replica, 1);
+            }
+        });
+        let outcome = outcomes(&mut world, A).remove(0);
+        let lines = |numbers: std::ops::Range<usize>| {
+            numbers.map(|number| format!("{number}\n")).collect::<String>()
+        };
+        let count = outcome.output.lines().count();
+        assert!(count > 10, "{outcome:?}");
+        let (before, after) = match is_behind {
+            true => (lines(0..2), lines(3..count + 1)),
+            false => (lines(0..count), String::new()),
+        };
+        assert_eq!(outcome.output_around_gap(), (&*before, &*after));
     }
 }
 
