@@ -1,4 +1,4 @@
-# C19b. `batches`, `inspect` and `token revoke` exited 0 with an incomplete answer
+# C19b. `batches`, `stuck`, `inspect` and `token revoke` exited 0 with an incomplete answer
 
 **How it showed.** By going through every command with the rule that exit status 0 means a whole answer. With a home down, `batches --json` counted too few running launches, and exited 0. `token revoke` exited 0
 while a cut-off node went on accepting the token. Both said so, but only to a script that read `unreachable` or standard error.
@@ -8,9 +8,9 @@ while a cut-off node went on accepting the token. Both said so, but only to a sc
 **The fix.** They still print what they have learnt. But the API adds an `error` to such an answer, as it does to a stream that ends early. The command then exits 1, and the Python client raises `Incomplete`, which has the answer.
 An inspection is whole, whatever is silent, if its launch has ended, or if all its agents were found and none is in doubt. So that an election or a slow node does not fail a script, the clients look a second time, and repeat a revocation for 4 s.
 
-Four commands that name what they could not reach still exit 0:
+Three commands that name what they could not reach still exit 0:
 
-- `status` and `stuck`, because that is what they were asked. The first version of this fix made `stuck` fail, and take twice as long, in the very outages that it is there to explain.
+- `status`, because that is what it was asked. For a while `stuck` was exempt too, but it lacks the waits at a silent place, so its answer is not whole.
 - `token create`, because a node that has not heard of a token sends its client to another.
 - `place declare-lost`, whose work is to record the operator's word. If two places are dead, the recovery of the first waits for the second to be declared, so waiting or failing would stop the script that declares both. `results` waits for that recovery.
 

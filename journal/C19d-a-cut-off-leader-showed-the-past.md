@@ -5,10 +5,12 @@
 **Cause.** An inspection waited for a commit only [just after a pause](C19c-a-woken-leader-showed-the-past.md), so that a place which cannot commit could still be inspected.
 
 **Fix.** An inspection now always waits for a commit, as other reads do. If that takes over a second, the node that was asked also takes a *glance*, which is the same query without the wait. If there is no commit
-after 2 s, the glance is shown, and the place is listed as `unreachable`. So the HTTP answer has an `error`, `batches` and `inspect` exit 1, and the Python client raises `Incomplete`. `stuck` names the place,
-[as it does any that is silent](C19b-incomplete-answers-succeeded.md). Only the first page of a long answer waits.
+after 2 s, the glance is shown, and the place is listed as `unreachable`. So the HTTP answer has an `error`, the commands exit 1, and the Python client raises `Incomplete`.
+Only the first page of a long answer waits.
 
 **Tests.** `crates/sim/src/regressions/inspection.rs`, `an_inspection_waits_for_a_commit_and_a_glance_does_not` in `crates/place/tests/transcripts/inspection.rs`, and
 `a_leader_that_has_just_lost_its_peers_gives_no_whole_answer` in `crates/cli/tests/cluster/inspect.rs`.
 
 **Cost.** Each of these requests commits an empty record at every place that it asks, also when the console polls. A place that takes over 2 s to commit makes the answer incomplete. The protocol has one more command.
+
+A place whose disk is nearly full [commits no such record](C19e-polling-filled-a-disk.md).

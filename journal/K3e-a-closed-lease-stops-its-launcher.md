@@ -11,8 +11,9 @@ Never overtaking such a lease would have been simpler. But after a launcher was 
 
 At first the check came only before a request began. A busy Python launcher that was paused then still sent over a thousand launches, so both clients now check again as they write the body.
 
-The check is the launcher's. A request that has passed it can still arrive after the lease is closed: if the pause begins in the instant before it is written, if it is held up for as long on its way,
+**What is left (K3l).** The check is the launcher's. A request that has passed it can still arrive after the lease is closed: if the pause begins in the instant before it is written, if it is held up for as long on its way,
 or if the launcher wakes in the instant in which a reader closes the lease. The launcher then exits 1, as it did before. Only a registrar that knew of leases could refuse that request.
+The second case of the Python test below is expected to fail.
 
 **Tests.** `a_paused_launcher_and_a_reader_that_lacks_its_launches_never_both_succeed` in `crates/cli/tests/cluster/scripts.rs`, and `test_a_launcher_whose_lease_was_closed_during_a_pause_sends_no_more` in `python/tests/test_client.py`.
 

@@ -10,5 +10,5 @@ receives the offer. So the time for which a hop was in doubt counts, by the sour
 
 **Tests.** `a_hop_to_a_host_that_is_ahead_does_not_move_the_monotonic_clock` and the two that follow it, in `crates/place/tests/transcripts/clocks.rs`.
 
-**Cost.** If one offer really is under way for over 2 s, as with a large agent on a slow link, `monotonic` may leave that time out, and a deadline passes late. A hop takes two more bytes, and about 20 more once the agent has read
+**Cost.** At first, `monotonic` [left out the time of an offer that was held up](K7f-a-pause-was-taken-for-a-wrong-clock.md). A hop takes two more bytes, and about 20 more once the agent has read
 the time. The protocol and the data format have changed.

@@ -182,6 +182,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [C8d](C8d-odd-files.md) | Some programs still meant one thing under `waypoint launch`, and another under the Python client or CPython. |
 | [C8e](C8e-a-top-level-that-never-ends.md) | With a large budget, a top level that never ended could stop every node from building programs. |
 | [C8g](C8g-large-builds.md) | The Python client was refused for a top level that `waypoint launch` runs. |
+| [C8h](C8h-large-builds-differed-and-took-too-much.md) | A node gave a module that only a function imports the default budget, and let an owner's builds take most of its host. |
 | [C8f](C8f-an-extended-package-path.md) | A module in a directory that a package had added to its `__path__` passed for missing. |
 | [C11](C11-token-in-clear-text.md) | On loopback, the token went in clear text to whoever listened on a node's port. |
 | [C12](C12-data-readable-by-all.md) | Every user of the machine could read a node's data. |
@@ -193,9 +194,10 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [C18](C18-refused-forget-frees.md) | A `forget` that was refused as `still_running` could have freed outcomes. |
 | [C18b](C18b-launch-into-a-half-forgotten-batch.md) | A launch could get into a batch whose `forget` had been interrupted, and its outcome could never be read. |
 | [C19](C19-revocation-never-confirmed.md) | After a node was removed, no revocation was ever confirmed. |
-| [C19b](C19b-incomplete-answers-succeeded.md) | `batches`, `inspect` and `token revoke` exited 0 with an incomplete answer. |
+| [C19b](C19b-incomplete-answers-succeeded.md) | `batches`, `stuck`, `inspect` and `token revoke` exited 0 with an incomplete answer. |
 | [C19c](C19c-a-woken-leader-showed-the-past.md) | After a pause, a node answered `batches`, `stuck` and `inspect` from the past. |
 | [C19d](C19d-a-cut-off-leader-showed-the-past.md) | `batches`, `stuck` and `inspect` showed the past of a leader that had been cut off, and exited 0. |
+| [C19e](C19e-polling-filled-a-disk.md) | Looking at a cluster whose disks were nearly full took it down (C19f, a cut-off leader of such a place, is open). |
 | [C20](C20-a-new-operators-token.md) | Changing the operator's token failed an owner's running `launch`, and its writes (C20b). |
 | [D1](D1-a-failed-sync-and-the-page-cache.md) | After a failed sync the node trusted the page cache, and the next reboot lost its log. |
 | [D2](D2-memory-at-a-start.md) | A node needed several times more memory to start than to run. |
@@ -249,7 +251,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K3b](K3b-paused-launcher-is-overlooked.md) | A paused launcher could still go unnoticed, by a reader or by itself. |
 | [K3c](K3c-a-loss-hid-a-paused-launcher.md) | After two losses, `results --wait` did not say that it had given up on a launcher. |
 | [K3d](K3d-another-launcher-hid-a-paused-one.md) | If another launcher finished, `results --wait` exited 0 without a paused one's later launches. |
-| [K3e](K3e-a-closed-lease-stops-its-launcher.md) | `results --wait` exited 0 without the launches of a paused launcher that another had been taken to repeat. |
+| [K3e](K3e-a-closed-lease-stops-its-launcher.md) | `results --wait` exited 0 without the launches of a paused launcher that another had been taken to repeat (K3l, a request under way, is open). |
 | [K3f](K3f-a-repeat-with-refused-ids.md) | After two losses and a killed launcher, repeating the launch did not help `results`. |
 | [K3k](K3k-a-loss-in-the-input-finished-the-lease.md) | In the Python client, a `PlaceLost` from the caller's own input finished the launcher's lease. |
 | [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
@@ -268,6 +270,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [K7c](K7c-monotonic-followed-the-time-of-day.md) | A deadline by `time.monotonic()` ended early if one host's clock was wrong. |
 | [K7d](K7d-monotonic-across-a-hop.md) | `time.monotonic()` jumped ahead across a hop to a host whose clock was ahead. |
 | [K7e](K7e-late-sleeps-on-one-node.md) | On a cluster of one node, every sleep was late by all the time for which the node had been down. |
+| [K7f](K7f-a-pause-was-taken-for-a-wrong-clock.md) | With every clock right, `time.monotonic()` left out the time for which a hop's destination was paused (K7g, two corners, is open). |
 | [K8](K8-salvage.md) | `declare-lost` deleted the last sound copy of a place, and turned results that had been read into failures. |
 | [K8b](K8b-deposed-leaders-entries.md) | Salvage gave launches results from steps that a deposed leader had never committed. |
 | [K8c](K8c-a-replica-that-returns-late.md) | The outcomes on a replica that was down during `declare-lost` never reached their owner. |

@@ -379,6 +379,15 @@ def test_a_raised_budget_is_the_top_levels_too(cluster):
     assert cluster.run(program, limits=api.Limits(memory_bytes=300 << 20)) == 270 << 20
 
 
+def test_a_raised_budget_is_also_that_of_a_module_that_only_a_function_imports(cluster, tmp_path):
+    (tmp_path / "heavy.py").write_text("SIZE = len(bytes(270 << 20))\n")
+    # The agent has no room to run that module itself.
+    body = "held = bytes(100 << 20)\n    import heavy\n    return heavy.SIZE + len(held)"
+    (tmp_path / "job.py").write_text(f"def main():\n    {body}\n")
+    program = Program.from_file(tmp_path / "job.py")
+    assert cluster.run(program, limits=api.Limits(memory_bytes=300 << 20)) == 370 << 20
+
+
 def test_an_agent_adds_no_row_that_could_not_be_loaded_again(cluster):
     source = "import waypoint\ndef main():\n    waypoint.rebind('inventory').add('k' * 6_000_000, 1)"
     with pytest.raises(api.LaunchFailed, match="33 MiB"):
@@ -405,14 +414,22 @@ def test_a_launcher_fails_if_its_lease_was_closed_while_its_clock_stood_still(
         assert launcher.wait() == 1
 
 
-def test_a_launcher_whose_lease_was_closed_during_a_pause_sends_no_more(cluster, monkeypatch):
+K3L = pytest.mark.xfail(reason="K3l", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("is_after_last_check", [False, pytest.param(True, marks=K3L)])
+def test_a_launcher_whose_lease_was_closed_during_a_pause_sends_no_more(
+    cluster, monkeypatch, is_after_last_check
+):
+    sent = {}
     acknowledged, clocks, send = threading.Semaphore(0), leases._clocks, wire._WatchedSocket.sendall
 
     def pause(seconds):
         monkeypatch.setattr(leases, "_clocks", lambda: (clocks()[0], clocks()[1] + seconds))
 
     def send_late(socket, data):
-        if b'"late"' in data:
+        earlier, sent[socket] = sent.get(socket, b""), data
+        if b'"late"' in (earlier if is_after_last_check else data):
             close_lease(cluster)
             pause(200)
         send(socket, data)
@@ -424,6 +441,6 @@ def test_a_launcher_whose_lease_was_closed_during_a_pause_sends_no_more(cluster,
         yield "late", "depot-0"
 
     monkeypatch.setattr(wire._WatchedSocket, "sendall", send_late)
-    with pytest.raises(LeaseExpired, match="has stopped"):
+    with pytest.raises(LeaseExpired, match="was closed" if is_after_last_check else "has stopped"):
         cluster.client.launch(ECHO, "b", launches(), on_acknowledged=lambda _: acknowledged.release())
     assert [outcome.id for outcome in cluster.client.results("b")] == ["early"]

@@ -116,7 +116,9 @@ def test_an_unreachable_place_holds_up_only_those_who_go_there(cluster, lost):
         assert "line 6: travel(stop)" in str(timeout.value)
         with pytest.raises(Incomplete, match=lost):
             cluster.client.inspect(waiting.batch, waiting.id)
-        stuck = cluster.client.stuck(older_than=0)
+        with pytest.raises(Incomplete, match=lost) as incomplete:
+            cluster.client.stuck(older_than=0)
+        stuck = incomplete.value.answer
         assert stuck["unreachable"] == [lost]
         assert stuck["groups"][0]["wait"]["towards"] == lost
         places = cluster.client.status()["places"]

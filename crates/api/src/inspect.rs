@@ -1,8 +1,7 @@
 //! Looking at work under way: batches, one launch's agents, and the longest waits.
 //!
 //! Each answer is gathered from the places that answered in time. `unreachable` names the rest, and
-//! unless it is empty, every count is only a lower bound. The answer then has an `error`, except for
-//! the waits, since the places that are silent are part of what they explain.
+//! unless it is empty, every count is only a lower bound and the answer has an `error`.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -181,6 +180,9 @@ pub struct Stuck {
     #[serde(default)]
     pub failed_children: Vec<FailedChild>,
     pub unreachable: Vec<String>,
+    /// Why the answer is not whole, if it is not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -1,5 +1,5 @@
 //! Calls that inspect work in progress. They do not wait for a place that is down: each answer
-//! lists the places that could not be reached, and then has an `error`, unless it is that of `stuck`.
+//! lists the places that could not be reached, and then has an `error`.
 //! If no node at all answers, they fail within 5 s.
 
 use std::cmp::min_by_key;
@@ -19,7 +19,7 @@ impl Client {
         let mut all = Batches::default();
         loop {
             let request = get(&["batches"], "after", all.next.take());
-            let page = self.call_to_inspect(&request, 0, |it: &Batches| &it.unreachable).await?;
+            let page = self.call_to_inspect(&request, |it: &Batches| &it.unreachable).await?;
             all.batches.extend(page.batches);
             let mut unreachable = page.unreachable;
             unreachable.retain(|place| !all.unreachable.contains(place));
@@ -35,12 +35,12 @@ impl Client {
     pub async fn failures(&self, batch: &str) -> Result<Failures> {
         check_name("a batch's name", batch)?;
         let request = Request::new(Method::GET, &["batches", batch, "failures"]);
-        self.call_to_inspect(&request, 0, |it: &Failures| &it.unreachable).await
+        self.call_to_inspect(&request, |it: &Failures| &it.unreachable).await
     }
 
     /// Lists a launch's agents, or only the agent whose id is given.
     pub async fn inspect(&self, batch: &str, id: &str, agent: Option<&str>) -> Result<Inspection> {
-        self.call_to_inspect(&get_agents(batch, id, agent)?, 0, |it: &Inspection| &it.unreachable)
+        self.call_to_inspect(&get_agents(batch, id, agent)?, |it: &Inspection| &it.unreachable)
             .await
     }
 
@@ -63,21 +63,18 @@ impl Client {
 
     pub async fn stuck(&self, older_than_seconds: Option<f64>) -> Result<Stuck> {
         let request = get(&["stuck"], "older_than", older_than_seconds);
-        let minority = self.directory().living().count() / 2;
-        self.call_to_inspect(&request, minority, |it: &Stuck| &it.unreachable).await
+        self.call_to_inspect(&request, |it: &Stuck| &it.unreachable).await
     }
 
-    /// Sends an inspection request. If more than `silent_max` places do not answer, its node may be the one
-    /// that is cut off, or an election may be under way. So it asks once more, and keeps the more complete
-    /// answer.
+    /// Sends an inspection request. If the answer is not whole, its node may be the one that is cut
+    /// off, or an election may be under way. So it asks once more, and keeps the more complete answer.
     async fn call_to_inspect<T: DeserializeOwned>(
         &self,
         request: &Request,
-        silent_max: usize,
         unreachable: fn(&T) -> &Vec<String>,
     ) -> Result<T> {
         let first: T = self.call_unless_down(Route::anywhere(), request).await?;
-        if unreachable(&first).len() <= silent_max {
+        if unreachable(&first).is_empty() {
             return Ok(first);
         }
         let second: T = self.call_unless_down(Route::anywhere(), request).await?;

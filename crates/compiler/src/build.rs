@@ -64,6 +64,9 @@ pub struct Built {
     pub output: String,
     /// Whether the main module defines a `main` to launch.
     pub has_main: bool,
+    /// Whether a module that only a function imports exhausted the budget, so that a larger budget may give
+    /// another program.
+    pub has_run_out: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -105,7 +108,8 @@ pub fn build(sources: &Sources, budget: Budget) -> Result<Built, BuildError> {
             builder.must_call(&mut loader, "_keep_twins", &[&kept.to_string()])?;
             modules = builder.freeze()?;
         }
-        Ok(Built { modules, has_main: builder.machine.has_main(), output: builder.output })
+        let (has_main, has_run_out) = (builder.machine.has_main(), loader.has_run_out);
+        Ok(Built { modules, has_main, has_run_out, output: builder.output })
     })
 }
 
@@ -229,7 +233,11 @@ impl Builder {
                     Some(compiled) => self.add(compiled)?,
                     None => drop(self.absent.insert(module)),
                 },
-                stop => return Ok(Err(failure(stop))),
+                stop => {
+                    let failure = failure(stop);
+                    loader.has_run_out |= failure.kind == BUDGET_EXCEEDED;
+                    return Ok(Err(failure));
+                }
             }
             self.machine.resume(Answer::Done);
         }

@@ -50,6 +50,8 @@ pub struct Loader<'a> {
     pub sources: &'a Sources,
     pub main: Arc<Compiled>,
     pub bundled: Prefetcher,
+    /// Whether a module has exhausted the budget, in any attempt at the build.
+    pub has_run_out: bool,
     installed: RefCell<BTreeMap<String, bool>>,
     /// The modules that are not bundled.
     compiled: BTreeMap<String, Arc<Compiled>>,
@@ -72,6 +74,7 @@ impl<'a> Loader<'a> {
             sources,
             main,
             bundled: Prefetcher::default(),
+            has_run_out: false,
             installed: RefCell::default(),
             compiled: BTreeMap::new(),
         };

@@ -75,6 +75,8 @@ pub struct Room {
     pub counted_bytes: u64,
     /// Whether a node has as many bytes on their way to its disk or its peers as its memory allows.
     pub is_busy: bool,
+    /// Whether a node's disk is nearly full, so that any record may be its last.
+    pub has_short_disk: bool,
 }
 
 /// How far a place could grow on one node. The unit is large so that every packet can carry this.

@@ -13,8 +13,11 @@ use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Timestamp};
 use crate::launch::{NewLaunch, Terms};
 use crate::trail::Trail;
 
-/// If an offer seems to have taken longer than this, one of the two hosts' clocks is taken to be wrong.
-const TRANSIT_MAX_MICROS: u64 = 2_000_000;
+/// Two hosts' clocks are taken to agree if they are no further apart than this.
+const SKEW_MAX_MICROS: i64 = 2_000_000;
+/// An offer may be under way for this long, as when its destination is paused. If it seems to have taken
+/// longer, one of the two hosts' clocks is taken to be wrong.
+const TRANSIT_MAX_MICROS: i64 = 120_000_000;
 
 /// One machine at a place, with what the runtime knows about the agents in it. A machine usually holds
 /// one agent. It holds more while an agent that was called through `agent(f)` has not left its caller.
@@ -151,6 +154,15 @@ pub struct Traveller {
 pub struct Clocks {
     pub steady: Timestamp,
     pub time_of_day: Timestamp,
+    /// Whether its node has heard of a clock that is ahead of its own.
+    pub is_behind: bool,
+}
+
+impl Clocks {
+    pub fn new(steady: Timestamp, time_of_day: Timestamp, latest_heard: Timestamp) -> Clocks {
+        let is_behind = latest_heard.0.saturating_sub(time_of_day.0) > SKEW_MAX_MICROS as u64;
+        Clocks { steady, time_of_day, is_behind }
+    }
 }
 
 impl Boundary {
@@ -318,7 +330,8 @@ impl Traveller {
             return;
         };
         let transit = here.time_of_day.0.wrapping_sub(source.time_of_day.0) as i64;
-        let transit = if transit.unsigned_abs() <= TRANSIT_MAX_MICROS { transit } else { 0 };
+        let longest = if source.is_behind { SKEW_MAX_MICROS } else { TRANSIT_MAX_MICROS };
+        let transit = if (-SKEW_MAX_MICROS..=longest).contains(&transit) { transit } else { 0 };
         let gap = source.steady.0.wrapping_sub(here.steady.0) as i64;
         self.steady_lead_micros = self.steady_lead_micros.wrapping_add(gap).wrapping_add(transit);
     }

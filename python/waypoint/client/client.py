@@ -176,7 +176,7 @@ class Client:
     def stuck(self, older_than: float = 5) -> dict[str, Any]:
         """The waits that have lasted over so many seconds, in `groups` by their cause.
 
-        It names the places that do not answer in `unreachable`, and lacks the waits at those.
+        It raises `Incomplete` if some places do not answer.
         """
         return status.look(self._nodes, f"/v1/stuck?older_than={older_than:f}")
 

@@ -125,7 +125,7 @@ class Unavailable(Problem):
 
 
 class Incomplete(Unavailable):
-    """Some places did not answer `inspect`. What the others said is in `answer`."""
+    """Some places did not answer `inspect` or `stuck`. What the others said is in `answer`."""
 
     answer: dict[str, Any]
 

@@ -45,7 +45,7 @@ def look(nodes: Nodes, path: str, **timeouts: Any) -> dict[str, Any]:
         return view
 
     answer = ask()
-    if "error" in answer or 2 * len(answer["unreachable"]) > len(nodes.map_cache.living_places):
+    if "error" in answer:
         answer = min(ask(), answer, key=lambda view: len(view["unreachable"]))
     if "error" in answer:
         incomplete = Incomplete(answer["error"]["message"], answer["error"]["remedy"])

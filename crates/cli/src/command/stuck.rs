@@ -24,15 +24,16 @@ impl Stuck {
         named.with_client(async |client| {
             let stuck = client.stuck(self.older_than).await?;
             match self.json {
-                true => output::write(&output::json_line(&stuck)?),
-                false => output::write_defused(&describe(&stuck)),
+                true => output::write(&output::json_line(&stuck)?)?,
+                false => output::write_defused(&describe(&stuck))?,
             }
+            Error::unless_whole(stuck.error)
         })
     }
 }
 
 fn describe(
-    api::Stuck { older_than, groups, failed_children, unreachable }: &api::Stuck,
+    api::Stuck { older_than, groups, failed_children, unreachable, .. }: &api::Stuck,
 ) -> String {
     let (held_up, others): (Vec<_>, Vec<_>) = groups.iter().partition(|it| it.needs_attention);
     let mut parts: Vec<String> = held_up.into_iter().map(describe_held_up).collect();

@@ -38,11 +38,11 @@ def main(number):
     sleep(3600)
 ";
 
-/// The command must succeed exactly if its answer is whole, as that of `stuck` always is.
+/// The command must succeed exactly if its answer is whole.
 pub fn look(cluster: &Cluster, arguments: &[&str]) -> Value {
     let run = cluster.run(&[arguments, &["--json"]].concat(), "");
     let answer = run.lines().pop().unwrap_or_else(|| panic!("{run:?}"));
-    let is_whole = arguments[0] == "stuck" || answer["unreachable"] == json!([]);
+    let is_whole = answer["unreachable"] == json!([]);
     assert_eq!(answer["error"]["code"].as_str(), (!is_whole).then_some("unavailable"));
     check_status(run, is_whole);
     answer
@@ -70,7 +70,7 @@ fn causes(waiting: &Value) -> Vec<&str> {
 #[track_caller]
 pub fn says(cluster: &Cluster, arguments: &[&str], phrases: &[&str]) {
     let run = cluster.run(arguments, "");
-    let is_whole = arguments[0] == "stuck" || !run.stdout.contains("INCOMPLETE");
+    let is_whole = !run.stdout.contains("INCOMPLETE");
     let text = check_status(run, is_whole).stdout;
     println!("{text}");
     phrases.iter().for_each(|phrase| assert!(text.contains(phrase), "no `{phrase}` in:\n{text}"));

@@ -99,6 +99,7 @@ impl View {
             share_bytes: self.pressure.share_bytes,
             counted_bytes,
             is_busy: self.living_members(place).any(|(_, it)| it.account.is_busy),
+            has_short_disk: self.living_members(place).any(|(_, it)| it.is_short_of_disk),
         };
         Context { room, ..self.context() }
     }

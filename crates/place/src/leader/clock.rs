@@ -14,9 +14,9 @@
 //! that the leader has heard of, and the time after a restart from the earliest. As long as one of those
 //! clocks is right each time, a wait may end late, but never early.
 //!
-//! A leader that has heard no other clock cannot tell an outage from a wrong clock, so it goes by its host's
-//! uptime instead. After a reboot it does not count the outage. It records the steady clock now and then, so
-//! that a reboot loses little more than that.
+//! A leader that has heard no other clock cannot tell an outage from a wrong clock, so it takes its host's
+//! uptime as the second clock. After a reboot it does not count the outage. It records the steady clock now and
+//! then, so that a reboot loses little more than that.
 
 use std::time::Duration;
 
@@ -51,7 +51,8 @@ impl SteadyClock {
     }
 
     pub(super) fn with_time_of_day(self, context: Context<'_>) -> Clocks {
-        Clocks { steady: self.at(context.now), time_of_day: context.wall_clock }
+        let [_, latest] = wall_clocks(context);
+        Clocks::new(self.at(context.now), context.wall_clock, latest)
     }
 }
 
@@ -86,7 +87,7 @@ impl Clock {
             let by_wall = earliest_wall
                 .0
                 .saturating_add_signed(committed.wall_offset_micros.saturating_neg());
-            Timestamp(if is_alone { by_uptime().unwrap_or(0) } else { by_wall })
+            Timestamp(if is_alone { by_uptime().unwrap_or(0).min(by_wall) } else { by_wall })
         };
         let reading =
             heard.map_or_else(estimate, |heard| heard.at(context.now)).max(committed.clock);

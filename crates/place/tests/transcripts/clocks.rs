@@ -330,3 +330,41 @@ fn a_lone_node_counts_the_time_for_which_it_was_down_unless_its_host_has_reboote
         assert!(world.row(A, "woke").is_some(), "{boots:?}");
     }
 }
+
+#[test]
+fn a_lone_node_ends_no_sleep_early_if_only_its_uptime_has_jumped() {
+    let mut world = World::new();
+    world.restart_alone(0.0, 1);
+    world.launch(Limits::default(), "def main():\n    sleep(600)\n    stock.put('late', 1)");
+    world.pass(0.1);
+    world.set_uptime_ahead(THREE_DAYS);
+    world.work(A);
+    world.pass(599.0);
+    assert_eq!(world.row(A, "late"), None);
+    world.finish();
+}
+
+#[test]
+fn a_held_up_offer_is_told_from_a_clock_that_is_as_far_ahead() {
+    for (held_seconds, ahead_seconds) in [(30.0, 0), (0.0, 30)] {
+        let mut world = World::new();
+        world.set_clock_ahead(B, ahead_seconds);
+        world.hear_all_clocks();
+        world.launch(Limits::default(), TIMED_HOP);
+        let offer = world.intercept(A, B);
+        world.severed = Some((A, B));
+        world.pass(held_seconds);
+        world.severed = None;
+        world.deliver(&offer);
+        assert_eq!(numbers(&mut world)[0].round(), held_seconds);
+    }
+}
+
+#[test]
+#[should_panic = "K7g"]
+fn a_clock_that_the_source_has_not_heard_does_not_move_the_monotonic_clock() {
+    let mut world = World::new();
+    world.set_clock_ahead(B, 30);
+    world.launch(Limits::default(), TIMED_HOP);
+    assert!(numbers(&mut world)[0] < 3.0, "K7g");
+}

@@ -19,7 +19,7 @@ pub fn little_memory(_: PlaceId, size_bytes: u64) -> Room {
         disk: None,
         share_bytes: 64 << 10,
         counted_bytes: size_bytes,
-        is_busy: false,
+        ..Room::default()
     }
 }
 

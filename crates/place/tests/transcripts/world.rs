@@ -68,6 +68,8 @@ struct Surroundings {
     rooms: [Room; 3],
     /// How far ahead the wall clock of each place is.
     skews: [Duration; 3],
+    /// Whether each place's node has heard those clocks. Otherwise all that it has heard agree with its own.
+    hears_skews: bool,
     /// If this is set, the places are on a cluster's only node.
     lone_boot: Option<Boot>,
     directory: Arc<Directory>,
@@ -81,10 +83,13 @@ struct Surroundings {
 impl Surroundings {
     fn context(&self, at: PlaceId) -> Context<'_> {
         let wall_clock = Timestamp((self.now + self.skews[at.0 as usize]).0);
+        let mut all = self.skews.map(|skew| Timestamp((self.now + skew).0));
+        all.sort_unstable();
+        let heard = if self.hears_skews { [all[0], all[2]] } else { [wall_clock; 2] };
         Context {
             now: self.now,
             wall_clock,
-            wall_clocks_heard: self.lone_boot.is_none().then_some([wall_clock; 2]),
+            wall_clocks_heard: self.lone_boot.is_none().then_some(heard),
             boot: self.lone_boot,
             directory: self
                 .old_directory
@@ -151,6 +156,7 @@ impl World {
                 short_of_room: None,
                 rooms: Default::default(),
                 skews: Default::default(),
+                hears_skews: false,
                 lone_boot: None,
                 directory,
                 old_directory: None,
@@ -426,6 +432,16 @@ impl World {
 
     pub fn set_clock_ahead(&mut self, at: PlaceId, seconds: u64) {
         self.around.skews[at.0 as usize] = Duration::from_secs(seconds);
+    }
+
+    pub fn hear_all_clocks(&mut self) {
+        self.around.hears_skews = true;
+    }
+
+    /// Takes effect like a restart in a time namespace, or on a clone of a virtual machine.
+    pub fn set_uptime_ahead(&mut self, seconds: u64) {
+        self.around.lone_boot.as_mut().unwrap().uptime_micros += seconds * 1_000_000;
+        [HOME, A, B].into_iter().for_each(|place| self.fail_over(place));
     }
 
     fn after(&self, seconds: f64) -> Moment {

@@ -4,8 +4,9 @@
 //! still sending, so that a reader of results knows whether to wait for more.
 //!
 //! A batch's leases are kept at three places, which are chosen by the batch's name. A write needs
-//! any one of them, so a place that is down does not delay a launcher. A read needs all three. That
-//! is acceptable because a reader of results needs every place anyway.
+//! any one of them, so a place that is down does not delay a launcher, unless that has been silent and
+//! must read its lease back. A read needs all three. That is acceptable because a reader of results
+//! needs every place anyway.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -42,7 +42,7 @@ pub async fn upload(call: Call, mut payload: Payload) -> Answered {
         let caller = call.caller.clone();
         on_a_thread(move || {
             let _turn = turn;
-            try_in_isolation(&caller, size, None, || Program::link(&modules))
+            try_in_isolation(&caller, size, build_bytes_max(), None, || Program::link(&modules))
         })
         .await?;
     }
@@ -119,10 +119,15 @@ async fn build(
     let mut built = build_within(Budget::default()).await?;
     let may_need_more = match &built {
         Err(BuildError::Failed { failure, .. }) => failure.kind == BUDGET_EXCEEDED,
-        other => matches!(other, Err(BuildError::Module(_))),
+        Err(other) => matches!(other, BuildError::Module(_)),
+        Ok(built) => built.has_run_out,
     };
     if may_need_more && budget != Budget::default() {
-        built = build_within(budget).await?;
+        match build_within(budget).await {
+            // The node cannot spare the memory, and the module that wants it may never be imported.
+            Err(problem) if problem.code == Code::Invalid && built.is_ok() => {}
+            larger => built = larger?,
+        }
     }
     Ok(built.map_err(invalid)?.modules)
 }
@@ -139,14 +144,14 @@ async fn build_within(
     };
     let own_turn = call.gateway.uploads.take_turn(&call.caller, size).await;
     let turn = (own_turn, compiler.clone().acquire_owned().await);
-    let caller = call.caller.clone();
+    let (caller, bytes_max) = (call.caller.clone(), size.bytes_max(call.caller.owner().is_some()));
     // A large budget may never run out, so such a build stops when its client goes away.
     let (channel, _while_awaited) = oneshot::channel::<()>();
     on_a_thread(move || {
         let (_turn, is_abandoned) = (turn, || channel.is_closed());
         let stop: Stop<'_> = (size == Size::Large).then_some(&is_abandoned);
         let build = || waypoint_compiler::build(&sources, budget);
-        try_in_isolation(&caller, size_bytes, stop, || {
+        try_in_isolation(&caller, size_bytes, bytes_max, stop, || {
             build().map(|it| Program::link(&it.modules))
         })?;
         Ok(build())
@@ -160,10 +165,10 @@ async fn build_within(
 fn try_in_isolation<T>(
     caller: &Caller,
     size_bytes: usize,
+    bytes_max: u64,
     stop: Stop<'_>,
     work: impl FnOnce() -> T,
 ) -> Result<(), Problem> {
-    let bytes_max = build_bytes_max();
     let verdict = isolate_within(bytes_max, stop, unmetered_time(size_bytes), work).map_err(|error| {
         if error.kind() == ErrorKind::OutOfMemory {
             return invalid(format!(

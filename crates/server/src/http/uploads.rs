@@ -13,6 +13,7 @@ use waypoint_api::{BODY_BYTES_MAX, Code, Problem};
 use waypoint_machine::{Module, ModuleHash};
 
 use super::caller::Caller;
+use crate::memory_limit::build_bytes_max;
 
 /// The most that a compiled upload can carry in Base64. A program of source is held to the same.
 const PROGRAM_BYTES_MAX: usize = BODY_BYTES_MAX / 4 * 3;
@@ -30,6 +31,14 @@ type Recent = HashMap<ModuleHash, (usize, Instant)>;
 pub enum Size {
     Ordinary,
     Large,
+}
+
+impl Size {
+    /// The most memory that such a build may take. An owner's large build runs beside an ordinary one, and the
+    /// two must leave the node half of its host.
+    pub fn bytes_max(self, is_owners: bool) -> u64 {
+        build_bytes_max() / if is_owners && self == Size::Large { 2 } else { 1 }
+    }
 }
 
 /// Both are by owner.
@@ -76,5 +85,17 @@ impl Uploads {
             );
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_owners_two_builds_take_at_most_half_as_much_again_as_one() {
+        let both = Size::Ordinary.bytes_max(true) + Size::Large.bytes_max(true);
+        assert!(both <= build_bytes_max() * 3 / 2);
+        assert_eq!(Size::Large.bytes_max(false), build_bytes_max());
     }
 }

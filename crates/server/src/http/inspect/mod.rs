@@ -3,7 +3,7 @@
 //! Unlike other routes, these do not fail when a place does not answer, because that is when they
 //! are needed most. They wait only briefly for such a place, and list it as `unreachable` beside
 //! the answers of the others. As in a stream that ends early, an `error` then says that the answer is
-//! not whole. The list of waits has none, because it is there to say what is silent.
+//! not whole.
 //!
 //! A place answers a query with a *view*. A *walk* fetches all the views of one place, a page at a
 //! time, and a *sweep* walks many places concurrently.

@@ -59,7 +59,8 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     let (groups, troubles) = merge(sweep);
     let groups = rank(groups, &troubles).into_iter();
     let groups = groups.filter_map(|ranked| publish(&call, ranked, &troubles)).collect();
-    Ok(json(&Stuck { older_than: seconds, groups, failed_children, unreachable }))
+    let error = super::incomplete(&unreachable);
+    Ok(json(&Stuck { older_than: seconds, groups, failed_children, unreachable, error }))
 }
 
 /// Earliest first.
