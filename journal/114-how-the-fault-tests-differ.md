@@ -19,7 +19,8 @@ faults and checks, and changes that only follow a type or a name.
 
 ## The seeds that fail
 
-`crates/sim/expected-failures` names each seed of `.ci/run` and `cargo test` that fails, with its bug. A survey fails if such a seed passes, or fails in another way. When this was written:
+`crates/sim/expected-failures` names each seed of `.ci/run` and `cargo test` that fails, with its bug. A survey fails if such a seed passes, or fails in another way.
+A run names every known issue that it has met, and only once all its other checks have passed. The same seeds send the same packets in debug and release builds, and on any number of threads. When this was written:
 
 | seeds | how many fail | why |
 |---|---|---|
@@ -37,7 +38,7 @@ or came while another node was down. [K2c's entry](K2c-a-death-during-an-exclusi
 | test | the difference | why it stays |
 |---|---|---|
 | The harness's operator | It forces the removal of a dead node that has been held up for 3 s while every other node is up. Before, an unforced removal had to end by itself. | This is K2 and K2c. Runs with real processes do not replay, so they cannot be named one by one. Hops in doubt still have only 10 s. |
-| `removing_a_dead_node_by_force_frees_...` in `cluster/members.rs` | It gives `--force`, after it has seen the unforced command ask for that. | This is K2. The simulator has the unforced test. |
+| `removing_a_dead_node_by_force_frees_...` in `cluster/members.rs` | It gives `--force`, after it has seen the unforced command ask for that. It freezes the second node before it kills both, so that they fall silent together. | This is K2. The simulator has the unforced test. |
 | `writes_apply_once_while_their_node_freezes_and_dies` in `api/client.rs` | It waits for the cluster to be healthy between the pause and the kill. | It met K2c only now and then, so it cannot be expected to fail. The case `known:death-beside-a-paused-node` fails every time. |
 | `sim/src/clients/owner.rs` | If faults have spoiled two disks or more, and destroyed a lost place's replica, an owner whose launch has no trace repeats it. | The old check demanded data whose every copy was destroyed ([K8g](K8g-wiped-before-salvage.md)). No seed of CI's lines with `--losses` needed this when we looked. |
 | `Output::Forked` in `sim/src/world/turn.rs` | It failed the run. Now it does so only if the node's disk is good. | It now also means that a founder has set an old log aside before using it (R4). One seed in about 4,000 did that. A second history that is used still fails the comparison of the replicas. |
@@ -57,6 +58,9 @@ or came while another node was down. [K2c's entry](K2c-a-death-during-an-exclusi
 | Output after a lost home, in `sim/src/clients/owner.rs` | It may have gaps and later lines, where it could only be cut short. | No line may be repeated, torn or reordered, and the home must really be lost. |
 | `sim/src/check/replicas.rs` | A learner may go back to an empty log after an accepted loss. | Accepting a loss is new, and only scripts do it. |
 | `Output::Restored` in `sim/src/world/turn.rs` | A node may restart itself. | That is new (R14). A late packet can cause it too, so it does not fail a run. |
+| Lasting cuts, before the audit | The links of removed nodes are mended too. | CI removed no node beside such cuts. |
+| `sim/src/clients/membership_operator.rs` | `place add` is repeated while a loss recovery is under way. | Only `--losses --member-changes` meets that, which was not in CI. |
+| `planted/give-up-a-silent-disk.patch` | Its survey has `--known-issues`. | Otherwise K2 would seem to catch the planted bug. |
 | `sim/src/features.rs` | `--member-changes` adds no retirements beside `--losses` or `--lasting-cuts`. | Neither pair was in CI. |
 | `sim/src/regressions/removals.rs` | The newer map is put on the disk, and not in `cluster.json`. | A node now takes only the first map from that file (R1). |
 | `crates/model` | A presumed death no longer counts as the bad disk of a group of three, and the flaw for that is replaced by `StopWaitingForTheDead`. A node that is removed by force counts as bad while it vouches. | The first is stricter. The second applies only with `--exclusions`, which is new. |

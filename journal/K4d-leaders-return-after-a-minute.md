@@ -6,7 +6,7 @@
 whose clock ran slow kept a leadership for 95 s after every link was mended. The limit had been stretched for such seeds, and is 180 s again.
 
 **The cause.** A leader that cannot reach or fill a member hands over, and the others avoid it for a minute ([K4b](K4b-a-leader-out-of-reach.md), [K6](K6-moves-that-make-no-progress.md)).
-Nothing tells them that its link works again.
+Nothing tells them that its link works again. At 8d0f41d such a leader never handed over, so it led at once after the mending, but large requests stalled until then.
 
 **What was tried.** Nothing was built. A shorter time would give the place back more often to a node that is still broken, and each time a large request waits for about 8 s.
 

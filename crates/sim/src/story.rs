@@ -61,12 +61,12 @@ pub async fn tell(sim: &Sim) -> Checked {
     require!(took <= AUDIT_WITHIN + for_leaders, "the audit took {took:?}");
 
     // These failures come last, so that a run that has one is still held to every other promise.
-    let late =
-        (took > AUDIT_WITHIN).then_some("K4d: the audit was late, after a wait for a leader");
-    match sim.world().known_issue.or(late) {
-        Some(issue) if !scenario.allows_known_issues => Err(issue.to_owned()),
-        _ => Ok(()),
+    let mut issues = Vec::from_iter(sim.world().known_issues.iter().copied());
+    if took > AUDIT_WITHIN {
+        issues.push("K4d: the audit was late, after a wait for a leader");
     }
+    require!(issues.is_empty() || scenario.allows_known_issues, "{}", issues.join("; "));
+    Ok(())
 }
 
 async fn work(sim: &Sim, ledger: &Ledger) -> Checked {

@@ -45,7 +45,7 @@ pub fn survey(
     std::mem::take(&mut lock().1)
 }
 
-/// The seeds that are expected to fail with these features, each with how its violation ends.
+/// The seeds that are expected to fail with these features, each with its violation less the time.
 fn expected_failures(features: Features) -> BTreeMap<u64, &'static str> {
     let lines = include_str!("../expected-failures").lines().filter(|it| !it.starts_with('#'));
     let read = |line: &'static str| {
@@ -61,7 +61,7 @@ impl Survey {
     fn add(&mut self, seed: u64, run: Run, expected: Option<&str>) {
         self.seeds += 1;
         match (run.violation, expected) {
-            (Some(violation), Some(reason)) if violation.ends_with(reason) => {
+            (Some(violation), Some(reason)) if violation.ends_with(&format!(" s, {reason}")) => {
                 self.expected_failures.insert(seed, violation)
             }
             (Some(violation), _) => self.violations.insert(seed, violation),
@@ -90,6 +90,7 @@ mod tests {
         assert!(is_accepted(Some("at 1 s, K2: a stall"), Some("K2: a stall")));
         assert!(!is_accepted(Some("at 1 s, K2: a stall"), None));
         assert!(!is_accepted(Some("at 1 s, a write was lost"), Some("K2: a stall")));
+        assert!(!is_accepted(Some("at 1 s, K2: a stall; K4d: a delay"), Some("K4d: a delay")));
         assert!(!is_accepted(None, Some("K2: a stall")));
     }
 }

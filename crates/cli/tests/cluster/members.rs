@@ -94,6 +94,8 @@ fn removing_a_dead_node_by_force_frees_those_that_restarted_without_it_and_it_ca
     let mut cluster = start_touring(4, 6);
     let (directory, first) =
         (cluster.directory(), std::fs::read(cluster.directory().join("cluster.json")));
+    // However long the kills take, n1 has no time to exclude n0.
+    cluster.nodes.pause(1).unwrap();
     cluster.kill_nodes([0, 1]);
     cluster.start_nodes([1]);
     let unforced = Running::start(&mut cluster.command(&["node", "remove", "n0"]));

@@ -177,7 +177,7 @@ async fn force_if_told_to(
             true => "K2: a removal had to be forced, because a replica could not recover",
             false => "K2c: a removal had to be forced, because an exclusion could not end",
         };
-        sim.world().known_issue.get_or_insert(issue);
+        sim.world().known_issues.insert(issue);
         sim.world().host(node).is_forced_out = true;
         let request = Request::ForceRemoval { node, may_lose: BTreeSet::new() };
         sim.ask(client.random.pick(&sim.nodes()), request, POLL_EVERY).await;

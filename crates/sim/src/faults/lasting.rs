@@ -82,7 +82,7 @@ pub async fn keep_cuts_bearable(sim: &Sim) -> Checked {
             let is_k6d =
                 sim.now() > sim.scenario.storm + HELD_UP_AFTER && holds_up_a_move(sim, &kept);
             if is_k6d {
-                sim.world().known_issue.get_or_insert("K6d: a link had to be mended for a move");
+                sim.world().known_issues.insert("K6d: a link had to be mended for a move");
             }
             if is_k6d || !is_bearable(sim, &kept) {
                 kept.remove(&link);

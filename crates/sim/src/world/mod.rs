@@ -11,7 +11,7 @@ mod log;
 mod network;
 mod turn;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,8 +43,8 @@ pub struct World {
     pub is_observed: bool,
     pub newest_map: Arc<ClusterMap>,
     pub places_being_added: usize,
-    /// The first known issue that the run had to be helped over.
-    pub known_issue: Option<&'static str>,
+    /// The known issues that the run has met.
+    pub known_issues: BTreeSet<&'static str>,
     /// By version.
     pub maps: BTreeMap<u64, Arc<ClusterMap>>,
     settings: Settings,
@@ -127,7 +127,7 @@ impl World {
             newest_map: scenario.map.clone(),
             maps: BTreeMap::new(),
             places_being_added: 0,
-            known_issue: None,
+            known_issues: BTreeSet::new(),
             settings: scenario.settings.clone(),
             pace: scenario.pace,
             random,
