@@ -424,6 +424,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y23d](Y23d-callbacks-on-time.md) | In an installed package, `weakref.finalize` never ran. |
 | [Y23e](Y23e-more-callbacks-on-time.md) | A package's finalizer waited for `gc.collect()` if a top level had made its object, or if that was a generator. |
 | [Y23f](Y23f-callbacks-among-thousands.md) | A package's callback ran late among thousands, for a `WeakMethod`, and at exit. |
+| [Y23g](Y23g-finalizers-in-short-steps-and-at-the-end.md) | A package's finalizer ran late in a short step, and one that ran at the end could fail its agent. |
 | [Y24](Y24-match-in-exec.md) | A `match` that binds a name, in text given to `exec`, panicked the compiler. |
 | [Y25](Y25-smaller-differences.md) | Several smaller things differed from CPython. |
 | [Y25b](Y25b-failed-imports-and-coding-lines.md) | A failed import kept its globals, and a `coding` line was ignored. |

@@ -10,7 +10,7 @@ A program that held 6,000 leases, and made and dropped 100,000 more, ran out of 
 - Such objects now become [crowded](Y9g-crowded-generators.md), as generators do. Both are also seen to leave in a slice, or by the `clear()` of any container.
 - A `WeakMethod` is watched if it has a callback.
 - When `main` returns, the finalizers that are left run, the newest first. The result is copied before that.
-- A step stops watching these objects once finding them dropped has used more fuel than is left, or eight million units if watching is dear.
+- A step stops watching these objects once finding them dropped has used over [75 million units of fuel](Y23g-finalizers-in-short-steps-and-at-the-end.md), or eight million units if watching is dear.
 
 **The tests.** `a_packages_callbacks_run_among_thousands_for_a_method_and_at_the_end`, and the cases `finalizer-of-one-of-thousands` and `two-of-thousands-cut-out`.
 

@@ -8,6 +8,7 @@
 
 - The heap lists the views of each `bytearray` (`heap/exports.rs`), and a resize searches for those, as a weak reference does for its object. The list is made again after a hop, so no format has changed.
 - Once a global has been bound out of the order of the slots, the module's dict of other globals also gets the name of each that is bound from then on. That dict gives their order.
+- `struct.iter_unpack` holds a view until it is exhausted. At first it kept its argument for good, so that trimming the buffer after the loop wrongly raised `BufferError`.
 
 **The tests.** `bytes/resizing_under_a_view.py` and `scope/globals_bound_out_of_order.py` in `tests/language`, `a_view_prevents_a_resize_wherever_it_was_made_and_a_parser_pays_nothing_for_that`,
 and the cases `resize-under-a-view` and `order-of-globals`.
@@ -17,3 +18,4 @@ An agent that binds a new global out of order carries that module's dict of othe
 
 **What is left.** A search can take time in proportion to the heap, and a parser may need one at every turn. So once the searches of a step have been worth eight million units of fuel, a resize looks only at the top of the stack.
 A view that is elsewhere is then missed, and its next use is `Unsupported`. The case `view-after-a-long-parse` is expected to fail.
+An exception does not hold the views of the frames that it has left, as CPython's does, and a finished `islice` still holds the view that it read.

@@ -71,6 +71,19 @@ def others():
     attempt(stream.write, b"cde")
 
 
+def records():
+    data = bytearray(b"abcde")
+    rows = struct.iter_unpack("2s", memoryview(data)[:4])
+    attempt(data.append, 1)
+    print(list(rows), list(rows))
+    del data[:4]
+    rows = struct.iter_unpack("B", data)
+    attempt(data.append, 1)
+    print(list(rows))
+    attempt(data.append, 1)
+
+
 holders()
 temporaries()
+records()
 others()

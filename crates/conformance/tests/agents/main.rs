@@ -8,13 +8,17 @@ use std::sync::Arc;
 
 use waypoint_compiler::{SentDirectory, Sources};
 use waypoint_conformance::{Mode, programs_in, repository_path};
-use waypoint_machine::{Budget, Machine, Program};
+use waypoint_machine::{Answer, Budget, Machine, Program, Request, Stop};
 use world::World;
 
-fn run(sources: &Sources, mode: Mode) -> World {
+fn link(sources: &Sources) -> Arc<Program> {
     let built = waypoint_compiler::build(sources, Budget::default())
         .unwrap_or_else(|error| panic!("{error}"));
-    World::run(Arc::new(Program::link(&built.modules).unwrap()), mode)
+    Arc::new(Program::link(&built.modules).unwrap())
+}
+
+fn run(sources: &Sources, mode: Mode) -> World {
+    World::run(link(sources), mode)
 }
 
 fn run_text(source: &str) -> World {
@@ -470,6 +474,68 @@ def main():
 }
 
 #[test]
+fn a_finalizer_that_is_unsupported_after_main_has_returned_leaves_its_result() {
+    let package = "import collections, os, weakref
+RESULT = [collections.OrderedDict(rows=1.5)]
+def tidy(): RESULT.clear(); print('tidying'); os.remove('scratch')
+weakref.finalize(RESULT[0], tidy)
+";
+    let main = "import leases
+KEPT = leases.RESULT[0]
+def main(): return leases.RESULT
+";
+    for mode in Mode::ALL {
+        let world = run(&with_leases(main, package), mode);
+        assert!(world.failures.is_empty(), "{:?}", world.failures);
+        assert_eq!(world.output, "tidying\n");
+        let result = world.outcomes.into_values().next();
+        assert!(
+            matches!(&result, Some(Answer::Json(it)) if it == r#"[{"rows":1.5}]"#),
+            "{result:?}"
+        );
+    }
+}
+
+/// A program that drops the build's leases one by one beside so many rows, and checks that each has ended.
+fn dropping_leases(leases: usize, rows: usize) -> Sources {
+    let package = "import weakref
+ENDED = []
+class Lease:
+    def __init__(self): weakref.finalize(self, ENDED.append, 0)
+";
+    let main = format!(
+        "import leases, waypoint
+ROWS, HELD = [[n] for n in range({rows})], [[leases.Lease()] for _ in range({leases})]
+def main():
+    for count, holder in enumerate(HELD, 1):
+        holder.pop()
+        assert len(leases.ENDED) == count
+    leases.Lease()
+    assert len(leases.ENDED) == count + 1
+    waypoint.sleep(1)
+"
+    );
+    with_leases(&main, package)
+}
+
+/// A host first tries each step with a little fuel, and keeps what that attempt did if it was enough.
+#[test]
+fn a_finalizer_is_on_time_however_little_fuel_is_left() {
+    let program = link(&dropping_leases(8, 0));
+    for fuel in (10_000..100_000).step_by(5000) {
+        let budget = Budget { fuel, ..Budget::default() };
+        let stop = Machine::launch(program.clone(), "[]", b"main", budget).unwrap().run();
+        assert!(!matches!(&stop, Stop::Failed(it) if it.is_exception), "{fuel}: {stop:?}");
+    }
+}
+
+#[test]
+fn the_searches_that_find_a_callback_due_use_little_of_a_steps_fuel() {
+    let used = Budget::default().fuel - fuel_left_at_sleep(&dropping_leases(150, 200_000));
+    assert!(used < 12_000_000, "{used}");
+}
+
+#[test]
 fn a_view_prevents_a_resize_wherever_it_was_made_and_a_parser_pays_nothing_for_that() {
     let top_level = "from waypoint import spawn, travel
 DATA = bytearray(b'ab')
@@ -551,14 +617,16 @@ def main():
         let package = format!(
             "import weakref\nfor n in range({count}): weakref.finalize(globals().setdefault(f'f{{n}}', set()), print)"
         );
-        let sources = with_leases(main, &package);
-        let built = waypoint_compiler::build(&sources, Budget::default()).unwrap();
-        let program = Arc::new(Program::link(&built.modules).unwrap());
-        let mut machine = Machine::launch(program, "[]", b"main", Budget::default()).unwrap();
-        machine.run();
-        machine.fuel_left()
+        fuel_left_at_sleep(&with_leases(main, &package))
     };
     assert_eq!(fuel_left(200), fuel_left(0));
+}
+
+fn fuel_left_at_sleep(sources: &Sources) -> u64 {
+    let mut machine = Machine::launch(link(sources), "[]", b"main", Budget::default()).unwrap();
+    let stop = machine.run();
+    assert!(matches!(stop, Stop::Request(Request::Sleep { .. })), "{stop:?}");
+    machine.fuel_left()
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub struct World {
     /// Messages, calls and replies, each with its sender.
     mailboxes: BTreeMap<Bytes, VecDeque<(Bytes, Bytes)>>,
     callers: BTreeMap<Bytes, Bytes>,
-    outcomes: BTreeMap<Bytes, Answer>,
+    pub outcomes: BTreeMap<Bytes, Answer>,
     tables: BTreeMap<String, BTreeMap<String, String>>,
     handles: u8,
     pub output: String,

@@ -53,6 +53,10 @@ pub const NATIVES: &[Native] = &[
     Native::function("agent.table", table),
     Native::function("agent.unpack", unpack),
     Native::function("agent.from_json", from_json),
+    Native::function("agent.through_json", |machine, args| {
+        let text = json::encode(machine, args.exactly::<1>()?[0])?;
+        json::decode(machine, &text)
+    }),
     Native::function("agent.end", end),
     Native::function("agent.end_with_json", end_with_json),
     Native::function("agent.fail", report::fail),

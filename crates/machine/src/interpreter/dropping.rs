@@ -16,6 +16,7 @@ use crate::error::{Result, unsupported};
 use crate::heap::{Dict, GeneratorState, Heap, Id, Object, Region, VALUE_BYTES, Watch, Watched};
 use crate::library::container::position;
 use crate::library::container::slice::Selection;
+use crate::library::modules::json;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::program::{ModuleId, Routine, RoutineId};
@@ -83,6 +84,8 @@ const FEW: usize = 12;
 const CHECK_FUEL: u64 = 32;
 /// When a step wastes so much since the last drop, and watching was dear already, the machine stops watching.
 const WASTE_MAX: u64 = 8_000_000;
+/// A step may spend so much on finding that callbacks are due. What it spends beyond `WASTE_MAX` is given back.
+const CALLBACK_FUEL_MAX: u64 = 75_000_000;
 
 impl Machine {
     /// Notes a generator that this frame has just made, if it can be open or is a temporary that can hold one that is.
@@ -531,11 +534,23 @@ impl Machine {
         holders.into_iter().take(FEW).for_each(|id| self.watch(id, Watch::Loose));
     }
 
-    /// To show that an old object was dropped takes a search of the whole heap. A step must not run out of fuel for that.
+    /// To show that an old object was dropped takes a search of the whole heap. The limit on those must not depend on the
+    /// fuel that is left, because a host first tries a step with only a little.
     fn are_callbacks_too_dear(&self) -> bool {
         let watched = &self.heap.identities.borrow().generators;
-        watched.callback_fuel
-            > self.fuel_left().min(if watched.is_dear { WASTE_MAX } else { u64::MAX })
+        watched.callback_fuel > if watched.is_dear { WASTE_MAX } else { CALLBACK_FUEL_MAX }
+    }
+
+    /// The result of `main`, if that has returned and its finalizers are running.
+    pub(super) fn result_before_finalizers(&mut self) -> Option<String> {
+        let frame = self.frames.get(2).filter(|_| !self.has_caller())?;
+        let program = self.program();
+        (program.module_of(frame.routine).name == "_weakref"
+            && program.routine(frame.routine).code.name == "finalize_at_exit")
+            .then_some(())?;
+        let result = *self.stack.get(frame.base as usize + 1)?;
+        self.check_no_generator_was_dropped().ok()?;
+        json::encode_plain(self, result).ok()?
     }
 
     fn unwatch_all_but_generators(&mut self) -> &mut Watched {
@@ -589,6 +604,9 @@ impl Machine {
             !open.is_empty() && !open.iter().filter_map(|it| it.as_object()).any(is_open);
         let spent = if is_for_callbacks { fuel.saturating_sub(self.fuel_left()) } else { 0 };
         let watched = &mut self.heap.identities.get_mut().generators;
+        if watched.callback_fuel > WASTE_MAX {
+            self.heap.fuel.rest.update(|rest| rest + spent);
+        }
         watched.callback_fuel += spent;
         watched.remove_all(&if open.is_empty() { is_unheld } else { HashSet::from_iter(freed) });
         watched.remove_all(&of_cycles);

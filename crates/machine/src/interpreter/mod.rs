@@ -35,6 +35,7 @@ pub use parameters::{missing_arguments, too_many_arguments};
 pub use unwind::{Unwinding, Unwound};
 
 use self::callback::{ANSWER_SLOTS, QUESTION_SLOTS};
+use crate::agent::Ending;
 use crate::bytecode::Op;
 use crate::error::{Cause, Interrupt, Result, fault, type_error, unsupported};
 use crate::library::Native;
@@ -196,6 +197,13 @@ impl Machine {
             }
             Cause::CustomKey => Err(unsupported("a key with its own `__hash__` in this operation")),
             fatal @ (Cause::Unsupported(_) | Cause::Exhausted(_) | Cause::Fault(_)) => {
+                // A finalizer that tidies up the host has nothing to tidy, and must not cost the result.
+                if matches!(fatal, Cause::Unsupported(_))
+                    && let Some(result) = self.result_before_finalizers()
+                {
+                    self.is_waiting = true;
+                    return Ok(Some(Stop::Ended(Ending::Json(result))));
+                }
                 Ok(Some(Stop::Failed(Box::new(self.failure_from(fatal.into())))))
             }
         }

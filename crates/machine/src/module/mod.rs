@@ -34,8 +34,8 @@ pub use twins::Twins;
 use crate::error::Interrupt;
 use crate::image::ImageError;
 
-/// Its last byte is the version, which changes with the bytecode and with the encoding of objects.
-const MAGIC: &[u8; 4] = b"WPM\x07";
+/// Its last byte is the version, which changes with the bytecode, with what the natives take, and with the encoding of objects.
+const MAGIC: &[u8; 4] = b"WPM\x08";
 
 /// The BLAKE3 hash of a module's bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -45,7 +45,7 @@ class unpack_iterator:
     __slots__ = ("_format", "_buffer", "_offsets")
 
     def __init__(self, format, buffer):
-        size, length = _size(error, format), memoryview(buffer).nbytes
+        size, length = _size(error, format), (buffer := memoryview(buffer)).nbytes
         if size == 0 or length % size:
             raise error(f"iterative unpacking requires a buffer of a multiple of {size} bytes")
         self._format, self._buffer, self._offsets = format, buffer, range(0, length, size)
@@ -55,6 +55,7 @@ class unpack_iterator:
 
     def __next__(self):
         if not self._offsets:
+            self._buffer = None
             raise StopIteration
         offset, self._offsets = self._offsets[0], self._offsets[1:]
         return _unpack(error, self._format, self._buffer, offset)

@@ -27,13 +27,18 @@ pub const NATIVES: &[Native] =
 pub fn encode(machine: &mut Machine, value: Value) -> Result<String> {
     let plain = match machine.earlier_answer("_json_data") {
         Some(plain) => plain,
-        None => match Writer::new(machine, Style::COMPACT, 0).write(value)? {
+        None => match encode_plain(machine, value)? {
             Some(text) => return Ok(text),
             None => machine.ask("_json_data", &[value])?,
         },
     };
-    let text = Writer::new(machine, Style::COMPACT, 0).write(plain)?;
+    let text = encode_plain(machine, plain)?;
     text.ok_or_else(|| fault("plain data needed the program's help to be written as JSON"))
+}
+
+/// The same, or `None` if it would have to ask.
+pub fn encode_plain(machine: &mut Machine, value: Value) -> Result<Option<String>> {
+    Writer::new(machine, Style::COMPACT, 0).write(value)
 }
 
 /// `json.loads(text)`, except that a syntax error is a plain `ValueError`. Never asks.

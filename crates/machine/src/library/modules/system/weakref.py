@@ -27,13 +27,16 @@ def watch(reference):
 
 
 def finalize_at_exit(finalize, result):
-    """Runs the finalizers that are left when `main` has returned. Gives its result as it was before that."""
+    """Runs the finalizers that are left when `main` has returned. Gives its result as it was before that.
+
+    If one of them is `Unsupported`, the machine reads `result` from this frame, and ends the agent with it.
+    """
     def pending():
         return [each for each, info in finalize._registry.items() if info.atexit and _is_ours(info.weakref)]
 
     if pending():
         try:
-            result = _native("waypoint.copy")(result)
+            result = _native("agent.through_json")(result)
         except Exception:
             return result
     while left := pending():
