@@ -11,4 +11,9 @@ Its result used to reach only the files that the node sets aside.
 The times in the replica's log are the same in both runs, and the nodes' monotonic clocks have not outlived them. The first run needs the result and the second needs the report. Nothing that the cluster stores
 tells them apart. It would have to time each claim by its registrar's steady clock, and carry that age through loss recovery. That changes the rules of recovery, and was not built. Always believing the replica would break the second run, which needs no wrong clock.
 
+**What was tried.** A place stamps its outcomes with the latest clock that its leader has heard of, so a clock at any neighbour can be the cause. We built a version that records a second offset, from the median of the
+leader's own clock and the earliest and the latest that it has heard, and stamps outcomes and judgements with that. In transcripts, it restored the outcome if only the leader, or only a neighbour, was a minute ahead.
+It did not if two were, so the test that is expected to fail still failed. And it broke a run in which every clock was right. A leader that has been paused reads its neighbours' clocks from old packets, so the median is
+too early. With readings that were 95 s old, a launch that ended after it had been reported as lost was believed, and the report changed. That is worse than this bug, so the change was not kept.
+
 **Tests.** `an_outcome_that_is_not_believed_because_of_a_wrong_clock_is_kept`, in `transcripts/leftovers.rs`. The test after it is expected to fail.
