@@ -13,3 +13,5 @@ And a home read the news of births however little room it had.
 
 We measured whether that is too much. With 99,000 children a node's peak was 580 MB, and the account charges it about 780 MB, with the room for a snapshot. With 384 bytes more for each child instead of a kibibyte,
 sixty trees took a node of 3,000 MB to 1,930 MB instead of 1,420, and paused another owner for longer. So we kept the charge.
+
+**Still open.** That launch should finish. `tiny_children_that_their_nodes_could_hold_are_not_stopped`, in the same file, shows it at a ninth of the size, and is expected to fail.

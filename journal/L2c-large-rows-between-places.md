@@ -6,7 +6,7 @@ With 100 agents each that wrote such a row, one node was killed.
 **Cause.** Answers were limited for each pair of places, but their sum was not. The account counted a letter like a row, although it is copied into a packet, a queue and a record on its way.
 The allocator kept those copies for 10 s after they were freed. And a cancelled launch was still sent every answer.
 
-**Fix.** While memory is in demand, an owner's answers from one place to all others share one limit (`Draft::can_answer`). The account counts four more copies of the first 64 MiB in each outbox (`node/src/account.rs`).
+**Fix.** While memory is in demand, an owner's answers from one place to all others share one limit (`Draft::can_answer`). The account counts four more copies of the first 64 MiB in each outbox (`node/src/account.rs`), which [hold back only large steps and answers](L2d-a-letter-left-no-room-for-itself.md).
 Free pages are returned after 2 s. A cancelled launch's large reads are not made. The largest node then held 1,100 MB with the readers, and 1,500 MB with the writers.
 
 **Tests.** `a_large_row_goes_to_one_place_at_a_time_while_memory_is_in_demand` and `a_cancelled_launch_is_sent_no_more_copies_of_a_large_row`, in `crates/place/tests/transcripts/room.rs`,

@@ -301,6 +301,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [L2](L2-copies-of-one-answer.md) | Children that read one large value killed all three replicas. |
 | [L2b](L2b-an-answer-that-waited-for-itself.md) | A scan of over 2 MiB through `resource`, at the table's own place, never ended. |
 | [L2c](L2c-large-rows-between-places.md) | Agents that read or wrote large rows from other places killed their nodes. |
+| [L2d](L2d-a-letter-left-no-room-for-itself.md) | A large message or result could never be delivered, because its own copies were charged against its destination. |
 | [L3](L3-retire-then-lose.md) | `place retire` and `place declare-lost` waited for each other for ever. |
 | [L4](L4-large-step.md) | A step that wrote many rows never committed, and unseated one leader after another. |
 | [L5](L5-children-of-a-lost-home.md) | When a launch's home was lost, its children at healthy places were stopped with no report. |

@@ -50,6 +50,8 @@ pub struct Holdings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Account {
     pub memory: Option<Headroom>,
+    /// See [`waypoint_place::Room::memory_beside_mail`].
+    pub memory_beside_mail: Option<Headroom>,
     pub disk: Option<Headroom>,
     /// The log is about to take the space that a checkpoint needs. Until checkpoints have freed some, the
     /// node's places write slowly.
@@ -63,10 +65,10 @@ impl Account {
         // A replica that takes a snapshot holds the packet, the new state and the write, besides its old
         // state. A disk holds the old checkpoint until the new one is written, and may have to copy that of
         // another place before it can free the old one.
-        let memory = memory_bytes.map(|bytes| {
-            let other_bytes = held.code_bytes + MAIL_COPIES * held.mail_bytes;
-            held.headroom(bytes - bytes / MEMORY_RESERVED_FRACTION, (4, 5), other_bytes)
-        });
+        let memory_beside = |other_bytes| {
+            let usable_bytes = memory_bytes.map(|bytes| bytes - bytes / MEMORY_RESERVED_FRACTION);
+            usable_bytes.map(|bytes| held.headroom(bytes, (4, 5), held.code_bytes + other_bytes))
+        };
         let reserved_bytes = disk.map_or(0, |it| DISK_RESERVED_BYTES.min(it.usable_bytes / 2));
         let usable_bytes = disk.map(|it| it.usable_bytes - reserved_bytes);
         let other_bytes =
@@ -75,7 +77,8 @@ impl Account {
         let is_disk_cramped = disk
             .is_some_and(|it| it.free_bytes < needed_bytes + (it.usable_bytes / 8).min(256 << 20));
         Account {
-            memory,
+            memory: memory_beside(0),
+            memory_beside_mail: memory_beside(MAIL_COPIES * held.mail_bytes),
             is_disk_cramped,
             is_busy: memory_bytes
                 .is_some_and(|all| held.moving_bytes > all / MEMORY_MOVING_FRACTION),
@@ -142,7 +145,9 @@ mod tests {
                 code_bytes: 0,
                 module_bytes: 0,
             };
-            Account::new(held, Some(3_000_000_000), None).memory.unwrap().free_mib
+            let account = Account::new(held, Some(3_000_000_000), None);
+            assert!(account.memory.unwrap().free_mib > 200, "the letters cannot be delivered");
+            account.memory_beside_mail.unwrap().free_mib
         };
         assert!(free_mib(0) > 200 && free_mib(384 << 20) < 0);
     }

@@ -68,6 +68,9 @@ pub struct Boot {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Room {
     pub memory: Option<Headroom>,
+    /// What is left of that while the letters that are on their way are being copied. It holds back only what would
+    /// add to them, because they could never be delivered if they had to leave room for their own copies.
+    pub memory_beside_mail: Option<Headroom>,
     pub disk: Option<Headroom>,
     /// What each owner and each table may hold at the place, however much the others have taken.
     pub share_bytes: u64,

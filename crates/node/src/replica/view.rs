@@ -92,13 +92,14 @@ impl View {
 
     /// The context for a call in which the place decides what may grow.
     pub fn context_at(&self, place: PlaceId, counted_bytes: u64) -> Context<'_> {
-        let memory = self.living_members(place).filter_map(|(_, it)| it.account.memory);
+        let accounts = || self.living_members(place).map(|(_, it)| it.account);
         let room = waypoint_place::Room {
-            memory: Headroom::least(memory),
+            memory: Headroom::least(accounts().filter_map(|it| it.memory)),
+            memory_beside_mail: Headroom::least(accounts().filter_map(|it| it.memory_beside_mail)),
             disk: Headroom::least(self.disk_accounts(place).filter_map(|it| it.disk)),
             share_bytes: self.pressure.share_bytes,
             counted_bytes,
-            is_busy: self.living_members(place).any(|(_, it)| it.account.is_busy),
+            is_busy: accounts().any(|it| it.is_busy),
             has_short_disk: self.living_members(place).any(|(_, it)| it.is_short_of_disk),
         };
         Context { room, ..self.context() }

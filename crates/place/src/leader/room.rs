@@ -16,6 +16,9 @@
 //! | a letter | It gets no verdict, so its source offers it again. |
 //! | a failed agent's state | It stays where the agent failed (`state/left.rs`). |
 //!
+//! A large step also waits while the copies of letters that are on their way take its room. That stops no launch. Since
+//! those letters may be waiting for it, one such step goes ahead every few seconds.
+//!
 //! Whatever does not grow the place always goes ahead: reads, deletes, cancelling and forgetting.
 //!
 //! A launch is *at fault* if it accounts for much of a large holder that has no room in memory, and for more
@@ -25,7 +28,7 @@
 //! Innocent launches may each need a little more before any of them can end and free what it holds. So one
 //! of them at a time is *favoured*: its holder may take half of the room that it would otherwise leave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waypoint_machine::{RefusalReason, TableOperation};
@@ -53,6 +56,8 @@ const SMALL_BYTES_MAX: u64 = 16 << 10;
 const FAULT_FRACTION: u64 = 16;
 /// How long the place must have been short of memory before a launch is stopped.
 const GRACE: Duration = Duration::from_secs(5);
+/// How often a step goes ahead although letters have taken its room.
+const EXEMPTION_INTERVAL: Duration = Duration::from_secs(2);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
 const REVIEWED_AT_ONCE_MAX: usize = 2048;
 const BULK_BYTES_MAX: usize = 4 << 20;
@@ -96,6 +101,8 @@ pub enum Obstacle {
     Growth(Growth),
     /// It would store this many bytes, and the nodes have many on their way already.
     Busy(usize),
+    /// It would fit, but for the copies of the letters that are on their way.
+    Mail(Growth),
 }
 
 #[derive(Clone, Default)]
@@ -110,6 +117,9 @@ pub struct Shortage {
     at_fault: BTreeMap<ResidentId, Cancellation>,
     /// It stays favoured until it has no residents here.
     favoured: Option<LaunchKey>,
+    /// The residents whose next step need not wait for letters, and when another may join them.
+    exempt: BTreeSet<ResidentId>,
+    next_exemption: Moment,
     next_check: Moment,
     /// When the current run of refusals for lack of memory began, and when it last had one.
     span: Option<(Moment, Moment)>,
@@ -136,6 +146,7 @@ impl Shortage {
 
     pub fn note_step(&mut self, id: ResidentId) {
         self.at_fault.remove(&id);
+        self.exempt.remove(&id);
     }
 
     /// Notes that the launch has made the tables larger by this much, or smaller.
@@ -212,8 +223,13 @@ pub fn bulk_bytes_max(context: Context<'_>) -> usize {
 /// The size up to which the place may grow by sending one owner's large answers to several places at once. Other
 /// places count on the same free memory, so it is only a part of that.
 pub fn roomy_bytes_max(context: Context<'_>) -> u64 {
-    let Room { memory, counted_bytes, .. } = context.room;
+    let Room { memory, counted_bytes, .. } = beside_mail(context).room;
     memory.map_or(u64::MAX, |it| counted_bytes.saturating_add_signed(it.free_bytes(16) / 4))
+}
+
+fn beside_mail(context: Context<'_>) -> Context<'_> {
+    let memory = context.room.memory_beside_mail.or(context.room.memory);
+    Context { room: Room { memory, ..context.room }, ..context }
 }
 
 /// What an agent may add to the place as it leaves or ends is not counted, because that frees room.
@@ -286,6 +302,7 @@ impl Leader {
     pub(super) fn lack_for_step(
         &self,
         context: Context<'_>,
+        id: ResidentId,
         before: &Resident,
         effects: &Effects,
     ) -> Option<Obstacle> {
@@ -305,13 +322,17 @@ impl Leader {
             Ok(()) if bytes <= SMALL_BYTES_MAX || !self.outruns_disk_accounts(context) => {
                 self.lack_for_writes(context, &effects.writes).map(|(_, growth)| growth)
             }
-            _ => Some(growth),
+            _ => Some(growth.clone()),
         };
         let row_bytes =
             || effects.writes.iter().flat_map(|it| &it.value).map(|it| it.len()).sum::<usize>();
         let stored_bytes = context.room.is_busy.then(|| new_bytes + row_bytes());
         let bulky = stored_bytes.filter(|bytes| *bytes > bulk_bytes_max(context));
-        lacking.map(Obstacle::Growth).or(bulky.map(Obstacle::Busy))
+        let waits_for_mail = bytes > SMALL_BYTES_MAX
+            && !self.shortage.exempt.contains(&id)
+            && self.check_step(beside_mail(context), &after.terms.launch, &growth).is_err();
+        let mail = waits_for_mail.then_some(Obstacle::Mail(growth));
+        lacking.map(Obstacle::Growth).or(bulky.map(Obstacle::Busy)).or(mail)
     }
 
     /// The leaders of other places learn of this one's growth only once it is committed. Until then they count on
@@ -400,6 +421,7 @@ impl Leader {
                     Obstacle::Growth(growth) => {
                         self.review_growth(context, id, growth, &mut released)
                     }
+                    Obstacle::Mail(growth) => self.review_mail(context, id, growth, &mut released),
                 };
             if may_go {
                 self.shortage.held.remove(&id);
@@ -408,6 +430,28 @@ impl Leader {
                 }
             }
         }
+    }
+
+    /// Returns whether the resident's step should run again: because letters have left it room, or because it is
+    /// its turn to go ahead of them.
+    fn review_mail(
+        &mut self,
+        context: Context<'_>,
+        id: ResidentId,
+        growth: Growth,
+        released: &mut BTreeMap<Holder, u64>,
+    ) -> bool {
+        let bytes = released.get(&growth.holder).unwrap_or(&0) + growth.bytes;
+        let together = Growth { bytes, ..growth };
+        if self.check_growth(beside_mail(context), &together).is_err() {
+            if context.now < self.shortage.next_exemption {
+                return false;
+            }
+            self.shortage.next_exemption = context.now + EXEMPTION_INTERVAL;
+            self.shortage.exempt.insert(id);
+        }
+        released.insert(together.holder, bytes);
+        true
     }
 
     /// Returns whether the resident's step should run again: because it fits, or to stop its launch.

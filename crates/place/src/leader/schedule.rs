@@ -395,7 +395,7 @@ impl Leader {
             return Err(Deferred::BackedUp { home });
         }
         if !self.must_stop(context, id, before)
-            && let Some(obstacle) = self.lack_for_step(context, before, &effects)
+            && let Some(obstacle) = self.lack_for_step(context, id, before, &effects)
         {
             self.shortage.hold(id, obstacle);
             return Err(Deferred::NoRoom);
@@ -499,7 +499,7 @@ impl Leader {
             return self.defer(id, Deferred::Oversized);
         }
         let before = self.runnable(id);
-        if !only_stops && let Some(obstacle) = self.lack_for_step(context, &before, &effects) {
+        if !only_stops && let Some(obstacle) = self.lack_for_step(context, id, &before, &effects) {
             return self.shortage.hold(id, obstacle);
         }
         if self.must_confirm_map(context, id, &effects) {

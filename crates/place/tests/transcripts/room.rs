@@ -16,6 +16,7 @@ const WHOLE_BYTES: u64 = 16 << 20;
 pub fn little_memory(_: PlaceId, size_bytes: u64) -> Room {
     Room {
         memory: Some(Headroom::new(WHOLE_BYTES, size_bytes)),
+        memory_beside_mail: None,
         disk: None,
         share_bytes: 64 << 10,
         counted_bytes: size_bytes,
@@ -782,4 +783,35 @@ def main():
     world.pass(10.0);
     assert_eq!(world.summary(A).launches_running, 0);
     assert!(world.peak_bytes < 30 << 20, "a place reached {}", world.peak_bytes);
+}
+
+#[test]
+fn large_steps_take_turns_while_the_copies_of_letters_leave_no_room() {
+    let source = "
+from waypoint import me, receive
+def post(parent):
+    sleep(1)
+    send(parent, 'x' * 500_000)
+def main():
+    return sum(len(receive()) for _ in [spawn(post, me()) for _ in range(8)])
+";
+    let mut world = World::new();
+    world.room = |at, size_bytes| Room {
+        memory_beside_mail: Some(Headroom::new(WHOLE_BYTES, WHOLE_BYTES)),
+        ..little_memory(at, size_bytes)
+    };
+    world.launch(Limits::default(), source);
+    world.pass(8.0);
+    assert!(world.summary(A).agents > 4, "the steps do not wait");
+    assert_eq!(result(&world.finish()), json!(4_000_000));
+}
+
+/// This is an open bug, which the README lists among the known issues. The room is a ninth of a 1 GB host's.
+#[test]
+#[should_panic = "BudgetExceeded"]
+fn tiny_children_that_their_nodes_could_hold_are_not_stopped() {
+    let mut world = World::new();
+    world.room = little_memory;
+    world.launch(Limits::default(), "def main():\n    for _ in range(11_000): spawn(sleep, 20)");
+    assert_eq!(failures(&world.finish()), [""; 0]);
 }
