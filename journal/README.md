@@ -312,7 +312,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [L6d](L6d-what-only-the-home-held.md) | A failed launch did not report unread messages, or the values of children that were not joined. |
 | [L7](L7-smaller-node.md) | A failover to a node with less memory threw a sleeping agent's state away. |
 | [L8](L8-dropped-output.md) | A launch was `done` although part of its output had been dropped. |
-| [L8b](L8b-the-last-lines-of-a-lost-child.md) | A `done` launch could lack the last lines that a lost child printed, and did not say so. |
+| [L8b](L8b-the-last-lines-of-a-lost-child.md) | A `done` launch can lack the last lines that a lost child printed, but now says so (partly open). |
 | [L9](L9-boundaries.md) | An agent could be reported as failed and also go on at its destination (also C10). |
 | [L12](L12-travel-timeout.md) | `travel` gave up at once after a long step. |
 | [L13](L13-moved-context.md) | Raising while handling an exception that had moved used up the memory budget. |

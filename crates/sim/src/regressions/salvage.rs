@@ -203,6 +203,17 @@ fn a_replica_is_copied_only_if_its_salvage_lasts_and_its_outcomes_survive_restar
 
 #[test]
 fn a_launch_that_is_done_without_what_its_lost_child_had_printed_says_so() {
+    lose_a_child_that_has_printed(|outcome| outcome.result.is_ok() && outcome.may_lack_output());
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "L8b"]
+fn a_launch_is_not_done_without_what_its_lost_child_had_printed() {
+    lose_a_child_that_has_printed(|outcome| outcome.result.is_err() || !outcome.output.is_empty());
+}
+
+fn lose_a_child_that_has_printed(is_right: fn(&waypoint_place::Outcome) -> bool) {
     let text = "
 from waypoint import sleep, spawn, travel
 def child():
@@ -238,7 +249,7 @@ def main():
         let (outcome, lost) =
             join(run_agent(sim, PLACE, &code, "[]"), lose_after_it_has_printed).await;
         lost?;
-        require!(outcome.result.is_ok() && outcome.may_lack_output(), "it ended so: {outcome:?}");
+        require!(is_right(&outcome), "L8b: {outcome:?}");
         Ok(())
     };
     run(|| cluster(9, 5), script);
