@@ -387,6 +387,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y9h](Y9h-many-generators-in-ordinary-programs.md) | Programs with hundreds of open generators stopped, or ran out of fuel. |
 | [Y9i](Y9i-large-variables-of-a-catcher.md) | A caught exception took its catcher's large list along on a hop. |
 | [Y9k](Y9k-groupby.md) | Leaving a loop over `itertools.groupby` never closed the generator that it read. |
+| [Y9l](Y9l-ended-slices.md) | An `islice` that had ended kept the rest of its list alive. |
 | [Y10](Y10-callers-context.md) | An inner agent that hopped inside `with localcontext()` left its caller with that precision. |
 | [Y10b](Y10b-lasting-changes.md) | What an inner agent had set for good before it hopped was put back for its caller. |
 | [Y10c](Y10c-the-caller-cannot-know.md) | What the caller of `agent(f)` should see can depend on what `f` finds after its hop (also Y18c and Y18d). |
@@ -395,6 +396,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y10f](Y10f-locks-released-by-hand.md) | A lock that an inner agent released by hand after its hop stayed held for its caller. |
 | [Y10g](Y10g-traps-restored-by-hand.md) | Decimal traps and limits that an inner agent restored after its hop stayed changed for its caller. |
 | [Y10h](Y10h-failures-and-streams.md) | `join` left a wrong guess standing if the inner agent had failed, or if it was about a stream (parts of Y10c, Y18c and Y18d). |
+| [Y10i](Y10i-restored-beside-a-local-context.md) | A decimal setting that an inner agent restored by hand stayed changed for its caller, if it also used `localcontext`. |
 | [Y11](Y11-reserved-key.md) | One odd key made a whole batch's results and a whole table unreadable. |
 | [Y11b](Y11b-reserved-key-with-escapes.md) | Input that spelled the reserved key with an escape was refused. |
 | [Y12](Y12-reflected-operators.md) | `3 * x` and `sum` ignored the reflected methods of a subclass of `float`. |
@@ -403,6 +405,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y14c](Y14c-state-of-library-objects.md) | The objects of `itertools` and other C modules showed their state, and `count *= [1]` was accepted (also Y12b). |
 | [Y14d](Y14d-four-small-differences.md) | Four small differences from CPython were silent. |
 | [Y14e](Y14e-immutable-subclasses.md) | An immutable subclass of `Decimal` or `date` raised its own error. |
+| [Y14f](Y14f-numeric-subclasses.md) | `format`, `complex` and `timedelta` called other methods of a numeric subclass than CPython's do. |
 | [Y15](Y15-clock-at-a-top-level.md) | A top level could catch the refusal of the clock, and carry on with a fallback. |
 | [Y17](Y17-subclasses-as-json.md) | A result or a row ignored what a subclass of `dict` or `list` said that it held. |
 | [Y18](Y18-childrens-chance.md) | Children drew the same "random" numbers. |
@@ -411,7 +414,9 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y18g](Y18g-spare-gaussian.md) | Children drew the same number from an unseeded `random.gauss`. |
 | [Y18h](Y18h-harmless-draws.md) | `join` stops a program that draws a seeded number twice, even if its result does not depend on the number. |
 | [Y18i](Y18i-children-of-a-maker-that-is-ahead.md) | Children that seeded from the time drew the same numbers, if their maker had worked and then read the clock. |
+| [Y18k](Y18k-private-generators.md) | After `getstate` or a copy, a `Random` that was never seeded gave all children the same numbers. |
 | [Y19](Y19-datetime-as-in-c.md) | `datetime` differed from CPython's. |
+| [Y19c](Y19c-summer-time.md) | `strftime("%s")` and `time.mktime` were an hour out for a time that is marked as summer time. |
 | [Y20](Y20-the-library-of-3-11.md) | Standard modules came from other releases of Python. |
 | [Y21](Y21-slots-are-descriptors.md) | A slot was not a descriptor. |
 | [Y21c](Y21c-the-slot-for-weak-references.md) | A class of `attrs` with slots could not inherit from another. |
@@ -436,3 +441,4 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y25f](Y25f-annotations-in-an-enum.md) | An annotation in the body of an enum raised `AttributeError`. |
 | [Y25g](Y25g-defaults-and-views.md) | Replacing the defaults of a dataclass's `__init__`, and `type` of a view of `globals()`, were `Unsupported`. |
 | [Y25h](Y25h-keyword-defaults-in-place.md) | A change in place to the `__kwdefaults__` of a dataclass's `__init__` had no effect. |
+| [Y25k](Y25k-annotations-and-lines.md) | A postponed annotation lost brackets that mattered, and a running frame's line stood still. |

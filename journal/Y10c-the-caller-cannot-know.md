@@ -38,11 +38,11 @@ No analysis of `f` helps, since the flag is not in the program. Running the call
 - If a traveller is never joined, the guess stands, by the argument above. So it does if the traveller is lost with its place, exceeds a budget or meets `Unsupported`, for which a plain call has no answer.
 - Decimal arithmetic and printing before the join use the guess. We built a stop at the join, for a wrong precision or rounding under which the caller had newly set the flag `Rounded`.
   It refused the first case below. But it also refused `Decimal("2.675").quantize(Decimal("0.01"))`, which is 2.68 at either precision, and the flag cannot show a sum that is exact only at the guessed one. So it was left out.
-- If the rest of `f` mentions `localcontext`, its assignments to a decimal setting are taken to be inside that block. So until the join the caller keeps a setting that `f` does restore by hand.
+- If the rest of `f` uses `localcontext` in a way that [Y10i](Y10i-restored-beside-a-local-context.md) cannot follow, its assignments to a decimal setting are taken to be inside that block. So until the join the caller keeps a setting that `f` does restore by hand.
 - While a traveller that looks bound to draw is out, the others get numbers that follow from the seed. If any of them draws, nothing stops, though the first may have drawn nothing.
   A stop there would fail a program that samples each depot's rows, on just those nights when its first depot has none.
 
 **A simpler rule that was tried.** We counted every traveller that *might* draw as bound to, so that each took a sequence of its own. The cases `travellers-draw-and-are-not-joined` and `travellers-shuffle-harmlessly` then passed.
 But `tests/agents/travellers_draw_other_numbers.py` failed: callers whose travellers drew nothing silently lost CPython's numbers, which they have always had. That is the table's last row again, with the other column wrong.
 
-**The tests.** The cases `precision-used-before-a-join`, `travellers-draw-and-are-not-joined` and `only-the-second-traveller-draws`, which are expected to fail.
+**The tests.** The cases `precision-used-before-a-join`, `precision-restored-beside-a-stack`, `travellers-draw-and-are-not-joined` and `only-the-second-traveller-draws`, which are expected to fail.

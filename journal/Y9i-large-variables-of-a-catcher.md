@@ -6,7 +6,7 @@
 
 **The fix.** Of a variable that reaches more than 64 KiB, it keeps only the generators.
 
-**The tests.** The case `hop-with-a-handlers-frame`, and a row of `a_generator_is_closed_where_it_is_dropped_or_else_fails_its_agent`.
+**The tests.** The case `hop-with-a-handlers-frame`, and `a_caught_exception_hops_without_the_large_variables_of_its_catcher`, which measures the hop.
 
 **What it cost.** If the program takes the generator out of that large value while it still has the exception, the generator is closed only when the exception goes.
 

@@ -1,6 +1,6 @@
 //! Annotations, which are evaluated, or after `from __future__ import annotations` kept as text.
 
-use ruff_python_ast::{self as ast, Expr, Number, Operator, UnaryOp};
+use ruff_python_ast::{self as ast, Expr, Number, Operator, OperatorPrecedence, UnaryOp};
 use ruff_text_size::Ranged;
 use waypoint_machine::bytecode::Op;
 
@@ -58,7 +58,9 @@ impl<'a> Generator<'a, '_> {
     fn annotation(&mut self, annotation: &'a Expr) {
         match annotation {
             _ if self.postpones_annotations => {
-                self.push_str(&text(annotation, self.reporter.source))
+                let text = text(annotation, self.reporter.source);
+                let needs_brackets = text.contains('\n') && !annotation.is_starred_expr();
+                self.push_str(&if needs_brackets { format!("({text})") } else { text })
             }
             Expr::Starred(starred) => {
                 self.expression(&starred.value);
@@ -77,10 +79,11 @@ fn text(node: &Expr, source: &str) -> String {
     };
     let items =
         |tuple: &ast::ExprTuple| list(&tuple.elts) + if tuple.len() == 1 { "," } else { "" };
-    let operand = |node: &Expr| match node {
-        Expr::BinOp(_) => format!("({})", self::text(node, source)),
-        _ => self::text(node, source),
+    let binding = |node: &Expr, least| match OperatorPrecedence::from(node) < least {
+        true => format!("({})", self::text(node, source)),
+        false => self::text(node, source),
     };
+    let operand = |part: &Expr| binding(part, OperatorPrecedence::from(node));
     match node {
         Expr::Attribute(it) => format!("{}.{}", operand(&it.value), it.attr),
         Expr::Subscript(it) => match &*it.slice {
@@ -92,7 +95,7 @@ fn text(node: &Expr, source: &str) -> String {
         Expr::Tuple(tuple) => format!("({})", items(tuple)),
         Expr::List(it) => format!("[{}]", list(&it.elts)),
         Expr::BinOp(it) if it.op == Operator::BitOr => {
-            format!("{} | {}", text(&it.left), operand(&it.right))
+            format!("{} | {}", operand(&it.left), binding(&it.right, OperatorPrecedence::BitXor))
         }
         Expr::UnaryOp(it) if it.op == UnaryOp::USub => format!("-{}", operand(&it.operand)),
         Expr::Call(call) => {

@@ -86,6 +86,88 @@ def reset_if(undoes, rate=7):
 }
 
 #[test]
+fn a_setting_that_is_restored_outside_a_localcontext_block_goes_back_before_the_join() {
+    let top_level = "import contextlib, decimal
+from decimal import getcontext, localcontext
+from waypoint import agent, travel
+def widen(): getcontext().prec = 50
+@contextlib.contextmanager
+def local():
+    with localcontext(): yield
+def leave(): getcontext().prec = 3; travel('depot-1')
+def restores():
+    try:
+        leave()
+        with localcontext() as context: context.prec = 50
+    finally: getcontext().prec = 28
+def restores_first():
+    leave(); getcontext().prec = 28
+    with contextlib.nullcontext(), decimal.localcontext(prec=9): widen()
+def keeps():
+    leave()
+    for _ in range(2):
+        with localcontext() as context:
+            with localcontext(): widen()
+            try: widen()
+            finally: context.prec = 9
+def keeps_by_a_helper():
+    leave()
+    with local(): widen()
+def keeps_by_a_copy():
+    leave(); own = getcontext().copy(); own.prec = 50
+    with localcontext(own): pass
+def keeps_from_inside():
+    getcontext().prec = 3
+    with localcontext(): travel('depot-1'); widen()
+    with localcontext(): pass
+def precision(f): agent(f); return getcontext().prec
+def main():
+";
+    let bodies = [
+        "assert precision(restores) == precision(restores_first) == 28",
+        "assert precision(keeps) == 3",
+        "assert precision(keeps_by_a_helper) == 3",
+        "assert precision(keeps_by_a_copy) == 3",
+        "assert precision(keeps_from_inside) == 3",
+    ];
+    assert_each_succeeds(top_level, &bodies);
+}
+
+/// This is not in the corpus, because CPython's answer depends on the version of the C library. It is that of glibc 2.36.
+#[test]
+fn a_time_that_claims_to_be_summer_time_is_an_hour_earlier() {
+    let top_level = "import datetime, time, zoneinfo
+def noon(month): return datetime.datetime(2026, month, 1, 12, tzinfo=zoneinfo.ZoneInfo('Europe/Berlin'))
+def main():
+";
+    let bodies = [
+        "assert [noon(1).strftime('%s'), noon(7).strftime('%s')] == ['1767268800', '1782903600']",
+        "assert [time.mktime((2026, 7, 1, 12, 0, 0, 0, 0, it)) - 1782907200 for it in (-1, 0, 1, 2)] == [0, 0, -3600, -3600]",
+    ];
+    assert_each_succeeds(top_level, &bodies);
+}
+
+#[test]
+fn a_caught_exception_hops_without_the_large_variables_of_its_catcher() {
+    let world = run_text(
+        "from waypoint import travel
+def rows():
+    try: yield
+    finally: print('closed')
+def attempt():
+    held = [rows(), 'x' * 100_000]
+    try: raise KeyError(next(held[0]))
+    except KeyError as error: return error
+def main():
+    error = attempt(); travel('depot-1'); print('kept')
+    del error; print('end')
+",
+    );
+    assert_eq!(world.output, "kept\nclosed\nend\n");
+    assert!(world.hop_bytes[0] < 10_000, "{:?}", world.hop_bytes);
+}
+
+#[test]
 fn an_agent_with_one_small_list_is_under_300_bytes() {
     let world = run_text(
         "from waypoint import travel\ndef main():\n    cargo = [1, 2, 3]\n    travel('depot-1')\n",

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
 
-use crate::bytecode::{Constant, Op, Origin};
+use crate::bytecode::{Code, Constant, Op, Origin};
 use crate::error::Result;
 use crate::heap::{Changed, GeneratorState, Heap, Id, Object, Position, Region};
 use crate::library::Args;
@@ -180,8 +180,10 @@ pub(super) fn instances_reached(machine: &mut Machine, args: Args<'_>) -> Result
 /// functions or methods on, or with `None` anywhere. A use is shown as the global whose attribute it is, or else as `None`.
 ///
 /// Code is taken to call every function of the program whose name it mentions. `name=` asks only for assignments to an attribute.
+/// A third argument names a context manager whose blocks are left out.
 pub(super) fn uses_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let (heap, [starts, sought]) = (&mut machine.heap, args.exactly()?);
+    let (heap, ([starts, sought], [manager])) = (&mut machine.heap, args.bind(["", ""], [""])?);
+    let manager = manager.as_ref().filter(|it| !it.is_none()).map(|it| heap.str(it)).transpose()?;
     let (program, sought) = (heap.program(), heap.str(&sought)?);
     let (sought, is_assigned) = (sought.trim_end_matches('='), sought.ends_with('='));
     let is_programs = |id: &RoutineId| program.module_of(*id).origin == Origin::Program;
@@ -215,8 +217,16 @@ pub(super) fn uses_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value>
     while let Some(Position { routine, pc }) = waiting.pop() {
         let ops = &program.routine(routine).code.ops;
         heap.charge(ops.len())?;
+        let mut skipped = 0..0;
         for at in pc as usize..ops.len() {
             let Some(name) = name_in(program, routine, ops[at]) else { continue };
+            if Some(name) == manager && !skipped.contains(&at) {
+                heap.charge(ops.len())?;
+                skipped = at..end_of_block(&program.routine(routine).code, at).unwrap_or(at);
+            }
+            if skipped.contains(&at) {
+                continue;
+            }
             waiting.extend(by_name.remove(name).unwrap_or_default());
             let is_attribute =
                 matches!(ops[at], Op::GetAttr(_) | Op::SetAttr(_) | Op::LoadMethod(_));
@@ -230,6 +240,18 @@ pub(super) fn uses_ahead(machine: &mut Machine, args: Args<'_>) -> Result<Value>
         }
     }
     heap.new_list(uses)
+}
+
+/// The end of the `with` block whose manager is named at this op, unless that is given one positional argument or the block yields.
+fn end_of_block(code: &Code, at: usize) -> Option<usize> {
+    let begins = |op: &Op| matches!(op, Op::Const(it) if matches!(&code.constants[*it as usize], Constant::Builtin(name) if name == "_with_methods"));
+    let enters = |ops: &[Op]| ops[1..] == [Op::Call(1), Op::Unpack(2), Op::Call(0)];
+    code.ops[at.saturating_sub(2)..at].iter().find(|it| begins(it))?;
+    let call = at + code.ops[at..].windows(4).position(enters)?;
+    let body = call as u32 + 4;
+    let end = code.handlers.iter().find(|it| (it.start..it.end).contains(&body))?.target as usize;
+    let is_plain = !matches!(code.ops[call], Op::Call(1) | Op::CallMethod(1));
+    (is_plain && !code.ops.get(at..end)?.contains(&Op::Yield)).then_some(end)
 }
 
 /// `globals_ahead(positions, empty_loops)` lists each global that the program's code is bound to read from those positions on,

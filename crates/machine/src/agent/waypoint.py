@@ -225,10 +225,10 @@ def _take_back(handle, unfinished, variables, streams, decimals, locks):
     for module, names in _native("agent.imports_ahead")(unfinished[0][1]):
         _give_up_import(module, names)
 
-    def may_use(name, owner=None):
+    def may_use(name, owner=None, outside=None):
         ahead = [position for _, positions, _, _, _ in unfinished for position in positions]
         ahead += _reached(unfinished, type(agent), False) + _reached(unfinished, type(me().join), False)
-        return _is_among(owner, _uses_ahead(ahead, name))
+        return _is_among(owner, _uses_ahead(ahead, name, outside))
 
     def holds_setter(name):
         """Whether a call such as `setattr(owner, name, old)` may be stored, as in an `ExitStack` or a `partial`."""
@@ -244,12 +244,17 @@ def _take_back(handle, unfinished, variables, streams, decimals, locks):
         _take_back_variables(handle, unfinished, may_use, *variables)
     (earlier, settings), (context, changed) = decimals, _decimal_settings()
     if context and (earlier is None or earlier is context):
+        # An assignment in a `localcontext` block is to another context. The blocks that can be told apart are left out.
+        block = None if ("decimal", "_ContextManager") in [_kind_of(it) for it in exits] else "localcontext"
+
+        def may_use_outside(name):
+            return may_use(name, None, block)
+
         for name, value, at_hop in zip(_modules["_contextvars"].SETTINGS, settings, changed):
             if at_hop != value:
-                may_set = (may_use(name + "=") or may_use(name) and (name == "traps" or may_use("setattr")) or holds_setter(name)
-                           or name == "traps" and may_use("clear_traps") or may_use("setcontext"))
-                # An assignment in a `localcontext` block is to another context.
-                if may_set and not may_use("localcontext"):
+                may_set = (may_use_outside(name + "=") or may_use_outside(name) and (name == "traps" or may_use_outside("setattr"))
+                           or holds_setter(name) or name == "traps" and may_use_outside("clear_traps") or may_use_outside("setcontext"))
+                if may_set and not may_use_outside("localcontext"):
                     _modules["_contextvars"].change_setting(context, name, value)
                 _modules["_contextvars"].Doubt(handle._token, context, name, at_hop)
     for name, stream in zip(("stdout", "stderr"), streams or ()):
@@ -314,7 +319,13 @@ def _take_back_variables(handle, unfinished, may_use, context, before, sets_befo
 
 def spawn(f, /, *args):
     _name_before_fork()
-    return Handle(_native("agent.spawn")((f, args)))
+    return Handle(_forked(_native("agent.spawn")((f, args))))
+
+
+def _forked(token):
+    if "_random" in _modules:
+        _modules["_random"].count_child()
+    return token
 
 
 def send(handle, value):
@@ -369,7 +380,7 @@ class Reference(_Token):
 
 def ref(v):
     _name_before_fork()
-    return Reference(_start_server((_serve, (v,)), v))
+    return Reference(_forked(_start_server((_serve, (v,)), v)))
 
 
 def _call_server(reference, name, args, keywords):

@@ -56,14 +56,13 @@ class _ParameterNames:
 
 
 class _Frame:
-    """A snapshot, so its line does not advance."""
+    """A snapshot of a stack, and an index into it."""
 
     __module__ = "builtins"
     __getattr__ = _lacking
 
     def __init__(self, frames, index):
         self._frames, self._index = frames, index
-        self.f_lineno = frames[index][3]
 
     f_code = property(lambda self: _Code(self._frames[self._index]))
     f_globals = property(lambda self: _Globals(self._frames[self._index][0]))
@@ -74,12 +73,21 @@ class _Frame:
             _unsupported("`f_back` of a frame in a traceback")
         return _Frame(self._frames, self._index - 1) if self._index else None
 
+    def _is_among(self, now):
+        index = self._index
+        return 0 <= index < len(now) and now[:index] == self._frames[:index] and now[index][:3] == self._frames[index][:3]
+
+    @property
+    def f_lineno(self):
+        # The library reads the lines of a whole stack at once, which would take quadratic time.
+        is_current = self._index >= 0 and _is_called_by_own_code() and self._is_among(now := _frames())
+        return (now if is_current else self._frames)[self._index][3]
+
     @property
     def f_locals(self):
-        index, now = self._index, _frames()
-        if index < 0 or index >= len(now) or now[:index] != self._frames[:index] or now[index][:3] != self._frames[index][:3]:
+        if not self._is_among(_frames()):
             _unsupported("`f_locals` of a frame that has ended")
-        variables = _frame_variables(index)
+        variables = _frame_variables(self._index)
         return self.f_globals if variables is None else variables
 
     def clear(self):

@@ -90,7 +90,14 @@ pub fn next_native(heap: &mut Heap, iterator: Value) -> Result<Option<Value>> {
         | Type::ByteArrayIterator
         | Type::StrIterator
         | Type::StrAsciiIterator => item_after(heap, &state)?,
-        Type::Itertool => next_of_itertool(heap, &state)?.map(|item| (item, state.position)),
+        Type::Itertool => {
+            let item = next_of_itertool(heap, &state)?;
+            if item.is_none() && !heap.items(state.extra)?.is_empty() {
+                // It lets go of its sources, which may have items left.
+                state_mut(heap, iterator)?.extra = heap.new_tuple([])?;
+            }
+            item.map(|item| (item, state.position))
+        }
         Type::MemoryIterator => {
             let item = memory_view::item_at(heap, state.source, state.position)?;
             item.map(|item| (item, state.position + 1))

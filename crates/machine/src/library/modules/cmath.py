@@ -12,7 +12,8 @@ _LARGE, _SMALL, _LARGE_EXPONENT = 1e307, 1e-307, 708
 def _parts(z):
     if isinstance(z, str):
         raise TypeError("must be real number, not str")
-    z = complex(z)
+    # Unlike `complex`, these do not ask a subclass of `float` for its `__float__`.
+    z = complex(float.__float__(z) if isinstance(z, float) and not _special(z, "__complex__") else z)
     return z.real, z.imag
 
 

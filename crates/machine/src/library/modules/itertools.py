@@ -144,6 +144,8 @@ class islice(_Iterator):
         self._taken__, self._wanted__, self._stop__, self._step__ = 0, span.start or 0, span.stop, span.step or 1
         state = [0, int(self._wanted__), None if span.stop is None else int(span.stop), int(self._step__)]
         self._inner__ = _native_iterator(_SLICE, state, (self._source__,))
+        if self._inner__ is not None:
+            self._source__ = None
         return self
 
     def __next__(self):
@@ -252,13 +254,15 @@ class pairwise(_Iterator):
         self = _new(cls)
         self._source__, self._last__ = iter(iterable), _ABSENT
         self._inner__ = _native_iterator(_PAIRWISE, [], (self._source__,))
+        if self._inner__ is not None:
+            self._source__ = None
         return self
 
     def __next__(self):
         if self._inner__ is not None:
             return next(self._inner__)
-        source, self._source__ = self._source__, iter(())
-        first = next(source) if self._last__ is _ABSENT else self._last__
+        source, last, self._source__, self._last__ = self._source__, self._last__, iter(()), _ABSENT
+        first = next(source) if last is _ABSENT else last
         self._last__ = next(source)
         self._source__ = source
         return first, self._last__

@@ -171,7 +171,10 @@ fn construct(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     // A real argument has no imaginary part to add, which keeps the sign of a zero.
     let mut parts = |value| match exact(&machine.heap, value)? {
         Some(number) => Ok((number.real, Some(number.imag))),
-        None => machine.real(value).map(|real| (real, None)),
+        // As for `float()`, the `__float__` of a subclass of `float` counts.
+        None => {
+            machine.try_real(value)?.map_or_else(|| machine.real(value), Ok).map(|it| (it, None))
+        }
     };
     let (real, imag) = match (parts(first)?, second.map(parts).transpose()?) {
         ((a, b), None) => (a, b.unwrap_or(0.0)),

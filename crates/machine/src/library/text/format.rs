@@ -73,11 +73,20 @@ impl Machine {
 }
 
 /// `format(value, spec)` as its built-in ancestor gives it, ignoring its own `__format__`. May ask.
-pub fn builtin_format(machine: &mut Machine, value: Value, spec: Value) -> Result<Value> {
+pub fn builtin_format(machine: &mut Machine, mut value: Value, spec: Value) -> Result<Value> {
     let heap = &machine.heap;
-    if super::kind::raw::<str>(heap, &spec)?.is_empty() {
+    let Some(kind) = super::kind::raw::<str>(heap, &spec)?.last() else {
         return machine.str(value);
+    };
+    // An integer is converted first, which a subclass may do in its own way.
+    if value.as_object().is_some()
+        && b"eEfFgG%".contains(kind)
+        && matches!(heap.plain_view(&value)?, View::Int(_) | View::BigInt(_))
+    {
+        let real = machine.real(value)?;
+        value = machine.heap.new_float(real)?;
     }
+    let heap = &machine.heap;
     let spec = heap.str(&spec)?;
     heap.charge(SPEC_FUEL + spec.len())?;
     let text = match heap.plain_view(&value)? {

@@ -122,7 +122,9 @@ def _items(moment):
 
 
 def mktime(moment, /):
-    year, month, day, hour, minute, second, *_ = _items(moment)
+    year, month, day, hour, minute, second, _, _, is_summer = _items(moment)
+    # The GNU C library takes summer time to be an hour ahead, even in a zone that has none.
+    hour -= is_summer > 0
     return float((((_first_day(year, month) + day - 1) * 24 + hour) * 60 + minute) * 60 + second)
 
 
