@@ -18,4 +18,4 @@ An agent that binds a new global out of order carries that module's dict of othe
 
 **What is left.** A search can take time in proportion to the heap, and a parser may need one at every turn. So once the searches of a step have been worth eight million units of fuel, a resize looks only at the top of the stack.
 A view that is elsewhere is then missed, and its next use is `Unsupported`. The case `view-after-a-long-parse` is expected to fail.
-An exception does not hold the views of the frames that it has left, as CPython's does, and a finished `islice` still holds the view that it read.
+An exception does not hold the views of the frames that it has left, as CPython's does. We have not tried to fix that, and the case `view-in-a-traceback` is expected to fail.
