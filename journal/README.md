@@ -414,7 +414,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 | [Y18g](Y18g-spare-gaussian.md) | Children drew the same number from an unseeded `random.gauss`. |
 | [Y18h](Y18h-harmless-draws.md) | `join` stops a program that draws a seeded number twice, even if its result does not depend on the number. |
 | [Y18i](Y18i-children-of-a-maker-that-is-ahead.md) | Children that seeded from the time drew the same numbers, if their maker had worked and then read the clock. |
-| [Y18k](Y18k-private-generators.md) | After `getstate` or a copy, a `Random` that was never seeded gave all children the same numbers. |
+| [Y18k](Y18k-private-generators.md) | After `getstate` or a copy, a private `Random` gives all children the same numbers, as it does after a fork. A change was undone. |
 | [Y19](Y19-datetime-as-in-c.md) | `datetime` differed from CPython's. |
 | [Y19c](Y19c-summer-time.md) | `strftime("%s")` and `time.mktime` were an hour out for a time that is marked as summer time. |
 | [Y20](Y20-the-library-of-3-11.md) | Standard modules came from other releases of Python. |

@@ -38,7 +38,6 @@ pub struct World {
     pub outcomes: BTreeMap<Bytes, Answer>,
     tables: BTreeMap<String, BTreeMap<String, String>>,
     handles: u8,
-    chance: fastrand::Rng,
     pub output: String,
     pub failures: Vec<Failure>,
     /// The size of each image that has hopped.
@@ -57,7 +56,6 @@ impl World {
             outcomes: BTreeMap::new(),
             tables: BTreeMap::new(),
             handles: 0,
-            chance: fastrand::Rng::with_seed(0),
             output: String::new(),
             failures: Vec::new(),
             hop_bytes: Vec::new(),
@@ -191,9 +189,7 @@ impl World {
             Request::Here => Answer::Text(place.to_owned()),
             Request::Places => Answer::Json(format!("{PLACES:?}")),
             Request::Now | Request::SteadyClock => Answer::Number(0.0),
-            Request::Random { bytes } => {
-                Answer::Bytes((0..bytes).map(|_| self.chance.u8(..)).collect())
-            }
+            Request::Random { bytes } => Answer::Bytes(vec![0; bytes].into()),
             Request::Table { name, operation } => self.table(place, &name, operation),
             Request::NewHandle => Answer::Bytes(self.new_handle()),
             Request::Send { to, message } => self.post(me, to, message),

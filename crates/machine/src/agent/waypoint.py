@@ -319,13 +319,7 @@ def _take_back_variables(handle, unfinished, may_use, context, before, sets_befo
 
 def spawn(f, /, *args):
     _name_before_fork()
-    return Handle(_forked(_native("agent.spawn")((f, args))))
-
-
-def _forked(token):
-    if "_random" in _modules:
-        _modules["_random"].count_child()
-    return token
+    return Handle(_native("agent.spawn")((f, args)))
 
 
 def send(handle, value):
@@ -380,7 +374,7 @@ class Reference(_Token):
 
 def ref(v):
     _name_before_fork()
-    return Reference(_forked(_start_server((_serve, (v,)), v)))
+    return Reference(_start_server((_serve, (v,)), v))
 
 
 def _call_server(reference, name, args, keywords):

@@ -6,8 +6,7 @@ _randbytes = _native("waypoint.randbytes")
 
 
 class Random:
-    # The 624 words and the position in them; and if it has those only because `getstate` needed them, the
-    # `_Family` with the number of children that it had at the last `getstate`.
+    # The 624 words and the position in them; and whether it has those only because `getstate` needed them.
     # The others are for `_State` and `_Offer` below.
     __slots__ = ("_state__", "_is_by_chance__", "_seedings__", "_is_derived__", "_offer__")
 
@@ -32,16 +31,12 @@ class Random:
         self._state__ = _seeded(number.to_bytes((number.bit_length() + 31) // 32 * 4 or 4, "little"))
 
     def random(self):
-        if self._is_by_chance__:
-            forget_siblings_state(self)
         bits = int.from_bytes(_randbytes(8) if self._state__ is None else _draw(self._state__, 2), "little")
         return ((bits & 0xFFFFFFE0) << 21 | bits >> 38) / 9007199254740992
 
     def getrandbits(self, count, /):
         if (count := range(count).stop) < 0:
             raise ValueError("number of bits must be non-negative")
-        if self._is_by_chance__:
-            forget_siblings_state(self)
         words = (count + 31) // 32
         bits = int.from_bytes(_randbytes(4 * words) if self._state__ is None else _draw(self._state__, words), "little")
         if words < 2:
@@ -51,13 +46,9 @@ class Random:
         return bits & (1 << whole) - 1 | bits >> (whole + 32 * words - count) << whole
 
     def getstate(self):
-        forget_siblings_state(self)
-        if self._state__ is None or self._is_by_chance__:
-            if self._state__ is None:
-                Random.seed(self, int.from_bytes(_randbytes(32)))
-            if not _family:
-                _family.append(_Family())
-            self._is_by_chance__ = _family[0], _family[0].children
+        if self._state__ is None:
+            Random.seed(self, int.from_bytes(_randbytes(32)))
+            self._is_by_chance__ = True
         return tuple([int.from_bytes(self._state__[at:at + 4], "little") for at in range(0, 2500, 4)])
 
     def setstate(self, state, /):
@@ -74,30 +65,6 @@ def _start_again(generator):
         _notice_draws(generator)
     generator._is_by_chance__, generator._is_derived__, generator._offer__ = False, False, None
     generator._seedings__ += 1
-
-
-# The next child gets a state that `getstate` has shown, so that its draws can be repeated. For the children after it,
-# a generator that the program never seeded is unseeded again.
-
-
-class _Family:
-    # How many children this agent and its makers have made, and how many of those came before this agent.
-    children = elders = 0
-
-
-_family = []
-
-
-def count_child():
-    if _family:
-        _family[0].children += 1
-
-
-def forget_siblings_state(generator):
-    if (shown := generator._is_by_chance__) and shown[0].elders > shown[1]:
-        Random.seed(generator)
-        if getattr(generator, "gauss_next", None) is not None:
-            generator.gauss_next = None
 
 
 # These keep two agents from drawing the same numbers from their copies of the generator behind `random.random`.
@@ -149,8 +116,6 @@ def _notice_draws(shared):
 
 
 def after_fork():
-    if _family:
-        _family[0].elders = _family[0].children
     if shared := _shared():
         shared.seed()
 
