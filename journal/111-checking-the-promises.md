@@ -208,6 +208,30 @@ The same person read the last changes to tests.
 
 That reading found one wrong answer, which is open. A change to the dict `__init__.__kwdefaults__` of a dataclass is silently ignored, although assigning a whole dict works. 38d381c5 ignores it too, and 8d0f41d raised `TypeError`.
 
+## The checks at 2b0ac2df and 12007b8f
+
+Two people who wrote none of the code ran these, with new seeds. The first ran before the last fixes and beside them, and the second after them. Later commits change only documents and the list of seeds that are expected to fail.
+
+| commit | what ran | runs | passed | faults and changes | launches |
+|---|---|--:|--:|--:|--:|
+| 2b0ac2df | Every profile of the extended check, ten of them new | 51 | 50 | 2,236 | 91,462 |
+| 2b0ac2df | The cases for the other promises and the runbooks | 75 | 75 | 1,071 | over 7,622 |
+| 12007b8f | The saved check, unchanged | 27 | 27 | 867 | 54,281 |
+| 12007b8f | A choice of the extended check's profiles | 20 | 20 | 822 | 32,913 |
+| 12007b8f | A choice of the cases | 8 | 8 | 90 | not counted |
+
+No run lost confirmed data or gave a wrong answer. The one failure was K2c. The judge caught all 41 falsified histories both times. The load average reached 287 during the second check.
+So promises 1 to 38 were all checked after the last fixes, but the others only by a sample.
+
+The first check also found these:
+
+- Twelve of the 18 unexplained waits were a bug, K7e: on one node, a sleep ended late by the whole time for which the node had been down. It is fixed.
+  The other six were very likely a lack of CPU. Their seed waited 2.6 s on ten cores, and 12.5 s when two runs shared two.
+- We had blamed the judge for the saved check's failures in `known-first-node` and `losses`. The system could fairly pass both, and now does. The bugs were R4e, an alarm that came before any peer could call,
+  and P1e, a hole in an outcome's output that nothing marked.
+
+The excuses in the simulator, which the section above describes, have been [taken out](114-how-the-fault-tests-differ.md).
+
 ## Whether the added cases fail without their fixes
 
 Of the 33 cases that had been added to `tests/cases` by 38d381c5, 11 were expected failures. The other 22 each failed at 8d0f41d or, if they cannot run there or their bugs came later, at 1468e66.

@@ -25,7 +25,8 @@ A run names every known issue that it has met, and only once all its other check
 | seeds | how many fail | why |
 |---|---|---|
 | The 400 of `.ci/run` with `--overlapping-commands` | about 105 | Nearly all are K2, and one or two K2c. A few commits earlier, K2c had 3 and K6d had 3. A run counts as K2 if any replica has yet to recover, even if an exclusion is in its way too. |
-| The 25 of `cargo test` with that flag | 2 | K2 |
+| The 25 of `cargo test` with that flag | 3 | K2 |
+| The 200 of `.ci/run` with `--lasting-cuts --timed --relays` | 1 | K4d |
 | 400 with `--timed --overlapping-commands`, not in CI | 68 | A place is without a leader, or in doubt, for over 10 s. The one that we traced was K2. |
 | 400 with `--hung-disks`, of which CI has 20 that pass | 21 | K2c. In each, the second disk hung within 20 ms of the first one's return. |
 
