@@ -76,6 +76,9 @@ def result_after_a_printed_line():
     Once the home is declared lost, the owner must get that result, or a report that has it. CONTROL=1 prints no line.
     """
     with Stage(*REGIONS) as stage:
+        # CONTROL=1 shows that a case fails through its fault alone. No reason for its being off is recorded, but the
+        # case then checks no fix. Set it when a case fails and may itself be wrong. No journal entry covers it, and its
+        # gain was not measured.
         launch = {"id": "a", "place": "depot-6", "args": ["depot-0", not os.environ.get("CONTROL")]}
         stage.launch(AGENTS / "promises" / "collector.py", "night", [launch])
         wait_until(lambda: stage.place_status()["depot-0"]["agents"], "the agent has arrived")
@@ -103,6 +106,9 @@ def doubt_after_pauses():
         stage.kill(*away)
         stage.launch(ERRAND, "night", [launch])
         time.sleep(6)
+        # CONTROL=1 shows that a case fails through its fault alone. No reason for its being off is recorded, but the
+        # case then checks no fix. Set it when a case fails and may itself be wrong. No journal entry covers it, and its
+        # gain was not measured.
         for _ in range(0 if os.environ.get("CONTROL") else 10):
             stage.pause(source)
             time.sleep(0.4)  # Less than it takes to elect another leader.

@@ -28,6 +28,8 @@ FLAGS = [
     "--hide-scrollbars",
 ]
 # The sandbox does not start as root. Nor does it in some containers, whose owners must say so.
+# The variable lets the tests run in such a container, so set it only there. It is off because it gives up the browser's
+# isolation. No journal entry covers it, and its gain was not measured.
 if os.geteuid() == 0 or os.environ.get("WAYPOINT_BROWSER_NO_SANDBOX"):
     FLAGS.append("--no-sandbox")
 ENTER, ESCAPE, RIGHT = "\ue007", "\ue00c", "\ue014"

@@ -101,6 +101,9 @@ fn compare_random_programs(seed: u64, count: u64) -> Result<(), Failed> {
     python("generate.py", &[format!("--seed={seed}"), format!("--count={count}"), out])?;
     let programs = programs_in(folder.path());
     assert_eq!(programs.len() as u64, count);
+    // A stride of 1 restores every random program, and not one in five. It is off because that is
+    // slow. Set it after a change to images. No journal entry covers it, and its gain was not
+    // measured.
     let restored = programs.iter().step_by(setting("WAYPOINT_ORACLE_STRIDE", STRIDE) as usize);
     let plain = programs.iter().map(|program| compare(program, Mode::Plain));
     let verdicts = plain.chain(restored.map(|program| compare(program, Mode::Restored)));

@@ -19,6 +19,9 @@ enum Command {
     /// Check a history that was recorded earlier
     Check {
         history: PathBuf,
+        // This checks how soon doubt ends after faults that the harness did not cause. No reason
+        // for its being off is recorded, but only the caller knows those times. Give it for a
+        // history from `run --cluster`. No journal entry covers it, and its gain was not measured.
         /// When faults from outside were healed, in seconds since 1970, to time the hops in doubt
         #[arg(long, value_delimiter = ',')]
         healed_at: Vec<f64>,
@@ -43,6 +46,9 @@ struct Run {
     /// How many clients use the tables from outside
     #[arg(long, default_value_t = 24, alias = "clerks")]
     table_clients: usize,
+    // This adds launches with many agents and large states. Use it after a change to children or to
+    // limits on load, as one run of `.ci/run` does. No journal entry covers it, so its gain was not
+    // measured, and no reason for its being off is recorded.
     /// How many launches of 100 agents each, some of them large, are under way besides
     #[arg(long, default_value_t = 0, alias = "throngs")]
     fanouts: usize,
@@ -53,6 +59,9 @@ struct Run {
     /// The faults to draw from [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Option<Vec<Kind>>,
+    // This, like `--faults`, narrows a run to the faults of interest. No reason for its being off
+    // is recorded, but it loses coverage. Use it to find which fault causes a violation. No journal
+    // entry covers it, and its gain was not measured.
     /// Faults to leave out
     #[arg(long, value_delimiter = ',')]
     except: Vec<Kind>,

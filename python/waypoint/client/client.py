@@ -38,6 +38,9 @@ class Client:
         cluster: str | os.PathLike[str] | None = None,
         *,
         token: str | None = None,
+        # A timeout gives the caller an error in place of a wait without end. So does one that is given to a single
+        # call. Both are off so that the client waits out whatever is down. Set one if the caller has something better
+        # to do than wait. No journal entry covers that choice, and the gain was not measured.
         timeout: float | None = None,
     ) -> None:
         self._nodes = Nodes(Directory(cluster, token), timeout)
@@ -156,6 +159,10 @@ class Client:
         """
         return status.status(self._nodes)
 
+    # `full` shows what a report cuts off, which is all but the first 400 bytes of each variable. One such report showed
+    # 6 of 29 findings (journal/76-the-whole-state-of-a-failed-agent.md). No reason for its being off is recorded, but
+    # the text can be huge: a state of 250 MB made a gigabyte (journal/H6-whole-state-as-text.md). Use it to recover
+    # what a failed agent held.
     def inspect(self, batch: str, id: str, *, full: bool = False) -> dict[str, Any]:
         """A launch's `agents`: the `place` and `frames` of each, and its `wait`.
 

@@ -34,6 +34,10 @@ pub enum Place {
     Retire {
         /// The place's name
         place: String,
+        // It lets a place retire without first emptying its tables. It is off because their rows
+        // are lost. Use it once they have been dumped, or are not wanted. The entry
+        // journal/22-retirement.md covers retirement but not this switch, and its gain was not
+        // measured.
         /// Retire it even if its tables hold rows, which are lost
         #[arg(long)]
         drop_tables: bool,
@@ -47,6 +51,9 @@ pub enum Place {
         /// The cluster map, which can halt in the same way
         #[arg(long)]
         map: bool,
+        // It lets a halted place serve again, a gain that was not measured. It is off because the
+        // copy that is left may lack confirmed writes (journal/R10-two-empty-disks.md). Use it only
+        // when the missing disks cannot be brought back.
         /// Accept the loss. This cannot be undone
         #[arg(long)]
         force: bool,
@@ -57,6 +64,10 @@ pub enum Place {
     DeclareLost {
         /// The place's name
         place: String,
+        // It gives up a place that still serves (journal/K8-salvage.md), or the last that knows the
+        // closed batches (journal/K16-forgotten-name-reopens.md). Its gain was not measured. It is
+        // off because the first destroys a working place, and the second lets a forgotten batch run
+        // again. Use it only when that is acceptable.
         /// Give it up even if it still serves
         #[arg(long)]
         force: bool,

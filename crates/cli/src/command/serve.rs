@@ -21,6 +21,9 @@ pub struct Serve {
     /// How it logs, on standard error
     #[arg(long, value_name = "FORMAT", env = "WAYPOINT_LOG_FORMAT", default_value = "text")]
     log_format: Format,
+    // The level `debug`, here or in `WAYPOINT_LOG`, adds lines such as why a connection failed. Use
+    // it while tracing such a fault. No journal entry covers it, so neither its gain nor its cost
+    // was measured, and no reason for its being off is recorded.
     /// The least severe that it logs [default: what WAYPOINT_LOG says, or info]
     #[arg(long, value_name = "LEVEL", value_parser = level_parser())]
     log_level: Option<Level>,

@@ -108,6 +108,9 @@ fn lines_that_nobody_reads_are_dropped_and_counted() {
     assert!((1..LINES).contains(&kept), "{kept}");
 }
 
+// This checks a disk that is really full. It is off because not every host allows the mount. Run it
+// with `--ignored` after a change to how a node handles a lack of room. No journal entry covers it,
+// and its gain was not measured.
 #[test]
 #[ignore = "mounts a small disk, which needs Linux with user namespaces"]
 fn a_node_whose_disk_is_full_is_alive_but_not_ready_until_there_is_room() {
@@ -178,6 +181,9 @@ impl Drop for Frozen<'_> {
     }
 }
 
+// This checks a disk that really hangs. An idle cluster failed over in 2.9 and 3.0 s
+// (journal/69-hung-disks.md). It is off because it needs root. Run it with `--ignored` after a
+// change to the disk's probe.
 #[test]
 #[ignore = "freezes a file system of its own, which needs root on Linux"]
 fn an_idle_node_whose_disk_hangs_says_so_and_loses_its_places_until_the_disk_responds() {

@@ -50,6 +50,9 @@ impl Guard {
             memory_bytes_max: budget.memory_bytes * MEMORY_FACTOR + MEMORY_OVERHEAD_BYTES,
             running,
             problems: BTreeMap::new(),
+            // This names the case that kills the process, so set it when one does. No reason for
+            // its being off is recorded, but it prints a line for every case. No journal entry
+            // covers it, and its gain was not measured.
             is_tracing: setting("WAYPOINT_FUZZ_TRACE", 0) != 0,
         }
     }
@@ -88,6 +91,8 @@ impl Guard {
 /// A generator for each case, so that a larger scale extends a smaller one.
 pub fn seeded_cases(count: u64) -> impl Iterator<Item = (u64, Rng)> {
     let seed = setting("WAYPOINT_FUZZ_SEED", 0);
+    // A larger scale tries more cases. It is off to keep the tests short. Raise it after a change
+    // to a decoder or the compiler. No journal entry covers it, and its gain was not measured.
     let count = count * setting("WAYPOINT_FUZZ_SCALE", 1);
     (0..count).map(move |case| (case, Rng::with_seed(seed << 32 | case)))
 }

@@ -214,6 +214,9 @@ impl Group {
         }
     }
 
+    // `UPDATE_EXPECT` saves rewriting transcripts by hand, here and in other crates. It is off
+    // because the tests then accept any change. No journal entry covers it, and its gain was not
+    // measured.
     /// Checks what has happened since the last check. To update a test's text after a deliberate
     /// change, run it with `UPDATE_EXPECT=1`, and read the difference.
     pub fn expect(&mut self, expected: Expect) {
