@@ -2,6 +2,8 @@
 
 **How it showed.** While a node was down, a plain socket on its port received the operator's token four times.
 
+An independent review of the commands and clients reported this bug before the round of fixes.
+
 **Cause.** Both clients used plain HTTP on loopback, so nothing authenticated the server.
 
 **Fix.** Both clients always use TLS. A port on loopback looks at a connection's first byte, and still takes plain HTTP from `curl` and browsers.

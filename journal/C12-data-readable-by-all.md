@@ -2,6 +2,8 @@
 
 **How it showed.** With the usual umask, another user found a loaded row in a node's log with `grep`.
 
+An independent review of the commands and clients reported this bug before the round of fixes.
+
 **Cause.** The node created its files with the default modes.
 
 **Fix.** `serve` sets its umask to 077, which covers every file and directory that it creates, in a data directory that existed already too. A local cluster creates each node's `.log` file with the same mode.

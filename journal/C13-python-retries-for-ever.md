@@ -2,6 +2,8 @@
 
 **How it showed.** Both calls went on blaming the nodes of a healthy cluster.
 
+An independent review of the commands and clients reported this bug before the round of fixes.
+
 **Cause.** An upload was abandoned after 9 s, however often that had happened. Behind that, the node took any top level of over 6 s for a hang,
 because it looked for its fuel on the wrong thread. A node closes the connection on a body over 40 MiB, so the client never read the refusal.
 

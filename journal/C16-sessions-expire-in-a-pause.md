@@ -2,6 +2,8 @@
 
 **How it showed.** While others wrote 1,000 single rows a second over HTTP, a pause of 5 s made a Python `add` raise `SessionExpired`.
 
+An independent review of the commands and clients reported this bug before the round of fixes.
+
 **Cause.** Each write without `once` opened a session, and a place kept only 2,048.
 
 **Fix.** A node reuses its own sessions. A place keeps every session for two minutes after its last use, up to 65,536 of them.

@@ -3,6 +3,8 @@
 **How it showed.** `table dump` exited 2 for a table of over 512 MiB. `table load` refused rows that agents had written, and Python raised
 `RecursionError` on a deep result.
 
+Independent reviews of the commands and clients, of places and of storage reported this bug before the round of fixes.
+
 **Cause.** A dump was one scan. Agents and clients had different limits on a row's size and depth. Python's `json` recurses.
 
 **Fix.** A place's leader keeps a snapshot of its tables for a dump, and gives it out in pages. A row has one limit for everybody: 33 MiB, nested 998

@@ -2,6 +2,8 @@
 
 **How it showed.** A client replaced one row of 20 MiB and dumped the table, again and again. The node grew by 20 MiB each time, to 1.2 GB in 20 s.
 
+Who found it was not recorded.
+
 **Cause.** When a dump's first page needed more memory than had been reserved, the leader kept a snapshot that nobody knew of, for a minute. Snapshots were
 also bounded only by their number, and each held all of the place's tables.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A launch over HTTP raced with `DELETE /v1/batches/B`. In 24 of 97 refusals the other places had already freed their outcomes.
 
+An independent review of the commands and clients reported this bug before the round of fixes.
+
 **Cause.** The node counted the running launches, and then told each place to forget. Nothing kept a launch from arriving in between.
 
 **Fix.** Every place first commits a hold, under which it answers the batch's new launches as if it were full. The node then counts again, and either

@@ -3,6 +3,8 @@
 **How it showed.** It was found by reading. Once some places had freed their outcomes, the others took launches again when their holds ended. `results`
 failed for the batch, and a repeat of the `forget` freed the new outcome.
 
+Who found it was not recorded.
+
 **Cause.** Nothing lasting kept launches out of the places that had not yet been told to forget.
 
 **Fix.** After the count, every place commits a hold that never ends, under which it refuses launches as `forgotten`. Only then is anything freed.

@@ -3,6 +3,8 @@
 **How it showed.** By going through every command with the rule that exit status 0 means a whole answer. With a home down, `batches --json` counted too few running launches, and exited 0. `token revoke` exited 0
 while a cut-off node went on accepting the token. Both said so, but only to a script that read `unreachable` or standard error.
 
+Who found it was not recorded.
+
 **The cause.** These commands were exempt from the rule, because they must answer while places are down.
 
 **The fix.** They still print what they have learnt. But the API adds an `error` to such an answer, as it does to a stream that ends early. The command then exits 1, and the Python client raises `Incomplete`, which has the answer.

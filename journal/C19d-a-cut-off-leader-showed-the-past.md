@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator, a leader was cut off, and its successor took a launch. The first leader then answered that there was no batch.
 
+Who found it was not recorded.
+
 **Cause.** An inspection waited for a commit only [just after a pause](C19c-a-woken-leader-showed-the-past.md), so that a place which cannot commit could still be inspected.
 
 **Fix.** An inspection now always waits for a commit, as other reads do. If that takes over a second, the node that was asked also takes a *glance*, which is the same query without the wait. If there is no commit

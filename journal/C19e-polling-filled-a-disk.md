@@ -2,6 +2,8 @@
 
 **How it showed.** Other files filled the disks of all three nodes. After 300 requests for `/v1/stuck`, nodes logged `disk_full`, and `forget` no longer ended. Before [C19d's fix](C19d-a-cut-off-leader-showed-the-past.md) it worked.
 
+Who found it was not recorded.
+
 **Cause.** Each inspection committed an empty record at every place, and those used up the space that a node reserves for getting out of that state.
 
 **Fix.** While any living replica of a place is short of disk, its leader answers without a commit, unless it has just woken from a pause.

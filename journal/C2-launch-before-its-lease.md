@@ -2,6 +2,8 @@
 
 **How it showed.** With six of 21 nodes dead, about one reader in twelve that started after an acknowledgement printed one outcome of two.
 
+An independent review of the commands and clients reported this bug before the round of fixes.
+
 **Cause.** `launch` did not wait for its first lease to be written, and the write waited out a whole interval at each dead node. The reader's grace of
 250 ms ended first.
 

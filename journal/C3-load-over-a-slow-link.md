@@ -2,6 +2,8 @@
 
 **How it showed.** Over 1 MB/s, a load sent 82 MB for 27 MB of input, and had not ended after 81 s.
 
+An independent review of the commands and clients reported this bug before the round of fixes.
+
 **Cause.** Many writes shared the link, but each was abandoned as if it had the link to itself, and that never lengthened the timeout.
 
 **Fix.** Both clients allow each request time for all the bytes that they have in flight. If a request is abandoned all the same, the allowance

@@ -2,6 +2,8 @@
 
 **How it showed.** Seven announced bodies of 40 MiB at each node, sent a byte at a time, made every other request with a body wait without limit.
 
+An independent review of the commands and clients reported this bug before the round of fixes.
+
 **Cause.** A body reserved its announced size from one shared allowance, before any of it had arrived.
 
 **Fix.** The first 64 KiB need no reservation. The operator has an allowance of its own, and an owner a share of another. While memory is wanted, a

@@ -3,6 +3,8 @@
 **How it showed.** A home that was listed 4,000 times, 60 MB of blank lines, answers that nobody read, and tiny programs with large top levels each
 took a node past 2.5 GB.
 
+Independent reviews of the commands and clients and of places reported this bug before the round of fixes.
+
 **Cause.** Nothing counted answers or built programs, and each printed line became a `String`.
 
 **Fix.** A read tells the place how large its reply may be. If it is larger, the place says so, and the node reserves the memory from the caller's

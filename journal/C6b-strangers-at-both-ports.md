@@ -3,6 +3,8 @@
 **How it showed.** A node might open 512 files. With idle connections at its HTTP port and at its peer port, it had all 512 open, and `table load` could not
 reach it for 15 s.
 
+Who found it was not recorded.
+
 **Cause.** Clients were held to half of the limit, but the peer port took 256 handshakes whatever the limit was.
 
 **Fix.** Handshakes get at most a quarter of the limit.

@@ -3,6 +3,8 @@
 **How it showed.** With standard output on a full disk, `run` exited 1 and the result was gone. After any failure, `inspect --full` found no batch, so
 all but the first 400 bytes of each variable were lost.
 
+An independent review of the commands and clients reported this bug before the round of fixes.
+
 **Cause.** The command forgot the batch first and printed afterwards, whatever the outcome was.
 
 **Fix.** It prints first, and forgets the batch only if that succeeded and no agent failed. In every other case, Ctrl-C included, it keeps the batch

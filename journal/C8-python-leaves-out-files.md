@@ -2,6 +2,8 @@
 
 **How it showed.** A program that imports from a directory with no `__init__.py` gave 7 under `waypoint run`, and 1 when it was launched from Python.
 
+An independent review of the commands and clients reported this bug before the round of fixes.
+
 **Cause.** The client guessed the files from the source's tokens, and the node took a file that was not sent for one that does not exist.
 
 **Fix.** The client also names what it has not sent, in the program's directory and in the active virtual environment. The build notes each unsent

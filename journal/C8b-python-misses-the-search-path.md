@@ -4,6 +4,8 @@
 and `waypoint run` refused the import. Launched from Python, the program was `done` with the default. The Python client also refused a package that has a
 file that is not UTF-8, although nothing imported that file and `waypoint run` ran the program.
 
+Who found it was not recorded.
+
 **Cause.** The node knew only the directories that the client had offered, and took any other for empty. The client failed on a file that it had only
 guessed to be needed.
 

@@ -4,6 +4,8 @@
 programs that the command ran: a main file in Latin-1, a package with 17,000 files, 45 MB of them or a name that is not UTF-8 (none of them imported), and a top level that needed the launch's raised
 budget. Both clients silently differed from CPython if the main file was a symbolic link, or a line of a `.pth` file ended with a space.
 
+Who found it was not recorded.
+
 **Cause.** The Python client listed only printable names, sent every guess however large, and could not send the main file as bytes. `/v1/sources` had no budget. Both clients took paths too literally.
 
 **Fix.** The client lists every name that is UTF-8, bounds its guesses, and leaves any file that is not UTF-8 for the node to ask for. It sends the launch's limits with the source, and the node applies

@@ -4,6 +4,8 @@
 Python client tries the next node after 30 s. So one endless loop, launched with fuel that was meant to be unlimited, would hold up every client that sends source, until each node was restarted.
 The same fix made `Program.from_file("/dev/fd/N")` fail for a pipe.
 
+Who found it was not recorded.
+
 **Cause.** Fuel is all that ends a build. A link to a pipe has no target that can be opened.
 
 **Fix.** A node gives a top level at most ten times the default fuel. The Python client follows a link only if its target exists, as the command does.

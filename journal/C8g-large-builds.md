@@ -2,6 +2,8 @@
 
 **How it showed.** An owner's top level that needed more than the default budget, or the operator's that needed over 1,500,000,000 fuel, was refused with `BudgetExceeded` if a node built it.
 
+Who found it was not recorded.
+
 **Cause.** A node built one program at a time and could not stop a build, so [it bounded the budget](C8e-a-top-level-that-never-ends.md).
 
 **Fix.** A node tries the default budget first. If that is too little, and the launch's limits are higher, it builds again with the budget that the command would give. Those *large* builds wait in a queue of their own, so they hold

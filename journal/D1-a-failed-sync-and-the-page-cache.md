@@ -3,6 +3,8 @@
 **How it showed.** Each disk of a place failed one sync in turn. Each node stopped, was started again, and was healthy before the next. After a clean reboot, none of the
 7 confirmed rows was left.
 
+An independent review of storage reported this bug before the round of fixes.
+
 **Cause.** When a sync fails, Linux marks the pages clean and keeps them in the page cache. The restarted node read the unwritten frame from there, synced it with no error,
 and appended after it. On the disk the log had a gap, so the next start after a reboot set it aside.
 

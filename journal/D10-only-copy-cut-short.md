@@ -2,6 +2,8 @@
 
 **How it showed.** With its newest segment removed or cut in half, or without `log/`, the only node of a cluster served fewer rows than it had confirmed.
 
+An independent review of storage reported this bug before the round of fixes.
+
 **The cause.** Nothing outside the log said where it ended.
 
 **The fix.** The watermark says so (see [R3](R3-second-history.md)), and the only node does not start from a log that ends before it. Its message says which file to delete in order to go on from what is left.

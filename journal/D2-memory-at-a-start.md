@@ -2,6 +2,8 @@
 
 **How it showed.** Nodes that ran in 850 MB needed up to 2,900 MB to read their logs, so one power cut could keep a healthy cluster down.
 
+An independent review of storage reported this bug before the round of fixes.
+
 **Cause.** A start copied every item of the log into memory before it applied any, and a log may hold entries of four times the size of its state.
 
 **Fix.** A start builds only the index at first. It then reads one group at a time, and applies the committed entries as it reads them (`node/src/condense.rs`). For that the

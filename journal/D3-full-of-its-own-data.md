@@ -2,6 +2,8 @@
 
 **How it showed.** Rows or agents filled disks of 400 MB. After that no delete, `cancel`, `forget`, read or restart worked.
 
+An independent review of storage reported this bug before the round of fixes.
+
 **Cause.** Nothing stopped a place from growing beyond what could be checkpointed, and the log retried a checkpoint that did not fit for ever, with all other writes behind it.
 
 **Fix.** The disk is one more limit in [the account](H1-agents-that-keep-spawning.md), with room for the largest checkpoint and for a copy of another. A lack of disk only holds work

@@ -3,6 +3,8 @@
 **How it showed.** One place had a checkpoint of 10 MB, another had deleted 20 MB, and 1 MB was free. The log never gave back the 20 MB. With no other program, a log whose places took half of
 its disk filled the rest with old checkpoints, because its limit was then the whole disk.
 
+Who found it was not recorded.
+
 **Cause.** Segments were freed only oldest first, and the oldest could not be freed without room for a copy of its checkpoint.
 
 **Fix.** When that copy does not fit, or the disk is short of space, the log rewrites the later segments that are mostly garbage, with the same frames but no values (`server/src/log/hollow.rs`). The format is unchanged.

@@ -2,6 +2,8 @@
 
 **How it showed.** A place grew to 4,300 MB while one node was paused. That node could never catch up, and one bad disk then made the place unreadable for good.
 
+The project's own records admitted or suspected this bug, and an independent review of storage reported it before the round of fixes.
+
 **Cause.** A snapshot is one packet, and nothing bounded a place.
 
 **Fix.** The size of a snapshot is one more limit in [the account of memory](H1-agents-that-keep-spawning.md). A table or an owner stops growing at about 2.9 GiB, and nothing

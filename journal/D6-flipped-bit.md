@@ -2,6 +2,8 @@
 
 **How it showed.** With its version flipped from 1 to 9, a node spread its old map as the newest. With a flipped name, it sent one place's writes to another.
 
+An independent review of storage reported this bug before the round of fixes.
+
 **The cause.** The file had no checksum, and a node adopted the file's map if its version was higher.
 
 **The fix.** The file has a checksum, which the command, the server and the Python client check. A node never adopts a later map from it ([R1](R1-tokens-erased.md)). The checksum leaves out

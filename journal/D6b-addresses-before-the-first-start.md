@@ -2,6 +2,8 @@
 
 **How it showed.** n0's `cluster.json` had another address for n2. From the first change to the map onwards, every node and client used it.
 
+Who found it was not recorded.
+
 **The cause.** The checksum leaves addresses out, and the metadata group's first document was its leader's own copy of the first map.
 
 **The fix.** Before a node builds on the first map, it asks two others for their copies, and takes each node's entry from the majority (`node/src/node/first_map.rs`). That also applies when the group is founded again.

@@ -2,6 +2,8 @@
 
 **How it showed.** All 100 MB of rows were deleted from short disks while one agent woke every second. A minute later, launches were still refused.
 
+An independent review of storage reported this bug before the round of fixes.
+
 **Cause.** A checkpoint came only after a quiet spell, or once the log was four times the size of the old checkpoint. The log shrank only when idle.
 
 **Fix.** A place whose state has shrunk to under half is checkpointed at once. While the disk is short, so is any place that has a quarter more on disk than in its state.

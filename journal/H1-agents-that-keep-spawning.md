@@ -2,6 +2,8 @@
 
 **How it showed.** Each agent held 100 KB and spawned two more. All three nodes were killed for memory within seconds, and again at every start.
 
+An independent review of runaway programs reported this bug before the round of fixes.
+
 **Cause.** A child was stored with no regard to any sum. Each thing had a bound of its own, and the only sum stopped only launches.
 
 **Fix.** One account of memory. A place counts everything that it holds, by owner or by table (`place/src/ledger.rs`). A node adds up its places and its code, leaves

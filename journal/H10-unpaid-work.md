@@ -4,6 +4,8 @@
 one character far into a top-level text stalled a node, and so did the reports on many inner agents with a long traceback or a long class
 name.
 
+An independent review of runaway programs reported this bug before the round of fixes.
+
 **Cause.** Each message walked all the ids and marks, and listed pages for the whole heap. The offsets into a text were found again in each
 step. Reports were free.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `inspect --full` said `"complete": false`, and showed only the start of each variable.
 
+An independent review of runaway programs reported this bug before the round of fixes.
+
 **Cause.** Reading the view's dict raised `Moved`, which failed the whole rendering.
 
 **Fix.** In a report, a container whose contents cannot be read shows `<moved>`, and the walk goes on.

@@ -2,6 +2,8 @@
 
 **How it showed.** Two of 2,000 launches ended with `MachineFault`.
 
+An independent review of runaway programs reported this bug before the round of fixes.
+
 **Cause.** Looking up the prelude's reporter costs fuel, and any failure of that was taken for a broken prelude.
 
 **Fix.** Running out of fuel there is passed on, and gives `BudgetExceeded`.

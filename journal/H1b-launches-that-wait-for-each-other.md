@@ -3,6 +3,8 @@
 **How it showed.** Fifty launches each grew in two steps and then ended. Their first steps filled their owner's room, no second step fitted, and none was large
 enough to be at fault. Nothing ended, although any one of them would have freed room by ending.
 
+Who found it was not recorded.
+
 **Cause.** A step that does not fit waits, and all the agents that could free room were waiting too.
 
 **Fix.** Once a place has been short of memory for 5 s, one waiting launch is favoured until it has left the place. It may take half of the room that its

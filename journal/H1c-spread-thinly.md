@@ -3,6 +3,8 @@
 **How it showed.** A launch left an agent or a row at one place after another, until its nodes were full. It neither went on nor failed. The same happened to sixty launches that
 each kept growing.
 
+Who found it was not recorded.
+
 **Cause.** A launch was at fault only if it alone held much at the very place where it was refused.
 
 **Fix.** While memory is in demand, each leader tells its node what it holds for the largest launches, and the node adds that up (`place/src/leader/blame.rs`). The same is done for what a

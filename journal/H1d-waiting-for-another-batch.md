@@ -2,6 +2,8 @@
 
 **How it showed.** One owner's agent filled most of a node for 100 s. Another's, a quarter of its size, tried to travel there. It was stopped with `BudgetExceeded`, although it would have got in.
 
+Who found it was not recorded.
+
 **Cause.** [H1c](H1c-spread-thinly.md) blamed any waiting launch that held an eighth of the node's room, whoever held the rest.
 
 **Fix.** Its rules no longer blame a launch, or a stuck batch, while another batch's agents hold more at the place where it waits (`place/src/leader/blame.rs`).

@@ -2,6 +2,8 @@
 
 **How it showed.** Sixty launches each began a tree of agents that spawned two more and slept. Nodes of 3,000 MB reached 2,650 MB, and in one run they were killed ten times while the batch was cancelled.
 
+Who found it was not recorded.
+
 **Cause.** The account had 730 bytes for each such agent. It took 1.6 KB at a follower and 2.6 KB at a leader, and more once it was cancelled and had a report. A third of that was the root of a tree that had been emptied.
 And a home read the news of births however little room it had.
 

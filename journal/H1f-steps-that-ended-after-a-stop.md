@@ -2,6 +2,8 @@
 
 **How it showed.** Twenty-four launches kept spawning children that each returned 100 MB. Nodes of 3,000 MB were killed 43 times in 154 s, and `cancel` did not return.
 
+Who found it was not recorded.
+
 **Cause.** A step that stops its agent needs no room. But that was judged when the step ended. So once a launch was stopped, all the long steps that it had begun before were recorded, whatever their size.
 Workers also went on to the next step while their results, which no account has, waited for the node's thread.
 

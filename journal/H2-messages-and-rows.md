@@ -2,6 +2,8 @@
 
 **How it showed.** An agent sent 1 MB to each of many sleeping children, or wrote a new row of 1 MB at each step. The nodes were killed for memory at every start.
 
+An independent review of runaway programs reported this bug before the round of fixes.
+
 **Cause.** Neither mailboxes nor tables were counted, and no limit stopped a step or a letter for the sake of its node.
 
 **Fix.** Both are in [the account of memory](H1-agents-that-keep-spawning.md). A home gives no verdict on a letter that does not fit, so its sender is held back. The

@@ -2,6 +2,8 @@
 
 **How it showed.** An agent of 1 MB was cancelled while its home was full. Its report came, and said that its state had not been kept. A large result was dropped in the same way.
 
+Who found it was not recorded.
+
 **Cause.** A state could be stored only at the launch's home. The home had to read the letter, or the launch could never end and be forgotten.
 
 **Fix.** The home reads such a letter without its states, and gives a refusal as its verdict. The source, which held the bytes already, then keeps them until the batch is

@@ -2,6 +2,8 @@
 
 **How it showed.** An agent that held 20,000 versions of a string of 5 MB raised `KeyError`, and its node tried to write out 100 GB.
 
+An independent review of runaway programs reported this bug before the round of fixes.
+
 **Cause.** The versions share a buffer, so the agent was far over its budget before a collection noticed. The state was then saved with no
 limit at all.
 

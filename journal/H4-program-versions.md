@@ -2,6 +2,8 @@
 
 **How it showed.** Twenty small programs imported one module with 14 million numbers. All three nodes were killed for memory.
 
+An independent review of runaway programs reported this bug before the round of fixes.
+
 **Cause.** Linking decodes every module again, and linked programs were in no sum.
 
 **Fix.** Linked programs are in [the account of memory](H1-agents-that-keep-spawning.md). An upload gets `busy` if programs would take over a sixth of the node's memory, or over a

@@ -2,6 +2,8 @@
 
 **How it showed.** 550,000 keys of 18 bytes, made by `replace`, took a node to 2.4 GB.
 
+An independent review of runaway programs reported this bug before the round of fixes.
+
 **Cause.** A result kept the capacity of its buffer, while the budget counted only its length.
 
 **Fix.** Every new string, `bytes` and `bytearray` passes through `Heap::allocate`, which copies one whose buffer is under half full.

@@ -2,6 +2,8 @@
 
 **How it showed.** While 2,000 children each used up their fuel, another owner's agents finished nothing in 40 s.
 
+An independent review of runaway programs reported this bug before the round of fixes.
+
 **Cause.** A place and a node each had one queue of long steps, in order of arrival.
 
 **Fix.** Runnable and long steps are served by tenant in turn, and each tenant may have four long steps under way at a place. The node's

@@ -3,6 +3,8 @@
 **How it showed.** Forty agents each replaced 5 MB of their state and slept for no time, again and again. All three nodes of 3,000 MB were killed for memory, and another owner finished nothing for a minute.
 With a state that did not change, no node died, but no launch started at that place.
 
+Who found it was not recorded.
+
 **Cause.** There were three. Only a step of over 8 MiB waited for busy nodes, so each place could have 128 MiB of smaller ones on their way to the disks, in several copies, and every other record queued behind those.
 A turn ran a step before it started a launch, and gave up once the record was full, which one such step made it. And a home started launches in their order, so under load one owner's thousands kept another's waiting.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Six batches of agents each filled their default budget. A node of 3,000 MB ran four of those steps at once, and was killed.
 
+Who found it was not recorded.
+
 **Cause.** The two spare threads of [H8](H8-endless-children.md)'s fix came on top of what the host's memory allowed.
 
 **Fix.** They now count against it (`server/src/memory_limit.rs`). With fewer threads it matters more who is next, so a tenant's waiting steps go to the back when one of its steps ends.

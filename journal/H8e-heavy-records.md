@@ -3,6 +3,8 @@
 **How it showed.** Twelve agents each wrote 300,000 rows a step, on nodes with two cores. Another owner finished nothing for 61 s, until they were cancelled.
 A hundred agents that kept scanning 45 MB from another place paused it for 14 s, and after a `cancel` it took 52 s until the batch could be forgotten.
 
+Who found it was not recorded.
+
 **Cause.** Steps were shared out, but the time to apply their records was not. One thread applies the records of all a node's places, and it always had another large one to do.
 A place ran four long scans at once and stored every answer, even for a launch that was cancelled.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Twenty launches each began a tree of agents that hopped, spawned two more and slept. On nodes with two cores another owner finished nothing for 24 to 28 s, with some 50 changes of leader.
 
+Who found it was not recorded.
+
 **Cause.** Each agent writes to its home, and only hops have a [window](H8b-a-crowd-of-hops.md). A place decided offers and commands in the order of their arrival, so the other owner's waited behind thousands of letters.
 
 **Fix.** Owners take turns in a place's queue of inputs (`place/src/leader/mod.rs`). The pause was then 13 and 14 s, in two runs on an overloaded machine.

@@ -2,6 +2,8 @@
 
 **How it showed.** One agent shut out another owner for 25 s, although they shared no table.
 
+An independent review of runaway programs reported this bug before the round of fixes.
+
 **Cause.** A step ran again while its place did nothing else.
 
 **Fix.** The step runs again with a lock on the keys and prefixes that it has read, and on their whole tables if that fails too. Only writes

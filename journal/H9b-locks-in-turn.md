@@ -2,6 +2,8 @@
 
 **How it showed.** A client's write waited for one step's lock. When that was released, another owner had locked the row meanwhile, and the write waited again.
 
+Who found it was not recorded.
+
 **Cause.** Locks do not exclude each other, and a new one was granted whatever waited.
 
 **Fix.** No lock is granted on a row that a command, a letter or an inline step waits for, until that has had its turn.

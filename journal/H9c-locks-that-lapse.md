@@ -3,6 +3,8 @@
 **How it showed.** One owner's step read a row of a shared table, met a conflict, and then looped until its fuel was gone. Every other write to that row waited as long, which with the most fuel
 that an owner may ask for is about 25 s.
 
+Who found it was not recorded.
+
 **Cause.** A lock lasted as long as its step.
 
 **Fix.** After 3 s a lock holds back only its own tenant's writes. A step that ends by running out of fuel loses nothing by that. One that has been overtaken twice gets a last try under a lock that

@@ -2,6 +2,8 @@
 
 **How it showed.** An owner's step needed more than the default fuel, and its launch had asked for enough. A client kept writing one of its rows. The agent failed with `BudgetExceeded`, where it used to finish.
 
+Who found it was not recorded.
+
 **Cause.** [H9c](H9c-locks-that-lapse.md) gave the last try of such a step only the default fuel, so that writers would not wait long for it. An agent's outcome thus depended on the timing of other people's writes.
 
 **Fix.** The last try has the launch's own fuel again. The earlier locks still lapse. A step that writes no row needs no last try: once its lock has lapsed, it commits as if it had run all at once

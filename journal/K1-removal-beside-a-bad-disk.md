@@ -3,6 +3,8 @@
 **How it showed.** Two replicas confirmed rows while the third was down. One of the two came back with an old disk, or with an empty one and then restarted, and the
 other was silent. `node remove` of the silent node exited 0, and the rows were gone.
 
+The project's own records admitted or suspected this bug, and an independent review of replication reported it before the round of fixes.
+
 **The cause.** Ten seconds after the command, a restarted replica stopped waiting for the node unless its own disk looked empty. An old disk cannot be recognised,
 and an emptied one stopped looking empty as soon as it had stored a term.
 

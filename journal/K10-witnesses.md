@@ -2,6 +2,8 @@
 
 **How it showed.** Of 70 launches at the one lost place of seven, 9 got no outcome. `results` exited 1 for every batch of that time, and 35 of 200 new ids were refused.
 
+The project's own records admitted or suspected this bug, and an independent review of them confirmed it before the round of fixes.
+
 **Cause.** A launch's registrar could be its own home, so one loss could take both of its traces. The cluster therefore had to doubt every batch after every loss.
 
 **Fix.** A place that is both sends a copy of the claim to a witness, and accepts the launch only once the witness has it (`place/src/state/witness.rs`). The copy goes first, so

@@ -2,6 +2,8 @@
 
 **How it showed.** `test_all_but_one_place_can_be_unreachable` failed after the fix for [K10](K10-witnesses.md). So would any user's test that has two places and makes one unreachable.
 
+A test of the Python package found this bug.
+
 **Cause.** The fixture's `depot-0` is the registrar of every launch, so each launch that started there waited for a witness.
 
 **Fix.** If a cluster's only registrar has a single replica, it does without a witness while none answers, and sends the copies later (`ClusterMap::needs_witnesses`). Replicated clusters are unchanged.

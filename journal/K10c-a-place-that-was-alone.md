@@ -2,6 +2,8 @@
 
 **How it showed.** A cluster began with one place, got a second, and lost the first. `results` printed all five outcomes and exited 1 (`known:results-after-losing-the-only-first-place`).
 
+Who found it was not recorded.
+
 **Cause.** A place that is the only open one has no witness. The map did not record whether that had ever been so, or whether the place had sent its copies since, so it guessed from the order of the places.
 
 **Fix.** The map marks a place that has been alone (`PlaceEntry::owes_copies`). Once another place is open, the coordinator has it deliver its copies, and clears the mark, provided that the places have not

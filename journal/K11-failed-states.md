@@ -2,6 +2,8 @@
 
 **How it showed.** 400 agents of 2 MB failed, and the nodes held 834 MB each with `agent_memory` at 64 MiB. Sixty agents of 200 MB got all three nodes killed.
 
+The project's own records admitted or suspected this bug, and an independent review of them confirmed it before the round of fixes.
+
 **Cause.** Outcomes and their saved states were in no sum.
 
 **Fix.** They are in [the account of memory](H1-agents-that-keep-spawning.md), and saved states also count against `agent_memory`. The owner's further launches get `busy`,

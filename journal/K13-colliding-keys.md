@@ -2,6 +2,8 @@
 
 **How it showed.** Filling a dict with 100,000 keys of 16 bytes that shared one suffix took minutes and cost little fuel.
 
+The project's own records admitted or suspected this bug, and an independent review of them confirmed it before the round of fixes.
+
 **Cause.** The index of a dict hashed its keys with a fixed, public seed.
 
 **Fix.** The seed is drawn at random in each process. The index is a cache that is never saved, and the first equal key wins whatever its

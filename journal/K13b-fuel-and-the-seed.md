@@ -2,6 +2,8 @@
 
 **How it showed.** Among 600,000 tuples that were put into one dict, some cost more fuel than the others, and which ones differed from process to process.
 
+Who found it was not recorded.
+
 **Cause.** Comparing two compound keys costs fuel, and two keys could share a hash of 32 bits by chance. Keys that share a hash whatever the seed
 were also compared in the order of the index.
 

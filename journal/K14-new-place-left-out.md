@@ -2,6 +2,8 @@
 
 **How it showed.** `place add` returned while another place was cut off, and an agent there got a list without the new place. After an interrupted `place add`, a dump that could reach only the older place missed the new one's rows.
 
+The project's own records admitted or suspected this bug, and an independent review of them confirmed it before the round of fixes.
+
 **The cause.** `place add` waited only 2 s for each place, and a new place took writes before any other knew of it.
 
 **The fix.** `place add` waits for every place, and names those that are silent. A new place takes no writes from clients until another place has sent it the names of closed batches, which shows that this place knows of it.

@@ -2,6 +2,8 @@
 
 **How it showed.** With links of 10 Mbit/s, a program of 4 MB cost 20 to 36 MB on three nodes, where 8 would do.
 
+The project's own records admitted or suspected this bug, and an independent review of them confirmed it before the round of fixes.
+
 **The cause.** Fixed timers decided that an item was lost.
 
 **The fix.** The transport reports a packet whose bytes are still arriving, and the receiver tells the sender. While a link is moving, a retry waits until marks that follow the item through its lanes have come back

@@ -3,6 +3,8 @@
 **How it showed.** One node of a place was dead, and a second restarted. The place confirmed no write again, and the dead node's replica was never replaced.
 If the two were in the metadata group, no replica of any place was replaced.
 
+The project's own records admitted or suspected this bug, and an independent review of them confirmed it before the round of fixes.
+
 **The cause.** A restarted replica needs the answers of all its peers, because it may have promised any of them something that its disk has since lost.
 
 **The fix.** Two replicas that have both missed the third for 1.5 s *exclude* it. Each stores that it takes Raft messages only from the other, and the other stores that it

@@ -7,6 +7,8 @@
    If the group was the metadata group, nobody could cancel the move.
 3. The replica that was to move was cut off from both others, and excluded. The joint stage then waited for an acknowledgement from the newcomer, which the leader ignored.
 
+Who did that reading was not recorded.
+
 **The cause.** A request to end an exclusion went only to an ally that was heard directly, and an exclusion took no account of the joint stage.
 
 **The fix.** The messages of an exclusion go through the group's other members when the two ends do not hear each other, as recovery's do. Two replicas want an exclusion only while they

@@ -5,6 +5,8 @@
 **How it showed.** X was paused for 3.5 s, B was killed, and X went on. A and X were up and had never restarted, but their places had no leader until B returned.
 It also showed if B died just after X had come back from a restart and had recovered.
 
+Somebody who wrote none of the code found this bug, in [the check of the promises](111-checking-the-promises.md).
+
 **The cause.** A and B had excluded X, and A may listen to X again only once B has stopped vouching for A.
 
 **What is fixed.** X could finish its recovery before it was readmitted, and its questions even made the requests for that void, so that they were repeated after a pause.

@@ -2,6 +2,8 @@
 
 **How it showed.** One node's process was killed, and a second node restarted a second later. Their places waited for the first. So did a planned restart just after a power cut.
 
+Who found it was not recorded.
+
 **The cause.** The other two replicas waited 1.5 s before they excluded a dead one, whatever they knew of it.
 
 **The fix.** That wait protects a node that is only paused or cut off ([K2c](K2c-a-death-during-an-exclusion.md)). It is now 0.3 s if the node's machine refuses connections, since that node must recover

@@ -3,6 +3,8 @@
 **How it showed.** X was cut off for some seconds, the network was mended, and B was killed a moment later. The places of A, B and X waited for B, as in
 [K2c](K2c-a-death-during-an-exclusion.md). With packets dropped for 2 to 9 s, and a death 0.4 s after the mending, five tries of eight stalled.
 
+Who found it was not recorded.
+
 **The cause.** X is readmitted once its control lanes work again, and they were slow to. TCP doubles the pause between retransmissions, and gave up only after 5 s. It repeats
 a lost SYN after a second, and a dial that had failed was followed by a pause of up to another second.
 

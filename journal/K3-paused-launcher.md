@@ -2,6 +2,8 @@
 
 **How it showed.** `launch` was stopped for 10 s and then finished. Both commands exited 0, and the reader had half of the outcomes.
 
+The project's own records admitted or suspected this bug, and an independent review of the commands and clients reported it before the round of fixes.
+
 **Cause.** A reader cannot tell a paused launcher from a dead one. It gave the lease up, and ended as if the launcher had finished.
 
 **Fix.** A lease that is given up is `expired`, and every reader that waits then ends with `lease_expired`: the command, the HTTP stream and the

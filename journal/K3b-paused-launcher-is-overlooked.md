@@ -4,6 +4,8 @@
 so a reader would succeed without it. And a launcher whose lease had been closed succeeded if its own clock had shown no pause, as after its machine was
 suspended.
 
+Who found it was not recorded.
+
 **Cause.** Leases that had ended shared one limit with those that had not. A launcher read its lease at the end only if it had measured a silence.
 
 **Fix.** The two kinds of lease each have their own limit. A launcher always reads its lease at the end. If it has measured no silence, it gives that read

@@ -2,6 +2,8 @@
 
 **How it showed.** Two launchers sent different launches to one batch. One was paused for over 8 s, and the other finished. The reader succeeded, and only the paused launcher failed, later.
 
+Who found it was not recorded.
+
 **Cause.** Any launcher that finished was taken for a repeat of every silent one.
 
 **Fix.** Before it sends its first launch, a launcher adds the checksum of that launch's id to its lease. A launcher that finishes overtakes only the leases that have the same checksum, or none.

@@ -2,6 +2,8 @@
 
 **How it showed.** A launcher was paused before its first line, or began with the same id as another. The other finished, and a reader succeeded. The first then sent its launches, whose outcomes that reader lacked.
 
+Who found it was not recorded.
+
 **Cause.** Such a launcher cannot be told from one that died and was repeated, so its lease is closed. It learnt of that only after it had sent everything.
 
 **Fix.** A closed lease now stops its launcher, as a fence does. After 6 s without a successful write, by the monotonic clock or by the time of day, a launcher sends no request until it has renewed its lease and read it back.

@@ -2,6 +2,8 @@
 
 **How it showed.** After one write of 4 KB, a place whose leader could send only small packets confirmed no write again.
 
+The project's own records admitted or suspected this bug, and an independent review of them confirmed it before the round of fixes.
+
 **The cause.** Only pings decided who was alive, and they still got through.
 
 **The fix.** A leader times how long each follower has been behind with no sign of progress (`replica/progress.rs`). The signs are an acknowledgement, the follower's word that it is still decoding or syncing,

@@ -3,6 +3,8 @@
 **How it showed.** With real processes, all links into one node dropped packets of over 3,000 bytes. Hops to its place stayed in doubt. With the links out of the
 coordinator doing so, `node remove` waited for ever, because nobody could read the map.
 
+Who found it was not recorded.
+
 **The cause.** A leader resigned only when it could not commit ([K4](K4-a-leader-that-commits-nothing.md)). A large hop or command that never arrives is never proposed,
 and a large reply needs no large entry. Every detour ([S4](S4-detours-for-large-packets.md)) ends in one of the same links.
 

@@ -3,6 +3,8 @@
 **How it showed.** With real processes, every link lost large packets, and the leader was paused for 1.2 s. Small writes then waited for 16 s in all. Before the fix for
 [K4b](K4b-a-leader-out-of-reach.md) they had waited for 0.7 s.
 
+Who found it was not recorded.
+
 **The cause.** The padded pings went in the normal lane, which carries the appends. A packet that is lost holds up its connection until TCP gives up. So the senders asked again who leads, and that led to more pings.
 The simulator did not show this, because there a lost packet held up nothing.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** The link between two followers was cut, and they restarted one after the other. Neither ever recovered.
 
+The project's own records admitted or suspected this bug, and an independent review of them confirmed it before the round of fixes.
+
 **The cause.** A recovery question was sent only to a peer that was heard directly.
 
 **The fix.** A question or an answer for a peer that seems dead also goes through each living member of the group, and by a detour if there is one. Both are tied to the asker's incarnation, so the longer path does no harm.

@@ -2,6 +2,8 @@
 
 **How it showed.** `node remove` waited for ever, and said nothing, when the leader could not reach the newcomer. Stuck moves to a new node also kept a dead node's replicas from being rebuilt.
 
+The project's own records admitted or suspected this bug, and an independent review of them confirmed it before the round of fixes.
+
 **The cause.** A move was cancelled only for a node that the coordinator could not hear, and one limit counted all moves.
 
 **The fix.** A leader that misses a member asks the other replicas whether they hear it, and hands the leadership to one that does. It does the same for a member that is alive but makes no progress.

@@ -8,6 +8,8 @@
    ([K6b](K6b-moves-beside-cut-links.md)). After that the place had two copies until a link was mended.
 3. `node remove` fell silent if no move could begin, as when another replica of the place has restarted and is cut off from both others.
 
+Who found the second and the third was not recorded.
+
 **The fix.** A leader tells of every member that it misses, and does not drop a transferee because that one misses another. When a move is cancelled, and the replica that it was to replace has yet to recover, the slot always goes on to
 another node. The command says that it waits for the next move to begin, and what that needs.
 

@@ -2,6 +2,8 @@
 
 **These are open.** They lose nothing, but a broken link should not stop a change. Each has a test at the end of `sim/src/regressions/stalls.rs` that is expected to fail.
 
+The simulator's random seeds found K6e. Who found K6d was not recorded.
+
 **K6d: `node remove` waits for another replica.** A move begins only if the replicas that stay have recovered and know the place's configuration. One that has restarted and is cut off from both others never
 recovers. One whose links all lose large packets never gets a map of more than a few places. Neither is replaced, because both still report to the coordinator. The places go on serving.
 To move a slot beside such a replica, the other two would have to keep its exclusion across the move. We did not try that.

@@ -2,6 +2,8 @@
 
 **How it showed.** One node came back with its clock a day ahead, and every sleep ended at the places that it led first.
 
+The project's own records admitted or suspected this bug, and an independent review of them confirmed it before the round of fixes.
+
 **Cause.** The new leader alone estimated the outage, from its own time of day.
 
 **Fix.** A packet with items carries its sender's time of day to a neighbour. A leader records the offset of its steady clock from the

@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulator, a lone node restarted with its clock three days ahead, and a sleep of 120 s ended at once.
 
+Who found it was not recorded.
+
 **Cause.** With no other clock to compare, the leader believed its own.
 
 **Fix.** A leader that has heard no other clock does not count the outage. So that frequent restarts cannot keep a sleep from ending, it records its steady clock

@@ -3,6 +3,8 @@
 **How it showed.** Agents waited for 3,000 s in seven ways, while one node's clock jumped and the nodes were restarted. Only `while time.monotonic() < end: sleep(0.5)` ended early, within seconds.
 After the clock had been corrected, `monotonic` would also have stood still until the time of day caught up.
 
+Who found it was not recorded.
+
 **Cause.** `monotonic` was the latest time of day that the agent had seen.
 
 **Fix.** Each reading also looks at the place's steady clock. If the time of day has moved against that by over 2 s, the jump is left out. So is a jump back at a hop.

@@ -2,6 +2,8 @@
 
 **How it showed.** With one place's clock three days ahead, three days passed between a reading before `travel` and one after it. A deadline that the program had computed from it passed at once.
 
+Who found it was not recorded.
+
 **Cause.** [K7c's fix](K7c-monotonic-followed-the-time-of-day.md) finds a jump by comparing the time of day with the place's steady clock, and two places' steady clocks cannot be compared.
 
 **Fix.** Each machine has a steady clock of its own, which is stored as its lead over the place's. An offer carries the source's two clocks at the moment when it is sent, and the destination sets the lead from them as soon as it

@@ -2,6 +2,8 @@
 
 **How it showed.** Two of three nodes were paused for 7 s while 30 agents hopped. For ten of them, `time.monotonic()` then lagged 7 s behind `time.time()`. Before [K7d's fix](K7d-monotonic-across-a-hop.md), none did.
 
+Who found it was not recorded.
+
 **Cause.** An offer that had waited in a socket for over 2 s looked like one from a host whose clock was behind.
 
 **Fix.** An offer says whether its node has heard of a clock that is ahead of its own. If it has not, up to two minutes count as time under way.

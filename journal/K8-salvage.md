@@ -2,6 +2,8 @@
 
 **How it showed.** Two of a place's nodes were gone. `declare-lost` deleted the third replica with all its rows, and 30 of 30 outcomes went from `done` to `PlaceLost`. The command also accepted a healthy place.
 
+The project's own records admitted or suspected this bug, and an independent review of them confirmed it before the round of fixes.
+
 **Cause.** A node read only the launches' names from a replica of a lost place, and only after loss recovery had already failed those launches.
 
 **Fix.** The node keeps the replica's whole state until it has written the rows and outcomes to `lost/` in its data directory, and has given the outcomes to the stand-in (`node/src/node/salvage.rs`).

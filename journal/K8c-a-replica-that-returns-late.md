@@ -3,6 +3,8 @@
 **How it showed.** All three nodes of a place were killed, the place was declared lost, and one node was started again. `results` showed none of the 10 outcomes that it held
 (`known:outcomes-on-a-node-that-is-down`). The images of the agents on that replica were deleted.
 
+Who found it was not recorded.
+
 **Cause.** Loss recovery cannot wait for a node that may never return, and the stand-in ignored whatever came after it had judged a launch.
 
 **Fix.** An outcome that a stand-in gives for a lost home is provisional, unless one of the launch's agents was seen alive. It records what it rests on (`Trust`), and a replica with

@@ -2,6 +2,8 @@
 
 **How it showed.** As [K8b](K8b-deposed-leaders-entries.md), with a restart of the surviving leader before `declare-lost`.
 
+Who found it was not recorded.
+
 **Cause.** A disk said neither that its replica had led, nor how far it had committed.
 
 **Fix.** The hard state has the last term in which the replica led. A leader writes its commit index whenever it applies a record that ends a launch, and a reply with an outcome waits for that

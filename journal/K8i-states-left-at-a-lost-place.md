@@ -2,6 +2,8 @@
 
 **How it showed.** In a transcript, an agent failed while its home was full, so its whole state [stayed where it was](H2b-states-that-stay.md). That place was declared lost. One replica survived with the state, but `inspect --full` could no longer find it.
 
+Who found it was not recorded.
+
 **Cause.** Salvage sent only outcomes and live agents.
 
 **Fix.** It also sends these states to the stand-in, which is where a report's reader already looks for them. A replica may not have heard that the home refused a state, so the states in its unsettled letters are sent too (`place/src/state/left.rs`).

@@ -3,6 +3,8 @@
 **How it showed.** In a transcript, a launch was reported as `PlaceLost`, and then ended on a replica of its home that was cut off. The stand-in was lost as well. Although a replica of it survived, the later ending replaced the report.
 In another, the launch ran on and ended at the stand-in, and a cut-off replica's outcome replaced that one.
 
+Who found it was not recorded.
+
 **Cause.** The second stand-in dated the report by its own judgement, so the ending seemed to have come first. And it compared the terms of the home's log and of the first stand-in's, which have nothing to do with each other.
 
 **Fix.** An outcome's `Evidence` now says both when the launch ended and when a stand-in first judged it, and is salvaged with it. One rule chooses between two outcomes, before and after the judgement, so it does not matter which replica comes first.

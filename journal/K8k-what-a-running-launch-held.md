@@ -3,6 +3,8 @@
 **How it showed.** With real processes, two of a home's three nodes were killed, and it was declared lost. A server at the home, whose `main` was alive elsewhere, was not reported at all, and its object was deleted with the
 third replica. So were the value of a `main` that had returned while a child ran on, the reports of children that had failed, and all that the launch had printed. In a transcript, so was the end of an agent whose letter had yet to leave the lost place.
 
+Who found it was not recorded.
+
 **Cause.** A replica sent only the outcomes of launches that had ended, and the images of living agents. And a stand-in took the image of an agent that it did not know only if `main` was lost too.
 
 **Fix.** A replica also sends the ends that are in its outbox and in the records of running launches (`State::last_states`). An end counts as newer than any image. A home takes the copy of an unknown agent whenever the launch has lost letters,

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then in a transcript. A place whose nodes had no memory to spare took every whole state that a replica of a lost place sent it.
 
+Who found it was not recorded.
+
 **Cause.** Loss recovery waits for salvage, and nobody can forget a batch at a stand-in until that is over. So the command could not be refused, and was never checked.
 
 **Fix.** A home that lacks memory for the states takes only what `results` shows, and says so in its reply (`Reply::DoneInPart`). Loss recovery goes on. The node keeps its replica, and sends that command again

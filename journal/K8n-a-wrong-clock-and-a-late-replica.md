@@ -3,6 +3,8 @@
 **How it shows.** A launch returns at a home whose clock is a minute ahead. The home's nodes are killed, it is declared lost within that minute, and a node returns after it. The launch stays `PlaceLost`.
 Its result used to reach only the files that the node sets aside.
 
+Who found it was not recorded.
+
 **Cause.** Replicas that are cut off may end a launch after it has been reported as lost, and that must not change the report ([K8c](K8c-a-replica-that-returns-late.md)). The times of day decide which came first.
 
 **What is fixed.** The outcome that is not believed is no longer dropped. Its result, states and output become [leftovers](L6d-what-only-the-home-held.md), which `inspect --full` shows.

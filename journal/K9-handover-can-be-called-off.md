@@ -2,6 +2,8 @@
 
 **How it showed.** A place had begun to retire when its successor's nodes died. After `declare-lost` of the successor, 0 of the retiring place's 20 results survived.
 
+The project's own records admitted or suspected this bug, and an independent review of them confirmed it before the round of fixes.
+
 **Cause.** A handover could not be undone. The retiring place gave its state away, and the successor acted on it at once. So the map had to assume the worst.
 
 **Fix.** The handover is now a two-phase commit that the map decides (`place/src/state/retire.rs`). The retiring place sends a copy and keeps its own. The successor stores the copy, and acts on it

@@ -3,6 +3,8 @@
 **How it showed.** With no fault, a stream of launches with large arguments stopped for good. Tens of thousands were acknowledged and waited, no agent ran,
 and `launch` never returned.
 
+An independent review of places reported this bug before the round of fixes.
+
 **Cause.** One flag said that agents and waiting launches together held more than `agent_memory`. It stopped the node from accepting launches, and also
 from starting those that waited. Only a start makes the queue smaller, so the queue waited for itself.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After a step of 2 s, `travel(place, timeout=1)` raised `Refused` at its first try.
 
+An independent review of places reported this bug before the round of fixes.
+
 **Cause.** The deadline came from a clock that stands still during a step.
 
 **Fix.** The deadline is taken after the first refusal.

@@ -2,6 +2,8 @@
 
 **How it showed.** The agent failed with `BudgetExceeded`, which it could not catch.
 
+An independent review of places reported this bug before the round of fixes.
+
 **Cause.** Linking the new exception to its context used the tombstone, which raised `Moved`, which was linked in the same way.
 
 **Fix.** A chain of exceptions ends at a tombstone, both when it is linked and when it is reported.

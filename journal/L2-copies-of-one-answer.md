@@ -2,6 +2,8 @@
 
 **How it showed.** 1,200 children joined one agent, or read one row through `resource`. Each got its own copy of 2 MiB at once, in the outbox and in every checkpoint.
 
+An independent review of places reported this bug before the round of fixes.
+
 **Cause.** Applying a record made all the copies, and nothing counted them.
 
 **Fix.** Large answers have flow control (`place/src/leader/answers.rs`). A join of a result of over 1 KiB is only noted, and the leader answers it in a change of its own.

@@ -3,6 +3,8 @@
 **How it showed.** Six launches each had 300 agents at five places that kept reading a row of 30 MB. Nodes of 3,000 MB were killed four times, and a minute after `cancel` the batch still could not be forgotten.
 With 100 agents each that wrote such a row, one node was killed.
 
+Who found it was not recorded.
+
 **Cause.** Answers were limited for each pair of places, but their sum was not. The account counted a letter like a row, although it is copied into a packet, a queue and a record on its way.
 The allocator kept those copies for 10 s after they were freed. And a cancelled launch was still sent every answer.
 

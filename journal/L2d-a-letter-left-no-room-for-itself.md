@@ -2,6 +2,8 @@
 
 **How it showed.** On hosts of 1,000 MB, a launch that returned 60 MB from another place than its home never ended. After a `cancel`, the owner's other large messages still waited. It had finished in 3 s before [L2c](L2c-large-rows-between-places.md) was fixed.
 
+Who found it was not recorded.
+
 **Cause.** That fix took the copies of letters out of a node's free memory. A home on the same nodes then had no room for the letter, and the letter kept its copies until it was read.
 
 **Fix.** The account has a second figure, `memory_beside_mail`, which holds back only large steps and large answers. Letters, arrivals, launches and clients' writes are admitted as they were before, and no launch is stopped because of copies.

@@ -2,6 +2,8 @@
 
 **How it showed.** A step of 2,000,000 `put`s had no outcome after 100 s, and caused dozens of elections.
 
+An independent review of places reported this bug before the round of fixes.
+
 **Cause.** The node's thread applies a record in one piece, and sent no pings meanwhile. Running the replica on another thread would not
 help, because the node's thread locks it in each round of balancing.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Two children slept at other places when their home was declared lost. The outcome had `"failures": []`.
 
+An independent review of places reported this bug before the round of fixes.
+
 **Cause.** The rebuilt launch record had never heard of their births. It dropped their reports, or had ended before they came.
 
 **Fix.** After letters are lost, any sign of an agent makes it a member of the launch: being seen alive, a stranded copy, or the letter in which it ends. The launch then waits for its report.

@@ -2,6 +2,8 @@
 
 **How it showed.** An agent whose home was lost spawned a child between the phases `Report` and `Judge`. The outcome did not mention the child.
 
+Who found it was not recorded.
+
 **Cause.** The child came too late to be seen alive, and the letter with its birth waited behind a lost one. Only births that arrived after the judgement were counted.
 
 **Fix.** The judgement also counts the births in letters that were sent after the fence. Those children cannot have been lost, so the launch waits for their reports.

@@ -3,6 +3,8 @@
 **How it showed.** An agent that failed inside `[audit(p) for p in places()]` had none of its findings in `inspect --full`, which called the
 state complete. The same was true of a closure's variables, a result that was not JSON, and the object of a server.
 
+An independent review of places reported this bug before the round of fixes.
+
 **Cause.** Only the named variables of the program's own frames were saved, and `repr` does not look inside functions, generators or
 classes. A server that was stopped with its launch got no report.
 

@@ -4,6 +4,8 @@
 happened with no wait, if the exception left a `for` loop over a generator with a `finally`. A child that failed while its work was in a `ref` left only the
 reference in its report, if `main` succeeded.
 
+Who found it was not recorded.
+
 **Cause.** An image omitted what an exception had unwound. Closing a generator throws an exception with no context, which made the machine forget the earlier one.
 Servers were reported only if the launch as a whole had failed.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `main` made a `ref([])`, and a child appended to it and then failed. The launch was `done`, and the list was in no report.
 
+Who found it was not recorded.
+
 **Cause.** [L6b](L6b-frames-behind-a-handler.md) reported servers only if the maker of one had failed.
 
 **Fix.** The home notes which agents have called a server, and reports the servers if one of those has failed.

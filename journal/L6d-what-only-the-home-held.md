@@ -3,6 +3,8 @@
 **How it showed.** A child returned, or sent a message. `main` then raised or was cancelled before it called `join` or `receive`. Its state had only the child's handle. The message was counted as a dead letter, and the value was nowhere.
 The same happened to the mail of a child that failed, to a message, reply or value that was given to a step which was then discarded, and to messages that were sent while a lost home was down.
 
+Who found it was not recorded.
+
 **Cause.** Both wait at the home, which dropped them with the launch's record. They are in no agent's state, and a child that has returned has not failed, so it has no report.
 
 **Fix.** An outcome in which any agent has failed has *leftovers* (`place/src/leftovers.rs`). They are counted as saved states are, and `inspect --full` shows them, in the command, the API and the Python client.

@@ -2,6 +2,8 @@
 
 **How it showed.** The agent failed with a false message, and its report had only the launch's arguments.
 
+An independent review of places reported this bug before the round of fixes.
+
 **Cause.** The report was made by restoring the image, under the same limit that had just refused it.
 
 **Fix.** A new leader leaves such an agent waiting for 30 s, in which the larger node usually leads again.

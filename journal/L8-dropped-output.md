@@ -2,6 +2,8 @@
 
 **How it showed.** An agent that printed 80 MiB in its last step got its result, and 64 of its 81 lines.
 
+An independent review of places reported this bug before the round of fixes.
+
 **Cause.** The home cancelled the launch, but kept the result of a `main` that returned before the cancellation reached it.
 
 **Fix.** The launch record notes that it has dropped output. The outcome is then `BudgetExceeded`, with the result as its state. The limit

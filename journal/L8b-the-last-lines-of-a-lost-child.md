@@ -3,6 +3,8 @@
 **How it showed.** By reading, and then in the simulator. A child printed while its place was cut off from its home, and that place was then declared lost. `main` caught the `PlaceLost` and returned. The launch was `done`, with the child among its failures, and without that line.
 The line was dropped even if a replica of the place survived.
 
+Who found it was not recorded.
+
 **Cause.** A home learns that letters were lost from their sender's count, or from a later letter. If the sender is lost too, there is neither, and the launch looks as if the child had been lost just before it printed.
 
 **Fix.** With no replica left, the two cannot be told apart, so nothing can bring the line back or show that there was one. To fail every launch that loses a child would discard sound results. So the outcome no longer

@@ -3,6 +3,8 @@
 **How it showed.** After a caught `RecursionError` in `agent(f)`, or with an altered library, a hop left a launch that never ended and that
 nothing could cancel. With one more frame to spare, the caller ran out of memory.
 
+Independent reviews of places and of the commands and clients reported this bug before the round of fixes.
+
 **Cause.** The place counted a boundary as soon as it gave out the handle, and trusted the machine to enter it. The frame that reports an
 uncaught exception was itself subject to the recursion limit.
 

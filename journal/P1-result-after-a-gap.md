@@ -2,6 +2,8 @@
 
 **How it showed.** An agent took a row out of a table and returned it. Its outcome was `PlaceLost`, with only the launch's arguments, so the row was nowhere.
 
+The independent check of the promises found this bug before the round of fixes.
+
 **Cause.** Once some of a launch's letters were lost, its home kept only failure reports from the later ones.
 
 **Fix.** The value that an agent returned becomes the state in its report, whole, and later output is kept too (`place/src/home/loss_check.rs`). The status stays `PlaceLost`, because the home

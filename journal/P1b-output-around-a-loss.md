@@ -3,6 +3,8 @@
 **How it showed.** An agent at a healthy place printed a line and called `receive()` while its home was down. After the loss its outcome had no output. By reading: a client that followed a launch
 applied its position in the lost home's output to the stand-in's, which has gaps.
 
+Who found it was not recorded.
+
 **Cause.** The fence dropped every letter that ended in a wait, because the lost home may already have acted on its messages. The client knew only how many bytes it had read.
 
 **Fix.** Such a letter is sent again with `Post::Interrupted` in place of the wait. The stand-in counts it as lost, as before, but keeps its output and its reports.

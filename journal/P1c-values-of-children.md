@@ -3,6 +3,8 @@
 **How it showed.** In transcripts. A child changed a row and returned what it had found, and its home stored the value. `main` was then lost with another place, or stopped by the loss of the home, before it could
 `join` the child. The outcome did not mention the child, so the value was nowhere, although no disk that held it had been lost.
 
+Who found it was not recorded.
+
 **Cause.** [P1](P1-result-after-a-gap.md) kept only the values in letters that came after a lost one. A value that the home had read in order was kept for `join` alone.
 
 **Fix.** If `main` ends as `PlaceLost`, each child that had returned gets a report of the type `Cancelled`, with its value as `result` (`Launch::returned_children`). A replica of a lost home salvages these values too.

@@ -3,6 +3,8 @@
 **How it showed.** In a transcript. An agent printed a number every second, its home was lost, and a replica of the home survived. All that it printed after the home went down was in `output_after_gap`, although there was no gap.
 If the replica had read a letter in an entry that may not have been committed, that letter's line was nowhere, although its sender had sent it again.
 
+Who found it was not recorded.
+
 **Cause.** [P1e](P1e-a-hole-in-the-output.md) counted only the replica's own text as restored, and a replica with no text sent nothing. The output of doubtful entries was taken back, but their letters still counted as read,
 and so were taken for repeats.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A registrar was lost, and later every replica of the home. The `PlaceLost` reports of the launches that had ended had no arguments (`known:arguments-after-two-losses-in-turn`).
 
+Who found it was not recorded.
+
 **Cause.** A home dropped the arguments when a launch ended, so it could restore only the launch's name to the registrar's stand-in.
 
 **Fix.** When a launch ends, its home keeps a copy of the claim, in the same way as a witness does.

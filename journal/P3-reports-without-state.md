@@ -2,6 +2,8 @@
 
 **How it showed.** Of 30 launches at one lost place of three, 9 were reported with `"frames": []`.
 
+The independent check of the promises found this bug before the round of fixes.
+
 **Cause.** The launch's registrar was its home, or had retired into it, or had been replaced by it. No surviving place had the arguments.
 
 **Fix.** The witness of [K10](K10-witnesses.md) has them, in all three cases.

@@ -2,6 +2,8 @@
 
 **How it showed.** A hop towards a place that had come back was next tried 20 to 28 s later.
 
+The independent check of the promises found this bug before the round of fixes.
+
 **The cause.** A retry's timer was multiplied by the node's slowdown when it was set, and nothing shortened it when the slowdown ended.
 
 **The fix.** When the slowdown falls, the node brings forward the timers of offers, commands, searches, fetches, elections and recovery.

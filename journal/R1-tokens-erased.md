@@ -3,6 +3,8 @@
 **How it showed.** After `node remove`, a node was started from the latest `cluster.json`, with an empty disk or after being down. It refused every owner, and the
 next edit of the map that went through it erased the tokens on all nodes.
 
+Independent reviews of replication and of the commands and clients reported this bug before the round of fixes.
+
 **The cause.** The file held a map without its tokens, under the true version number. The node took it for the committed map, and based edits on it.
 
 **The fix.** The file supplies only the first map of a new cluster (`node/src/node/first_map.rs`). A node with no usable map of its own runs on a placeholder of version 0,

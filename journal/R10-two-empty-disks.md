@@ -2,6 +2,8 @@
 
 **How it showed.** All three nodes stopped under load and two came back empty. The lazy follower refilled them, without the last rows.
 
+An independent review of replication reported this bug before the round of fixes.
+
 **The cause.** Recovery took the highest of the answers, however many disks were known to be bad.
 
 **The fix.** The place halts (see [R3](R3-second-history.md)), `status` says why, and `place accept-loss --force` lets it go on from the copy that is left. This needs no watermark: a replica

@@ -3,6 +3,8 @@
 **How it showed.** All three voters of a place died while its learner had a full copy. The move was cancelled as stalled, and the learner deleted the last copy. In another history two voters were emptied, and the operator accepted the loss.
 The learner was ahead of the voter that was left. It kept those entries, and took no new ones until the move was cancelled.
 
+Who found it was not recorded.
+
 **The cause.** The coordinator took a newcomer's copy for a spare one. And a learner cannot lead, so the group does not go on from its log, but Raft never replaces what a replica takes to be committed.
 
 **The fix.** A move is not cancelled while every voter is down or reports that it lacks entries, unless the newcomer has been removed by force. So `declare-lost` can salvage that copy.

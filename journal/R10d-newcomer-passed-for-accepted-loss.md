@@ -3,6 +3,8 @@
 **How it showed.** In seed 6001052 of `--replacements --member-changes --frenzy`, a learner emptied itself just after a voter came back with a bad disk, although no operator had accepted a loss.
 A unit test then showed worse: with such a disk on one voter and an empty disk on another, the group did not halt, and went on from a copy that might have been behind.
 
+The simulator's random seeds found this bug.
+
 **The cause.** A newcomer and a replica whose loss was accepted both stored the zero position as what they had lost. A later member that started from such a disk told the learner that a loss
 had been accepted, and ignored its watermark.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A node started from a disk that was older than any change to the map, and from a later `cluster.json`. No edit of the map ended after that.
 
+An independent review of replication reported this bug before the round of fixes.
+
 **The cause.** The first map was never stored. So the node paired its replica of the old group with the file's map, and took it for a replica of the new group.
 
 **The fix.** A node stores the first map at its first start, so its replicas are always opened with the map that they match.

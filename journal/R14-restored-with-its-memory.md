@@ -2,6 +2,8 @@
 
 **How it showed.** n0 and n1 confirmed rows that n2 lacked. n1 was put back to a snapshot of its running machine, and while n0 was down it helped to elect n2. The rows were gone.
 
+An independent review of replication reported this bug before the round of fixes.
+
 **The cause.** Recovery began only when a process started.
 
 **The fix.** Every envelope carries its sender's *age*, which rises with each batch of writes and at each start, and the highest age that the sender has seen of the receiver. A node that hears of an age that

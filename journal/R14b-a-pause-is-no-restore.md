@@ -2,6 +2,8 @@
 
 **How it showed.** One node of three was killed, and a second was paused for 10 s at the same moment. When it woke, the place did not serve, although it did before [R14](R14-restored-with-its-memory.md) was fixed.
 
+Somebody who wrote none of the code found this bug, in [the check of the promises](111-checking-the-promises.md).
+
 **The cause.** Any gap of 5 s was taken for a possible restore, so the node recovered again. That needs an answer from the dead node, which the two had had no time to exclude.
 
 **The fix.** After such a gap the node first listens for pings on a connection that is older than the gap (`server/src/transport/vigil.rs`). The kernel keeps a paused process's connections alive, whereas

@@ -2,6 +2,8 @@
 
 **How it showed.** Three nodes started once on empty directories, or with their logs set aside, and served an empty place. Restarted one at a time on their real disks, they lost the real rows.
 
+Independent reviews of replication and of storage reported this bug before the round of fixes.
+
 **The cause.** Three empty answers ended recovery, as in a new cluster, and nothing told one history of a group from another.
 
 **The fix.** A node keeps a *watermark* in the cluster's directory from its first sync onwards. If its data is then behind that, each replica stores that it has lost entries until it has

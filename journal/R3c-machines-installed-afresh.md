@@ -2,6 +2,8 @@
 
 **How it showed.** All three machines of a place were installed afresh with the latest `cluster.json`, and served it empty. If that happened to every machine, no node had a map. Each then answered 503, and `status` said only that no node answers.
 
+Who found it was not recorded.
+
 **The cause.** The watermarks were gone with the data, and nobody asked whether the map in the file proves that the node has run. A node without a map gave a vague reason, which `status` dropped.
 
 **The fix.** A node without a watermark counts as emptied if that map proves it (`ClusterMap::shows_a_run_of`): it keeps the map, or one of its places has finished a move, or was added while it ran. Anything less may be a node that starts late for the first time.

@@ -2,6 +2,8 @@
 
 **How it showed.** Seed 104015020 of `--full-disks --lasting-cuts --planned-stops --frenzy --inspection` was stuck. One replica had halted as `BegunAgain`, although both its peers were on their first disks.
 
+The simulator's random seeds found this bug.
+
 **The cause.** [R3c's fix](R3c-machines-installed-afresh.md) halted every founder that learned of an earlier disk of its node. But that disk may have been emptied before the group had any entry.
 
 **The fix.** A replica halts only if its recovery finds two founders that have learned so. It then tells its peers, so that the one that learned first halts too. The group stops serving when it did before,

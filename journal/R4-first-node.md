@@ -2,6 +2,8 @@
 
 **How it showed.** Restored from before the growth, it confirmed writes alone. Given a later `cluster.json`, its false entries replaced true ones. Emptied or damaged, it refused to start.
 
+Independent reviews of replication and of storage reported this bug before the round of fixes.
+
 **The cause.** A lone replica has nobody to ask. The test for a fork was skipped for a map from `cluster.json`, and a place with a learner counted as having no other copy.
 
 **The fix.** A lone replica that is behind its watermark halts until a peer brings a newer map. Every new map is tested for a fork, and a node that finds one restarts itself, sets its log aside and

@@ -2,6 +2,8 @@
 
 **How it showed.** After `cluster down`, `cp -r A B` and `cluster up B`, every place waited for `place accept-loss --force`.
 
+Somebody who wrote none of the code found this bug, in [the check of the promises](111-checking-the-promises.md).
+
 **The cause.** [R4b](R4b-whole-first-machine-restored.md) took any copy of all the files for a restore.
 
 **The fix.** A restore of a machine puts the files back where they were, so the file `origin` now holds its path too. At another path the node only gives unknown peers 3 s to call, as after a reboot.

@@ -2,6 +2,8 @@
 
 **How it showed.** Until its peers dialled it again, which they do once a second, it told an HTTP client that a confirmed row did not exist.
 
+Who found it was not recorded.
+
 **The cause.** It took itself for a new cluster of one, and only waited for unknown peers [after a reboot](R4b-whole-first-machine-restored.md).
 
 **The fix.** It also waits at its first start, unless its directory has `ca.key`. Nodes are added from that directory, so its `cluster.json` knows of any growth, and `cluster up` stays as quick as it was.

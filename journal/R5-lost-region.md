@@ -2,6 +2,8 @@
 
 **How it showed.** The dead nodes could not be removed by force, because too few hosts would remain. No host could be added, because the metadata group could be founded again only after those removals.
 
+An independent review of replication reported this bug before the round of fixes.
+
 **The cause.** The minimum counts of nodes and hosts applied to the forced removal of a node that was down, although keeping such a node saves nothing.
 
 **The fix.** Such a removal now needs only that its loss was announced, and that one node remains (`ClusterMap::check_forced_removal`).

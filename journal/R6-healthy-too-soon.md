@@ -2,6 +2,8 @@
 
 **How it showed.** A node with an empty disk and an old map, in which it had no replicas, reported `recovering` 0.
 
+An independent review of replication reported this bug before the round of fixes.
+
 **The cause.** The count covered only the replicas in the node's own map.
 
 **The fix.** `recovering` is at least 1 from a start until the map is confirmed (`node/src/freshness.rs`), and `/readyz` uses the same count. A node that has no real map yet gives no status at all.

@@ -2,6 +2,8 @@
 
 **How it showed.** With one node dead and excluded, a second one restarted and said `ok`. A rolling restart that goes by that probe then stopped the third.
 
+Who found it was not recorded.
+
 **The cause.** The probe looked only at recovery. That used to need every peer, and since [K2](K2-excluding-a-silent-replica.md) it does not.
 
 **The fix.** A node becomes ready only once it has been recovered with all its neighbours up, and it is not ready while it readmits one. It stays ready if a neighbour dies later. That neighbour fails its own probe,

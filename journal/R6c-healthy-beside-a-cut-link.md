@@ -2,6 +2,8 @@
 
 **How it showed.** With the link between two of three nodes cut, the command exited 0. Stopping the third node then stopped the place.
 
+Who found it was not recorded.
+
 **The cause.** Every node answered, had recovered, and had a leader for each place. Nobody asked whom they reach.
 
 **The fix.** A node's status lists the neighbours that it takes for dead. If one of those is up, `status --json` shows it under `cut_off_from`, and `--wait-healthy` waits.

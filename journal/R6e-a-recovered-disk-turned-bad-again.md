@@ -3,6 +3,8 @@
 **How it showed.** Seed 2070036 of `--retirements --tellers` was stuck. A machine was installed afresh while the cluster began, and reported that it had recovered before any referee's reply had reached it.
 The reply came 4 s later, just before another node's disk was emptied. Every group halted, although only one disk had been bad at a time.
 
+The simulator's random seeds found this bug.
+
 **The cause.** [R3c's fix](R3c-machines-installed-afresh.md) took that reply for news of a loss in every replica that was a founder, had no entries, or was recovering from an ordinary restart.
 
 **The fix.** A node that recovers before all its referees have replied stores that, and only then reports it. A later reply then only marks its founders, so that two of them still halt their group.

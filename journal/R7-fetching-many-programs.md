@@ -2,6 +2,8 @@
 
 **How it showed.** An emptied node behind a slow or long link fetched the same programs again and again, and stayed `recovering`.
 
+Independent reviews of replication and of storage reported this bug before the round of fixes.
+
 **The cause.** A snapshot waited for one program at a time, and nothing kept those that had arrived from being freed. Modules were also asked for again while they were still crossing the link.
 
 **The fix.** A parked item's programs are fetched 64 at a time, and are kept for as long as it is parked. The leader keeps those of a snapshot that is on its way. A module is asked for again only once it is

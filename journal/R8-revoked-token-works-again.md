@@ -3,6 +3,8 @@
 **How it showed.** A node that came back with an old disk accepted writes with a revoked token in the moment after its start. And a revocation that only two nodes of the metadata group had
 was confirmed, and then lost with those two.
 
+The project's own records admitted or suspected this bug, and an independent review of replication reported it before the round of fixes.
+
 **The cause.** A node checked tokens against its stored map at once. A change to the tokens succeeded however few nodes had it.
 
 **The fix.** A node admits no owner until its map has been confirmed (`node/src/freshness.rs`, `server/src/http/caller.rs`). A grant or a revocation is answered with `unavailable`, and so the command waits,

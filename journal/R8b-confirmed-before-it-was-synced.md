@@ -2,6 +2,8 @@
 
 **How it showed.** A node whose disk had just hung reported the new map. A change to the tokens is confirmed on such reports, so a power cut there, and the loss of the metadata group, could have undone it.
 
+Who found it was not recorded.
+
 **The cause.** A node's status gave the version of the map in its memory.
 
 **The fix.** It gives the version that it has synced.

@@ -2,6 +2,8 @@
 
 **How it showed.** A cluster moved to new machines. The three old ones were started with empty disks and the first `cluster.json`, and confirmed writes.
 
+An independent review of replication reported this bug before the round of fixes.
+
 **The cause.** An empty disk with the first map looked like a first start.
 
 **The fix.** Their watermarks show that they have run before, so their groups halt (see [R3](R3-second-history.md)). A group that a watermark does not list counts as wholly lost, which matters here, because

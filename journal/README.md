@@ -163,7 +163,7 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 
 ## Bugs
 
-Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. [The cases](../tests/cases/README.md) use the same numbers.
+Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. [The cases](../tests/cases/README.md) use the same numbers.
 [Entry 111](111-checking-the-promises.md) records the checks of the promises under load.
 
 | bug | what happened |

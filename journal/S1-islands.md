@@ -2,6 +2,8 @@
 
 **How it showed.** Three such nodes missed a change. Long after the fault had ended, they confirmed a write for a lost place, and accepted a revoked token.
 
+An independent review of large clusters reported this bug before the round of fixes.
+
 **The cause.** A new map was announced once, and only a region without a replica of the metadata group polled for one.
 
 **The fix.** A node polls that group's replicas every 2 s, unless one of its living neighbours is such a replica or has a lower number. So every set of connected nodes has one that polls. Every node also asks

@@ -2,6 +2,8 @@
 
 **How it showed.** With one link cut, between the coordinator and a healthy neighbour of a dead node, that node's replicas were not rebuilt.
 
+An independent review of large clusters reported this bug before the round of fixes.
+
 **The cause.** The survey repeated its question without starting a search for a detour.
 
 **The fix.** The coordinator asks again each node that has not reported, and tests the path to it.

@@ -2,6 +2,8 @@
 
 **How it showed.** A move of 20 s never ended while the coordinator had a few short pauses every 15 s.
 
+An independent review of large clusters reported this bug before the round of fixes.
+
 **The cause.** The next round of questions was timed with the old slowdown, and the reports' lifetime with the new one.
 
 **The fix.** A report no longer expires. A node is silent only if it was asked, and has not answered within the longer of the timeouts then and now.

@@ -2,6 +2,8 @@
 
 **How it showed.** Hops of 600 KB between two nodes that lost large packets to all but their neighbours never ended.
 
+An independent review of large clusters reported this bug before the round of fixes.
+
 **The cause.** Paths were tested only with tiny pings, so the shortest detour won although it had a bad link.
 
 **The fix.** A detour that answers is pinged again with 10 KB of padding, and the first that carries it both ways is preferred. The usual path must carry padding too before it replaces a detour, and when retries go on

@@ -2,6 +2,8 @@
 
 **How it showed.** In the harness, `results --wait` never returned after cancels that overlapped a loss. The agents ran on.
 
+An independent run of the project's CI found this bug before the round of fixes.
+
 **Cause.** Only the home stored the cancellation. Its stand-in rebuilt the launch record without it.
 
 **Fix.** `cancel B ID` succeeds only once a second place has it too (`Call::cancel`, in `server/src/http/homes.rs`). Any open place will do. Loss recovery carries it to the stand-in with

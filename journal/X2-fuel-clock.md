@@ -2,6 +2,8 @@
 
 **How it showed.** One large `pow` put the agent's reading 64,000 s ahead, and its next step read the real time.
 
+An independent check of earlier fixes found this bug before the round of fixes.
+
 **Cause.** Within a step the time advanced with fuel without a bound, but the next step accepts a lead of only 2 s.
 
 **Fix.** Fuel advances the time by half a second at most. After that only the calls of `now()` do, which is slower than real time, so a loop

@@ -2,6 +2,8 @@
 
 **How it showed.** With a raised budget, `while now() < start + 5: work()` ran until its fuel was gone. It used to end.
 
+Who found it was not recorded.
+
 **Cause.** After half a second only the calls of `now()` advanced the time, by 50 ns each.
 
 **Fix.** Fuel goes on advancing the time, by at most 10 ms from one reading to the next. If the readings have outrun real time by over half a second, the leader

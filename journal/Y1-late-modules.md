@@ -3,6 +3,8 @@
 **How it showed.** `main` set `settings.VAT = 7` and then imported `prices`, which computed 119 and not 107. The module of a branch that was never
 taken added its rule to a registry, set every agent's rounding, or seeded `random`.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **The cause.** The build ran such a module early unless a fingerprint showed that it had changed another module. The fingerprint did not
 cover what the module read, the library's state, or modules that it was the first to import.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After `agent(estimate)`, the caller computed with three digits for good. With `redirect_stdout` its output was lost, and a lock stayed held.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **The cause.** An inner agent shares its caller's module state until it hops. Its `with` blocks then end at the other place, in the copy.
 
 **The fix.** `agent` notes the context variables and the two streams, and puts them back if `f` hops away. It also leaves, on the caller's side, the `with` blocks of

@@ -3,6 +3,8 @@
 **How it showed.** `f` called `rate.set(7)` and hopped, and the caller of `agent(f)` read 19. So it was with `setcontext`, with an assignment to `sys.stdout`, and with
 `getcontext().prec = 9` if the caller had not used decimals yet. All had worked before the fix of Y10.
 
+Who found it was not recorded.
+
 **The cause.** That fix put back every context variable and both streams, whether or not `f` was going to undo its change.
 
 **The fix.** `agent` now takes back only what the traveller has yet to undo (`_take_back` in `agent/waypoint.py`, and `agent/departure.rs`):

@@ -2,6 +2,8 @@
 
 **How it shows.** Before it has joined `f`, the caller gets back a context variable that `f` could have reset and did not (Y10c). It draws the same seeded numbers as an `f` that draws in a branch (Y18c), or other numbers than CPython's after an `f` that drew none (Y18d).
 
+Who found it was not recorded.
+
 **Why no fix closes these.** Take this program, in which `change`, `decide` and `look` stand for a row of the table below.
 
 ```python

@@ -2,6 +2,8 @@
 
 **How it showed.** `f` saved `getcontext().prec`, set it to 2, hopped and put it back. The caller of `agent(f)`, which had not used decimals yet, went on with 2. It had 28 before the fix of Y10b, as in CPython.
 
+Who found it was not recorded.
+
 **The cause.** `agent` took back a decimal context that had been replaced, but not one that had been changed in place.
 
 **The fix.** The precision and the rounding go back if the code that the traveller has yet to run assigns to an attribute of that name, and does not mention `localcontext`.

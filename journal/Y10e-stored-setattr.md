@@ -2,6 +2,8 @@
 
 **How it showed.** `f` called `stack.callback(setattr, sys, "stdout", sys.stdout)`, redirected the stream and hopped. The caller of `agent(f)` lost its output. It had worked before the fix of Y10b, and was first listed under Y10c.
 
+Who found it was not recorded.
+
 **The cause.** `agent` looked for `setattr` only in the code that the traveller had yet to run, and here it is in the traveller's data.
 
 **The fix.** A stream, or the decimal precision or rounding, also goes back if the traveller's data or the changed module state holds both `setattr` (or a built-in `__setattr__`) and the attribute's name.

@@ -2,6 +2,8 @@
 
 **How it showed.** `agent(f)` called `LOCK.acquire()`, hopped, and released the lock in a `finally` or in its own `__exit__`. The caller found it locked for good.
 
+Who found it was not recorded.
+
 **The cause.** The caller was only taken out of a `with` of the lock itself.
 
 **The fix.** `_thread` lists the locks that are held. The caller releases each that `f` has acquired, if the rest of `f` could release it.

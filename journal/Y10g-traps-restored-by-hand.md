@@ -2,6 +2,8 @@
 
 **How it showed.** `f` set `getcontext().traps[Inexact]` or `Emax`, hopped, and restored it in a `finally`. The caller of `agent(f)` kept the change for good.
 
+Who found it was not recorded.
+
 **The cause.** Only the precision and the rounding were taken back.
 
 **The fix.** So are the traps, `Emin`, `Emax`, `capitals` and `clamp`, and `join` corrects that guess in the same way.

@@ -3,6 +3,8 @@
 **How it showed.** A seeded caller caught `AgentFailed`, and then drew the number that `f` had drawn, or other numbers than CPython's. It got back a context variable and a precision that `f` had failed to restore.
 It also got back a `sys.stdout` that `f` could have restored and had not. And it kept `f`'s precision for good if `f` restored that by `setcontext` of a copy.
 
+Who found it was not recorded.
+
 **The cause.** Only a result carried the state with which `join` [corrects the guess](Y18e-join-corrects-the-guess.md). Nothing showed who had assigned a stream since the hop.
 Decimal settings were compared only within one context.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `f` set the precision to 3, hopped, did a sum in a `with localcontext()` block, and put the precision back. Its caller had 3 until it joined `f`.
 
+Who found it was not recorded.
+
 **The cause.** Any mention of `localcontext` in the rest of `f` made all its assignments count as inside such a block.
 
 **The fix.** The search of the code ahead leaves out each `with localcontext(...)` block, and an assignment that it still finds takes the setting back.

@@ -2,6 +2,8 @@
 
 **How it showed.** An agent returned or stored a dict with the key `$serde_json::private::RawValue`. `results` and `table dump` then exited 2.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **Cause.** `serde_json` reserves that key, and refuses to read raw JSON that has it. Escaping the `$` does not help, because the check decodes
 escapes.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `3 * Euros(0.1)` gave a plain float, although `Euros` defines `__rmul__`.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **Cause.** If the left side had no method of its own, the machine computed on both plain values. CPython's `int.__mul__` would have declined a float.
 
 **Fix.** A number on either side now takes part only if its own method accepts the other side (`slots::declines`). Random programs then showed that CPython tries a

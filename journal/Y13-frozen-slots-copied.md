@@ -2,6 +2,8 @@
 
 **How it showed.** `copy.copy`, `copy.deepcopy` and `pickle.loads` raised `FrozenInstanceError`.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **Cause.** Our `dataclasses` did not add the `__getstate__` and `__setstate__` that CPython gives such a class, so `copy` assigned the fields one by one.
 
 **Fix.** It adds them. It also honours `weakref_slot`, and no longer takes an inherited slot for a field's default.

@@ -3,6 +3,8 @@
 **How it showed.** With a `__str__` that shows two places, `float(Money("1.005"))` was 1.0, and a deep copy lost the third. With its own `__add__`, subtraction raised
 `TypeError`. A subclass of `date` that set `_year` corrupted itself.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **Cause.** Classes that CPython writes in C are Python here. Their methods called each other through `self`, and their state was in ordinary attributes.
 
 **Fix.** `Decimal`'s general methods get a plain copy of each operand. The state of `Decimal`, the classes of `datetime`, `StringIO`, `BytesIO`, `deque`, `defaultdict`,

@@ -1,5 +1,7 @@
 # Y14d. Four small differences from CPython were silent
 
+Who found it was not recorded.
+
 | how it showed | the cause | the fix | the test, in `tests/language` |
 |---|---|---|---|
 | A slot that a subclass declared again shared its base's value. | Slots were stored by name. | The hidden slot has a key of its own. | `class/slot_declared_again.py` |

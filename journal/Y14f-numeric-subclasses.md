@@ -1,5 +1,7 @@
 # Y14f. `format`, `complex` and `timedelta` called other methods of a numeric subclass than CPython's do.
 
+Who found it was not recorded.
+
 | how it showed | the cause | the fix |
 |---|---|---|
 | `format(x, ".2f")` ignored the `__float__` of a subclass of `int`. | It formatted the plain integer. | It converts first. |

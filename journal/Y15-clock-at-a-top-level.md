@@ -2,6 +2,8 @@
 
 **How it showed.** `try: CUTOFF = date.today()` with `except Exception:` took the fallback in every launch.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **The cause.** The refusal was a plain `RuntimeError`.
 
 **The fix.** Reading the clock, sleeping and drawing random bytes are `Unsupported` at a top level, with advice of their own. The functions that only

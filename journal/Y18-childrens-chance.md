@@ -2,6 +2,8 @@
 
 **How it showed.** After `random.getstate()` or `random.seed(n)`, every child drew the same numbers. So did children that seeded a generator from the time.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **The cause.** A child copies its maker's module state, the shared generator included. All the steps of one turn were given the same time of day.
 
 **The fix.** A child or server starts with the shared generator unseeded, as CPython's does after a fork. If an inner agent hops away with a state that only `getstate`

@@ -2,6 +2,8 @@
 
 **How it showed.** After `random.seed(1)`, three calls of `agent(draw)`, each of which hopped and then drew, gave one number three times.
 
+Who found it was not recorded.
+
 **The cause.** An inner agent leaves with a copy of its caller's module state. CPython's caller would go on after the numbers that `f` takes, but ours goes on before anybody knows how many those are.
 
 **The fix.** If the rest of the traveller's code is bound to draw, the caller seeds its generator again from that generator's next bits. The traveller has CPython's numbers. The caller and later

@@ -3,6 +3,8 @@
 **How it showed.** After `agent(f).join()`, a seeded caller drew the numbers that `f` had drawn in a branch, or other numbers than CPython's if `f`'s loop had been empty. It got back a context variable or a
 precision that `f` could have restored and had not. The last two had been right before the fixes of Y18b and Y10. Travellers that were out together drew the same numbers, and nothing said so.
 
+Who found it was not recorded.
+
 **The cause.** The caller [must guess](Y10c-the-caller-cannot-know.md) at the hop what `f` will do, and nothing ever checked the guess.
 
 **The fix.** An inner agent's result now carries the last state of the seeded generator, its precision and rounding, and the ids of the values of its context variables. `join` compares those with the guess.

@@ -2,6 +2,8 @@
 
 **How it showed.** After the parent had called `random.gauss` once, six children all got one value from their first call.
 
+Who found it was not recorded.
+
 **The cause.** `gauss` makes two numbers at a time, and each child copied the spare one.
 
 **The fix.** An unseeded generator keeps no spare number.

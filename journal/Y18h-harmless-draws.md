@@ -2,6 +2,8 @@
 
 **How it shows.** After `random.seed(1)`, inner agents hop and then draw only in a branch, a handler or a method: to shuffle rows that they sum, or for the jitter of a retry. The second `join` is `Unsupported`. These gave CPython's result before the fix of Y18e.
 
+Who found it was not recorded.
+
 **The cause.** The travellers leave with one sequence, since none is bound to draw. `join` sees that two of them drew the same numbers, and cannot see what became of those.
 
 **What was tried.** Of 18 seeded programs that were compared with CPython, three stop for this reason, and one for a draw before the join of a traveller whose loop was empty (Y18d). No other stopped.

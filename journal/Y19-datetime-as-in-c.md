@@ -3,6 +3,8 @@
 **How it showed.** `date - datetime` gave a number of days, `fromisoformat` refused a space before an offset, `replace(day=None)` was accepted, errors had two arguments,
 and a `timedelta` of floats was out by microseconds.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **Cause.** We run CPython's Python version of the module, and programs are written against its C version. The two differ.
 
 **Fix.** The patch now follows the C module in how it parses times, adds up the parts of a `timedelta`, checks fields and timestamps, and prints. `replace` and

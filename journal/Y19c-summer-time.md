@@ -2,6 +2,8 @@
 
 **How it showed.** For noon in Berlin in July, both gave 3,600 more than CPython with glibc 2.36 in UTC.
 
+Who found it was not recorded.
+
 **The cause.** `mktime` ignored `tm_isdst`. That C library takes summer time to be an hour ahead even in a zone that has none.
 
 **The fix.** So does ours. Neither answer is the moment's `timestamp()`, since both functions ignore its zone.

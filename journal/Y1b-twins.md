@@ -2,6 +2,8 @@
 
 **How it showed.** `main` imported a table of 50,000 rows, whose module imported `string`, and its next hop was refused as `too_large`. It had worked before the fix of Y1.
 
+Who found it was not recorded.
+
 **The cause.** A late module runs in the agent, since it may read the agent's state, and so all that it made was the agent's to carry.
 
 **The fix.** The module still runs in the agent. But the program now ships the plain data that the module made in the build's rehearsal, if that is over 256 KiB. When the agent's

@@ -7,6 +7,8 @@
 3. A late module's top level spawned a child, which returned one of the module's functions or instances. That was not equal to the original.
 4. `move` and `ref` of a list raised `TypeError` once it had become a [twin](Y1b-twins.md).
 
+Who found it was not recorded.
+
 **The causes.** (1) The build runs such a module early, so it did not count as missing. (2) The caller drops the traveller's frames without unwinding them.
 (3) Objects got their lasting names only when the import ended. (4) A twin is frozen, and a frozen object cannot move.
 

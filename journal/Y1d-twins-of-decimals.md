@@ -2,6 +2,8 @@
 
 **How it showed.** `main` imported a table of 30,000 rates, and then spawned 1,500 children. The step failed for sending more than its memory budget. It had worked before the fix of Y1.
 
+Who found it was not recorded.
+
 **The cause.** An instance had no [twin](Y1b-twins.md), and so neither had any container that held one.
 
 **The fix.** A `Decimal`, a `date`, a naive `datetime` and a `timedelta` now have twins. One that the agent's context has rounded otherwise still travels.

@@ -3,6 +3,8 @@
 **How it showed.** `UserDict.get` skipped `__missing__`, a class did not inherit a `Protocol`'s `__init__`, `traceback` dropped notes, and `NormalDist.samples` gave other
 numbers, among others.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **Cause.** The library came from two releases of a crate that mixes modules of Python 3.6 to 3.14, patched wherever we had noticed a difference. Comparing syntax trees
 showed that 108 modules differed from 3.11.7's.
 

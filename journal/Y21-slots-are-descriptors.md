@@ -3,6 +3,8 @@
 **How it showed.** A slot did not hide a base's property, so a class that implemented an abstract property with one could not be instantiated. Slots showed in `vars`, and
 a special method in a slot was not found.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **Cause.** `__slots__` only limited which names an instance's dict would take. The class itself had nothing under those names.
 
 **Fix.** A class now has a descriptor for each slot (`_Slot`). An instance of a class with slots keeps them in its table, as before, and keeps its `__dict__`, if it needs

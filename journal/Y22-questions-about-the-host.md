@@ -3,6 +3,8 @@
 **How it showed.** `find_spec` found a package that was not installed. `sys.path.insert` was ignored. `os.environ` was empty in the program's own packages. `gettext` found no catalogue, and
 hidden files and tests were absent from `importlib.resources`.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **The cause.** Each stand-in gave a default where it did not know.
 
 **The fix.** A program that mentions `find_spec` ships the list of what was installed. An import asks the build whether a directory that was added to `sys.path` has the module, and is `Unsupported` if it has,

@@ -2,6 +2,8 @@
 
 **How it showed.** Beside a `colorsys.py` of the program's own, `importlib.import_module("colorsys")` gave the standard module. CPython gives the file.
 
+Who found it was not recorded.
+
 **The cause.** Only the compiler refused such a name, and it sees only `import` statements.
 
 **The fix.** `__import__`, which `import_module` calls, asks the build whether a file hides the module, and is `Unsupported` if one does. A program that computes imports ships the answers,

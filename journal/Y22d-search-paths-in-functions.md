@@ -2,6 +2,8 @@
 
 **How it showed.** `main` called `sys.path.insert(0, "lib")` and then imported a module that `lib` does not have. It was `Unsupported`, and had worked before the fix of Y22.
 
+Who found it was not recorded.
+
 **The cause.** Only the build can look into a directory, and it had been asked only about those that a top level adds.
 
 **The fix.** The build also looks for the program's modules in the directories that are spelled out in a function or class that uses `sys.path`, or in a global that this reads.

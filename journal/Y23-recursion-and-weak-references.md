@@ -2,6 +2,8 @@
 
 **How it showed.** After `setrecursionlimit(50_000)`, a depth of 20,000 raised a catchable `RecursionError`. A `WeakSet` kept every member, and `weakref.finalize` never ran.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **The cause.** The machine's limits are fixed, and it counts no references.
 
 **The fix.** An overflow is `Unsupported` if the program has asked for more depth than the machine has. In the program's own files, `finalize` and callbacks are `Unsupported`. So is

@@ -2,6 +2,8 @@
 
 **How it showed.** A reference that had been followed 200,000 times outlived its object. So did one to an object that a top level had made, and any that an installed package followed. `len` of a `WeakSet` in a loop ran out of fuel.
 
+Who found it was not recorded.
+
 **The cause.** Each check searched the agent's memory, so checks were rationed. A check that failed could only stop the program.
 
 **The fix.** The checks use [the remembered paths of Y9c](Y9c-watching-loose-generators.md), so they need no ration, and a container in which nothing has changed is not checked again.

@@ -2,6 +2,8 @@
 
 **How it showed.** A package's finalizer did not run when its object was dropped, and a weak reference's callback ran only when the reference was next used.
 
+Who found it was not recorded.
+
 **The cause.** The machine looked for the end of an object only when a weak reference to it was followed.
 
 **The fix.** Such an object is watched as [a loose generator](Y9c-watching-loose-generators.md) is. At its end, the callbacks of the references that are still held run, the newest first. For an object in a cycle, `gc.collect()` runs them.

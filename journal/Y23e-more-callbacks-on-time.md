@@ -2,6 +2,8 @@
 
 **How it showed.** `HELD.clear()` did not run the finalizer of a lease that the top level had put there. This was first listed under Y23d.
 
+Who found it was not recorded.
+
 **The cause.** The fix of [Y23d](Y23d-callbacks-on-time.md) watched neither kind of object.
 
 **The fix.** The build's objects for which a callback waits are listed together with its unfinished generators, whenever an agent is restored. A generator for which one waits stays watched after it has finished.

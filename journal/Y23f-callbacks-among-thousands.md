@@ -3,6 +3,8 @@
 **How it showed.** With 10,000 leases in a list, `del held[5000]` did not run the finalizer. The callback of a `WeakMethod` waited until the reference was used, and no finalizer ran at exit. These were first listed under Y23d.
 A program that held 6,000 leases, and made and dropped 100,000 more, ran out of fuel. That was caused by the fix of Y23d.
 
+Who found it was not recorded.
+
 **The causes.** Objects lost their watch when watching became dear, and a `WeakMethod` never had one. Nothing limited the fuel of the searches that did find an object dropped.
 
 **The fix.**

@@ -5,6 +5,8 @@ The fix of [Y23f](Y23f-callbacks-among-thousands.md) caused these.
 **How it showed.** After a step had dropped eight of the build's leases, the finalizer of a ninth ran only when `main` returned. A program whose package had a finalizer that removes a file
 failed with `Unsupported` after `main` had returned. And a program that dropped receivers of a `blinker` signal beside a large heap spent half of its fuel on finding that out.
 
+Who found it was not recorded.
+
 **The causes.** A step stopped watching once its searches had cost more than the fuel that was left. But a host first tries each step with 100,000 units, and keeps the attempt if that was enough.
 The finalizers at the end ran like any other code, although CPython's `main` has its result whatever they do.
 

@@ -4,6 +4,8 @@
 added made its class unhashable. `dict(x)` skipped the `__getitem__` of a subclass of `OrderedDict`. `JSONDecodeError` could not be copied, `deque.reverse` ended a
 running iteration, and `bisect` with `hi=-1` gave 0. Importing a submodule in a function did not rebind its name in the package.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **Cause.** Records share generic methods that take any arguments. The heap inferred `__hash__ = None` from an `__eq__` at each lookup, where CPython sets it once, when
 the class is made. The others were omissions in our library.
 

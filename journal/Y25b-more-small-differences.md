@@ -9,6 +9,8 @@ and `copy` lost a program's slot with a name like `_a__`. The others had always 
 - A damaged pickle raised `KeyError` or `struct.error`, `inspect.getattr_static` raised `AttributeError`, and `unicodedata.lookup` took a Hangul syllable's name in lower case.
 - `globals()` listed a name early if an earlier function mentioned it.
 
+Who found it was not recorded.
+
 **The cause.** The Python versions of these classes stand for CPython's C ones, and 3.11's `datetime.py` differs from its C module in more ways than the later one that was bundled before.
 
 **The fix.** Each has a hunk in the module's patch, or a few lines in the library.

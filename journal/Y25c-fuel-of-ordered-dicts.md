@@ -3,6 +3,8 @@
 **How it showed.** Ten million turns of a loop over an `OrderedDict`, or a few hundred rows that each held a thousand of them, exhausted a step's fuel. Both had worked before the fixes of Y14d, Y17 and Y25.
 So had a long loop that asked a subclass of `Decimal` whether it was zero.
 
+Who found it was not recorded.
+
 **The cause.** Those fixes gave the class an iterator that was written in Python. `dict`, `list` and the JSON writer took that for a program's override, and also went the slow way.
 Every method of a subclass of `Decimal` first made a plain copy.
 

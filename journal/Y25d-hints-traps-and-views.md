@@ -1,5 +1,7 @@
 # Y25d. Five more small differences from CPython (also Y6b and Y20b)
 
+Who found it was not recorded.
+
 | how it showed | the cause | the fix | the test, in `tests/language` |
 |---|---|---|---|
 | `typing.get_type_hints` of a class was `Unsupported`. | It listed the attributes of `object`. | It skips a class without annotations. | `typing/hints_of_classes.py` |

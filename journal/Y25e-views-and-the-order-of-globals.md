@@ -2,6 +2,8 @@
 
 **How it showed.** A `bytearray` grew while a `memoryview` of it was held. A global that was bound through `globals()`, by `import *`, in a branch or in a function was listed in the wrong place.
 
+Who found it was not recorded.
+
 **The cause.** We do not count references, so a resize could not tell whether a view still existed. Globals live in slots, whose order the compiler fixes.
 
 **The fix.**

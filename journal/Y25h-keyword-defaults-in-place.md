@@ -2,6 +2,8 @@
 
 **How it showed.** After `Parcel.__init__.__kwdefaults__["zone"] = "south"`, `Parcel()` still had the old zone. At 8d0f41d such a program raised `TypeError`.
 
+Somebody who wrote none of the code found this bug, while reading the changes to tests for [the check of the promises](111-checking-the-promises.md).
+
 **The cause.** The initializer bound its arguments from its own list of defaults, which [only an assignment](Y25g-defaults-and-views.md) changed.
 
 **The fix.** The signature holds that very dict, and the native that binds the arguments reads it at each call.

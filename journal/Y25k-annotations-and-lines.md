@@ -1,5 +1,7 @@
 # Y25k. A postponed annotation lost brackets that mattered, and a running frame's line stood still.
 
+Who found it was not recorded.
+
 | how it showed | the cause | the fix | the test, in `tests/language` |
 |---|---|---|---|
 | After `from __future__ import annotations`, `get_type_hints` took `int \| (str if WIDE else bytes)` for `bytes`. One that spanned lines raised `SyntaxError`. | Only a binary operator got its brackets back. | Precedence decides, and text of several lines is bracketed. | `standard/annotations_keep_their_meaning.py` |

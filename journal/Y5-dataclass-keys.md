@@ -2,6 +2,8 @@
 
 **How it showed.** Totals by a hashable dataclass whose field is behind a property came out as `[7]`, where CPython has `[2, 5]`.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **Cause.** The heap hashes and compares such a key by its fields without calling the program. For a field that was not in the instance it took the class's attribute,
 which was the descriptor, and so the same for every instance.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Filling a dict with 30,000 such keys ran out of fuel if it also had the key `"all"`. It had worked before the fix of Y5.
 
+Who found it was not recorded.
+
 **The cause.** That fix made them custom keys, which the program hashes. A custom key may equal a built-in one, so each lookup went through all the entries to find the built-in keys.
 
 **The fix.** The table keeps a cache of the positions of its built-in keys, and a lookup pays only for those.

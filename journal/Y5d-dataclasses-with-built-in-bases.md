@@ -2,6 +2,8 @@
 
 **How it showed.** A frozen dataclass that inherits from `dict` was unhashable. One that inherits from `str` had the hash of its text, and not that of its fields.
 
+Who found it was not recorded.
+
 **The cause.** Such a class stores only the names of its fields, and the machine looks at a built-in value before it looks for those.
 
 **The fix.** A dataclass with such a base gets a real `__hash__`.

@@ -2,6 +2,8 @@
 
 **How it showed.** `functools.cache(with_vat(net))` gave the net price if `net` was cached too, and a cached `partial` raised `ValueError`.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **Cause.** `partial` and the cache kept their function in their `__dict__`, which `update_wrapper` copies from the inner wrapper over the outer one's.
 
 **Fix.** Both keep their state in slots, which since Y21 are not in the `__dict__`.

@@ -3,6 +3,8 @@
 **How it showed.** `spawn(check).join() == Status.SHORT` was false, and `except Short` missed a server's `Short` (Y7). A day across a change of the
 clocks had 23 hours (Y4). A top-level report came back without the findings that the child had added (Y8). A dict whose keys hash by `id` did not find them (Y16).
 
+An independent review of the language reported this bug before the round of fixes.
+
 **The cause.** A message named what the build had made and copied all else. For a top-level instance it chose by whether the class had `__eq__`, and
 not by whether the sender had changed it. It kept the stored hashes of a dict, and gave the keys new ids.
 

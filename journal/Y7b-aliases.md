@@ -3,6 +3,8 @@
 **How it showed.** A child returned `depots.NORTH`, and `child.join() in [depots.NORTH]` was false, because the parent had counted a visit meanwhile.
 `RATES.get(depot)` gave `None` once the child had filled a `cached_property` of the depot, or changed it in any other way. Both had worked before the fixes of Y1 and Y8.
 
+Who found it was not recorded.
+
 **The cause.** A late module's instance was the receiver's own only if the two had the same contents now. Nobody knew which side had changed it. And a copy
 had to choose between the sender's changes and the original's identity.
 

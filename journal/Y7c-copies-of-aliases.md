@@ -3,6 +3,8 @@
 **How it showed.** Two children each changed a module's instance and returned it, with the counts 2 and 3. A deep copy of the two results had the counts `[2, 2]`, and so had a pickle.
 Both gave `[2, 3]` before the fix of Y7b.
 
+Who found it was not recorded.
+
 **The cause.** That fix made a changed copy an alias, which has the `id` of the receiver's own instance. The memos of both modules go by `id`.
 
 **The fix.** The memos now go by `_own_id`, which is `id` except that an alias has its own (`copy.patch` and `pickle.patch`). An alias's `__deepcopy__` gets [a memo](Y7d-the-memo-is-a-dict.md) in

@@ -2,6 +2,8 @@
 
 **How it showed.** In that method `type(memo) is dict` was false, and the memo could not be iterated or measured. Both had worked before the fix of Y7c.
 
+Who found it was not recorded.
+
 **The cause.** That fix passed a view of the memo, in which `id(self)` stood for the alias.
 
 **The fix.** The method gets the memo itself. While it runs, the alias trades keys with whichever object is under its `id`, and the memo notes the trade, so that a nested `deepcopy` still tells the two apart (`copy.patch`).

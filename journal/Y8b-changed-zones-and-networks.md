@@ -2,6 +2,8 @@
 
 **How it showed.** A child set `YARD.label` on a top-level `ip_network` and returned it without the label. A day had 23 hours after a message if the program's own `tzinfo` had filled a cache.
 
+Who found it was not recorded.
+
 **The cause.** Any change to a value of the library's that can be hashed was taken for the filling of a cache. A zone that had changed arrived as a copy, and arithmetic asks whether two zones are one object.
 
 **The fix.** Setting a public attribute that the class does not have is a change. `datetime` takes two zones that have one lasting name for one.

@@ -2,6 +2,8 @@
 
 **How it showed.** A generator yielded inside `with localcontext(prec=3)`, its caller did `break`, and all later sums had three digits.
 
+An independent review of the language reported this bug before the round of fixes.
+
 **The cause.** CPython closes a generator when its count of references falls to 0, and the machine counts none.
 
 **The fix.** The compiler lists the yields at which closing would run code, and calls `_drop` where a program usually lets go of an iterator: on leaving a `for`,

@@ -3,6 +3,8 @@
 **How it showed.** Beside a list of 100,000 lists, 5,000 calls of `next(rows())` ran out of fuel, where `rows` has a `finally`. So did `any(... for row in rows())`, and a method
 that returned `next(self.source)`, which drops nothing. A `main` that returned with 100 started generators in a list was `Unsupported`. A drop at a top level was silent.
 
+Who found it was not recorded.
+
 **The cause.** Only a generator that was called directly in a `for` statement was known to have no other holder. For any other, all the agent's memory was searched, large objects first if they were nearer.
 Only 64 values were looked at in each of `main`'s variables.
 

@@ -3,6 +3,8 @@
 **How it showed.** After `source = None`, a generator's `finally` never ran. In an installed package that was silent. In the program's own files it was `Unsupported`, even if the cleanup did not matter.
 Dropping a variable's generator 50,000 times beside 50,000 lists ran out of fuel.
 
+Who found it was not recorded.
+
 **The cause.** The compiler marked a list of the usual places where a program lets go of an iterator, and no such list is complete. Each mark searched all the agent's memory.
 
 **The fix.** Only a loop's own generator is still left to the compiler. While an agent holds any other that has a cleanup, the fast tier rests, and after each instruction the machine checks that

@@ -3,6 +3,8 @@
 **How it showed.** Three programs with 200 generators that had a `finally` ran out of fuel, after 20 to 30 s of CPU. They took turns in a `deque`, took turns in a heap, or only lay in a dict whose counter changed.
 Before the fix of Y9c each took under a second. Also, `error.with_traceback(None)` did not close the generators of the frames that the error had left.
 
+Who found it was not recorded.
+
 **The cause.** A change to any object on the path to a loose generator makes the machine follow all the paths again, and that can be so at nearly every instruction. Clearing a traceback left the exception's generators in place.
 
 **The fix.** When costly checks that found nothing have wasted eight million units of fuel in one step, the machine stops watching the generators that it has. Clearing a traceback lets go of its generators.

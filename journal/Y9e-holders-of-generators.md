@@ -3,6 +3,8 @@
 **How it showed.** A generator was not closed when it was dropped if a late module's top level had made it, or if it was held by an object of the build's that the agent had changed and then dropped.
 One in the variables of a function that returned an exception which it had caught was closed at the return, where CPython waits for the exception to go.
 
+Who found it was not recorded.
+
 **The causes.** `_made_late` keeps alive all that a late module has named, and counted as a holder. The agent's copy of a frozen object counted as a root, even when nothing held that object.
 An exception kept the generators of the frames that it had left, but not of the frame that caught it.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** `lease().__enter__()`, `IDS = None` for a top level's generator, and dropping a list of 257 open generators were `Unsupported`, even if the cleanup made no difference.
 
+Who found it was not recorded.
+
 **The cause.** [Y9c](Y9c-watching-loose-generators.md) did not watch these, to keep its cost down.
 
 **The fix.** A context manager's generator is loose unless a `with` statement enters it. The build's unfinished generators are loose too. They are listed again whenever an agent is restored, so no image names them.

@@ -2,6 +2,8 @@
 
 **How it showed.** With 10,000 open generators in a list, `del many[5000]` was `Unsupported`. So was emptying the list with `pop`. This was first listed under Y9f.
 
+Who found it was not recorded.
+
 **The cause.** Each check takes time in proportion to the number of loose generators, so all but 256 lose their watch once checking has become dear.
 
 **The fix.** Those are now *crowded*. One becomes loose again when an instruction takes it, or a small object that holds it, out of a container: by `del`, by assigning to an item, or by a built-in `pop`, `remove` or `discard`.

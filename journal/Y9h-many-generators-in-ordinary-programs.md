@@ -3,6 +3,8 @@
 **How it showed.** Each of these had finished before the fix of Y9c. Leaving a loop over `heapq.merge` of 600 generators that had a `finally` was `Unsupported`. A long loop ran out of fuel
 beneath 240 frames that each held such a generator, and so did one in which 200 of a top level's took turns in a dict.
 
+Who found it was not recorded.
+
 **The causes.** When watching had wasted too much fuel, the machine stopped altogether, and so missed even the drop of the whole heap. Every instruction paid to compare each slot of the stack that held a generator.
 The limit on waste did not apply to the build's generators.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A function kept a generator and 20 MB in one list, and returned an exception that it had caught. The next hop was refused as too large. It had worked before the fix of Y9e.
 
+Who found it was not recorded.
+
 **The cause.** The exception kept each variable that held a generator, whole.
 
 **The fix.** Of a variable that reaches more than 64 KiB, it keeps only the generators.

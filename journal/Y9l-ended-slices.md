@@ -2,6 +2,8 @@
 
 **How it showed.** After `list(islice(rows, 1))`, weak references to the rows still gave them as long as the `islice` was held, and a generator in the list stayed open. A `pairwise` kept its last item.
 
+Who found it was not recorded.
+
 **The cause.** The native iterator inside them never let go of its sources, and the object around it held them too.
 
 **The fix.** Only the native iterator holds them, and it drops them when it ends.
