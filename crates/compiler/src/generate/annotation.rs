@@ -58,9 +58,7 @@ impl<'a> Generator<'a, '_> {
     fn annotation(&mut self, annotation: &'a Expr) {
         match annotation {
             _ if self.postpones_annotations => {
-                let text = text(annotation, self.reporter.source);
-                let needs_brackets = text.contains('\n') && !annotation.is_starred_expr();
-                self.push_str(&if needs_brackets { format!("({text})") } else { text })
+                self.push_str(&text(annotation, self.reporter.source))
             }
             Expr::Starred(starred) => {
                 self.expression(&starred.value);
@@ -84,7 +82,14 @@ fn text(node: &Expr, source: &str) -> String {
         false => self::text(node, source),
     };
     let operand = |part: &Expr| binding(part, OperatorPrecedence::from(node));
+    let spelling = &source[node.range()];
     match node {
+        // In `1.real`, the dot would belong to the number.
+        Expr::Attribute(it)
+            if it.value.as_number_literal_expr().is_some_and(|it| it.value.is_int()) =>
+        {
+            format!("{} .{}", text(&it.value), it.attr)
+        }
         Expr::Attribute(it) => format!("{}.{}", operand(&it.value), it.attr),
         Expr::Subscript(it) => match &*it.slice {
             Expr::Tuple(tuple) if !tuple.is_empty() => {
@@ -114,6 +119,9 @@ fn text(node: &Expr, source: &str) -> String {
         {
             format!("'{}'", it.value)
         }
-        _ => source[node.range()].to_owned(),
+        Expr::Starred(it) => format!("*{}", binding(&it.value, OperatorPrecedence::BitOr)),
+        // Only this part is bracketed, because `dataclasses` and others look at how the whole begins.
+        _ if spelling.contains('\n') && !node.is_slice_expr() => format!("({spelling})"),
+        _ => spelling.to_owned(),
     }
 }
