@@ -406,6 +406,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [Y14d](Y14d-four-small-differences.md) | Four small differences from CPython were silent. |
 | [Y14e](Y14e-immutable-subclasses.md) | An immutable subclass of `Decimal` or `date` raised its own error. |
 | [Y14f](Y14f-numeric-subclasses.md) | `format`, `complex` and `timedelta` called other methods of a numeric subclass than CPython's do. |
+| [Y14g](Y14g-slots-of-c-classes.md) | `Decimal`, `date` and other C classes had a `__slots__`. |
 | [Y15](Y15-clock-at-a-top-level.md) | A top level could catch the refusal of the clock, and carry on with a fallback. |
 | [Y17](Y17-subclasses-as-json.md) | A result or a row ignored what a subclass of `dict` or `list` said that it held. |
 | [Y18](Y18-childrens-chance.md) | Children drew the same "random" numbers. |

@@ -317,7 +317,9 @@ impl Heap {
         let is_watched = self.builtin_ancestor(class)? != Type::Object
             || self.str(&name)?.starts_with("__")
             || self.search_bases(class, "__setattr__")?.is_some()
-            || storage == Storage::Dict && self.search_bases(class, "__slots__")?.is_some();
+            || storage == Storage::Dict
+                && (self.search_bases(class, "__slots__")?.is_some()
+                    || self.search_bases(class, "__c_slots__")?.is_some());
         Ok(if is_watched { Access::Read } else { Access::Write })
     }
 

@@ -244,9 +244,10 @@ impl Machine {
     }
 }
 
-/// The names in a class's own `__slots__`, if it has any.
+/// The names in a class's own `__slots__` or `__c_slots__` (see `_has_slots`), if it has any.
 pub(super) fn own_slots(heap: &Heap, class: &Class) -> Result<Option<Vec<Value>>> {
-    let Some(slots) = heap.lookup_str(&class.attributes, "__slots__")? else { return Ok(None) };
+    let own = |name| heap.lookup_str(&class.attributes, name);
+    let Some(slots) = own("__slots__")?.or(own("__c_slots__")?) else { return Ok(None) };
     let names = match heap.view(&slots)? {
         View::Str(_) => vec![slots],
         View::List(items) | View::Tuple(items) => items.to_vec(),

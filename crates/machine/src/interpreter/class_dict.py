@@ -45,8 +45,8 @@ def _implicit_names(cls, table):
         inherited.add("__weakref__")
     for base in cls.__mro__[1:]:
         if base.__module__ != "builtins":
-            inherited.update(_slot_names(_class_table(base)) if "__slots__" in _class_table(base) else both)
-    own = _slot_names(table) if "__slots__" in table else both
+            inherited.update(_slot_names(_class_table(base)) if _has_slots(_class_table(base)) else both)
+    own = _slot_names(table) if _has_slots(table) else both
     return [name for name in both if name in own and name not in inherited]
 
 
@@ -197,7 +197,7 @@ class _GlobalItems(_GlobalsView):
 
 class _MappingProxy:
     __module__ = "builtins"
-    __slots__ = ("_mapping",)
+    __c_slots__ = ("_mapping",)
 
     def __init__(self, mapping):
         if _special(mapping, "__getitem__") is None or isinstance(mapping, (list, tuple)):

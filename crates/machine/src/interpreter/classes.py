@@ -82,8 +82,13 @@ def _type_call(arguments, keywords, module):
     return cls
 
 
+def _has_slots(namespace):
+    """A class that CPython writes in C has no `__slots__` there, so the one that stands for it says `__c_slots__`."""
+    return "__slots__" in namespace or "__c_slots__" in namespace
+
+
 def _slot_names(namespace):
-    slots = namespace.get("__slots__", ())
+    slots = namespace.get("__slots__", namespace.get("__c_slots__", ()))
     if not isinstance(slots, (str, bytes, tuple, list, dict, set, frozenset)):
         _unsupported("`__slots__` that is not a collection of names")
     return [slots] if isinstance(slots, str) else list(slots)
@@ -112,7 +117,7 @@ def _check_slots(cls, namespace):
     for name in names:
         if name in ("__dict__", "__weakref__"):
             inherited = [_class_table(each) for each in base.__mro__ if each.__module__ != "builtins"]
-            if names.count(name) > 1 or any("__slots__" not in it or name in _slot_names(it) for it in inherited):
+            if names.count(name) > 1 or any(not _has_slots(it) or name in _slot_names(it) for it in inherited):
                 raise TypeError(f"{name} slot disallowed: we already got one")
 
 
@@ -125,7 +130,7 @@ def _make_class(metaclass, name, bases, namespace, keywords):
         raise TypeError(f"__classcell__ must be a nonlocal cell, not {type(cell)!r}")
     if metaclass is not type and _class_attribute(metaclass, "mro") is not None:
         _unsupported("a metaclass that defines `mro`")
-    slots = _new_slots(name, namespace) if "__slots__" in namespace else {}
+    slots = _new_slots(name, namespace) if _has_slots(namespace) else {}
     namespace.update(slots)
     # This marks where CPython adds entries of its own (see `_class_entries`), and says whether instances have slots.
     namespace["<implicit>"] = bool(slots)
@@ -142,7 +147,7 @@ def _make_class(metaclass, name, bases, namespace, keywords):
         if type(namespace.get(implicit)) is function:
             namespace[implicit] = classmethod(namespace[implicit])
     cls = _new_class(name, qualified_name, bases or (object,), namespace, cell, metaclass)
-    if "__slots__" in namespace:
+    if _has_slots(namespace):
         _check_slots(cls, namespace)
     for slot in slots.values():
         slot.__objclass__ = cls

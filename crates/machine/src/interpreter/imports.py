@@ -287,7 +287,7 @@ class _Globals:
     """A module's `__dict__`. Its globals are really in slots, so this passes for a dict without being one."""
 
     __stand_in__ = True
-    __slots__ = ("_module",)
+    __c_slots__ = ("_module",)
     __class__ = dict
     __hash__ = None
 

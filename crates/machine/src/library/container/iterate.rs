@@ -170,7 +170,12 @@ impl Machine {
         if let Some(iterator) = builtin_iter(self, self.heap.plain(value)?)? {
             return Ok(iterator);
         }
-        if self.heap.special(value, "__getitem__")?.is_none() {
+        // A C class that can be indexed, such as `re.Match`, is not therefore a sequence.
+        let is_c_class = match self.heap.class(self.heap.class_of(value)?)? {
+            Some(class) => self.heap.lookup_str(&class.attributes, "__c_slots__")?.is_some(),
+            None => false,
+        };
+        if is_c_class || self.heap.special(value, "__getitem__")?.is_none() {
             return Err(not_iterable(&self.heap, value));
         }
         new_iterator(&mut self.heap, Type::SequenceIterator, value, Value::NONE, 0)

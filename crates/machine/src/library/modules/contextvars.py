@@ -6,7 +6,7 @@ _ABSENT = object()
 
 
 class Context(_Mapping):
-    __slots__ = ("_values", "_is_entered", "_sets", "__weakref__")
+    __c_slots__ = ("_values", "_is_entered", "_sets", "__weakref__")
 
     def __init__(self):
         self._values, self._is_entered = {}, False
@@ -133,7 +133,7 @@ def after_join(traveller, last):
 
 
 class Token:
-    __slots__ = ("var", "old_value", "_context", "_sets")
+    __c_slots__ = ("var", "old_value", "_context", "_sets")
     __class_getitem__ = classmethod(_GenericAlias)
     MISSING = object()
 
@@ -142,7 +142,7 @@ class Token:
 
 
 class ContextVar:
-    __slots__ = ("_name", "_default")
+    __c_slots__ = ("_name", "_default")
     __class_getitem__ = classmethod(_GenericAlias)
     name = property(lambda self: self._name)
 

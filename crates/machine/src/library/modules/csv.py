@@ -17,7 +17,7 @@ class Error(Exception):
 
 
 class Dialect:
-    __slots__ = ("delimiter", "doublequote", "escapechar", "lineterminator", "quotechar", "quoting", "skipinitialspace", "strict")
+    __c_slots__ = ("delimiter", "doublequote", "escapechar", "lineterminator", "quotechar", "quoting", "skipinitialspace", "strict")
 
     def __new__(cls, dialect=None, **options):
         if isinstance(dialect, str):
@@ -87,7 +87,7 @@ def field_size_limit(new_limit=...):
 
 
 class reader:
-    __slots__ = ("_lines", "dialect", "line_num")
+    __c_slots__ = ("_lines", "dialect", "line_num")
 
     def __init__(self, lines, /, dialect=None, **options):
         self._lines, self.dialect, self.line_num = iter(lines), Dialect(dialect, **options), 0
@@ -165,7 +165,7 @@ class reader:
 
 
 class writer:
-    __slots__ = ("_write", "dialect", "_special")
+    __c_slots__ = ("_write", "dialect", "_special")
 
     def __init__(self, file, /, dialect=None, **options):
         if not callable(write := getattr(file, "write", None)):

@@ -14,7 +14,7 @@ def reduce(function, iterable, result=_ABSENT, /):
 
 
 class partial:
-    __slots__ = ("_parts__", "__dict__", "__weakref__")
+    __c_slots__ = ("_parts__", "__dict__", "__weakref__")
     __class_getitem__ = classmethod(_GenericAlias)
 
     def __new__(cls, function, /, *args, **keywords):
@@ -54,7 +54,7 @@ class partial:
 
 
 class _KeyWrapper:
-    __slots__ = ("_compare", "obj")
+    __c_slots__ = ("_compare", "obj")
 
     def __init__(self, compare, obj):
         self._compare = compare
@@ -88,7 +88,7 @@ def cmp_to_key(mycmp):
 class _lru_cache_wrapper:
     # `cache_hit` in shortcuts.rs answers most calls without running `__call__`.
     __is_cache__ = True
-    __slots__ = ("_parts__", "_info_class__", "__dict__", "__weakref__")
+    __c_slots__ = ("_parts__", "_info_class__", "__dict__", "__weakref__")
 
     def __init__(self, function, maxsize, typed, info_class):
         self._info_class__ = info_class

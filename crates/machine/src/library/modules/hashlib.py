@@ -11,7 +11,7 @@ algorithms_available = set(algorithms_guaranteed)
 
 
 class HASH:
-    __slots__ = ("_name", "_state")
+    __c_slots__ = ("_name", "_state")
     __module__ = "_hashlib"
 
     def __init__(self, name, state):

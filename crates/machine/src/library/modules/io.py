@@ -18,7 +18,7 @@ def _size(size):
 
 class StringIO(TextIOBase):
     __module__ = "_io"
-    __slots__ = ("_text__", "_position__", "_newline__", "_seen__", "_is_closed__")
+    __c_slots__ = ("_text__", "_position__", "_newline__", "_seen__", "_is_closed__")
     line_buffering = False
     closed = property(lambda self: self._is_closed__)
 

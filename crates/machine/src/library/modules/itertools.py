@@ -11,7 +11,7 @@ _SOURCES_MAX = 8
 
 
 class _Iterator:
-    __slots__ = ()
+    __c_slots__ = ()
 
     def __iter__(self):
         return self
@@ -30,7 +30,7 @@ def _count(number, name):
 
 
 class count(_Iterator):
-    __slots__ = ("_state__", "_inner__")
+    __c_slots__ = ("_state__", "_inner__")
     __has_inner__ = True
 
     def __new__(cls, start=0, step=1):
@@ -54,14 +54,14 @@ class count(_Iterator):
 
 
 class _Native(_Iterator):
-    __slots__ = ()
+    __c_slots__ = ()
 
     def __next__(self):
         return next(self._inner__)
 
 
 class repeat(_Native):
-    __slots__ = ("_state__", "_inner__")
+    __c_slots__ = ("_state__", "_inner__")
     __has_inner__ = True
 
     def __new__(cls, object, times=_ABSENT):
@@ -81,7 +81,7 @@ class repeat(_Native):
 
 
 class cycle(_Iterator):
-    __slots__ = ("_source__", "_seen__", "_is_replaying__")
+    __c_slots__ = ("_source__", "_seen__", "_is_replaying__")
 
     def __new__(cls, iterable, /):
         self = _new(cls)
@@ -101,7 +101,7 @@ class cycle(_Iterator):
 
 
 class chain(_Iterator):
-    __slots__ = ("_sources__", "_source__", "_inner__")
+    __c_slots__ = ("_sources__", "_source__", "_inner__")
     __has_inner__ = True
 
     def __new__(cls, /, *iterables):
@@ -129,7 +129,7 @@ class chain(_Iterator):
 
 
 class islice(_Iterator):
-    __slots__ = ("_source__", "_taken__", "_wanted__", "_stop__", "_step__", "_inner__")
+    __c_slots__ = ("_source__", "_taken__", "_wanted__", "_stop__", "_step__", "_inner__")
     __has_inner__ = True
 
     def __new__(cls, iterable, first, /, *rest):
@@ -166,7 +166,7 @@ class islice(_Iterator):
 
 
 class accumulate(_Iterator):
-    __slots__ = ("_source__", "_function__", "_initial__", "_total__")
+    __c_slots__ = ("_source__", "_function__", "_initial__", "_total__")
 
     def __new__(cls, iterable, func=None, *, initial=None):
         self = _new(cls)
@@ -185,7 +185,7 @@ class accumulate(_Iterator):
 
 
 class _Mapped(_Iterator):
-    __slots__ = ("_function__", "_source__", "_has_switched__")
+    __c_slots__ = ("_function__", "_source__", "_has_switched__")
 
     def __new__(cls, function, iterable, /):
         self = _new(cls)
@@ -194,14 +194,14 @@ class _Mapped(_Iterator):
 
 
 class starmap(_Mapped):
-    __slots__ = ()
+    __c_slots__ = ()
 
     def __next__(self):
         return self._function__(*next(self._source__))
 
 
 class filterfalse(_Mapped):
-    __slots__ = ()
+    __c_slots__ = ()
 
     def __next__(self):
         while True:
@@ -211,7 +211,7 @@ class filterfalse(_Mapped):
 
 
 class takewhile(_Mapped):
-    __slots__ = ()
+    __c_slots__ = ()
 
     def __next__(self):
         if not self._has_switched__ and self._function__(item := next(self._source__)):
@@ -221,7 +221,7 @@ class takewhile(_Mapped):
 
 
 class dropwhile(_Mapped):
-    __slots__ = ()
+    __c_slots__ = ()
 
     def __next__(self):
         item = next(self._source__)
@@ -232,7 +232,7 @@ class dropwhile(_Mapped):
 
 
 class compress(_Iterator):
-    __slots__ = ("_pairs__",)
+    __c_slots__ = ("_pairs__",)
 
     def __new__(cls, data, selectors):
         self = _new(cls)
@@ -247,7 +247,7 @@ class compress(_Iterator):
 
 
 class pairwise(_Iterator):
-    __slots__ = ("_source__", "_last__", "_inner__")
+    __c_slots__ = ("_source__", "_last__", "_inner__")
     __has_inner__ = True
 
     def __new__(cls, iterable, /):
@@ -269,7 +269,7 @@ class pairwise(_Iterator):
 
 
 class zip_longest(_Iterator):
-    __slots__ = ("_sources__", "_fill__")
+    __c_slots__ = ("_sources__", "_fill__")
 
     def __new__(cls, /, *iterables, fillvalue=None):
         self = _new(cls)
@@ -291,7 +291,7 @@ class zip_longest(_Iterator):
 
 
 class groupby(_Iterator):
-    __slots__ = ("_source__", "_function__", "_item__", "_key__", "_group_key__", "_group__")
+    __c_slots__ = ("_source__", "_function__", "_item__", "_key__", "_group_key__", "_group__")
 
     def __new__(cls, iterable, key=None):
         self = _new(cls)
@@ -319,7 +319,7 @@ def _same(left, right):
 
 
 class _grouper(_Iterator):
-    __slots__ = ("_parent__", "_number__")
+    __c_slots__ = ("_parent__", "_number__")
 
     def __new__(cls, parent):
         self = _new(cls)
@@ -340,7 +340,7 @@ class _grouper(_Iterator):
 
 
 class _tee(_Iterator):
-    __slots__ = ("_source__", "_link__", "__weakref__")
+    __c_slots__ = ("_source__", "_link__", "__weakref__")
 
     def __new__(cls, source, link):
         self = _new(cls)
@@ -370,7 +370,7 @@ def _selections(kind, pools, indices):
 
 
 class product(_Native):
-    __slots__ = ("_inner__",)
+    __c_slots__ = ("_inner__",)
     __has_inner__ = True
 
     def __new__(cls, /, *iterables, repeat=1):
@@ -382,7 +382,7 @@ class product(_Native):
 
 
 class combinations(_Native):
-    __slots__ = ("_inner__",)
+    __c_slots__ = ("_inner__",)
     __has_inner__ = True
 
     def __new__(cls, iterable, r):
@@ -393,7 +393,7 @@ class combinations(_Native):
 
 
 class combinations_with_replacement(_Native):
-    __slots__ = ("_inner__",)
+    __c_slots__ = ("_inner__",)
     __has_inner__ = True
 
     def __new__(cls, iterable, r):
@@ -404,7 +404,7 @@ class combinations_with_replacement(_Native):
 
 
 class permutations(_Native):
-    __slots__ = ("_inner__",)
+    __c_slots__ = ("_inner__",)
     __has_inner__ = True
 
     def __new__(cls, iterable, r=None):

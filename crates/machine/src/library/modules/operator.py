@@ -8,7 +8,7 @@ def index(value, /):
 
 
 class itemgetter:
-    __slots__ = ("_key", "_more")
+    __c_slots__ = ("_key", "_more")
 
     def __init__(self, key, /, *more):
         self._key = key
@@ -33,7 +33,7 @@ def _follow(value, path):
 
 
 class attrgetter:
-    __slots__ = ("_paths",)
+    __c_slots__ = ("_paths",)
 
     def __init__(self, name, /, *more):
         if not all(isinstance(each, str) for each in (name, *more)):
@@ -52,7 +52,7 @@ class attrgetter:
 
 
 class methodcaller:
-    __slots__ = ("_call",)
+    __c_slots__ = ("_call",)
 
     def __init__(self, name, /, *args, **kwargs):
         if not isinstance(name, str):

@@ -89,7 +89,7 @@ class _GenericAlias:
 
 class _UnionType:
     __module__ = "types"
-    __slots__ = ("__args__", "_members")
+    __c_slots__ = ("__args__", "_members")
     __hash_fields__ = ("_members",)
 
     def __init__(self, members):

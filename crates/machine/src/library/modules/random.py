@@ -8,7 +8,7 @@ _randbytes = _native("waypoint.randbytes")
 class Random:
     # The 624 words and the position in them; and whether it has those only because `getstate` needed them.
     # The others are for `_State` and `_Offer` below.
-    __slots__ = ("_state__", "_is_by_chance__", "_seedings__", "_is_derived__", "_offer__")
+    __c_slots__ = ("_state__", "_is_by_chance__", "_seedings__", "_is_derived__", "_offer__")
 
     def __new__(cls, /, *args, **keywords):
         self = object.__new__(cls)

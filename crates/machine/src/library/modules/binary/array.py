@@ -33,7 +33,7 @@ def _comparison(symbol):
 
 
 class arrayiterator:
-    __slots__ = ("_source", "_position")
+    __c_slots__ = ("_source", "_position")
 
     def __init__(self, source):
         self._source, self._position = source, 0
@@ -51,7 +51,7 @@ class arrayiterator:
 
 
 class array:
-    __slots__ = ("_bytes", "_code", "__weakref__")
+    __c_slots__ = ("_bytes", "_code", "__weakref__")
     __exports__ = True
 
     def __new__(cls, typecode, initializer=(), /, **keywords):

@@ -42,7 +42,7 @@ def unpack_from(format, /, buffer, offset=0):
 
 
 class unpack_iterator:
-    __slots__ = ("_format", "_buffer", "_offsets")
+    __c_slots__ = ("_format", "_buffer", "_offsets")
 
     def __init__(self, format, buffer):
         size, length = _size(error, format), (buffer := memoryview(buffer)).nbytes
@@ -69,7 +69,7 @@ def iter_unpack(format, buffer, /):
 
 
 class Struct:
-    __slots__ = ("_size__", "_format__", "__weakref__")
+    __c_slots__ = ("_size__", "_format__", "__weakref__")
     __module__ = "_struct"
 
     def __init__(self, format):

@@ -53,7 +53,7 @@ def decompress(data, /, wbits=MAX_WBITS, bufsize=DEF_BUF_SIZE):
 
 
 class Compress:
-    __slots__ = ("_level", "_wbits", "_input")
+    __c_slots__ = ("_level", "_wbits", "_input")
 
     def __init__(self, level, wbits, input):
         self._level, self._wbits, self._input = level, wbits, input
@@ -90,7 +90,7 @@ def compressobj(level=-1, method=DEFLATED, wbits=MAX_WBITS, memLevel=DEF_MEM_LEV
 
 
 class Decompress:
-    __slots__ = ("_wbits", "_input", "_given", "eof", "unused_data", "unconsumed_tail")
+    __c_slots__ = ("_wbits", "_input", "_given", "eof", "unused_data", "unconsumed_tail")
 
     def __init__(self, wbits):
         self._wbits, self._input, self._given = wbits, b"", 0
@@ -115,7 +115,7 @@ class Decompress:
 
     def copy(self):
         twin = Decompress(self._wbits)
-        for name in Decompress.__slots__:
+        for name in Decompress.__c_slots__:
             setattr(twin, name, getattr(self, name))
         return twin
 

@@ -42,7 +42,7 @@ def _compared(queue):
 
 
 class deque:
-    __slots__ = ("_ring__",)
+    __c_slots__ = ("_ring__",)
 
     def __new__(cls, /, *args, **kwargs):
         self = object.__new__(cls)

@@ -6,7 +6,7 @@ _tally = _native("collections.tally")
 
 
 class defaultdict(dict):
-    __slots__ = ("_factory__",)
+    __c_slots__ = ("_factory__",)
 
     @property
     def default_factory(self):

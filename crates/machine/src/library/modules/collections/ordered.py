@@ -17,7 +17,7 @@ def _note_change(ordered):
 
 
 class _View:
-    __slots__ = ("_view", "_ordered")
+    __c_slots__ = ("_view", "_ordered")
 
     def __init__(self, ordered, view):
         self._ordered, self._view = ordered, view
@@ -47,7 +47,7 @@ def _passed_on(name):
 
 def _view_class(name, operators):
     namespace = {operator: _passed_on(operator) for operator in operators}
-    return type(name, (_View,), {**namespace, "__module__": "builtins", "__slots__": ()})
+    return type(name, (_View,), {**namespace, "__module__": "builtins", "__c_slots__": ()})
 
 
 _SET_OPERATORS = ("isdisjoint __eq__ __ne__ __lt__ __le__ __gt__ __ge__ __and__ __rand__ __or__ __ror__ "
@@ -58,7 +58,7 @@ _Values = _view_class("odict_values", ())
 
 
 class OrderedDict(dict):
-    __slots__ = ("_changes__", "__dict__", "__weakref__")
+    __c_slots__ = ("_changes__", "__dict__", "__weakref__")
 
     # With an `__iter__` of its own, as in CPython, `dict` and `**` read it through `keys` and `__getitem__`.
     def __iter__(self):

@@ -324,7 +324,7 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
     @_replaces(Context)
     def __setattr__(general):
         def method(self, name, value):
-            if name not in Context.__slots__:
+            if name not in Context.__c_slots__:
                 return object.__setattr__(self, name, value)
             if name in ("prec", "Emin", "Emax") and isinstance(value, int) and abs(value) > _EXPONENT_MAX:
                 raise (ValueError if abs(value) < 2**63 else OverflowError)(f"{name} is out of range")

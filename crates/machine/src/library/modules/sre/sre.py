@@ -123,7 +123,7 @@ def _itself(self, memo=None, /):
 
 
 class Pattern:
-    __slots__ = ("_code", "_pattern", "_flags", "_groups", "_numbers", "_kind", "__weakref__")
+    __c_slots__ = ("_code", "_pattern", "_flags", "_groups", "_numbers", "_kind", "__weakref__")
     __new__ = _no_instances
     __copy__ = __deepcopy__ = _itself
     __class_getitem__ = classmethod(_GenericAlias)
@@ -199,7 +199,7 @@ class Pattern:
 
 
 class _Scanner:
-    __slots__ = ("pattern", "_search", "_start", "_was_empty")
+    __c_slots__ = ("pattern", "_search", "_start", "_was_empty")
 
     def __init__(self, search):
         self.pattern, self._search, self._start, self._was_empty = search[0], search, search[3], False
@@ -238,11 +238,10 @@ def _first_mark(match, group):
 
 
 class Match:
-    __slots__ = ("_search", "_marks")
+    __c_slots__ = ("_search", "_marks")
     __new__ = _no_instances
     __copy__ = __deepcopy__ = _itself
     __class_getitem__ = classmethod(_GenericAlias)
-    __iter__ = None
 
     re = property(lambda self: self._search[0])
     string = property(lambda self: self._search[1])

@@ -29,7 +29,7 @@ def _record(name, **fields):
     def __repr__(self):
         return f"sys.{name}({', '.join([f'{key}={value!r}' for key, value in fields.items()])})"
 
-    return type(name, (tuple,), {"__slots__": (), "__repr__": __repr__, **fields})(fields.values())
+    return type(name, (tuple,), {"__c_slots__": (), "__repr__": __repr__, **fields})(fields.values())
 
 
 version_info = _record("version_info", major=3, minor=11, micro=7, releaselevel="final", serial=0)

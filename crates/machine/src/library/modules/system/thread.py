@@ -7,7 +7,7 @@ _held = {}
 
 
 class LockType:
-    __slots__ = ("_count", "__weakref__")
+    __c_slots__ = ("_count", "__weakref__")
 
     def __init__(self):
         self._count = 0
@@ -44,7 +44,7 @@ class LockType:
 
 
 class RLock:
-    __slots__ = ("_count", "__weakref__")
+    __c_slots__ = ("_count", "__weakref__")
     __init__, __exit__, __reduce__ = LockType.__init__, LockType.__exit__, LockType.__reduce__
     _at_fork_reinit, _is_owned = __init__, LockType.locked
 

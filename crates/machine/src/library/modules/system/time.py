@@ -47,7 +47,7 @@ process_time = thread_time = _stub_getattr("time")("process_time")
 
 
 class struct_time(tuple):
-    __slots__ = ()
+    __c_slots__ = ()
     n_sequence_fields, n_fields, n_unnamed_fields = 9, 11, 0
     __match_args__ = tuple(_FIELDS)
     tm_zone = tm_gmtoff = None

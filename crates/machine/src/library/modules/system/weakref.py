@@ -106,14 +106,14 @@ def _check(value):
     else:
         own = [each for each in _mro(cls) if each.__module__ != "builtins"]
         is_allowed = not issubclass(cls, (int, bytes, tuple)) and (isinstance(value, (type, set, frozenset)) or any(
-            [not _class_defines(each, "__slots__") or "__weakref__" in each.__slots__ or each.__name__ == "deque" for each in own]))
+            [not _has_slots(table := _class_table(each)) or "__weakref__" in _slot_names(table) or each.__name__ == "deque" for each in own]))
     if not is_allowed:
         raise TypeError(f"cannot create weak reference to {cls.__name__!r} object")
     return value
 
 
 class ReferenceType:
-    __slots__ = ("_box__", "_made__", "_hash__", "__callback__")
+    __c_slots__ = ("_box__", "_made__", "_hash__", "__callback__")
     __class_getitem__ = classmethod(_GenericAlias)
 
     def __new__(cls, value, callback=None, /, **_):
