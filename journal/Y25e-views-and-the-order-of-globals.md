@@ -18,6 +18,5 @@ and the cases `resize-under-a-view` and `order-of-globals`.
 **What it cost.** In a program that names `memoryview` or `getbuffer`, the first resize after a hop looks at the kind of every object. The searches use no fuel, but can add some seconds to a step.
 An agent that binds a new global out of order carries that module's dict of other globals.
 
-**What is left.** A search can take time in proportion to the heap, and a parser may need one at every turn. So once the searches of a step have been worth eight million units of fuel, a resize looks only at the top of the stack.
-A view that is elsewhere is then missed, and its next use is `Unsupported`. The case `view-after-a-long-parse` is expected to fail.
-An exception does not hold the views of the frames that it has left, as CPython's does. We have not tried to fix that, and the case `view-in-a-traceback` is expected to fail.
+**What is left.** A search can take time in proportion to the heap, and a parser may need one at every turn. So the searches of a step may be worth only eight million units of fuel.
+[Y25n](Y25n-views-in-tracebacks.md) says what happens after that, and what is still open.

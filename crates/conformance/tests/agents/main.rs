@@ -643,6 +643,41 @@ def main():
     );
 }
 
+/// A parser that has used up the free searches for views by the time that it calls `late`.
+const LONG_PARSE: &str = "def parse(late):
+    data, rows, refused = bytearray(40_000), [], 0
+    while len(data) > 1:
+        rows.append(memoryview(data)[:1].tolist())
+        if len(data) < 15_000: late(data, rows)
+        try: del data[0]
+        except BufferError: refused += 1; rows.pop()
+    return data, rows, refused
+def main():
+";
+
+#[test]
+fn after_a_long_parse_a_view_in_a_container_still_prevents_a_resize() {
+    assert_each_succeeds(
+        LONG_PARSE,
+        &[
+            "data, rows, _ = parse(lambda *_: None); rows[0] = memoryview(data)
+    try: data.clear()
+    except BufferError: pass
+    assert data",
+            "once = [0]
+    assert parse(lambda data, rows: once and rows.append((once.pop(), memoryview(data))))[2] == 1",
+        ],
+    );
+}
+
+#[test]
+fn a_view_that_a_resize_has_missed_stops_the_agent_when_a_later_search_finds_it() {
+    let body =
+        "    parse(lambda data, rows: len(data) == 14_000 and rows.insert(0, memoryview(data)))\n";
+    let failures = run_text(&format!("{LONG_PARSE}{body}")).failures;
+    assert!(matches!(&failures[..], [it] if it.kind == "Unsupported"), "{failures:?}");
+}
+
 #[test]
 fn thousands_of_custom_keys_are_cheap_beside_thousands_of_any_other_kind() {
     let top_level = "from dataclasses import dataclass

@@ -1,6 +1,6 @@
 //! Reading and changing *buffers*: `bytes`, `bytearray`, and the views of them.
 //!
-//! If `exports.rs` has missed a view, and so let its `bytearray` be resized, any later use of that view is `Unsupported`.
+//! If `exports.rs` has missed a view, and so let its `bytearray` be resized, any later use of that view, or a resize that finds it, is `Unsupported`.
 
 use std::borrow::Cow;
 
@@ -8,6 +8,7 @@ use bytes::Buf;
 
 use super::{ByteArray, Heap, MemoryView, Object, View};
 use crate::error::{Result, fault, raise, type_error, unsupported, value_error};
+use crate::stack::Frame;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -63,9 +64,10 @@ impl Heap {
         range: std::ops::Range<usize>,
         new: &[u8],
         stack: &[Value],
+        frames: &[Frame],
     ) -> Result<()> {
         if new.len() != range.len() {
-            self.check_resizable(array, stack)?;
+            self.check_resizable(array, stack, frames)?;
         }
         let length = self.byte_array_mut(array)?.bytes.len();
         let shrinks_at_front = range.start == 0 && new.len() <= range.len();

@@ -3,30 +3,47 @@
 //! We list the views of each `bytearray` instead, and a resize asks `reach.rs` whether any of those is still held. The
 //! list is in no image, since it can be made again from the objects. A program that never names a view has none.
 
-use foldhash::HashMap;
+use std::collections::BTreeSet;
 
-use super::{Fuel, Heap, Id, MemoryView, Object};
+use foldhash::{HashMap, HashSet};
+
+use super::{Fuel, Heap, Id, MemoryView, Object, Position};
+use crate::bytecode::Origin;
 use crate::error::{Result, raise};
+use crate::stack::Frame;
 use crate::types::Type;
 use crate::value::Value;
 
 /// The searches are free of charge, so that a parser which trims its buffer at every turn does not run out of fuel.
-/// Once those of a step have been worth this much, a resize looks only at the top of the stack.
+/// Once those of a step have been worth this much, most resizes look only near the top of the stack.
 const SEARCH_FUEL_MAX: u64 = 8_000_000;
+/// Each such resize earns this much towards another search, which also checks on the views that it passed over.
+const EARNED_FUEL: u64 = 4;
 const TOP_SLOTS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Exports {
     views: HashMap<Id, Vec<Id>>,
+    /// The views that a resize has taken to be gone, without a search.
+    passed_over: HashMap<Id, Vec<Id>>,
     /// Whether the frozen and the restored views have been listed.
     has_old: bool,
-    pub(super) search_fuel: u64,
+    search_fuel: u64,
+    /// Where the program has resized since that ran out. The first resize at each position still searches.
+    positions: BTreeSet<Position>,
 }
 
 impl Exports {
     pub(super) fn retain(&mut self, is_live: impl Fn(&Id) -> bool) {
-        self.views.values_mut().for_each(|views| views.retain(&is_live));
-        self.views.retain(|_, views| !views.is_empty());
+        for lists in [&mut self.views, &mut self.passed_over] {
+            lists.values_mut().for_each(|views| views.retain(&is_live));
+            lists.retain(|_, views| !views.is_empty());
+        }
+    }
+
+    pub(super) fn begin_step(&mut self) {
+        self.search_fuel = 0;
+        self.positions.clear();
     }
 }
 
@@ -60,20 +77,52 @@ impl Heap {
         views.into_iter().for_each(|id| self.list_view(id));
     }
 
+    /// Whether a value is a view that prevents a resize, or has one near it.
+    pub fn is_near_a_view(&self, value: Value) -> Result<bool> {
+        let near = self.objects_near(&[value])?;
+        self.charge(near.len() / 4)?;
+        Ok(near.into_iter().any(|id| self.viewed_array(id).is_some()))
+    }
+
+    fn may_search(&mut self, frames: &[Frame]) -> bool {
+        let Heap { exports, program, .. } = self;
+        let is_own = |it: &&Frame| program.module_of(it.routine).origin != Origin::Library;
+        exports.search_fuel < SEARCH_FUEL_MAX
+            || exports.search_fuel < 2 * SEARCH_FUEL_MAX
+                && (frames.iter().rev().take(TOP_SLOTS).find(is_own))
+                    .is_some_and(|it| exports.positions.insert(it.position()))
+    }
+
     /// Raises `BufferError` if a view of this plain `bytearray` is held.
-    pub(super) fn check_resizable(&mut self, array: Value, stack: &[Value]) -> Result<()> {
+    pub(super) fn check_resizable(
+        &mut self,
+        array: Value,
+        stack: &[Value],
+        frames: &[Frame],
+    ) -> Result<()> {
         let Some(array) = array.as_object().filter(|_| self.program.names_views) else {
             return Ok(());
         };
         if !std::mem::replace(&mut self.exports.has_old, true) {
             self.list_old_views();
         }
-        let Some(mut views) = self.exports.views.remove(&array) else { return Ok(()) };
-        let may_search = self.exports.search_fuel < SEARCH_FUEL_MAX;
-        if !may_search {
-            views = stack.iter().rev().take(TOP_SLOTS).filter_map(|it| it.as_object()).collect();
+        let mut views = self.exports.views.remove(&array).unwrap_or_default();
+        if views.is_empty() && !self.exports.passed_over.contains_key(&array) {
+            return Ok(());
         }
-        self.exports.search_fuel += views.len() as u64;
+        let may_search = self.may_search(frames);
+        if may_search {
+            views.extend(self.exports.passed_over.remove(&array).unwrap_or_default());
+            self.exports.search_fuel += views.len() as u64;
+        } else {
+            self.exports.search_fuel -= EARNED_FUEL;
+            if !views.is_empty() {
+                self.exports.passed_over.entry(array).or_default().append(&mut views);
+                views = self.objects_near(&stack[stack.len().saturating_sub(TOP_SLOTS)..])?;
+                views.sort_unstable();
+                views.dedup();
+            }
+        }
         views.retain(|id| self.viewed_array(*id).is_some_and(|(it, _)| it == array));
         if may_search && !views.is_empty() {
             let other_fuel = Fuel::new(u64::MAX);
@@ -82,8 +131,14 @@ impl Heap {
             self.fuel.swap(&other_fuel);
             self.exports.search_fuel += u64::MAX - other_fuel.left();
             self.forget_proof();
-            let unheld = foldhash::HashSet::from_iter(unheld?);
+            let unheld = HashSet::from_iter(unheld?);
             views.retain(|id| !unheld.contains(id));
+        }
+        for id in &views {
+            // This is `Unsupported` if an earlier resize has missed the view.
+            if let Object::MemoryView(view) = self.get(*id)? {
+                self.viewed_bytes(view)?;
+            }
         }
         let Some((_, owner)) = views.first().and_then(|id| self.viewed_array(*id)) else {
             return Ok(());

@@ -296,6 +296,33 @@ impl Machine {
         Ok(())
     }
 
+    /// The top frame's variables that hold a view of a `bytearray`. In CPython, a traceback that holds the frame would
+    /// prevent a resize. The whole variable is kept, because another holder may yet take the view out of it.
+    fn variables_with_views(&self) -> Result<Vec<Value>> {
+        let (frame, mut kept) = (self.frame(), Vec::new());
+        if self.program().names_views
+            && self.program().module_of(frame.routine).origin != Origin::Library
+        {
+            let locals = &self.program().routine(frame.routine).code.locals;
+            for (name, value) in locals.iter().zip(&self.stack[frame.base as usize..]) {
+                if (name == ".0" || !name.starts_with('.')) && self.heap.is_near_a_view(*value)? {
+                    kept.push(*value);
+                }
+            }
+        }
+        Ok(kept)
+    }
+
+    /// For when an exception is about to leave the top frame.
+    pub(super) fn unwind_views(&mut self, exception: Value) -> Result<()> {
+        let mut kept = self.variables_with_views()?;
+        if !kept.is_empty() {
+            kept.push(self.exception_mut(exception)?.generators);
+            self.exception_mut(exception)?.generators = self.heap.new_tuple(kept)?;
+        }
+        Ok(())
+    }
+
     /// The slot of the top frame that stands for the frame in the exceptions that it has caught.
     fn caught_slot(&self) -> Option<usize> {
         let frame = self.frame();
@@ -305,7 +332,8 @@ impl Machine {
 
     /// CPython's traceback also holds the frame that catches. The exception gets a list, which is filled when that frame ends.
     pub(super) fn note_catcher(&mut self, exception: Value) -> Result<()> {
-        let Some(slot) = self.caught_slot().filter(|_| self.program().has_cleanups) else {
+        let may_matter = self.program().has_cleanups || self.program().names_views;
+        let Some(slot) = self.caught_slot().filter(|_| may_matter) else {
             return Ok(());
         };
         if self.stack[slot].as_object().is_none() {
@@ -316,9 +344,10 @@ impl Machine {
         Ok(())
     }
 
-    /// For the end of the top frame. The exceptions that it has caught keep those of its variables that hold generators.
+    /// For the end of the top frame. The exceptions that it has caught keep those of its variables that hold generators or views.
     pub(super) fn leave_generators_to_caught(&mut self) -> Result<()> {
-        if !self.has_loose_generators() {
+        let has_generators = self.has_loose_generators();
+        if !has_generators && !self.program().names_views {
             return Ok(());
         }
         let Some(slot) = self.caught_slot().filter(|it| self.stack[*it].as_object().is_some())
@@ -328,8 +357,8 @@ impl Machine {
         // A list is emptied from its end.
         let count = self.program().routine(self.frame().routine).code.locals.len();
         let variables = self.stack[self.frame().base as usize..][..count].iter().rev().copied();
-        let mut kept = Vec::new();
-        for variable in variables {
+        let mut kept = self.variables_with_views()?;
+        for variable in variables.filter(|_| has_generators) {
             let inside = self.watched_in(&[variable]);
             if !inside.is_empty() && self.is_small(variable) {
                 kept.push(variable);

@@ -33,28 +33,27 @@ pub const NATIVES: &[Native] = &[
     Native::getter("traceback.tb_next", |machine, args| {
         let mut positions = machine.positions_in(args.exactly::<1>()?[0])?.to_vec();
         positions.pop();
-        machine.new_traceback(positions)
+        machine.new_traceback(positions, Value::NONE)
     }),
 ];
 
-/// A traceback keeps its positions under this name, in an [`Exception`] that holds nothing else.
+/// A traceback keeps its positions under this name, in an [`Exception`] without arguments.
 const POSITIONS: &str = "<positions>";
 
 impl Machine {
     /// A traceback object, or `None` if there are no positions. The innermost is first.
-    pub(super) fn new_traceback(&mut self, traceback: Vec<Position>) -> Result<Value> {
+    /// It holds `generators` as an [`Exception`] does.
+    pub(super) fn new_traceback(
+        &mut self,
+        traceback: Vec<Position>,
+        generators: Value,
+    ) -> Result<Value> {
         if traceback.is_empty() {
             return Ok(Value::NONE);
         }
         let (arguments, cause, context) = (Value::NONE, Value::NONE, Value::NONE);
-        let holder = Exception {
-            arguments,
-            cause,
-            context,
-            suppress_context: false,
-            traceback,
-            generators: Value::NONE,
-        };
+        let holder =
+            Exception { arguments, cause, context, suppress_context: false, traceback, generators };
         let holder = self.heap.allocate(Object::Exception(Box::new(holder)))?;
         let object =
             self.heap.new_instance(Value::builtin_type(Type::Traceback), Value::UNBOUND)?;
@@ -64,10 +63,14 @@ impl Machine {
     }
 
     pub(super) fn positions_in(&self, traceback: Value) -> Result<&[Position]> {
+        Ok(&self.contents_of(traceback)?.traceback)
+    }
+
+    pub(super) fn contents_of(&self, traceback: Value) -> Result<&Exception> {
         let attributes = self.heap.instance(traceback)?.map_or(Value::NONE, |it| it.attributes);
         let holder = self.heap.lookup_str(self.heap.dict(attributes)?, POSITIONS)?;
         match self.heap.object(holder.unwrap_or(Value::NONE))? {
-            Some(Object::Exception(holder)) => Ok(&holder.traceback),
+            Some(Object::Exception(holder)) => Ok(holder),
             _ => Err(self.heap.expected("traceback", traceback)),
         }
     }
