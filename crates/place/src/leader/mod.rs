@@ -42,7 +42,7 @@ use self::command::Watcher;
 use self::confirm::Unconfirmed;
 use self::draft::{Draft, Held};
 use self::fair::{FairQueue, Tenant};
-use self::inspect::{Asker, InspectQueue};
+use self::inspect::{Asker, InspectQueue, Proof};
 use self::launch::WaitingClients;
 use self::locks::Locks;
 use self::room::Shortage;
@@ -237,9 +237,10 @@ impl Leader {
     }
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
-        let is_glance = matches!(command, Command::Glance(_));
+        let proof =
+            if matches!(command, Command::Glance(_)) { Proof::Nothing } else { Proof::Commit };
         if let Command::Inspect(query) | Command::Glance(query) = command {
-            return self.handle_inspect(Asker { ticket, is_glance }, at, *query);
+            return self.handle_inspect(Asker { ticket, proof }, at, *query);
         }
         if !self.enqueue(Input::Command { ticket, at, command }) {
             self.outputs
