@@ -14,7 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use hyper::Method;
 use tokio::time::{sleep, timeout};
 use waypoint_map::{ClusterMap, NodeEntry};
-use waypoint_place::{Directory, PlaceId};
+use waypoint_place::{Directory, Listing, PlaceId};
 
 use crate::api::{Code, Problem};
 use crate::request::Request;
@@ -25,6 +25,9 @@ use crate::{Client, Error, Result};
 pub const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 /// The number of nodes that have been asked doubles after each such interval.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
+/// The cached map may have a change that is still on its way to the node that confirms. If this many
+/// answers in a row lack it, the cluster has gone back in time.
+const DISAGREEMENTS_MAX: usize = 30;
 
 /// One version of the map, and what follows from it.
 pub struct MapCache {
@@ -38,6 +41,10 @@ impl MapCache {
     pub fn new(map: ClusterMap) -> Result<MapCache> {
         let origins = map.nodes.iter().map(origin).collect::<Result<_>>()?;
         Ok(MapCache { directory: Arc::new(map.directory()), origins, map })
+    }
+
+    fn listings(&self) -> impl Iterator<Item = &Listing> {
+        self.map.places.iter().map(|place| &place.listing)
     }
 }
 
@@ -69,8 +76,21 @@ impl Client {
     pub(crate) async fn current_directory(&self) -> Result<Arc<Directory>> {
         let mut request = Request::new(Method::GET, &["map"]);
         request.path += "?current=true";
-        self.nodes.adopt(MapCache::new(self.call(&mut Route::anywhere(), &request).await?)?);
-        Ok(self.directory())
+        for _ in 0..DISAGREEMENTS_MAX {
+            let before = self.nodes.map_cache();
+            let confirmed = MapCache::new(self.call(&mut Route::anywhere(), &request).await?)?;
+            let agrees = confirmed.listings().eq(before.listings());
+            self.nodes.adopt(confirmed);
+            if agrees || !Arc::ptr_eq(&before, &self.nodes.map_cache()) {
+                return Ok(self.directory());
+            }
+            sleep(HEDGE_INTERVAL).await;
+        }
+        Err(Error::Directory(
+            "`cluster.json` has changes to the places that the cluster does not have: if the cluster \
+             was restored from a backup, put back a `cluster.json` from before that backup"
+                .into(),
+        ))
     }
 
     pub(crate) fn directory(&self) -> Arc<Directory> {

@@ -7,8 +7,8 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from .directory import Node
-from .errors import NoSuchPlace, Problem, Unavailable, is_transient
+from .directory import MapCache, Node
+from .errors import NoCluster, NoSuchPlace, Problem, Unavailable, is_transient
 from .nodes import Nodes, Request, Response
 
 FIRST_PAUSE_SECONDS = 0.005
@@ -21,6 +21,10 @@ TIMEOUT_SECONDS_MAX = 16.0
 BYTES_PER_SECOND_MIN = 4e6
 REPORT_AFTER_SECONDS = 1.0
 REPORT_INTERVAL_SECONDS = 3.0
+# The cached map may have a change that is still on its way to the node that confirms. If this many
+# answers in a row lack it, the cluster has gone back in time.
+DISAGREEMENTS_MAX = 30
+DISAGREEMENT_PAUSE_SECONDS = 0.1
 
 _log = logging.getLogger("waypoint")
 
@@ -132,7 +136,17 @@ def deadline_after(timeout: float | None) -> float | None:
 
 def refresh_map(nodes: Nodes, deadline: float | None = None) -> None:
     """Afterwards the map cache shows every change to the places that was complete before the call."""
-    nodes.adopt(Route(nodes, deadline=deadline).call(Request("GET", "/v1/map?current=true")))
+    for _ in range(DISAGREEMENTS_MAX):
+        before = nodes.map_cache
+        confirmed = Route(nodes, deadline=deadline).call(Request("GET", "/v1/map?current=true"))
+        nodes.adopt(confirmed)
+        if nodes.map_cache is not before or MapCache(confirmed).listings == before.listings:
+            return
+        time.sleep(DISAGREEMENT_PAUSE_SECONDS)
+    raise NoCluster(
+        "`cluster.json` has changes to the places that the cluster does not have: if the cluster "
+        "was restored from a backup, put back a `cluster.json` from before that backup"
+    )
 
 
 def check_place(nodes: Nodes, place: str) -> str:
