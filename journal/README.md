@@ -191,6 +191,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C16](C16-sessions-expire-in-a-pause.md) | Pausing one node left a write's fate unknown, if others were writing too. |
 | [C17](C17-dump-and-load.md) | A table that the cluster had accepted could not be dumped, or its dump could not be loaded (also L11, D11). |
 | [C17b](C17b-dumps-keep-old-rows.md) | Dumps kept up to 64 old copies of a table in a leader's memory. |
+| [C17c](C17c-a-load-that-meets-a-retired-place.md) | A load that met a retired place dropped earlier rows, and named no line. |
 | [C18](C18-refused-forget-frees.md) | A `forget` that was refused as `still_running` could have freed outcomes. |
 | [C18b](C18b-launch-into-a-half-forgotten-batch.md) | A launch could get into a batch whose `forget` had been interrupted, and its outcome could never be read. |
 | [C19](C19-revocation-never-confirmed.md) | After a node was removed, no revocation was ever confirmed. |
@@ -211,6 +212,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [D6](D6-flipped-bit.md) | One flipped bit in one `cluster.json` deleted a place from every node. |
 | [D6b](D6b-addresses-before-the-first-start.md) | An address that one machine had edited before the first start entered the map. |
 | [D6c](D6c-a-removal-in-an-edited-file.md) | A `cluster.json` that was edited to show a removal removed that node. |
+| [D6d](D6d-a-description-newer-than-the-cluster.md) | After a restore from a backup, a newer `cluster.json` made `table dump` leave out a place. |
 | [D7](D7-freed-but-short.md) | Deleting freed no disk while anything wrote to the place. |
 | [D10](D10-only-copy-cut-short.md) | The only node started from a log that had lost its end, and said nothing. |
 | [D12b](D12b-the-log-is-out-of-files.md) | A node stopped if its log could not open a file because the process, or the host, had too many open. |

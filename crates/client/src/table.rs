@@ -100,6 +100,8 @@ impl Client {
     /// key, the later one wins. An invalid row gives `BadLine`, after all earlier rows are durable.
     pub async fn load(&self, table: &str, rows: impl Stream<Item = Row>) -> Result<u64> {
         check_name("a table's name", table)?;
+        // An old map would show a retired place as open.
+        self.refresh_map().await;
         let mut rows = pin!(rows);
         let (mut backlog, mut writes) = (Backlog::default(), FuturesUnordered::new());
         // How the input ended, once it has.
@@ -114,23 +116,35 @@ impl Client {
                 return ending;
             }
             tokio::select! {
-                Some(written) = writes.next() => {
-                    let (place, bytes) = written?;
-                    backlog.end_write(place, bytes);
-                }
+                Some(written) = writes.next() => match written {
+                    Ok((place, bytes)) => backlog.end_write(place, bytes),
+                    // It has retired meanwhile. The rows that were read for other places still stand.
+                    Err(error) if error.code() == Some(Code::PlaceRetired) => {
+                        ending = Some(Err(error));
+                    }
+                    Err(error) => return Err(error),
+                },
                 row = rows.next(), if ending.is_none() && backlog.bytes < LOAD_BYTES_MAX => {
                     let Some(row) = row else {
                         ending = Some(Ok(number));
                         continue;
                     };
                     number += 1;
-                    match row.check().and(self.find_place(&row.place).await) {
+                    match row.check().and(self.find_living_place(&row.place).await) {
                         Ok(place) => backlog.push(place, row),
                         Err(problem) => ending = Some(Err(Error::BadLine { number, problem })),
                     }
                 }
             }
         }
+    }
+
+    async fn find_living_place(&self, name: &str) -> std::result::Result<PlaceId, Problem> {
+        let place = self.find_place(name).await?;
+        if self.directory().resolve(place) != place {
+            return Err(Problem::new(Code::PlaceRetired, format!("{name} has retired or is lost")));
+        }
+        Ok(place)
     }
 
     /// Streams a table's rows, place by place and in key order. Each place's rows come from one

@@ -2,6 +2,7 @@
 it is sent to.
 """
 
+import re
 import threading
 import time
 from collections.abc import Iterable, Iterator, Sequence
@@ -9,11 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from .errors import PlaceRetired, Problem, Silent, parse_problem
+from .errors import PlaceRetired, Problem, Silent, TooLarge, parse_problem
 from .forks import keep_from_children
 from .nodes import Nodes, Request, Response
 from .route import TIMEOUT_SECONDS_MAX, Route, check_place, refresh_map
-from .values import check_name, dump, encode, encode_text, path
+from .values import VALUE_BYTES_MAX, check_name, dump, encode, encode_text, path
 
 # A place forgets its idlest sessions, and a write in a forgotten one has an unknown fate. So only a
 # session that was used moments ago is used again.
@@ -26,6 +27,8 @@ LOAD_THREADS_MAX = 32
 # A write is full once it has reached either of these.
 WRITE_ROWS_MAX = 4096
 WRITE_BYTES_MAX = 1 << 20
+# A dump escapes these, because they would steer a terminal.
+_STEERING = re.compile("[\x80-\x9f\u202a-\u202e\u2066-\u2069]")
 
 
 class Row(NamedTuple):
@@ -48,11 +51,11 @@ class Operation:
 
     @staticmethod
     def put(key: str, value: object) -> "Operation":
-        return Operation(b'{"put":{"key":%s,"value":%s}}' % (_key(key), encode(value)), True)
+        return Operation(b'{"put":{"key":%s,"value":%s}}' % _row(key, value), True)
 
     @staticmethod
     def add(key: str, n: float) -> "Operation":
-        return Operation(b'{"add":{"key":%s,"amount":%s}}' % (_key(key), encode(n)), True)
+        return Operation(b'{"add":{"key":%s,"amount":%s}}' % _row(key, n), True)
 
     @staticmethod
     def delete(key: str) -> "Operation":
@@ -66,6 +69,17 @@ class Operation:
 
 def _key(key: str) -> bytes:
     return encode_text("a key", key)
+
+
+def _row(key: str, value: object) -> tuple[bytes, bytes]:
+    """Measures a row as a node does: by the most that it could take in a dump, with escapes."""
+    key_text, text = _key(key), encode(value)
+    size = 6 * len(key.encode()) + len(text)
+    if not text.isascii():
+        size += sum(6 - len(each.encode()) for each in _STEERING.findall(text.decode()))
+    if size > VALUE_BYTES_MAX:
+        raise TooLarge(f"a row may have {VALUE_BYTES_MAX} bytes at most, not {size}")
+    return key_text, text
 
 
 class Sessions:
@@ -161,6 +175,9 @@ def load(sessions: Sessions, table: str, rows: Iterable[tuple[str, str, object]]
     count = size = 0
     try:
         for count, (place, key, value) in enumerate(rows, 1):
+            if count == 1:
+                # An old map would show a retired place as open.
+                sessions.nodes.adopt(Route(sessions.nodes).call(Request("GET", "/v1/map")))
             put = _check_row(sessions.nodes, count, Row(place, key, value))
             backlog.setdefault(place, []).append(put)
             size += len(put._text)
@@ -177,7 +194,8 @@ def load(sessions: Sessions, table: str, rows: Iterable[tuple[str, str, object]]
 
 def _check_row(nodes: Nodes, number: int, row: Row) -> Operation:
     try:
-        check_place(nodes, row.place)
+        if check_place(nodes, row.place) not in nodes.map_cache.living_places:
+            raise PlaceRetired(f"{row.place} has retired or is lost")
         return Operation.put(row.key, row.value)
     except Problem as problem:
         raise type(problem)(f"row {number}: {problem.message}", problem.remedy) from None
@@ -186,17 +204,24 @@ def _check_row(nodes: Nodes, number: int, row: Row) -> Operation:
 def _write_backlog(sessions: Sessions, table: str, backlog: dict[str, list[Operation]]) -> None:
     """A place has one write at a time, which keeps its rows in order."""
     abandoned = threading.Event()
+    retired: list[PlaceRetired] = []
 
     def write(place: str) -> None:
-        for puts in _writes(backlog[place]):
-            if not abandoned.is_set():
-                sessions.transact(place, table, puts, abandoned)
+        try:
+            for puts in _writes(backlog[place]):
+                if not abandoned.is_set():
+                    sessions.transact(place, table, puts, abandoned)
+        except PlaceRetired as problem:
+            # It has retired meanwhile. The rows that were read for other places still stand.
+            retired.append(problem)
 
     with ThreadPoolExecutor(LOAD_THREADS_MAX) as threads:
         try:
             list(threads.map(write, backlog))
         finally:
             abandoned.set()
+    if retired:
+        raise retired[0]
 
 
 def _writes(puts: list[Operation]) -> Iterator[list[Operation]]:
