@@ -10,4 +10,5 @@ Who found it was not recorded.
 
 **Test.** `an_inspection_takes_none_of_the_last_room_on_a_disk_unless_the_leader_has_just_woken`, in `crates/place/tests/transcripts/inspection.rs`.
 
-**Cost.** A leader of such a place that was also cut off could show its past, until [C19f](C19f-reads-confirmed-by-heartbeats.md) was fixed.
+**Cost (C19f).** If the leader of such a place is also cut off, it may show the past for the few seconds until it notices. Calling all its answers incomplete would fail `batches` just when an operator needs it, to find
+what to forget. Confirming a leader without writing would need a new exchange between replicas. The test that follows the one above is expected to fail.

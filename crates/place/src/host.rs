@@ -133,11 +133,6 @@ pub enum Output {
         ticket: Ticket,
         reply: Reply,
     },
-    /// The reply to a read for which nothing was committed. Send it only once a quorum has shown that this replica still leads.
-    ReplyIfLeading {
-        ticket: Ticket,
-        reply: Reply,
-    },
     Run(Box<Step>),
     /// Send this to every node, including this one. Delivery need not be reliable.
     Broadcast(Hint),

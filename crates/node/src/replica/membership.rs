@@ -42,7 +42,6 @@ impl Replica {
         let Replica { raft, outputs, followers, .. } = self;
         let configuration = &self.slots.configuration;
         self.other_histories.clear();
-        self.tenure.iter_mut().for_each(|tenure| tenure.reads.forget_answers());
         self.lazy_follower.end(raft, &self.place);
         followers.iter_mut().for_each(|follower| follower.end_snapshot(outputs));
         followers.retain(|follower| configuration.has_member(follower.node));
@@ -65,7 +64,7 @@ impl Replica {
         // it send them again at once.
         if let Some(leader) = leader.filter(|it| *it != view.me && self.recovery.may_acknowledge())
         {
-            let message = RaftMessage::HeartbeatHeard { commit: raft.commit(), round: 0 };
+            let message = RaftMessage::HeartbeatHeard { commit: raft.commit() };
             outputs.push(Output::Send(leader, outputs.raft_item(view.now, raft.term(), message)));
         }
     }

@@ -4,8 +4,8 @@
 //! reply to a *glance* does not. So a place can be inspected even when it cannot commit anything, which is
 //! when an operator most needs to inspect it.
 //!
-//! While a replica's disk is nearly full, polling would use up the room that is needed to forget a batch. So the
-//! node then confirms its leadership by heartbeats, except just after a pause, when even its memory may be old.
+//! While a replica's disk is nearly full, every query is a glance, or polling would use up the room that is
+//! needed to forget a batch. The exception is just after a pause, when another replica has probably taken over.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -26,16 +26,7 @@ const WAITING_MAX: usize = 64;
 #[derive(Clone, Copy)]
 pub struct Asker {
     pub ticket: Ticket,
-    pub proof: Proof,
-}
-
-/// What shows that a reply is current.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Proof {
-    Commit,
-    Heartbeats,
-    /// For a glance.
-    Nothing,
+    pub is_glance: bool,
 }
 
 #[derive(Default)]
@@ -62,12 +53,8 @@ impl Leader {
     /// Runs one query per call of `advance`, so that the place's own work goes on between queries.
     pub(super) fn run_inspect(&mut self, committed: &State, context: Context<'_>) {
         let Some((mut asker, at, query)) = self.inspect_queue.waiting.pop_front() else { return };
-        if asker.proof == Proof::Commit
-            && context.room.has_short_disk
-            && context.now >= context.map_freshness.suspect_until
-        {
-            asker.proof = Proof::Heartbeats;
-        }
+        asker.is_glance |=
+            context.room.has_short_disk && context.now >= context.map_freshness.suspect_until;
         let offered_for = |to, sequence| self.transmitter.offered_for(context.now, to, sequence);
         let (programs, now) = (context.programs, self.clock.now());
         let lacks_room = |id| self.shortage.is_held(id);
@@ -113,15 +100,14 @@ impl Leader {
     }
 
     pub(super) fn finish_inspect(&mut self, ticket: Ticket, view: Box<View>) {
-        let proof = self.inspect_queue.pending_dump.take().map_or(Proof::Commit, |it| it.proof);
-        self.reply_to_query(Asker { ticket, proof }, Reply::View(view));
+        let is_glance = self.inspect_queue.pending_dump.take().is_some_and(|it| it.is_glance);
+        self.reply_to_query(Asker { ticket, is_glance }, Reply::View(view));
     }
 
-    fn reply_to_query(&mut self, Asker { ticket, proof }: Asker, reply: Reply) {
-        match proof {
-            Proof::Commit => self.reply(ticket, Ok(reply), usize::MAX),
-            Proof::Heartbeats => self.outputs.push_back(Output::ReplyIfLeading { ticket, reply }),
-            Proof::Nothing => self.outputs.push_back(Output::Reply { ticket, reply }),
+    fn reply_to_query(&mut self, Asker { ticket, is_glance }: Asker, reply: Reply) {
+        match is_glance {
+            true => self.outputs.push_back(Output::Reply { ticket, reply }),
+            false => self.reply(ticket, Ok(reply), usize::MAX),
         }
     }
 }

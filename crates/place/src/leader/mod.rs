@@ -42,7 +42,7 @@ use self::command::Watcher;
 use self::confirm::Unconfirmed;
 use self::draft::{Draft, Held};
 use self::fair::{FairQueue, Tenant};
-use self::inspect::{Asker, InspectQueue, Proof};
+use self::inspect::{Asker, InspectQueue};
 use self::launch::WaitingClients;
 use self::locks::Locks;
 use self::room::Shortage;
@@ -237,10 +237,9 @@ impl Leader {
     }
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
-        let proof =
-            if matches!(command, Command::Glance(_)) { Proof::Nothing } else { Proof::Commit };
+        let is_glance = matches!(command, Command::Glance(_));
         if let Command::Inspect(query) | Command::Glance(query) = command {
-            return self.handle_inspect(Asker { ticket, proof }, at, *query);
+            return self.handle_inspect(Asker { ticket, is_glance }, at, *query);
         }
         if !self.enqueue(Input::Command { ticket, at, command }) {
             self.outputs

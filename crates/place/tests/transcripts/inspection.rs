@@ -192,7 +192,7 @@ fn an_inspection_waits_for_a_commit_and_a_glance_does_not() {
 }
 
 /// Whether an inspection waits for a commit, if one of the place's replicas is short of disk.
-fn commits_on_a_short_disk(was_paused: bool) -> bool {
+fn is_confirmed_on_a_short_disk(was_paused: bool) -> bool {
     let mut world = World::new();
     world.room = |_, _| Room { has_short_disk: true, ..Room::default() };
     let suspect_until = Moment(if was_paused { u64::MAX } else { 0 });
@@ -205,5 +205,11 @@ fn commits_on_a_short_disk(was_paused: bool) -> bool {
 
 #[test]
 fn an_inspection_takes_none_of_the_last_room_on_a_disk_unless_the_leader_has_just_woken() {
-    assert_eq!([false, true].map(commits_on_a_short_disk), [false, true]);
+    assert_eq!([false, true].map(is_confirmed_on_a_short_disk), [false, true]);
+}
+
+#[test]
+#[should_panic = "C19f"]
+fn an_inspection_is_confirmed_even_on_a_disk_that_is_nearly_full() {
+    assert!(is_confirmed_on_a_short_disk(false), "C19f");
 }

@@ -270,9 +270,7 @@ impl World {
                 Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
                 Output::Send { message, .. } if Some((at, message.to)) == self.severed => {}
                 Output::Send { message, .. } => self.wire.push_back(message),
-                Output::Reply { ticket, reply } | Output::ReplyIfLeading { ticket, reply } => {
-                    drop(self.replies.insert(ticket, reply))
-                }
+                Output::Reply { ticket, reply } => drop(self.replies.insert(ticket, reply)),
                 Output::Run(step) if self.parks_steps => self.parked.push(*step),
                 Output::Run(step) => place.handle_stepped(context, step.run()),
                 Output::Broadcast(hint) if !self.loses_hints => hints.push(hint),
