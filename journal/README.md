@@ -249,6 +249,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K2c](K2c-a-death-during-an-exclusion.md) | A node that dies while another is excluded stalls their places, although the excluded one returns. |
 | [K2d](K2d-excluding-a-crashed-replica-sooner.md) | A restart within two seconds of another node's crash stalled their places. |
 | [K2e](K2e-readmission-waited-for-tcp.md) | A node that died up to two seconds after a cut had ended stalled its places. |
+| [K2f](K2f-force-was-suggested-too-soon.md) | `node remove` suggested `--force` while another node was only restarting. |
 | [K3](K3-paused-launcher.md) | After a launcher was paused for 8 s, `results --wait` exited 0 with outcomes missing (also C9). |
 | [K3b](K3b-paused-launcher-is-overlooked.md) | A paused launcher could still go unnoticed, by a reader or by itself. |
 | [K3c](K3c-a-loss-hid-a-paused-launcher.md) | After two losses, `results --wait` did not say that it had given up on a launcher. |

@@ -19,6 +19,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const LOOKS_PER_ROLL_CALL: u32 = 10;
 /// How long a node that is leaving may wait for the metadata group.
 const LEAVER_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a removal must have been held up in the same way before it suggests force. A node that restarts
+/// holds it up for a moment too, first because it is down and then because it is recovering.
+const SUGGEST_FORCE_AFTER: Duration = Duration::from_secs(10);
 /// How long the removal of a dead node waits, if it would lose data and every node that could prevent
 /// that is being removed as dead too.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,6 +33,24 @@ pub struct Removed {
     pub lost: Vec<String>,
     /// How many replicas cannot be rebuilt until a node is added.
     pub unreplaced: u64,
+}
+
+/// What a removal would lose, and which other nodes are down, with how long both have been the same.
+#[derive(Default)]
+struct HoldUp {
+    cause: Option<(AtRisk, Vec<String>, Instant)>,
+    /// Whether the last report suggested force, if there has been one.
+    has_suggested_force: Option<bool>,
+}
+
+impl HoldUp {
+    /// Returns how long it has lasted. A node that has just returned needs time to recover, however long it
+    /// was waited for.
+    fn note(&mut self, lose: &AtRisk, down: &[String]) -> Duration {
+        self.cause.take_if(|(old_lose, old_down, _)| old_lose != lose || old_down != down);
+        let now = || (lose.clone(), down.to_vec(), Instant::now());
+        self.cause.get_or_insert_with(now).2.elapsed()
+    }
 }
 
 impl Client {
@@ -89,7 +110,7 @@ impl Client {
     /// dropped, the removal still continues.
     pub async fn remove_node(&self, node: &str) -> Result<Removed> {
         check_name("a node's name", node)?;
-        let (mut route, mut earlier, mut held_up_since) = (Route::anywhere(), None, None);
+        let (mut route, mut earlier, mut hold_up) = (Route::anywhere(), None, HoldUp::default());
         let mut remove = Remove { down: Some(false), ..Remove::default() };
         let mut own_word = self.ask_to_leave(node, &removal_of(node, &remove)).await?;
         let was_down = own_word.is_none();
@@ -103,7 +124,7 @@ impl Client {
             match removal {
                 Removal::Removed { lost, unreplaced } => return Ok(Removed { lost, unreplaced }),
                 Removal::Moving { replicas, down } => {
-                    held_up_since = None;
+                    hold_up = HoldUp::default();
                     // From here on the map says whether the node has returned.
                     remove.down.take_if(|down| *down);
                     if earlier.replace(replicas) == Some(replicas) {
@@ -112,12 +133,18 @@ impl Client {
                 }
                 Removal::WouldLose { lose, down } => {
                     let (message, remedy) = explain_loss(node, &lose, &down);
-                    let is_news = held_up_since.is_none();
-                    let since = *held_up_since.get_or_insert_with(Instant::now);
-                    if was_down && since.elapsed() > LOSS_TIMEOUT && self.are_presumed_dead(&down) {
+                    let lasted = hold_up.note(&lose, &down);
+                    if was_down && lasted > LOSS_TIMEOUT && self.are_presumed_dead(&down) {
                         return Err(Problem { code: Code::Unavailable, message, remedy }.into());
                     }
-                    let what = format!("a node to return, because {message}: {remedy}");
+                    let suggests_force = lasted >= SUGGEST_FORCE_AFTER;
+                    let what = match (suggests_force, down.is_empty()) {
+                        (true, _) => format!("a node to return, because {message}: {remedy}"),
+                        (false, false) => format!("a node to return, because {message}"),
+                        (false, true) => format!("other replicas of {node}'s places to recover"),
+                    };
+                    let is_news =
+                        hold_up.has_suggested_force.replace(suggests_force) != Some(suggests_force);
                     if is_news { self.force_report(&what) } else { self.report_waiting(&what) }
                 }
             }
@@ -272,4 +299,27 @@ fn explain_loss(node: &str, lose: &AtRisk, down: &[String]) -> (String, String) 
         format!("{cause}, and giving up the disk of {node} could lose {}", lose.describe()),
         format!("bring a node back, or accept the loss with `waypoint node remove {node} --force`"),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hold_up_is_timed_afresh_when_a_node_returns_or_a_place_recovers() {
+        let places = |names: &[&str]| AtRisk {
+            places: names.iter().map(|name| name.to_string()).collect(),
+            map: false,
+        };
+        let mut hold_up = HoldUp::default();
+        for (lose, down) in [
+            (places(&["a", "b"]), &["n1".to_owned()][..]),
+            (places(&["a", "b"]), &[]),
+            (places(&["a"]), &[]),
+        ] {
+            assert_eq!(hold_up.note(&lose, down), Duration::ZERO);
+            sleep(2 * LOSS_TIMEOUT).await;
+            assert_eq!(hold_up.note(&lose, down), 2 * LOSS_TIMEOUT);
+        }
+    }
 }

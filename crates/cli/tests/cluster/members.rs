@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
@@ -98,8 +99,10 @@ fn removing_a_dead_node_by_force_frees_those_that_restarted_without_it_and_it_ca
     cluster.nodes.pause(1).unwrap();
     cluster.kill_nodes([0, 1]);
     cluster.start_nodes([1]);
+    let began = Instant::now();
     let unforced = Running::start(&mut cluster.command(&["node", "remove", "n0"]));
     wait_until("it says why it waits", || unforced.stderr().contains("remove n0 --force"));
+    assert!(began.elapsed() >= Duration::from_secs(10), "it gave n1 no time to recover");
     drop(unforced);
     cluster.run(&["node", "remove", "n0", "--force"], "").succeeds();
     cluster.run(&["node", "remove", "n0"], "").succeeds();
