@@ -353,6 +353,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [R10b](R10b-halts-during-a-move.md) | Bad disks during a move deleted a place's last copy, or left its learner with entries that the place had lost. |
 | [R10c](R10c-a-first-entry-that-its-leader-lacked.md) | A place halted with one bad disk, because its first leader had lost an entry that it had not synced. |
 | [R10d](R10d-newcomer-passed-for-accepted-loss.md) | A voter with a disk from its time as a newcomer passed for one whose loss had been accepted. |
+| [R10e](R10e-a-newcomer-that-heard-late.md) | One bad disk halted a place whose newcomer had heard late of its slot. |
 | [R11](R11-old-disk-after-refounding.md) | A restored node stalled a metadata group that had been founded again. |
 | [R12](R12-forgotten-handover.md) | A handover that a new metadata group had forgotten got stuck, or lost launch records. |
 | [R13](R13-concurrent-node-adds.md) | Two `node add` commands at once gave a node the other's certificate (also C15). |

@@ -28,7 +28,8 @@ impl Replica {
         let takes_a_lost_slot = configuration.lacks_a_removed_disk(view.me, removed)
             || (configuration.replicas.len() == 2 && configuration.pending().is_none());
         let is_blank = *stored == StoredGroup::default();
-        let lost = match configuration.newcomer() == Some(view.me) && is_blank {
+        let is_new = view.topology.map.is_new_in(self.outputs.group.place(), view.me);
+        let lost = match is_new && is_blank {
             _ if is_first_run => None,
             true if takes_a_lost_slot => Some(ANY_POSITION),
             true => lost.or(Some(Position::default())),

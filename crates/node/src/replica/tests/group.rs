@@ -127,12 +127,21 @@ impl Group {
     /// Makes the node store a map in which the place has this configuration, and opens, reconfigures or
     /// deletes its replica to match. A node that is down and remains a member stays down.
     pub fn adopt(&mut self, node: u32, configuration: &Configuration) {
+        self.adopt_with_unfilled(node, configuration, None);
+    }
+
+    pub fn adopt_with_unfilled(
+        &mut self,
+        node: u32,
+        configuration: &Configuration,
+        unfilled: Option<NodeId>,
+    ) {
         let (id, mut map) = (NodeId(node), self.map.clone());
         let was_member = self.view(id).topology.map.configuration(PLACE).has_member(id);
         let Configuration { epoch, ref replicas, arrival } = *configuration;
         map.places[0].replicas.clone_from(replicas);
         map.slot_assignments
-            .insert(PLACE.0, SlotAssignment { epoch, arrival, ..Default::default() });
+            .insert(PLACE.0, SlotAssignment { epoch, arrival, unfilled, ..Default::default() });
         self.host(node).map = Some(map);
         self.note(id, &format!("enters epoch {epoch}"));
         if !configuration.has_member(id) {

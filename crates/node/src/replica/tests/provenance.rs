@@ -1,4 +1,4 @@
-use waypoint_map::Position;
+use waypoint_map::{Configuration, NodeId, Position};
 
 use super::group::{Group, PLACE};
 use crate::halt::Halt;
@@ -67,6 +67,22 @@ fn a_disk_from_when_a_voter_was_new_does_not_hide_a_loss_even_without_watermarks
     restore_a_newcomers_disk(&mut group, 1, None);
     restart(&mut group, &[0, 1, 2]);
     assert_eq!(halts(&mut group), [Some(Halt::MayBeBehind); 3], "the loss went unnoticed");
+}
+
+/// Node 3 was given node 2's slot while it was down, and first hears of that after a move from it was cancelled.
+#[test]
+fn a_newcomer_that_hears_late_of_its_slot_is_no_second_bad_disk() {
+    for (unfilled, halt) in [(Some(NodeId(3)), None), (None, Some(Halt::MayBeBehind))] {
+        let mut group = group_with_a_write();
+        let replicas = [0, 1, 3].map(NodeId).to_vec();
+        let configuration = Configuration { epoch: 9, replicas, arrival: None };
+        (0..3).for_each(|node| group.adopt_with_unfilled(node, &configuration, unfilled));
+        group.empty(0, Some(ANY_POSITION));
+        group.adopt_with_unfilled(3, &configuration, unfilled);
+        restart(&mut group, &[0]);
+        assert_eq!([0, 3].map(|node| group.update(node, |it, _| it.halt())), [halt; 2]);
+        assert!(halt.is_some() || group.confirms_a_write());
+    }
 }
 
 #[test]
