@@ -297,6 +297,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K13](K13-colliding-keys.md) | Keys that were chosen to collide made the backstop restart every node. |
 | [K13b](K13b-fuel-and-the-seed.md) | The random seed of a dict's index could change a step's fuel, and with it `now()`. |
 | [K14](K14-new-place-left-out.md) | `places()` and `table dump` left out a new place, and succeeded. |
+| [K14b](K14b-a-new-place-on-two-emptied-disks.md) | A new place halts if two of its nodes were down with emptied disks when it was added. |
 | [K15](K15-nothing-is-sent-again-while-it-moves.md) | Code and forwarded commands were sent many times over a slow link. |
 | [K16](K16-forgotten-name-reopens.md) | A forgotten batch ran again. |
 | [K16b](K16b-two-losses-at-once.md) | Two `declare-lost` commands at once could give up the last places that knew the closed batches' names. |

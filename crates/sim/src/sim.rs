@@ -174,18 +174,6 @@ impl Sim {
             && !is_bad(&node)
             && !neighbours.any(|it| is_bad(&it))
             && given_up.count() < 2
-            && (world.places_being_added == 0 || world.count_bad_disks() == 0)
-    }
-
-    /// A new place may be given any nodes, so at most one disk may be bad until the map lists it.
-    pub async fn adding_place<T>(&self, edit: impl Future<Output = T>) -> T {
-        self.world().places_being_added += 1;
-        while self.world().count_bad_disks() > 1 {
-            self.sleep(Duration::from_millis(20)).await;
-        }
-        let result = edit.await;
-        self.world().places_being_added -= 1;
-        result
     }
 
     fn has_three_copies(&self) -> bool {

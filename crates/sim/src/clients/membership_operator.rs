@@ -85,7 +85,7 @@ async fn add_place(sim: &Sim, client: &mut Client<'_>) -> Checked {
     client.edit_map(Edit::AddTable(name.as_str().into())).await?;
     let region = sim.map().places[place.0 as usize % sim.places().len()].region.clone();
     let edit = Edit::AddPlace { name: name.clone(), region, up: Default::default() };
-    while let Err(error) = sim.adding_place(client.try_edit(&edit)).await {
+    while let Err(error) = client.try_edit(&edit).await {
         require!(error == EditError::LossRecoveryUnderWay, "{edit:?} was refused: {error}");
         sim.sleep(client.random.millis(100..=500)).await;
     }

@@ -51,7 +51,7 @@ async fn add_place(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let map = loop {
         let up = client.statuses().await.iter().map(|it| (it.node, it.incarnation)).collect();
         let edit = Edit::AddPlace { name: name.clone(), region: region.clone(), up };
-        match sim.adding_place(client.try_edit(&edit)).await {
+        match client.try_edit(&edit).await {
             Ok(map) => break map,
             Err(EditError::LossRecoveryUnderWay) => sim.sleep(POLL_EVERY).await,
             Err(error) => return Err(format!("{edit:?} was refused: {error}")),

@@ -566,3 +566,39 @@ fn a_disk_that_has_recovered_is_not_bad_again_when_its_node_learns_of_an_earlier
         assert_eq!(told, Ok(()), "with seed {seed}:{}", sim.world().describe_what_is_left());
     }
 }
+
+/// Two nodes that share no group lose their disks, and are then given one new place.
+fn add_a_place_at_two_nodes_with_emptied_disks(are_up: bool) {
+    let emptied = [N3, NodeId(5)];
+    run(
+        || cluster(6, 1),
+        async |sim| {
+            edit(sim, Edit::AddTable("so that the disks hold a map".into())).await?;
+            sim.sleep(SECOND).await;
+            emptied.iter().try_for_each(|node| restart_with(sim, *node, Stored::default()))?;
+            let up = sim.nodes().into_iter().map(|it| (it, status(sim, it).incarnation)).collect();
+            let away = || emptied.into_iter().filter(|_| !are_up);
+            away().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
+            let map = edit(sim, Edit::AddPlace { name: "annex".into(), region: None, up }).await?;
+            let has_both = emptied.iter().all(|node| map.replicas(PlaceId(1)).contains(node));
+            require!(has_both, "the place is elsewhere");
+            sim.sleep(SECOND).await;
+            away().try_for_each(|node| sim.world().start(node))?;
+            let session = sim.at_most(30 * SECOND, write(sim, PlaceId(1))).await;
+            require!(session.is_some(), "the new place does not serve");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_place_that_is_added_at_two_nodes_with_emptied_disks_serves() {
+    add_a_place_at_two_nodes_with_emptied_disks(true);
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic(expected = "K14b: ")]
+fn a_place_that_is_added_while_two_nodes_with_emptied_disks_are_down_serves() {
+    add_a_place_at_two_nodes_with_emptied_disks(false);
+}

@@ -42,7 +42,6 @@ pub struct World {
     /// Whether replicas are checked against each other after every turn.
     pub is_observed: bool,
     pub newest_map: Arc<ClusterMap>,
-    pub places_being_added: usize,
     /// The known issues that the run has met.
     pub known_issues: BTreeSet<&'static str>,
     /// By version.
@@ -126,7 +125,6 @@ impl World {
             elision: Elision::default(),
             newest_map: scenario.map.clone(),
             maps: BTreeMap::new(),
-            places_being_added: 0,
             known_issues: BTreeSet::new(),
             settings: scenario.settings.clone(),
             pace: scenario.pace,
