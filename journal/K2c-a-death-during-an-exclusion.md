@@ -40,6 +40,7 @@ So from the moment that X falls silent, a place bears either a restart beside it
 
 **The tests.** `a_replica_does_not_recover_before_it_has_been_readmitted` in `replica/tests/exclusion.rs` shows the fix. The case `known:death-beside-a-paused-node`, and
 `a_place_serves_when_a_node_dies_at_the_end_of_a_long_pause_of_another` in `sim/src/regressions/stalls.rs`, are expected to fail.
+So is `a_group_goes_on_without_any_one_node_during_an_exclusion` in `crates/model`.
 
 The operators of the fault tests still have to force some removals, but fewer. The simulator's do so only if a group has been without a quorum for 20 s after the storm, with all its other members up, because
 one of them has yet to recover or has the dead node as its ally. They never do for a group that had excluded the dead node, and a run in which they do fails at its end. The harness's forces one only while every other node is up, and then only if

@@ -204,3 +204,37 @@ fn two_replicas_cannot_tell_that_one_of_them_has_served_with_the_excluded_one() 
     }
     assert!(quiet.has_lost_nothing() && !busy.has_lost_nothing() && busy.bad_disks == 1);
 }
+
+/// This is the known issue K2c, so it is expected to fail. It is the part of `SURVIVES_ONE` that the checks
+/// of the model leave out.
+#[test]
+#[should_panic(expected = "it cannot go on without node 0")]
+fn a_group_goes_on_without_any_one_node_during_an_exclusion() {
+    let model = RecoveryModel { exclusions: 1, ..BOUNDS };
+    let state = &mut model.init_states().remove(0);
+    let packet = state.packet(0, 1, Message::Propose(Some(2)));
+    model.play(state, &[Negotiate(packet, Fate::Arrives)]);
+    for (failed, others) in [(2, [0, 1]), (0, [1, 2]), (1, [0, 2])] {
+        assert!(model.can_go_on(state, &others), "it cannot go on without node {failed}");
+    }
+}
+
+/// Node 1 restarts, and hears that node 0 has lost its disk. Node 0 recovers, and then node 2 loses its own.
+/// No replica could tell those answers from two bad disks at once, so node 1 must ask again.
+#[test]
+fn a_replica_that_hears_of_two_losses_one_after_the_other_asks_again() {
+    let model = RecoveryModel { epochs: 0, crashes: 1, rollbacks: false, ..BOUNDS };
+    let state = &mut model.init_states().remove(0);
+    model.play(state, &[Campaign(2)]);
+    model.exchange(state, &[0, 1, 2]);
+    model.play(state, &[Crash(1), Wipe(0)]);
+    model.talk(state, 1, &[0]);
+    model.talk(state, 0, &[1, 2]);
+    model.play(state, &[Send(state.next_packet(2, 0).unwrap(), Fate::Arrives)]);
+    model.play(state, &[Wipe(2)]);
+    assert!(state.believes_in_a_past_loss(1) && model.can_recover(state));
+    model.talk(state, 1, &[0, 2]);
+    assert!(!state.at(1).recovery.may_acknowledge());
+    model.talk(state, 1, &[0, 2]);
+    assert!(state.at(1).recovery.is_done());
+}

@@ -41,8 +41,6 @@
 //!
 //! - A message that was addressed to an earlier incarnation of a replica is dropped.
 //! - An answer to a proposal is dropped if the proposer may have contradicted it since it asked.
-//! - A node that has left a group is not given a replica of it again while it still vouches in it. The real
-//!   coordinator first waits for the node to have the map in which it left.
 //! - A restored machine's clock shows a gap. Without one, only a peer that has heard from it since can tell it,
 //!   and the flaw `RestoreUnnoticed` shows what happens until then.
 //! - A node never goes back to a map in which its replica was alone, or to any before it.
@@ -59,6 +57,7 @@
 //! - How the real coordinator chooses moves, and the founding of a new metadata group.
 //! - A second removal, the removal of a node that has already left the group, and the replacement of a
 //!   newcomer that was given its slot without barriers and has not recovered.
+//! - Whether a group can go on without the ally of an exclusion. It cannot, and that is the known issue K2c.
 //! - Whether a group can go on while a node that is presumed dead stays silent. The check of liveness
 //!   does without a removed node, but lets that one answer.
 
@@ -71,7 +70,7 @@ use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
 use waypoint_map::{Arrival, Configuration, NodeId, Stage};
-use waypoint_node::exclusion::Pact;
+use waypoint_node::exclusion::{Exclusion, Pact};
 use waypoint_node::provenance::{History, Reach};
 
 use self::replica::{Context, Disk, Log, Message, Outcome, Replica, Role, node};
@@ -482,6 +481,23 @@ impl State {
         self.at(me).exclusion.has_pledge()
     }
 
+    /// Whether the replica holds the answer of a peer that had lost its disk then, and has recovered since.
+    fn believes_in_a_past_loss(&self, me: u8) -> bool {
+        self.at(me).recovery.answers().any(|(peer, answer)| {
+            answer.provenance.lost.is_some() && !self.at(peer.0 as u8).disk.is_lost
+        })
+    }
+
+    /// Whether one of these has an exclusion that cannot end without a member that is not among them.
+    fn needs_another_to_readmit(&self, among: &[u8]) -> bool {
+        let absent = || members(self.newest()).filter(|it| !among.contains(it));
+        among.iter().any(|me| {
+            let peers = Vec::from_iter(self.newest().members().filter(|it| *it != node(*me)));
+            let exclusion = Exclusion::new(self.at(*me).exclusion.promises.clone());
+            absent().any(|it| exclusion.awaits_refusal_from(node(it), &peers))
+        })
+    }
+
     fn has_one_leader_a_term(&self) -> bool {
         self.elections.windows(2).all(|pair| pair[0] != pair[1])
     }
@@ -725,8 +741,10 @@ impl RecoveryModel {
                 self.adopt(&mut state, me, newest);
             }
         }
-        // Answers that are out of date can make a replica halt, and ask again.
-        among.iter().chain(among).for_each(|me| self.talk(&mut state, *me, among));
+        // Everyone asks once. A replica that was told of a loss which has since been made good may take the
+        // next bad disk for a second one, and must then ask again.
+        let misled = Vec::from_iter(among.iter().filter(|me| state.believes_in_a_past_loss(**me)));
+        among.iter().chain(misled).for_each(|me| self.talk(&mut state, *me, among));
         self.readmit(&mut state, among);
         let may_campaign = among.iter().copied().filter(|me| self.may_campaign(&state, *me));
         let Some(best) = may_campaign.max_by_key(|me| state.at(*me).last()) else { return false };
@@ -756,8 +774,10 @@ impl RecoveryModel {
     }
 
     /// A move must not use up the group's tolerance of one failure. This holds whenever all the voters
-    /// have recovered, which is how the real coordinator leaves them unless a node is down. An exclusion does
-    /// use it up.
+    /// have recovered, which is how the real coordinator leaves them unless a node is down.
+    ///
+    /// The failure of an ally during an exclusion is left out. That is the known issue K2c, whose own test is
+    /// in `histories.rs`.
     fn survives_one_failure(&self, state: &State) -> bool {
         let newest = state.newest();
         let voters = || members(newest).filter(|it| newest.learner() != Some(node(*it)));
@@ -768,8 +788,9 @@ impl RecoveryModel {
             || newest.replicas.len() < 3
             || state.removed_member().is_some()
             || !voters().all(has_recovered)
-            || voters().any(|it| state.at(it).exclusion.is_in_force())
-            || voters().all(|it| self.can_go_on(state, &without(it)))
+            || voters()
+                .map(without)
+                .all(|rest| state.needs_another_to_readmit(&rest) || self.can_go_on(state, &rest))
     }
 
     fn changes(&self, state: &State, actions: &mut Vec<Action>) {
@@ -784,9 +805,7 @@ impl RecoveryModel {
             return;
         }
         let size = newest.replicas.len();
-        if (!self.removal_first || state.removed_member().is_none())
-            && !state.vouches(state.spare())
-        {
+        if !self.removal_first || state.removed_member().is_none() {
             actions.extend((size < 3).then_some(Action::Grow));
             actions.extend(members(newest).filter(|_| size > 1).map(Action::Move));
         }
