@@ -315,3 +315,93 @@ impl Driver {
         packets.into_iter().for_each(|(to, lane, packet)| self.transport.send(to, lane, packet));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use waypoint_compiler::Sources;
+    use waypoint_config::InitOptions;
+    use waypoint_machine::{Budget, Manifest, Module};
+    use waypoint_node::{Request, Settings, Stored};
+    use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, Terms};
+
+    use super::*;
+
+    /// Runs a cluster of one node on this thread, and returns the first long step of the program.
+    fn first_long_step(source: &str) -> Job {
+        let files = [("test.py".to_owned(), source.to_owned())];
+        let sources = Sources::in_memory("test.py", files);
+        let modules = waypoint_compiler::build(&sources, Budget::default()).unwrap().modules;
+        let manifest = Manifest { modules: modules.iter().map(Module::hash).collect() };
+        let modules = modules.iter().map(|module| module.bytes().clone()).collect();
+
+        let root = tempfile::tempdir().unwrap();
+        let cluster = Cluster::init(&root.path().join("c"), &InitOptions::new(1, 1)).unwrap();
+        let (map, place, mut now) = (cluster.map().clone(), PlaceId(0), Now::default());
+        let mut node =
+            Node::new(Settings::default(), NodeId(0), map, Stored::default(), [0; 32], now)
+                .unwrap();
+        node.handle_request(now, RequestId(0), Request::PutProgram { manifest, modules });
+        for _ in 0..1000 {
+            node.advance(now);
+            while let Some(output) = node.poll_output() {
+                match output {
+                    Output::Store { number, .. } => node.handle_synced(now, number),
+                    Output::Job(job) if job.is_step() => return job,
+                    Output::Job(job) => node.handle_job_done(now, job.run()),
+                    Output::Respond {
+                        response: Response::ProgramStored { program, .. }, ..
+                    } => {
+                        let terms = Arc::new(Terms {
+                            launch: LaunchKey { batch: "b".into(), id: "a".into() },
+                            home: place,
+                            program,
+                            limits: Limits::default(),
+                            tables: None,
+                            tracing: Default::default(),
+                        });
+                        let command = Command::Launch(NewLaunch { terms, arguments: "[]".into() });
+                        node.handle_request(now, RequestId(1), Request::Command { place, command });
+                    }
+                    _ => {}
+                }
+            }
+            now.moment = now.moment + Duration::from_millis(20);
+        }
+        panic!("the program has no long step");
+    }
+
+    /// Hands the step in on another thread. Returns the node's input, and a channel that closes once the
+    /// worker is free again.
+    fn run_on_a_worker(step: Job) -> (Input, mpsc::Receiver<()>) {
+        let (done, inbox) = (step.run(), Arc::new(Inbox::default()));
+        let ((busy, is_busy), worker_inbox) = (mpsc::channel(), Arc::clone(&inbox));
+        std::thread::spawn(move || {
+            hand_in(done, worker_inbox);
+            drop(busy);
+        });
+        let mut inputs = Vec::new();
+        inbox.take(&mut inputs, 1, None);
+        (inputs.remove(0), is_busy)
+    }
+
+    #[test]
+    fn a_worker_waits_until_the_node_has_taken_a_large_step_but_not_a_small_one() {
+        use mpsc::RecvTimeoutError::{Disconnected, Timeout};
+        let step_that_keeps = |bytes: usize| {
+            first_long_step(&format!(
+                "from waypoint import sleep\n\
+                 def main():\n    for _ in range(200_000): pass\n    \
+                 cargo = 'x' * {bytes}\n    sleep(1)\n    return len(cargo)\n"
+            ))
+        };
+        let (input, is_busy) = run_on_a_worker(step_that_keeps(20 << 20));
+        assert_eq!(is_busy.recv_timeout(Duration::from_millis(500)), Err(Timeout));
+        drop(input);
+        assert_eq!(is_busy.recv_timeout(Duration::from_secs(120)), Err(Disconnected));
+
+        let (_input, is_busy) = run_on_a_worker(step_that_keeps(1));
+        assert_eq!(is_busy.recv_timeout(Duration::from_secs(120)), Err(Disconnected));
+    }
+}

@@ -106,3 +106,14 @@ fn a_throwaway_cluster_leaves_nothing_however_run_ends() {
         wait_until("all is gone", is_clean);
     }
 }
+
+/// With the allocator's default of 10 s, a node that moves large values holds a gigabyte that it has freed.
+#[test]
+#[cfg(target_os = "linux")]
+fn the_allocator_returns_free_pages_after_two_seconds_even_if_the_process_is_idle() {
+    let mut command = waypoint(&["--version"]);
+    let report = run(command.env("_RJEM_MALLOC_CONF", "stats_print:true"), "").succeeds().stderr;
+    for setting in ["opt.dirty_decay_ms: 2000 ", "opt.background_thread: true "] {
+        assert!(report.contains(setting), "the allocator does not report `{setting}`");
+    }
+}
