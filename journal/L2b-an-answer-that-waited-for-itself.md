@@ -8,6 +8,7 @@ Who found it was not recorded.
 
 **Fix.** An answer for an agent at the same place is delivered in the record that makes it, as a short scan's is. So it counts at once among those that wait for their steps.
 
-**Test.** `a_large_scan_through_a_handle_is_answered_at_the_tables_own_place`, in `crates/place/tests/transcripts/room.rs`.
+**Tests.** `a_large_scan_through_a_handle_is_answered_at_the_tables_own_place`, in `crates/place/tests/transcripts/room.rs`, and
+`one_large_scan_through_a_handle_has_its_rows_at_the_tables_own_place` in `scans.rs` beside it.
 
 **Cost.** None.

@@ -783,6 +783,9 @@ def main():
     world.pass(10.0);
     assert_eq!(world.summary(A).launches_running, 0);
     assert!(world.peak_bytes < 30 << 20, "a place reached {}", world.peak_bytes);
+    let results = Command::Results { batch: "@bob/batch".into(), from: 0, wait: false };
+    let Reply::Results(results) = world.ask(A, results) else { panic!() };
+    assert_eq!(result(&results.outcomes[0]), json!(90));
 }
 
 #[test]

@@ -67,3 +67,16 @@ def main():
     world.unpark(B);
     assert_eq!(result(&world.finish()), json!(ROWS));
 }
+
+#[test]
+fn one_large_scan_through_a_handle_has_its_rows_at_the_tables_own_place() {
+    let source = "
+from waypoint import resource
+def main():
+    for row in range(3): stock.put(str(row), 'x' * 1_000_000)
+    rows = resource('stock').scan('')
+    return [[key, value == 'x' * 1_000_000] for key, value in rows]
+";
+    let rows = json!([["0", true], ["1", true], ["2", true]]);
+    assert_eq!(result(&World::run(Limits::default(), source)), rows);
+}
