@@ -15,4 +15,5 @@ reaches that far lacks nothing, so the place then goes on by itself, as it did b
 
 **The cost.** Two emptied disks usually need an operator now, even if the third happens to have everything.
 
-Two tests of the command waited for such a halt, and hung when their nodes happened to have been idle. They now blank the watermarks, as a power cut may, so the place always halts.
+Two tests of the command waited for such a halt, and hung when their nodes happened to have been idle. They now accept the loss only if the place says that it has halted.
+A third blanks the watermarks, as a power cut may, and requires the halt.

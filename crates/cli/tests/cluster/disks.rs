@@ -125,6 +125,7 @@ fn status_says_what_to_do_if_no_node_has_a_map() {
     cluster.run(&["node", "add", "--no-start", "--host", "spare.invalid"], "").succeeds();
     cluster.kill_nodes(0..3);
     cluster.empty_disks(0..3);
+    cluster.blank_watermarks(0..3);
     cluster.start_nodes(0..3);
     let says_so = || cluster.run(&["status"], "").stderr.contains("make a new cluster");
     wait_until("status gives the way on", says_so);

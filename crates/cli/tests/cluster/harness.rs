@@ -186,11 +186,16 @@ impl Cluster {
         nodes.into_iter().for_each(|node| self.nodes.kill(node).unwrap());
     }
 
-    /// Empties the disks of stopped nodes. Their watermarks then say only that they have run, as after a power
-    /// cut. Otherwise it would depend on how long they had been idle whether a place with one copy left halts.
+    /// Empties the disks of stopped nodes.
     pub fn empty_disks(&self, nodes: impl IntoIterator<Item = usize>) {
         for node in nodes {
             std::fs::remove_dir_all(self.directory().join(format!("n{node}"))).unwrap();
+        }
+    }
+
+    /// The watermarks of these stopped nodes then say only that they have run, as after a power cut.
+    pub fn blank_watermarks(&self, nodes: impl IntoIterator<Item = usize>) {
+        for node in nodes {
             std::fs::write(self.directory().join(format!("n{node}.started")), "").unwrap();
         }
     }
@@ -215,6 +220,24 @@ impl Cluster {
             status["map_leader"].is_string()
                 && places.any(|it| it["name"] == place && it["leader"].is_string())
         });
+    }
+
+    /// Waits until a place that has lost two disks takes a write. It goes on by itself if the watermarks show
+    /// that its last copy lacks nothing, which depends on whether it was idle. Otherwise it must say that it
+    /// has halted, and only then is the loss accepted.
+    pub fn go_on_from_the_last_copy(&self, place: &str) {
+        self.write("probe", &json!({"place": place, "key": "probe", "value": true}).to_string());
+        let row = File::open(self.programs.path().join("probe")).unwrap();
+        let mut load = Running::start(self.command(&["table", "load", "inventory"]).stdin(row));
+        wait_until("it takes a write", || {
+            let status = self.status();
+            let mut places = status["places"].as_array().unwrap().iter();
+            if places.any(|it| it["name"] == place && it["halted"] == true) {
+                self.run(&["place", "accept-loss", "--force"], "");
+            }
+            load.child.try_wait().unwrap().is_some()
+        });
+        load.finish().succeeds();
     }
 
     pub fn wait_until_serving(&self) {

@@ -121,17 +121,23 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
         cluster.run(&["launch", "job.py", "--batch", batch], &launches(COUNT, place))
     };
     assert_eq!(repeat("far", "depot-4").succeeds().lines().len(), COUNT);
+    // Every id above has a trace. One that has none is refused if its registrar was lost, because it may have run.
+    let key = |number| LaunchKey { batch: "far".into(), id: format!("a{number}").into() };
+    let is_accepted = |number: &usize| *number < COUNT || key(*number).registrar(7) > PlaceId(2);
+    let accepted: BTreeSet<String> =
+        (0..2 * COUNT).filter(is_accepted).map(|number| format!("a{number}")).collect();
     let more = launches(2 * COUNT, "depot-4");
-    let refused =
+    let launched =
         cluster.run(&["launch", "job.py", "--batch", "far"], &more).fails(1, "were refused");
-    let new = refused.lines().len() - COUNT;
-    assert_eq!(results("far").lines().len(), COUNT + new);
+    for lines in [launched.lines(), results("far").lines()] {
+        assert_eq!((lines.len(), &ids(&lines)), (accepted.len(), &accepted));
+    }
     assert_eq!(ids(&repeat("near", "depot-4").succeeds().lines()), ids(&named));
     assert_eq!(repeat("near", "depot-1").succeeds().lines().len(), COUNT);
     let all = results("near").lines();
     assert_eq!((all.len(), ids(&all).len()), (COUNT, COUNT));
     assert!(all.iter().all(|outcome| outcome["error"]["type"] == "PlaceLost"), "{all:?}");
-    assert_eq!(cluster.stock("depot-5", "runs"), 2 * COUNT + new);
+    assert_eq!(cluster.stock("depot-5", "runs"), COUNT + accepted.len());
 }
 
 #[test]
@@ -193,6 +199,22 @@ fn launches_that_the_replicas_of_a_lost_place_acknowledge_get_outcomes_later() {
 
 #[test]
 fn a_place_whose_disks_are_all_wiped_halts_until_it_is_declared_lost() {
+    wipe_a_place_and_declare_it_lost(|cluster| {
+        cluster.start_nodes([1, 2, 3]);
+        cluster.go_on_from_the_last_copy("depot-0");
+    });
+}
+
+#[test]
+fn a_place_with_one_copy_left_halts_too_if_the_watermarks_say_nothing() {
+    wipe_a_place_and_declare_it_lost(|cluster| {
+        cluster.blank_watermarks([1, 2, 3]);
+        cluster.start_nodes([1, 2, 3]);
+        cluster.accept_losses_at("depot-0");
+    });
+}
+
+fn wipe_a_place_and_declare_it_lost(start_again: impl Fn(&mut Cluster)) {
     let mut cluster = Cluster::start(7, 2);
     cluster.launch(VISITOR, "before", &launches(COUNT, "depot-0"));
     assert_eq!(cluster.results("before"), vec![json!(true); COUNT]);
@@ -203,8 +225,7 @@ fn a_place_whose_disks_are_all_wiped_halts_until_it_is_declared_lost() {
     // That is two of the three disks of depot-0 as well, which goes on from the third.
     cluster.kill_nodes([1, 2, 3]);
     cluster.empty_disks([1, 2, 3]);
-    cluster.start_nodes([1, 2, 3]);
-    cluster.accept_losses_at("depot-0");
+    start_again(&mut cluster);
     cluster.open_gate("depot-0", "leave");
     wait_until("depot-1 has halted", || place(&cluster, "depot-1")["halted"] == true);
     assert!(cluster.run(&["status"], "").succeeds().stdout.contains("depot-1 has HALTED"));

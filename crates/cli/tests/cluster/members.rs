@@ -118,6 +118,23 @@ fn removing_a_dead_node_by_force_frees_those_that_restarted_without_it_and_it_ca
     finish_touring(&cluster, &["n1", "n2", "n3"]);
 }
 
+/// This is the known issue K2, so it is expected to fail.
+#[test]
+#[should_panic = "it asks for force"]
+fn a_dead_node_is_removed_without_force_although_another_has_restarted_without_it() {
+    let mut cluster = start_touring(4, 6);
+    cluster.nodes.pause(1).unwrap();
+    cluster.kill_nodes([0, 1]);
+    cluster.start_nodes([1]);
+    let mut removal = Running::start(&mut cluster.command(&["node", "remove", "n0"]));
+    wait_until("it has ended", || {
+        assert!(!removal.stderr().contains("remove n0 --force"), "it asks for force");
+        removal.child.try_wait().unwrap().is_some()
+    });
+    removal.finish().succeeds();
+    finish_touring(&cluster, &["n1", "n2", "n3"]);
+}
+
 #[test]
 fn a_new_node_takes_its_share_a_new_place_has_the_tables_and_a_live_node_hands_over() {
     let mut cluster = start_touring(3, 8);

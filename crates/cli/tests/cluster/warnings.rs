@@ -34,7 +34,7 @@ fn hops_that_wait_and_a_place_that_has_halted_are_told_of() {
     cluster.empty_disks(3..6);
     cluster.start_nodes(3..6);
     // That is two of the three disks of depot-2 as well, which goes on from the third.
-    cluster.accept_losses_at("depot-2");
+    cluster.go_on_from_the_last_copy("depot-2");
     wait_until("it says so", || has_logged(&cluster, "places_halted", "depot-3"));
     // Each of its replicas reports it.
     wait_until("the metric agrees", || metric(&cluster, "waypoint_places_halted") == 3.0);
