@@ -16,6 +16,10 @@ faults and checks, and changes that only follow a type or a name.
 | Lasting cuts | A link was mended at once if a replica that could not recover might hold up a move. | It is mended only 45 s after the storm, and the run then fails as K6d. |
 | `sim/src/clients/membership_operator.rs` | Two metadata replicas were given up only once the third had the newest map. | That condition is gone. |
 | `a_dead_metadata_group_is_removed_without_force_although_another_has_restarted` | It was changed to use force. | It is back, and is expected to fail (K2). The one that uses force stays beside it. |
+| `place add` in the simulator | It waited until at most one disk was bad, and no second one was spoiled meanwhile. (At 8d0f41d, only one disk of the whole cluster was ever bad in such runs.) | It does not wait. A run in which the new place then halts fails as [K14b](K14b-a-new-place-on-two-emptied-disks.md). |
+| Moves and growth in `crates/model` | With `--exclusions`, they waited while the spare node still vouched. | They do not wait. |
+| `removing_a_dead_node_frees_...` in `cluster/members.rs` | It was changed to use force. | Its unforced removal is back as `a_dead_node_is_removed_without_force_...`, which is expected to fail (K2). |
+| `empty_disks` in `cluster/harness.rs` | It blanked the watermarks too, so that a place with one copy left always halted. | It only empties the disks. A new test in `cluster/lost.rs` blanks them, and requires the halt. |
 
 ## The seeds that fail
 
@@ -39,11 +43,13 @@ or came while another node was down. [K2c's entry](K2c-a-death-during-an-exclusi
 | test | the difference | why it stays |
 |---|---|---|
 | The harness's operator | It forces the removal of a dead node that has been held up for 3 s while every other node is up. Before, an unforced removal had to end by itself. | This is K2 and K2c. Runs with real processes do not replay, so they cannot be named one by one. Hops in doubt still have only 10 s. |
-| `removing_a_dead_node_by_force_frees_...` in `cluster/members.rs` | It gives `--force`, after it has seen the unforced command ask for that. It freezes the second node before it kills both, so that they fall silent together. | This is K2. The simulator has the unforced test. |
+| `removing_a_dead_node_by_force_frees_...` in `cluster/members.rs` | It gives `--force`, after it has seen the unforced command ask for that. It freezes the second node before it kills both, so that they fall silent together. | This is K2. The unforced test stands beside it, and freezes the node too, so that it fails every time. |
 | `writes_apply_once_while_their_node_freezes_and_dies` in `api/client.rs` | It waits for the cluster to be healthy between the pause and the kill. | It met K2c only now and then, so it cannot be expected to fail. The case `known:death-beside-a-paused-node` fails every time. |
 | `sim/src/clients/owner.rs` | If faults have spoiled two disks or more, and destroyed a lost place's replica, an owner whose launch has no trace repeats it. | The old check demanded data whose every copy was destroyed ([K8g](K8g-wiped-before-salvage.md)). No seed of CI's lines with `--losses` needed this when we looked. |
 | `Output::Forked` in `sim/src/world/turn.rs` | It failed the run. Now it does so only if the node's disk is good. | It now also means that a founder has set an old log aside before using it (R4). One seed in about 4,000 did that. A second history that is used still fails the comparison of the replicas. |
-| The tests in `cluster/lost.rs` and `cluster/warnings.rs` that empty three disks | They accept the loss at a place that has lost two of its three. It used to go on by itself. | Two bad disks are beyond the promise, and going on unasked could lose confirmed writes (R3, R10). The rest of each test is as strict, or stricter. |
+| The tests in `cluster/lost.rs` and `cluster/warnings.rs` that empty three disks | They accept the loss at a place that has lost two of its three, if it says that it has halted. It always used to go on by itself. `warnings.rs` looks for the halted place's name anywhere in the log line, which may name that second place too. | Two bad disks are beyond the promise, and going on unasked could lose confirmed writes (R3, R10). The rest of each test is as strict, or stricter. |
+| `can_go_on` in `crates/model` | Every replica asked its peers once. One may now ask twice, if it holds the answer of a peer that had lost its disk and has recovered since. That needs two bad disks, one after the other. (For a time every replica could ask twice, always.) | The old check was wrong once groups could halt (R10). Such answers are the same as those of two bad disks at once, so the replica must not go on from them. It shows as halted until its next answers. `a_replica_that_hears_of_two_losses_one_after_the_other_asks_again` plays this. |
+| `SURVIVES_ONE` in `crates/model` | With `--exclusions`, which is new, the voters that are left need not go on if one of them waits to be released by the failed voter, or by a learner. (For a time the property was waived during any exclusion.) | This is K2c. `a_group_goes_on_without_any_one_node_during_an_exclusion` has the strict form, and is expected to fail. The learner counts only because the check lets no learner answer. |
 
 ## Different, and as strict
 
@@ -51,6 +57,7 @@ or came while another node was down. [K2c's entry](K2c-a-death-during-an-exclusi
 |---|---|---|
 | Lasting cuts | A link is mended if a group has no two living replicas that can talk, a move has no possible newcomer, or two nodes have no detour. So is one of a replica's two links, if the others restart before they have excluded it (K2). | At 8d0f41d no replica was cut off from both others, and CI changed no members beside such cuts. Every cut that was kept then is kept now. But a dead node and a cut between the other two stall a place, and no test says otherwise. |
 | `launches_that_the_replicas_of_a_lost_place_acknowledge_...` in `cluster/lost.rs` | It has nine places instead of seven, and loses five. A launch that was never claimed is `Refused`. | It now takes two places to acknowledge a launch (K10), so the old layout acknowledges none. Every acknowledged launch must still be `PlaceLost`. |
+| `launches_that_started_at_a_lost_place_...` in `cluster/lost.rs` | The repeat of `near` must now succeed for every id. The refusal is checked with 60 new ids of `far`, and both `launch` and `results` must give exactly the ids whose registrars are not lost. (For a time they were only counted.) | A witness now knows each id of `near` (K10), so none of them is left to refuse. |
 | `cluster/inspect_edges.rs`, the rest of `cluster/lost.rs`, and the harness's `check/` | A batch may be incomplete only after two losses, and no longer after one. | That is stricter. |
 | `place declare-lost --force`, in the harness and several tests | The command now refuses to give up a place that serves. | With the flag it does what it did. |
 | `cluster/inspect.rs`, `documents.rs`, `scripts.rs`, `stale_maps.rs`, `tokens.rs` | A command that cannot give a whole answer must now exit 1, or wait. | They used to accept success there. |
