@@ -16,4 +16,4 @@ rule of recovery. We did not build it.
 **What to do.** Declare the place lost, and add one under another name.
 
 **The tests.** `a_place_that_is_added_while_two_nodes_with_emptied_disks_are_down_serves`, in `crates/sim/src/regressions/old_disks.rs`, is expected to fail. A run of a survey that meets this
-fails at once and names it. None did in CI's seeds, or in 5,000 others.
+fails at once and names it. None of CI's seeds did when this was written. One of 5,500 others did: 6102467 of `--replacements --overlapping-commands`.
