@@ -236,6 +236,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [H8d](H8d-spare-threads.md) | The long steps of several tenants together killed a small node. |
 | [H8e](H8e-heavy-records.md) | One owner's steps with many rows, or its large scans from another place, stopped other owners for as long as they went on. |
 | [H8f](H8f-offers-in-turn.md) | One owner's agents that kept spawning and hopping paused another owner for half a minute. |
+| [H8k](H8k-two-steps-on-a-small-host.md) | Two owners' long steps killed a node on a host of 1 GB. |
 | [H9](H9-exclusive-step.md) | A long step that had met a conflict closed its place for as long as it ran. |
 | [H9b](H9b-locks-in-turn.md) | Two owners whose long steps locked one row in turn could keep a writer from it for ever. |
 | [H9c](H9c-locks-that-lapse.md) | A write to a locked row waited for the whole of another owner's long step. |

@@ -37,7 +37,10 @@ pub fn text_bytes_max() -> u64 {
 /// number is how many more there may be, of tenants that have no other running.
 pub fn steps_max(node_bytes: u64) -> (usize, usize) {
     let step_bytes = HOST_BYTES_PER_BUDGET_BYTE * Budget::default().memory_bytes;
-    let all = (node_bytes / 6 * 5 / step_bytes).max(2);
+    let all = node_bytes / 6 * 5 / step_bytes;
+    if all < 2 {
+        return (1, 0);
+    }
     let usual = (node_bytes / 2 / step_bytes).max(2).min(all - 1);
     (usual as usize, (all - usual).min(SPARE_STEPS_MAX) as usize)
 }
@@ -85,5 +88,11 @@ mod tests {
     fn the_steps_of_all_tenants_together_fit_their_host() {
         let steps = [2, 3, 4, 16].map(|gigabytes| steps_max(gigabytes * 1_000_000_000));
         assert_eq!(steps, [(1, 1), (2, 1), (2, 2), (9, 2)]);
+    }
+
+    #[test]
+    fn a_host_that_has_no_room_for_two_steps_runs_one() {
+        let steps = [500, 1000, 1900].map(|megabytes| steps_max(megabytes * 1_000_000));
+        assert_eq!(steps, [(1, 0); 3]);
     }
 }
