@@ -275,6 +275,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K7d](K7d-monotonic-across-a-hop.md) | `time.monotonic()` jumped ahead across a hop to a host whose clock was ahead. |
 | [K7e](K7e-late-sleeps-on-one-node.md) | On a cluster of one node, every sleep was late by all the time for which the node had been down. |
 | [K7f](K7f-a-pause-was-taken-for-a-wrong-clock.md) | With every clock right, `time.monotonic()` left out the time for which a hop's destination was paused (K7g, two corners, is open). |
+| [K7h](K7h-every-clock-ahead.md) | A sleep ends early if all of a place's nodes restart and all their clocks are then ahead (open). |
 | [K8](K8-salvage.md) | `declare-lost` deleted the last sound copy of a place, and turned results that had been read into failures. |
 | [K8b](K8b-deposed-leaders-entries.md) | Salvage gave launches results from steps that a deposed leader had never committed. |
 | [K8c](K8c-a-replica-that-returns-late.md) | The outcomes on a replica that was down during `declare-lost` never reached their owner. |

@@ -146,6 +146,21 @@ fn no_wait_ends_early_if_every_node_restarts_and_one_clock_is_wrong_before_or_af
     }
 }
 
+/// This is the open bug K7h, which the README lists among the known issues.
+#[test]
+#[should_panic = " took "]
+fn no_wait_ends_early_if_every_node_restarts_and_every_clock_is_then_ahead() {
+    require_waits_to_keep_their_length(async |sim| {
+        sim.sleep(PHASE).await;
+        NODES.iter().try_for_each(|node| sim.world().stop(*node, Stop::Killed))?;
+        jump(sim, &NODES, THREE_DAYS_US);
+        NODES.iter().try_for_each(|node| sim.world().start(*node))?;
+        sim.sleep(PHASE).await;
+        jump(sim, &NODES, -THREE_DAYS_US);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_lone_node_trusts_no_clock_after_a_restart_and_its_sleeps_still_end() {
     let (sim, node) = (&Sim::unobserved(Scenario::calm(1)), [NodeId(0)]);
