@@ -18,4 +18,9 @@ leader's own clock and the earliest and the latest that it has heard, and stamps
 It did not if two were, so the test that is expected to fail still failed. And it broke a run in which every clock was right. A leader that has been paused reads its neighbours' clocks from old packets, so the median is
 too early. With readings that were 95 s old, a launch that ended after it had been reported as lost was believed, and the report changed. That is worse than this bug, so the change was not kept.
 
+**Why timing by steady clocks was not built.** We worked out what it needs. The home would store how long each launch took, by its steady clock. The registrar would store when it confirmed each claim, by its own,
+and tell the stand-in each claim's age at the judgement. An outcome would be believed if the launch took less than that age. That adds a field to every claim, launch record and outcome, and a new fact to loss recovery, which a witness,
+a successor and a second stand-in would each have to carry over to another clock. Nor would it be exact. A steady clock may leave out an outage ([K7](K7-wrong-clock-after-restart.md)), so a launch that ended after its report could seem short,
+and change the report. And when all of a place's replicas have restarted, that clock is itself set from the time of day.
+
 **Tests.** `an_outcome_that_is_not_believed_because_of_a_wrong_clock_is_kept`, in `transcripts/leftovers.rs`. The test after it is expected to fail.
