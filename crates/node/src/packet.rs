@@ -174,8 +174,8 @@ pub enum Item {
         epoch: u64,
         term: u64,
         message: RaftMessage,
-        /// The place's steady clock, if the sender knows it.
-        clock: Option<Timestamp>,
+        /// The place's steady clock, if the sender knows it, and the term of the leader that it comes from.
+        clock: Option<(Timestamp, u64)>,
         history: History,
     },
     /// A recovering replica asks for the receiver's term and log position. The nonce changes at

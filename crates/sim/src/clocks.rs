@@ -161,6 +161,46 @@ fn no_wait_ends_early_if_every_node_restarts_and_every_clock_is_then_ahead() {
     });
 }
 
+/// The followers wake to old readings, so the leader that they elect has a clock that is behind the first one's.
+#[test]
+fn no_wait_ends_early_by_the_clock_of_a_leader_that_was_deposed_before_it_began() {
+    const PAUSE: Duration = Duration::from_secs(4);
+    let sim = &Sim::unobserved(Scenario::calm(3));
+    let (first, others) = (NODES[0], &NODES[1..]);
+    let told = sim.drive(async {
+        sim.world().hosts.iter_mut().for_each(|host| host.clock.make_true());
+        NODES.into_iter().try_for_each(|node| sim.world().start(node))?;
+        sim.sleep(SLACK).await;
+        // These keep the leader sending as the pause begins.
+        let earlier = try_join_all((0..60).map(|number| async move {
+            sim.sleep(SLACK + number * Duration::from_millis(2) - Duration::from_millis(80)).await;
+            wait(sim, number, PHASE).await
+        }));
+        let trouble = async {
+            sim.sleep(SLACK).await;
+            others.iter().for_each(|node| sim.world().pause(*node, PAUSE));
+            sim.sleep(PAUSE).await;
+            let cuts = others.iter().flat_map(|node| [(first, *node), (*node, first)]);
+            sim.world().network.cuts.extend(cuts);
+            let later = try_join_all((60..120).map(|number| async move {
+                sim.sleep((number - 60) * Duration::from_millis(25)).await;
+                wait(sim, number, PHASE).await
+            }));
+            let restarts = async {
+                // This is too soon for them to have excluded the first.
+                sim.sleep(Duration::from_millis(1600)).await;
+                others.iter().try_for_each(|node| sim.world().stop(*node, Stop::Killed))?;
+                sim.world().network.cuts.clear();
+                sim.sleep(PAUSE / 4).await;
+                others.iter().try_for_each(|node| sim.world().start(*node))
+            };
+            try_join(later, restarts).await
+        };
+        try_join(earlier, trouble).await.map(drop)
+    });
+    assert_eq!(told, Ok(()));
+}
+
 #[test]
 fn a_lone_node_trusts_no_clock_after_a_restart_and_its_sleeps_still_end() {
     let (sim, node) = (&Sim::unobserved(Scenario::calm(1)), [NodeId(0)]);

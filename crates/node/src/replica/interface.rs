@@ -25,7 +25,7 @@ pub enum Input {
         epoch: u64,
         term: u64,
         message: RaftMessage,
-        clock: Option<Timestamp>,
+        clock: Option<(Timestamp, u64)>,
         history: History,
     },
     Question {
@@ -238,8 +238,8 @@ pub struct OutputQueue {
     /// The epoch of the replica's configuration, which every Raft message carries.
     pub epoch: u64,
     /// The place's steady clock, once this replica has led or has heard from one that knows it. Every
-    /// Raft message carries its reading.
-    pub clock: Option<SteadyClock>,
+    /// Raft message carries its reading. Beside it is the term of the leader that it comes from.
+    pub clock: Option<(SteadyClock, u64)>,
     /// The size of the place, as the replica last told its node.
     pub counted_bytes: u64,
     /// As it was last written. Every Raft message carries its history.
@@ -287,7 +287,7 @@ impl OutputQueue {
             epoch: self.epoch,
             term,
             message,
-            clock: self.clock.map(|it| it.at(now)),
+            clock: self.clock.map(|(clock, term)| (clock.at(now), term)),
             history: self.provenance.history,
         }
     }

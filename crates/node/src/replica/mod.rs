@@ -80,6 +80,8 @@ pub struct Replica {
     checkpoints: Checkpoints,
     /// Present while the place acts as leader, which begins shortly after Raft's election is won.
     tenure: Option<Tenure>,
+    /// The term of the last record that was applied, or of the checkpoint that has it.
+    record_term: u64,
 
     recovery: Recovery,
     /// When to next ask the peers whose answers recovery still needs.
@@ -172,6 +174,7 @@ impl Replica {
             lazy_follower: LazyFollower::default(),
             checkpoints,
             tenure: None,
+            record_term: stored.base().term,
             recovery: Recovery::new([]),
             halt: None,
             other_histories: BTreeMap::new(),
@@ -356,6 +359,7 @@ impl Replica {
             *decoded.expect("Raft sees only snapshots that are decoded");
         assert!(self.tenure.is_none(), "only a follower takes a snapshot");
         self.place = Place::new(state);
+        self.record_term = position.term;
         self.checkpoints.restart_at(index, data.len(), programs);
         let (group, term) = (self.outputs.group, position.term);
         let write = Write::Checkpoint { group, index, term, data, discards_log: true };
@@ -374,6 +378,7 @@ impl Replica {
                 }
                 continue;
             }
+            self.record_term = term;
             // Skipping a record would make this replica differ from the others for ever.
             let counters =
                 self.place.handle_committed(view.context(), &record).unwrap_or_else(|error| {
@@ -451,8 +456,11 @@ impl Replica {
     }
 
     fn begin_tenure(&mut self, view: &View) {
-        let clock = self.place.lead(view.context(), self.random.bytes(), self.outputs.clock);
-        self.outputs.clock = Some(clock);
+        // A leader's clock may be behind that of the one before it. So an earlier leader's clock could end
+        // the waits that a later one has recorded too soon.
+        let heard = self.outputs.clock.filter(|(_, origin)| *origin >= self.record_term);
+        let clock = self.place.lead(view.context(), self.random.bytes(), heard.map(|it| it.0));
+        self.outputs.clock = Some((clock, self.raft.term()));
         self.tenure = Some(Tenure::new(view.now, self.raft.term()));
         self.transfer.begin_tenure();
     }

@@ -176,7 +176,7 @@ impl Replica {
         from: NodeId,
         term: u64,
         message: RaftMessage,
-        clock: Option<Timestamp>,
+        clock: Option<(Timestamp, u64)>,
         history: History,
     ) {
         if !self.listens_to(from)
@@ -226,22 +226,22 @@ impl Replica {
     }
 
     /// Updates the place's steady clock from a message. The leader's reading is authoritative. A
-    /// replica that has no reading yet accepts any peer's, so the votes that elect it also tell it the
-    /// time.
+    /// replica also accepts any peer's reading that comes from a later leader than its own, so the votes
+    /// that elect it also tell it the time.
     fn hear_clock(
         &mut self,
         view: &View,
         term: u64,
         message: &RaftMessage,
-        clock: Option<Timestamp>,
+        clock: Option<(Timestamp, u64)>,
     ) {
         use RaftMessage::{Append, Heartbeat, TimeoutNow};
         let is_from_leader = term >= self.raft.term()
             && matches!(message, Append { .. } | Heartbeat { .. } | TimeoutNow);
-        if let Some(reading) = clock
-            && (is_from_leader || self.outputs.clock.is_none())
+        if let Some((reading, origin)) = clock
+            && (is_from_leader || self.outputs.clock.is_none_or(|(_, known)| known < origin))
         {
-            self.outputs.clock = Some(SteadyClock { reading, read_at: view.now });
+            self.outputs.clock = Some((SteadyClock { reading, read_at: view.now }, origin));
         }
     }
 
