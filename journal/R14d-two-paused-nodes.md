@@ -7,6 +7,6 @@ waits for the other, and then both recover, which needs the dead node.
 
 **Why it is not fixed.** The two would hear each other if they pinged while they listened. We did not build that, because it would let one bad disk lose data. Suppose that B is paused, and that A is snapshotted,
 commits a write with C, and is put back. B has sent A nothing since the snapshot, so its connection to A is as A remembers it, and its ping shows A a mere pause. A and B would then make a majority without the write.
-Today that takes a B that wakes long enough before A. With such pings it would happen whenever they wake together. A stall that ends when the node returns is the lesser harm.
+Today a B that has just woken sends no ping until it has heard C, or has begun to recover itself. We reasoned this out, and did not run it. A stall that ends when the node returns is the lesser harm.
 
 **The test** is the case `replication:two-paused-beside-a-dead-node`, which is expected to fail.

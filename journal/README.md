@@ -276,6 +276,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K7e](K7e-late-sleeps-on-one-node.md) | On a cluster of one node, every sleep was late by all the time for which the node had been down. |
 | [K7f](K7f-a-pause-was-taken-for-a-wrong-clock.md) | With every clock right, `time.monotonic()` left out the time for which a hop's destination was paused (K7g, two corners, is open). |
 | [K7h](K7h-every-clock-ahead.md) | A sleep ends early if all of a place's nodes restart and all their clocks are then ahead (open). |
+| [K7i](K7i-a-deposed-leaders-clock.md) | A sleep ended early by the clock of a leader that had been deposed. |
 | [K8](K8-salvage.md) | `declare-lost` deleted the last sound copy of a place, and turned results that had been read into failures. |
 | [K8b](K8b-deposed-leaders-entries.md) | Salvage gave launches results from steps that a deposed leader had never committed. |
 | [K8c](K8c-a-replica-that-returns-late.md) | The outcomes on a replica that was down during `declare-lost` never reached their owner. |
@@ -363,6 +364,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [R14](R14-restored-with-its-memory.md) | A machine that was restored with its memory voted with its old log. |
 | [R14b](R14b-a-pause-is-no-restore.md) | A node that was paused just as another died stalled their places for good. |
 | [R14c](R14c-answers-from-before-the-restore.md) | A restored replica could recover on answers from before its snapshot. |
+| [R14d](R14d-two-paused-nodes.md) | Two nodes that were paused together wait for a third that died meanwhile (open). |
 | [S1](S1-islands.md) | Nodes that shared places only with each other never caught up on the map. |
 | [S2](S2-a-cut-link-at-the-coordinator.md) | One cut link at the coordinator stopped the repair of a dead node's places. |
 | [S3](S3-the-end-of-a-slowdown.md) | When the coordinator's slowdown ended, it took every node for silent and cancelled every move. |
