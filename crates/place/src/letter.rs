@@ -15,6 +15,7 @@ use crate::launch::KnownLaunch;
 use crate::post::{Address, LiveAgents, Post, Posts};
 use crate::report::Report;
 use crate::resident::{Alarm, Wakeup};
+use crate::state::Leases;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Letter {
@@ -59,8 +60,13 @@ pub struct HandoverState {
     pub cancellations: Cancellations,
     /// The batches that a later loss recovery must be told about.
     pub batches: Vec<Name>,
+    /// The batches in which an earlier loss may have hidden launches, if there has been such a loss.
+    pub doubtful_batches: Option<Vec<Name>>,
     /// The successor may have been added after these were cancelled or forgotten.
     pub closed: ClosedBatches,
+    /// By batch and holder: until when no new launch is accepted, measured by `clock`.
+    pub launch_holds: BTreeMap<(Name, u64), Timestamp>,
+    pub leases: Leases,
 }
 
 impl HandoverState {

@@ -4,6 +4,7 @@
 //! with a higher number, and whoever waits for the batch checks whether that number is still rising. So
 //! a lease survives a change of leader, and no node's clock can end it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -55,13 +56,34 @@ impl Leases {
             let others = of_batch.map(|(_, (other, _))| other);
             others.filter(|other| other.may_be_repeated_by(&lease)).for_each(Lease::overtake);
         }
-        self.writes += 1;
-        self.bytes.add(owner_of(&batch), self.growth_bytes(&batch, &lease));
         let has_ended = is_ended_by_its_launcher(&lease);
-        let earlier = self.all.insert(key, (lease, self.writes));
-        if earlier.is_none_or(|(earlier, _)| is_ended_by_its_launcher(&earlier) != has_ended) {
+        let earlier = self.insert(key, lease);
+        if earlier.is_none_or(|earlier| is_ended_by_its_launcher(&earlier) != has_ended) {
             self.keep_to_limit(owner_of(&batch), has_ended);
         }
+    }
+
+    /// Takes in another place's leases. Unlike `write`, this overtakes none, because a launcher that has finished
+    /// may have done so before the others began. It drops none either, so the two places' limits add up.
+    fn absorb(&mut self, other: Leases) {
+        let by_age = |Leases { all, writes, .. }| {
+            all.into_iter()
+                .map(move |(key, (lease, write))| (writes.saturating_sub(write), key, lease))
+        };
+        let mut both: Vec<_> = by_age(other).chain(by_age(std::mem::take(self))).collect();
+        both.sort_by_key(|(age, ..)| Reverse(*age));
+        for (_, key, lease) in both {
+            if self.all.get(&key).is_none_or(|(stored, _)| *stored <= lease) {
+                self.insert(key, lease);
+            }
+        }
+    }
+
+    /// Returns the copy that this one replaces.
+    fn insert(&mut self, key: (Name, Name), lease: Lease) -> Option<Lease> {
+        self.writes += 1;
+        self.bytes.add(owner_of(&key.0), self.growth_bytes(&key.0, &lease));
+        self.all.insert(key, (lease, self.writes)).map(|(earlier, _)| earlier)
     }
 
     fn keep_to_limit(&mut self, owner: &str, has_ended: bool) {
@@ -95,6 +117,11 @@ fn is_ended_by_its_launcher(lease: &Lease) -> bool {
 }
 
 impl State {
+    pub(super) fn absorb_leases(&mut self, mut leases: Leases) {
+        leases.remove_if(|batch, _| self.forgotten.contains(batch));
+        self.leases.absorb(leases);
+    }
+
     /// A cancelled batch needs no more launches, so its cancellation overtakes every launcher.
     pub(crate) fn leases_of(&self, batch: &Name) -> Vec<Lease> {
         let mut leases: Vec<Lease> = self.leases.of(batch).cloned().collect();

@@ -85,6 +85,10 @@ impl LossRecovery {
         Some(self.doubtful.as_ref()?.iter().cloned().collect())
     }
 
+    pub fn note_doubtful(&mut self, batches: impl Iterator<Item = Name>) {
+        self.doubtful.get_or_insert_default().extend(batches);
+    }
+
     pub fn note_batch(&mut self, batch: &Name) {
         // This runs for every step, and the name is nearly always known already, so avoid the clone.
         if !self.batches.contains(batch) {

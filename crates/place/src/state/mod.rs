@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use backlog::Backlogged;
-use leases::Leases;
+pub use leases::Leases;
 use loss_recovery::LossRecovery;
 pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};

@@ -49,6 +49,9 @@ impl State {
             clock: self.clock,
             cancellations: self.cancellations.clone(),
             batches: self.loss_recovery.batches(),
+            doubtful_batches: self.loss_recovery.doubtful_batches(),
+            launch_holds: self.launch_holds.clone(),
+            leases: self.leases.clone(),
         };
         self.outbox.push(
             successor,
@@ -70,6 +73,8 @@ impl State {
             home.for_each_running(|_, launch| launch.translate_timeouts(translate));
         }
         handover_state.alarms.iter_mut().for_each(|(due, _)| *due = translate(*due));
+        let timed_holds = handover_state.launch_holds.values_mut().filter(|it| it.0 < u64::MAX);
+        timed_holds.for_each(|until| *until = translate(*until));
         self.handovers.insert(from, handover_state);
         self.witness.owe_copies();
     }
@@ -105,6 +110,16 @@ impl State {
         self.alarms.extend(handover_state.alarms);
         self.cancellations.absorb(handover_state.cancellations);
         handover_state.batches.iter().for_each(|batch| self.loss_recovery.note_batch(batch));
+        let is_kept = |batch: &Name| !self.forgotten.contains(batch);
+        if let Some(batches) = handover_state.doubtful_batches {
+            self.loss_recovery.note_doubtful(batches.into_iter().filter(is_kept));
+        }
+        for (key, until) in handover_state.launch_holds.into_iter().filter(|(it, _)| is_kept(&it.0))
+        {
+            let own = self.launch_holds.entry(key).or_default();
+            *own = until.max(*own);
+        }
+        self.absorb_leases(handover_state.leases);
         self.close_batches(handover_state.closed, events);
     }
 }

@@ -1,9 +1,14 @@
 //! A successor answers in a retired place's name, so it must know all that the place had decided.
 
-use serde_json::json;
-use waypoint_place::{Command, Limits, Occupancy, Reply};
+use std::time::Duration;
 
-use crate::world::{A, B, HOME, World, failures, result};
+use serde_json::json;
+use waypoint_place::{
+    Command, Era, Lease, LeaseState, Limits, LossRecoveryOrder, Occupancy, Phase, PlaceId,
+    Rejection, Reply, Standing,
+};
+
+use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
 /// A source that was told "retired" instead would run its own copy too.
 #[test]
@@ -121,4 +126,99 @@ def main():
     assert!(matches!(world.ask(HOME, Command::Thaw { attempt: 1 }), Reply::Occupancy(_)));
     assert!(matches!(world.ask(HOME, freeze), Reply::Occupancy(_)), "a late command is declined");
     assert_eq!(result(&world.finish()), json!(1));
+}
+
+fn lease(id: &str, renewal: u64, state: LeaseState) -> Lease {
+    Lease { id: id.into(), renewal, state, fingerprint: None }
+}
+
+fn write_lease(world: &mut World, at: PlaceId, batch: &str, lease: &Lease) {
+    let command = Command::WriteLease { batch: batch.into(), lease: lease.clone() };
+    assert_eq!(world.ask(at, command), Reply::Done);
+}
+
+fn leases(world: &mut World, at: PlaceId, batch: &str) -> Vec<Lease> {
+    let Reply::Leases(leases) = world.ask(at, Command::ListLeases(batch.into())) else { panic!() };
+    leases
+}
+
+/// The launcher `a` had finished before the others began, so it overtakes none of them.
+#[test]
+fn a_successor_has_the_newest_copy_of_each_lease() {
+    let mut world = World::new();
+    let [a, b, c, d] = [
+        lease("a", 1, LeaseState::Finished),
+        lease("b", 2, LeaseState::Sending),
+        lease("c", 2, LeaseState::Expired),
+        lease("d", 2, LeaseState::Sending),
+    ];
+    for each in [&a, &b, &lease("c", 1, LeaseState::Sending)] {
+        write_lease(&mut world, HOME, "batch", each);
+    }
+    for each in [&lease("b", 1, LeaseState::Sending), &c, &d] {
+        write_lease(&mut world, B, "batch", each);
+    }
+    write_lease(&mut world, HOME, "empty", &a);
+    write_lease(&mut world, HOME, "forgotten", &b);
+    world.ask(B, Command::Forget("forgotten".into()));
+    world.retire(HOME, B);
+    world.fail_over(B);
+    assert_eq!(leases(&mut world, HOME, "batch"), [a, b, c, d]);
+    assert_eq!(leases(&mut world, HOME, "forgotten"), []);
+    assert_eq!(world.ask(B, Command::KnowsBatch("empty".into())), Reply::KnowsBatch(true));
+}
+
+#[test]
+fn a_handover_of_many_leases_displaces_none_that_is_recent() {
+    let mut world = World::new();
+    let sending = |id: u32| lease(&id.to_string(), 0, LeaseState::Sending);
+    (0..1024).for_each(|id| write_lease(&mut world, HOME, "old", &sending(id)));
+    write_lease(&mut world, B, "recent", &sending(0));
+    world.retire(HOME, B);
+    write_lease(&mut world, B, "recent", &sending(1));
+    assert_eq!(leases(&mut world, B, "recent").len(), 2);
+    assert_eq!(leases(&mut world, B, "old").len(), 1024 - 1);
+}
+
+#[test]
+fn a_successor_keeps_the_holds_on_launches_for_the_time_that_they_have_left() {
+    let batch = the_launch().batch;
+    for time in [Duration::from_secs(60), Duration::MAX] {
+        let mut world = World::new();
+        world.set_clock_ahead(HOME, 5 * 3600);
+        world.fail_over(HOME);
+        let launch = world.new_launch(Limits::default(), "def main(): pass", "[]");
+        world.ask(HOME, Command::HoldLaunches { batch: batch.clone(), holder: 1, time });
+        world.retire(HOME, B);
+        let at_once = world.submit(launch.clone());
+        world.pass(60.0);
+        let forgotten = Reply::Rejected(Rejection::Forgotten(batch.clone()));
+        let expected = match time {
+            Duration::MAX => [forgotten.clone(), forgotten],
+            _ => [Reply::Rejected(Rejection::HomeBusy(HOME)), Reply::Done],
+        };
+        assert_eq!([at_once, world.submit(launch)], expected);
+    }
+}
+
+/// Without that list, the loss of a stand-in would put every newer batch in doubt too.
+#[test]
+fn a_successor_knows_which_batches_an_earlier_loss_has_put_in_doubt() {
+    let mut world = World::new();
+    let order = |phase, batches| {
+        let lost = vec![(A, HOME)];
+        Command::LossRecovery(LossRecoveryOrder {
+            era: Era(1),
+            phase,
+            lost,
+            registrars: 1,
+            batches,
+        })
+    };
+    world.set_standing(A, Standing::Lost { successor: HOME, era: Era(1) });
+    // `B` stands for a place that was added after the loss recovery.
+    world.ask(HOME, order(Phase::Judge, Some(vec!["old".into()])));
+    world.retire(HOME, B);
+    let Reply::Batches { doubtful, .. } = world.ask(B, order(Phase::Fence, None)) else { panic!() };
+    assert_eq!(doubtful, Some(vec!["old".into()]));
 }
