@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, TableOperation};
 
 use crate::cancellation::{Cancellation, Cancellations, Target};
-use crate::command::ClosedBatches;
+use crate::command::{ClosedBatches, Lease};
 use crate::home::Home;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
 use crate::launch::KnownLaunch;
@@ -47,6 +47,8 @@ pub enum Letter {
     ClosedBatches(ClosedBatches),
     /// From a retiring place to its successor.
     HandoverState(Box<HandoverState>),
+    /// To a place that may have only just begun to keep this batch's leases.
+    Leases { batch: Name, leases: Vec<Lease> },
 }
 
 /// What a retired place leaves behind. Tables and agents are never part of it.
@@ -124,6 +126,9 @@ impl Letter {
             }
             Letter::Cancellations { cancellations, .. } => {
                 cancellations.len() * size_of::<Target>()
+            }
+            Letter::Leases { leases, .. } => {
+                leases.iter().map(|lease| size_of::<Lease>() + lease.id.len()).sum()
             }
             _ => 0,
         };

@@ -6,6 +6,7 @@ use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
 use super::draft::Held;
+use super::leases::copy_leases;
 use super::room::{self, Lack, Priority};
 use crate::command::{Command, LossRecoveryOrder, Once, Phase, Read, Rejection, Reply, Ticket};
 use crate::host::{Context, Output};
@@ -283,6 +284,10 @@ impl Leader {
             return Err(Rejection::Busy);
         }
         if !loss_recovery.has_begun(&order) {
+            // That phase waits for the letters which are sent before it.
+            if phase == Phase::Report {
+                copy_leases(&mut self.draft, context.directory, |_| true);
+            }
             // A salvaged outcome is compared with the time at which its launch was reported as lost.
             self.draft.change(Change::Clock(self.clock.now()));
             self.draft.change(Change::LossRecovery(order));

@@ -17,6 +17,7 @@ mod draft;
 mod fair;
 mod inspect;
 mod launch;
+mod leases;
 mod locks;
 mod rest;
 mod retire;
@@ -271,6 +272,7 @@ impl Leader {
         }
         while let Some(change) = self.draft.state().decided_handover(context.directory) {
             self.draft.change(change);
+            leases::copy_leases(&mut self.draft, context.directory, |_| true);
         }
         if self.draft.state().loss_recovery.era() < context.directory.era() {
             self.draft.change(Change::Fence(context.directory.losses().collect()));

@@ -102,6 +102,17 @@ impl Leases {
         from_first.take_while(move |((name, _), _)| name == batch).map(|(_, (lease, _))| lease)
     }
 
+    /// By batch: the leases whose launchers may have had more to send.
+    pub fn unended(&self) -> BTreeMap<Name, Vec<Lease>> {
+        let mut by_batch = BTreeMap::<_, Vec<_>>::new();
+        for ((batch, _), (lease, _)) in &self.all {
+            if !is_ended_by_its_launcher(lease) {
+                by_batch.entry(batch.clone()).or_default().push(lease.clone());
+            }
+        }
+        by_batch
+    }
+
     pub fn forget(&mut self, batch: &Name) {
         self.remove_if(|name, _| name == batch);
     }

@@ -424,6 +424,10 @@ impl State {
                 self.answer(reply_to, &launch, Wakeup::Answer(answer), events);
             }
             Letter::HandoverState(handover_state) => self.receive_handover(from, *handover_state),
+            Letter::Leases { batch, .. } if self.forgotten.contains(&batch) => {}
+            Letter::Leases { batch, leases } => {
+                leases.into_iter().for_each(|lease| self.leases.write(batch.clone(), lease))
+            }
             Letter::Cancellations { version, predecessors, cancellations } => {
                 self.cancellations.hear(from, version, &predecessors, cancellations);
                 self.wake_cancelled(events);

@@ -8,6 +8,7 @@ use waypoint_place::{
     Rejection, Reply, Standing,
 };
 
+use crate::launches::lose;
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
 /// A source that was told "retired" instead would run its own copy too.
@@ -221,4 +222,24 @@ fn a_successor_knows_which_batches_an_earlier_loss_has_put_in_doubt() {
     world.retire(HOME, B);
     let Reply::Batches { doubtful, .. } = world.ask(B, order(Phase::Fence, None)) else { panic!() };
     assert_eq!(doubtful, Some(vec!["old".into()]));
+}
+
+/// Only `HOME` has the lease at first, and its launcher is dead, so nothing writes it again.
+#[test]
+fn a_silent_launchers_lease_is_copied_when_the_places_that_keep_it_change() {
+    let silent = lease("a", 1, LeaseState::Sending);
+    let retire: fn(&mut World) = |world| world.retire(HOME, A);
+    let lose_another: fn(&mut World) = |world| lose(world, &[A]);
+    let add: fn(&mut World) = |world| world.set_home_ignorant_of_b(false);
+    let mut copied = Vec::new();
+    for (name, change) in [("retire", retire), ("lose", lose_another), ("add", add)] {
+        let mut world = World::beginning_with(if name == "add" { 2 } else { 3 });
+        world.set_home_ignorant_of_b(name == "add");
+        write_lease(&mut world, HOME, "batch", &silent);
+        change(&mut world);
+        [HOME, A].into_iter().for_each(|at| world.work(world.directory().resolve(at)));
+        world.pass(5.0);
+        copied.extend((leases(&mut world, B, "batch") == [silent.clone()]).then_some(name));
+    }
+    assert_eq!(copied, ["retire", "lose", "add"]);
 }

@@ -7,6 +7,9 @@
 //! any one of them, so a place that is down does not delay a launcher, unless that has been silent and
 //! must read its lease back. A read needs all three. That is acceptable because a reader of results
 //! needs every place anyway.
+//!
+//! If the name chooses fewer than three, as it can after a retirement, other places make up the number.
+//! A write does not count on those, because a reader with an older map may not ask them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,13 +19,12 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 use waypoint_api::{self as api, Code, LeaseStore, Leases, Problem, check_name};
-use waypoint_place::{Command, LaunchKey, Lease, LeaseState, Name, PlaceId, Reply};
+use waypoint_place::{Command, Lease, LeaseState, Name, Reply};
 
 use super::body::{Done, Payload, done, json};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 
-const COPIES: usize = 3;
 /// How long to wait for a renewal, which a launcher sends every second. This must be less than the
 /// time that a client waits for an answer.
 const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -96,8 +98,12 @@ impl LeaseStore for BatchLeases {
             let (call, command) = (self.call.clone(), command.clone());
             tokio::spawn(async move { call.ask(place, command).await })
         };
-        let mut writes: FuturesUnordered<_> =
-            lease_places(&self.call, &self.batch).into_iter().map(start).collect();
+        let directory = self.call.directory();
+        let mut writes = FuturesUnordered::new();
+        for place in directory.lease_places(&self.batch) {
+            let is_chosen = directory.chosen_lease_places(&self.batch).any(|it| it == place);
+            writes.extend(Some(start(place)).filter(|_| is_chosen));
+        }
         let mut failure = Problem::new(Code::Unavailable, "the node is stopping");
         while let Some(Ok(written)) = writes.next().await {
             match written {
@@ -109,7 +115,7 @@ impl LeaseStore for BatchLeases {
     }
 
     async fn read(&self) -> Result<Vec<api::Lease>, Problem> {
-        let places = lease_places(&self.call, &self.batch);
+        let places = self.call.directory().lease_places(&self.batch);
         let mut copies = Vec::new();
         for reply in self.call.ask_each(places, Command::ListLeases(self.batch.clone())).await? {
             let Reply::Leases(leases) = reply? else { return Err(unexpected()) };
@@ -131,15 +137,6 @@ fn publish(Lease { id, renewal, state, fingerprint }: Lease) -> api::Lease {
         LeaseState::Finished => api::LeaseState::Finished,
     };
     api::Lease { id: id.to_string(), renewal, state, fingerprint }
-}
-
-/// Neighbouring places share nodes, and so fail together. These are as far apart as they can be.
-fn lease_places(call: &Call, batch: &Name) -> Vec<PlaceId> {
-    let directory = call.directory();
-    let first = directory.registrar_of(&LaunchKey { batch: batch.clone(), id: Name::default() });
-    let count = directory.registrars().len();
-    let from_first = directory.registrars().cycle().skip(first.0 as usize);
-    from_first.step_by((count / COPIES).max(1)).take(COPIES.min(count)).collect()
 }
 
 impl Call {
