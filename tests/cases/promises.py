@@ -195,8 +195,33 @@ def no_chain_after_50_hops():
         return "both answer, with 25 of the 49 places between retired and 6 lost"
 
 
+def hole_before_another_agents_line():
+    """The replica that survives the home's loss was down when `main` printed its second line, which leads to the child's."""
+    hosts = ",".join(f"{region}=127.0.0.{index + 2}" for index, region in enumerate("aaabbbccc"))
+    with Stage(9, 7, "--hosts", hosts) as stage:
+        home = stage.place_status()["depot-6"]
+        survivor, other = [it for it in home["replicas"] if it != home["leader"]]
+        stage.launch(AGENTS / "promises" / "order.py", "b", [{"id": "a", "place": "depot-6", "args": []}])
+        time.sleep(3)
+        stage.kill(survivor)
+        time.sleep(1)
+        stage.load("inventory", [("depot-0", "go", 1)])
+        time.sleep(2)
+        stage.kill(home["leader"], other)
+        time.sleep(5)
+        stage.restart(survivor)
+        time.sleep(3)
+        stage.command("place", "declare-lost", "depot-6", "--force", timeout_s=60)
+        (outcome,) = from_lines(stage.attempt("results", "b", "--wait", timeout_s=60).stdout)
+        output = outcome["output"]
+        story = f"output is {output}, and output_after_gap is {outcome.get('output_after_gap')}"
+        require(output == ["start", "ordered 1", "confirmed 1"][: len(output)], story)
+        return story
+
+
 CASES = {
     "result-after-a-printed-line": result_after_a_printed_line,
+    "hole-before-another-agents-line": hole_before_another_agents_line,
     "report-without-state": report_without_state,
     "arguments-cut-short": arguments_cut_short,
     "doubt-after-pauses": doubt_after_pauses,

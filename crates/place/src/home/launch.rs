@@ -6,7 +6,7 @@
 //! post that announced the machine. The home therefore sees events in causal order, and can tell that
 //! the launch has ended by counting the agents that were born and the agents that ended.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use waypoint_machine::{Encoding, ProgramHash};
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
 use crate::cancellation::Cancellation;
-use crate::command::Printed;
+use crate::command::{LettersRead, Printed};
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 use crate::launch::{Limits, NewLaunch};
 use crate::leftovers::{Leftover, LeftoverKind, Leftovers};
@@ -73,7 +73,7 @@ pub struct Launch {
     /// How much of the start of that is from a replica of the lost home, and so follows `output` with no gap.
     restored_bytes: usize,
     /// How many of each machine's letters the output up to there covers, unless that is just those that were read.
-    letters_printed: Option<BTreeMap<AgentId, u64>>,
+    letters_printed: Option<BTreeMap<AgentId, LettersRead>>,
     trace: Option<Box<Trace>>,
     result: Option<Result<String, Box<Report>>>,
     /// The program that can show the values which children have returned.
@@ -221,8 +221,18 @@ impl Launch {
         let letters_read = self.letters_printed.clone().unwrap_or_else(|| {
             let ended = self.members.iter().filter(|(_, it)| !it.has_mailbox());
             let announced = self.machines.iter().filter(|(_, it)| it.is_announced);
-            let read = announced.map(|(id, it)| (*id, it.letters_read));
-            read.chain(ended.map(|(id, _)| (*id, u64::MAX))).collect()
+            let waiting: BTreeSet<_> =
+                self.members.values().filter_map(Member::waiting_machine).collect();
+            let read = announced.map(|(id, it)| {
+                (
+                    *id,
+                    LettersRead {
+                        count: it.letters_read,
+                        may_depend_on_others: waiting.contains(id),
+                    },
+                )
+            });
+            read.chain(ended.map(|(id, _)| (*id, LettersRead::ALL))).collect()
         });
         let restored = self.output_after_gap.get(..self.restored_bytes).unwrap_or_default();
         Printed { text: self.output.clone() + restored, letters_read }
@@ -235,26 +245,64 @@ impl Launch {
         self.letters_printed = Some(earlier.map(Launch::printed).unwrap_or_default().letters_read);
     }
 
+    /// Whether any letter that is known to have been sent is neither here nor covered by a replica's output.
+    pub(super) fn lacks_letters_after(
+        &self,
+        printed: &Printed,
+        letters_sent: &BTreeMap<AgentId, u64>,
+    ) -> bool {
+        letters_sent.iter().any(|(id, sent)| {
+            let covered = printed.letters_read.get(id).map_or(0, |it| it.count);
+            let is_here = |number| {
+                self.machines
+                    .get(id)
+                    .is_some_and(|it| number < it.letters_read || it.early.contains_key(&number))
+            };
+            self.lacks_letters(*id, *sent) && !(covered..*sent).all(is_here)
+        })
+    }
+
     /// Adds the output that the lost home had, and that of the letters which continue it.
-    pub(super) fn restore_output(&mut self, Printed { text, letters_read }: Printed) {
+    pub(super) fn restore_output(&mut self, printed: Printed, lacks_letters: bool) {
+        let Printed { text, mut letters_read } = printed;
         let Some(lost) = text.strip_prefix(&self.output) else { return };
         self.output_after_gap.insert_str(0, lost);
+        // A machine need not wait at its home to hear from another, because they can share a table.
+        letters_read.values_mut().for_each(|it| it.may_depend_on_others |= lacks_letters);
+        let mut readable: Vec<AgentId> = letters_read.keys().rev().copied().collect();
         (self.restored_bytes, self.letters_printed) = (lost.len(), Some(letters_read));
         let mut machines = std::mem::take(&mut self.machines);
-        for (id, machine) in &mut machines {
-            for (number, (_, posts)) in &mut machine.early {
-                self.continue_output(*id, *number, posts);
+        while let Some(id) = readable.pop() {
+            for (number, (_, posts)) in
+                machines.get_mut(&id).into_iter().flat_map(|it| &mut it.early)
+            {
+                readable.extend(self.continue_output(id, *number, posts));
             }
         }
         self.machines = machines;
     }
 
-    /// Takes the output out of a letter, if the restored output has it already or ends just before it.
-    fn continue_output(&mut self, machine: AgentId, number: u64, posts: &mut Vec<Post>) {
-        let count = self.letters_printed.as_mut().and_then(|all| all.get_mut(&machine));
-        let Some(count) = count.filter(|count| number <= **count) else { return };
-        let is_next = number == *count;
-        *count += u64::from(is_next);
+    /// Takes the output out of a letter, if the restored output has it already, or has all that it may follow from.
+    /// Returns the new machines whose letters may now continue the output too.
+    fn continue_output(
+        &mut self,
+        machine: AgentId,
+        number: u64,
+        posts: &mut Vec<Post>,
+    ) -> Vec<AgentId> {
+        let Some(all) = &mut self.letters_printed else { return Vec::new() };
+        let Some(&read) = all.get(&machine) else { return Vec::new() };
+        let has_others = || all.iter().any(|(id, it)| *id != machine && it.count < u64::MAX);
+        let is_next = number == read.count && !(read.may_depend_on_others && has_others());
+        let mut parted = Vec::new();
+        if is_next {
+            let may_depend_on_others = posts.last() == Some(&Post::Interrupted);
+            all.insert(machine, LettersRead { count: number + 1, may_depend_on_others });
+            parted.extend(partings(posts));
+            parted.iter().for_each(|agent| _ = all.entry(*agent).or_default());
+        } else if number >= read.count {
+            return parted;
+        }
         posts.retain(|post| {
             let Post::Output(text) = post else { return true };
             if is_next && self.output.len() + self.restored_bytes <= OUTPUT_BYTES_MAX {
@@ -263,6 +311,7 @@ impl Launch {
             }
             false
         });
+        parted
     }
 
     pub fn trace(&self) -> Option<&Trace> {
@@ -716,6 +765,13 @@ impl Launch {
 fn births(posts: &[Post]) -> impl Iterator<Item = AgentId> {
     posts.iter().filter_map(|post| match post {
         Post::Born { agent, .. } => Some(*agent),
+        _ => None,
+    })
+}
+
+fn partings(posts: &[Post]) -> impl Iterator<Item = AgentId> {
+    posts.iter().filter_map(|post| match post {
+        Post::Parted { agent } => Some(*agent),
         _ => None,
     })
 }

@@ -1229,6 +1229,85 @@ def main(_):
     }
 }
 
+/// Launches at `A`, and gives the output around its gap. The replica that survives is from after 1 s. `A` goes on
+/// for `lag_seconds` more, and is declared lost 10 s later.
+fn output_from_a_replica(source: &str, lag_seconds: f64) -> [String; 2] {
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    let replica = world.state(A).clone();
+    world.pass(lag_seconds);
+    world.unreachable = Some(A);
+    world.pass(10.0);
+    lose_with(&mut world, &[A], |world, phase| {
+        if phase == Phase::List {
+            salvage(world, &replica, 1);
+        }
+    });
+    let outcome = outcomes(&mut world, A).remove(0);
+    <[&str; 2]>::from(outcome.output_around_gap()).map(str::to_owned)
+}
+
+/// If `main` stays at its home, it is lost there, and nothing shows that it has printed another line.
+#[test]
+fn a_line_that_may_follow_from_another_agents_lost_line_comes_after_the_gap() {
+    let by_message = ("send(handle, 1)", "receive()");
+    let by_table =
+        ("rebind('stock').add('go', 1)", "while not rebind('stock').get('go'): sleep(0.5)");
+    let outputs =
+        [("b", by_message), ("a", by_message), ("b", by_table)].map(|(place, (tell, hear))| {
+            let source = format!(
+                "
+def child():
+    travel('b')
+    {hear}
+    sleep(5)
+    print('confirmed')
+
+def main(_):
+    handle = spawn(child)
+    travel('{place}')
+    print('start')
+    sleep(2)
+    print('ordered')
+    {tell}
+    handle.join()
+"
+            );
+            output_from_a_replica(&source, 3.0)
+        });
+    assert_eq!(outputs, [["start\n", "confirmed\n"]; 3]);
+}
+
+#[test]
+fn output_goes_on_if_no_line_can_follow_from_a_lost_one() {
+    let beside_others = "
+def child(seconds):
+    travel('b')
+    sleep(seconds)
+    print('line')
+
+def main(_):
+    spawn(receive)
+    spawn(child, 6)
+    travel('b')
+    sleep(5)
+    print('line')
+    spawn(child, 2).join()
+";
+    let alone = "
+def main(_):
+    travel('b')
+    try:
+        receive(timeout=2)
+    except TimeoutError:
+        sleep(5)
+        print('line')
+";
+    let outputs = [beside_others, alone].map(|source| output_from_a_replica(source, 3.0));
+    assert_eq!(outputs, [["line\nline\nline\n", ""], ["line\n", ""]]);
+}
+
 /// This is an open bug, which the README lists among the known issues.
 #[test]
 #[should_panic = "the outcome has changed"]
