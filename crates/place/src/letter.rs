@@ -12,10 +12,10 @@ use crate::command::{ClosedBatches, Lease};
 use crate::home::Home;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
 use crate::launch::KnownLaunch;
+use crate::leases::Leases;
 use crate::post::{Address, LiveAgents, Post, Posts};
 use crate::report::Report;
 use crate::resident::{Alarm, Wakeup};
-use crate::state::Leases;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Letter {

@@ -31,6 +31,7 @@ mod ids;
 mod inspect;
 mod launch;
 mod leader;
+mod leases;
 mod ledger;
 mod leftovers;
 mod letter;

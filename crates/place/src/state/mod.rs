@@ -26,7 +26,6 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use backlog::Backlogged;
-pub use leases::Leases;
 use loss_recovery::LossRecovery;
 pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};
@@ -41,6 +40,7 @@ use crate::encoding::Malformed;
 use crate::home::{Home, Launch, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
 use crate::launch::KnownLaunch;
+use crate::leases::Leases;
 use crate::ledger::{Ledger, Usage};
 use crate::letter::{HandoverState, Letter};
 use crate::post::Address;

@@ -119,7 +119,7 @@ impl State {
             let own = self.launch_holds.entry(key).or_default();
             *own = until.max(*own);
         }
-        self.absorb_leases(handover_state.leases);
+        self.leases.absorb(handover_state.leases, |batch| !is_kept(batch));
         self.close_batches(handover_state.closed, events);
     }
 }

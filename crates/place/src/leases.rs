@@ -1,0 +1,128 @@
+//! Leases, by which a client says that it is still sending launches to a batch.
+//!
+//! A place only stores leases, and never expires them. The launcher writes its lease again every second
+//! with a higher number, and whoever waits for the batch checks whether that number is still rising. So
+//! a lease survives a change of leader, and no node's clock can end it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::command::{Lease, LeaseState};
+use crate::ids::{Name, owner_of};
+use crate::ledger::{Ledger, name_bytes};
+
+/// Beyond this many, an owner's lease that was written longest ago is dropped. If owners shared the
+/// limit, one could displace another's live lease, and so make its `results --wait` end early.
+/// For the same reason, the leases that have ended and those that have not each have this limit.
+const LEASES_PER_OWNER_MAX: usize = 1024;
+
+/// A lease that has ended is kept too, so that a late copy of a renewal cannot bring it back.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Leases {
+    /// By batch and id, each with the number of the write that stored it.
+    all: BTreeMap<(Name, Name), (Lease, u64)>,
+    writes: u64,
+    bytes: Ledger,
+}
+
+impl Leases {
+    pub fn bytes(&self) -> &Ledger {
+        &self.bytes
+    }
+
+    /// How much writing this lease would add.
+    pub fn growth_bytes(&self, batch: &Name, lease: &Lease) -> usize {
+        let key = (batch.clone(), lease.id.clone());
+        if self.all.contains_key(&key) { 0 } else { lease_bytes(&key) }
+    }
+
+    fn remove_if(&mut self, is_chosen: impl Fn(&Name, u64) -> bool) {
+        for (key, _) in self.all.extract_if(.., |(batch, _), (_, write)| is_chosen(batch, *write)) {
+            self.bytes.subtract(owner_of(&key.0), lease_bytes(&key));
+        }
+    }
+
+    pub fn write(&mut self, batch: Name, lease: Lease) {
+        let key = (batch.clone(), lease.id.clone());
+        if self.all.get(&key).is_some_and(|(stored, _)| *stored >= lease) {
+            return;
+        }
+        if lease.state == LeaseState::Finished {
+            let from_first = self.all.range_mut((batch.clone(), Name::default())..);
+            let of_batch = from_first.take_while(|((name, _), _)| *name == batch);
+            let others = of_batch.map(|(_, (other, _))| other);
+            others.filter(|other| other.may_be_repeated_by(&lease)).for_each(Lease::overtake);
+        }
+        let has_ended = is_ended_by_its_launcher(&lease);
+        let earlier = self.insert(key, lease);
+        if earlier.is_none_or(|earlier| is_ended_by_its_launcher(&earlier) != has_ended) {
+            self.keep_to_limit(owner_of(&batch), has_ended);
+        }
+    }
+
+    /// Takes in another place's leases. Unlike `write`, this overtakes none, because a launcher that has finished
+    /// may have done so before the others began. It drops none either, so the two places' limits add up.
+    pub fn absorb(&mut self, mut other: Leases, is_forgotten: impl Fn(&Name) -> bool) {
+        other.remove_if(|batch, _| is_forgotten(batch));
+        let by_age = |Leases { all, writes, .. }| {
+            all.into_iter()
+                .map(move |(key, (lease, write))| (writes.saturating_sub(write), key, lease))
+        };
+        let mut both: Vec<_> = by_age(other).chain(by_age(std::mem::take(self))).collect();
+        both.sort_by_key(|(age, ..)| Reverse(*age));
+        for (_, key, lease) in both {
+            if self.all.get(&key).is_none_or(|(stored, _)| *stored <= lease) {
+                self.insert(key, lease);
+            }
+        }
+    }
+
+    /// Returns the copy that this one replaces.
+    fn insert(&mut self, key: (Name, Name), lease: Lease) -> Option<Lease> {
+        self.writes += 1;
+        self.bytes.add(owner_of(&key.0), self.growth_bytes(&key.0, &lease));
+        self.all.insert(key, (lease, self.writes)).map(|(earlier, _)| earlier)
+    }
+
+    fn keep_to_limit(&mut self, owner: &str, has_ended: bool) {
+        let own = self.all.iter().filter(|((batch, _), (lease, _))| {
+            owner_of(batch) == owner && is_ended_by_its_launcher(lease) == has_ended
+        });
+        let writes: Vec<u64> = own.map(|(_, (_, write))| *write).collect();
+        if writes.len() > LEASES_PER_OWNER_MAX {
+            let oldest = writes.into_iter().min();
+            self.remove_if(|_, write| Some(write) == oldest);
+        }
+    }
+
+    pub fn of<'a>(&'a self, batch: &'a Name) -> impl Iterator<Item = &'a Lease> {
+        let from_first = self.all.range((batch.clone(), Name::default())..);
+        from_first.take_while(move |((name, _), _)| name == batch).map(|(_, (lease, _))| lease)
+    }
+
+    /// By batch: the leases whose launchers may have had more to send.
+    pub fn unended(&self) -> BTreeMap<Name, Vec<Lease>> {
+        let mut by_batch = BTreeMap::<_, Vec<_>>::new();
+        for ((batch, _), (lease, _)) in &self.all {
+            if !is_ended_by_its_launcher(lease) {
+                by_batch.entry(batch.clone()).or_default().push(lease.clone());
+            }
+        }
+        by_batch
+    }
+
+    pub fn forget(&mut self, batch: &Name) {
+        self.remove_if(|name, _| name == batch);
+    }
+}
+
+fn lease_bytes((batch, id): &(Name, Name)) -> usize {
+    name_bytes(batch) + name_bytes(id)
+}
+
+/// Any other lease may have a launcher that is only paused.
+fn is_ended_by_its_launcher(lease: &Lease) -> bool {
+    matches!(lease.state, LeaseState::Abandoned | LeaseState::Finished) && lease.renewal < u64::MAX
+}
