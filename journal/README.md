@@ -198,7 +198,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C19b](C19b-incomplete-answers-succeeded.md) | `batches`, `stuck`, `inspect` and `token revoke` exited 0 with an incomplete answer. |
 | [C19c](C19c-a-woken-leader-showed-the-past.md) | After a pause, a node answered `batches`, `stuck` and `inspect` from the past. |
 | [C19d](C19d-a-cut-off-leader-showed-the-past.md) | `batches`, `stuck` and `inspect` showed the past of a leader that had been cut off, and exited 0. |
-| [C19e](C19e-polling-filled-a-disk.md) | Looking at a cluster whose disks were nearly full took it down (C19f, a cut-off leader of such a place, is open). |
+| [C19e](C19e-polling-filled-a-disk.md) | Looking at a cluster whose disks were nearly full took it down. |
+| [C19f](C19f-a-short-disk-and-a-deposed-leader.md) | Beside a disk that was nearly full, a deposed leader showed its past (open if a commit needs that disk). |
+| [C19g](C19g-reads-take-the-last-room.md) | On disks that other programs have filled, reads use up the room that `forget` needs (open). |
 | [C20](C20-a-new-operators-token.md) | Changing the operator's token failed an owner's running `launch`, and its writes (C20b). |
 | [D1](D1-a-failed-sync-and-the-page-cache.md) | After a failed sync the node trusted the page cache, and the next reboot lost its log. |
 | [D2](D2-memory-at-a-start.md) | A node needed several times more memory to start than to run. |

@@ -78,7 +78,7 @@ pub struct Room {
     pub counted_bytes: u64,
     /// Whether a node has as many bytes on their way to its disk or its peers as its memory allows.
     pub is_busy: bool,
-    /// Whether a node's disk is nearly full, so that any record may be its last.
+    /// Whether a commit needs a disk that is nearly full, so that any record may be the place's last.
     pub has_short_disk: bool,
 }
 

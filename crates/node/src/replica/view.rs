@@ -86,6 +86,12 @@ impl View {
         members.filter(|(node, it)| *node == self.me || !it.is_short_of_disk).map(|it| it.1.account)
     }
 
+    /// Whether every majority of the replicas has one that is known to be short of disk.
+    fn needs_short_disk(&self, place: PlaceId) -> bool {
+        let short = self.living_members(place).filter(|(_, it)| it.is_short_of_disk).count();
+        2 * short >= self.topology.map.members(place).count().max(1)
+    }
+
     pub fn has_cramped_disk(&self, place: PlaceId) -> bool {
         self.disk_accounts(place).any(|account| account.is_disk_cramped)
     }
@@ -100,7 +106,7 @@ impl View {
             share_bytes: self.pressure.share_bytes,
             counted_bytes,
             is_busy: accounts().any(|it| it.is_busy),
-            has_short_disk: self.living_members(place).any(|(_, it)| it.is_short_of_disk),
+            has_short_disk: self.needs_short_disk(place),
         };
         Context { room, ..self.context() }
     }

@@ -4,7 +4,7 @@
 //! reply to a *glance* does not. So a place can be inspected even when it cannot commit anything, which is
 //! when an operator most needs to inspect it.
 //!
-//! While a replica's disk is nearly full, every query is a glance, or polling would use up the room that is
+//! While a commit needs a disk that is nearly full, every query is a glance, or polling would use up the room that is
 //! needed to forget a batch. The exception is just after a pause, when another replica has probably taken over.
 
 use std::collections::VecDeque;

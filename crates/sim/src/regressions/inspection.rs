@@ -1,6 +1,6 @@
 //! Inspections, which must not show the past of a deposed leader.
 
-use waypoint_node::{Request, Response};
+use waypoint_node::{Request, Response, Room};
 use waypoint_place::{InspectQuery, View};
 
 use super::*;
@@ -8,7 +8,20 @@ use crate::programs::{release, source};
 
 #[test]
 fn a_leader_that_is_cut_off_does_not_overlook_a_launch_that_its_successor_has_taken() {
+    inspect_a_deposed_leader(None);
+}
+
+#[test]
+fn nor_does_it_if_the_disk_of_one_follower_is_nearly_full() {
+    inspect_a_deposed_leader(Some(N2));
+}
+
+fn inspect_a_deposed_leader(short_of_disk: Option<NodeId>) {
     let script = async |sim: &Sim| {
+        if let Some(node) = short_of_disk {
+            sim.world().set_room(node, Room::Short);
+            sim.sleep(5 * SECOND).await;
+        }
         require!(leads(sim, N0, PLACE), "another node leads");
         let code = release(source!("lottery"), 0);
         isolate(sim, &[N0]);
