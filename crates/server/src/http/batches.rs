@@ -50,7 +50,8 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     let hold = |time| Command::HoldLaunches { batch: batch.clone(), holder, time };
     let checking = async {
         call.tell_everywhere(hold(HOLD_TIMEOUTS * call.timeout + HOLD_MARGIN)).await?;
-        check_ended(&call, &batch).await
+        check_ended(&call, &batch).await?;
+        call.check_not_paused()
     };
     let is_late = |_| Err(Problem::new(Code::Unavailable, "not every place answered in time"));
     if let Err(problem) = timeout(2 * call.timeout, checking).await.unwrap_or_else(is_late) {
@@ -61,6 +62,8 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     }
     // If this call is interrupted, no launch may get into a batch that has lost some of its outcomes.
     call.tell_everywhere(hold(Duration::MAX)).await?;
+    // The first holds may have ended before these arrived.
+    call.check_not_paused()?;
     call.tell_everywhere(Command::Forget(batch)).await.map_err(|problem| match problem.code {
         Code::StillRunning => half_forgotten(),
         _ => problem,

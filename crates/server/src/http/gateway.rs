@@ -22,13 +22,14 @@ use super::allowance::{Allowance, FREE_BYTES_MAX, Reservation};
 use super::caller::Caller;
 use super::guard::Refused;
 use super::overview::Overviews;
+use super::pauses::{Pauses, uptime};
 use super::recent::Recent;
 use super::tables::IdleSessions;
 use super::uploads::Uploads;
 use crate::handle::NodeHandle;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-const TIMEOUT_MAX: Duration = Duration::from_secs(600);
+pub const TIMEOUT_MAX: Duration = Duration::from_secs(600);
 const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 const CONDITION_SHARED_FOR: Duration = Duration::from_millis(100);
 const CONDITION_TIMEOUT: Duration = Duration::from_millis(100);
@@ -58,6 +59,7 @@ pub struct Gateway {
     /// not wait while another program's top level runs.
     pub linker: Arc<Semaphore>,
     pub overviews: Overviews,
+    pauses: Arc<Mutex<Pauses>>,
     condition: Recent<Option<Arc<NodeMetrics>>>,
     /// The bytes that are used, and those that are free.
     disk: Recent<Option<(u64, u64)>>,
@@ -82,6 +84,7 @@ impl Gateway {
             renderer: Arc::new(Semaphore::new(1)),
             linker: Arc::new(Semaphore::new(1)),
             overviews: Overviews::default(),
+            pauses: Pauses::watch(),
             condition: Recent::default(),
             disk: Recent::default(),
         }
@@ -117,6 +120,8 @@ pub struct Call {
     pub caller: Caller,
     /// How long to wait for each command.
     pub timeout: Duration,
+    /// The [`uptime`] at which the request was read.
+    pub read_at: Duration,
 }
 
 impl FromRequestParts<Arc<Gateway>> for Call {
@@ -124,8 +129,9 @@ impl FromRequestParts<Arc<Gateway>> for Call {
 
     async fn from_request_parts(head: &mut Parts, gateway: &Arc<Gateway>) -> Result<Call, Refused> {
         let caller = head.extensions.get::<Caller>().cloned().ok_or_else(unexpected)?;
+        let (gateway, read_at) = (gateway.clone(), uptime());
         let Some(given) = head.headers.get(TIMEOUT_HEADER) else {
-            return Ok(Call { gateway: gateway.clone(), caller, timeout: DEFAULT_TIMEOUT });
+            return Ok(Call { gateway, caller, timeout: DEFAULT_TIMEOUT, read_at });
         };
         let seconds = given.to_str().ok().and_then(|text| text.parse::<f64>().ok());
         let timeout = seconds
@@ -133,7 +139,7 @@ impl FromRequestParts<Arc<Gateway>> for Call {
             .map(|seconds| seconds.min(TIMEOUT_MAX.as_secs_f64()))
             .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())
             .ok_or_else(|| Problem::new(Code::Invalid, "`Waypoint-Timeout` must be seconds"))?;
-        Ok(Call { gateway: gateway.clone(), caller, timeout })
+        Ok(Call { gateway, caller, timeout, read_at })
     }
 }
 
@@ -147,6 +153,16 @@ impl Call {
             *cached = (map.version, Arc::new(map.directory()));
         }
         cached.1.clone()
+    }
+
+    /// Fails if this node has been paused during the request. This comes between a request's checks and
+    /// a step that cannot be undone. See `pauses.rs`.
+    pub fn check_not_paused(&self) -> Result<(), Problem> {
+        if !self.gateway.pauses.lock().may_have_held_up(self.read_at, uptime()) {
+            return Ok(());
+        }
+        let message = format!("{} was paused, so its checks must be made again", self.gateway.me);
+        Err(Problem::new(Code::Unavailable, message))
     }
 
     /// Gives a map that has the edit, and that was current at some time during the call.

@@ -8,18 +8,22 @@ use std::time::Duration;
 
 use axum::extract::Path;
 use futures_util::future::join_all;
+use tokio::time::{Instant, sleep};
 use waypoint_api::{Code, DeclareLost, Loss, Problem};
 use waypoint_node::{ClusterMap, Edit};
 use waypoint_place::{Command, Occupancy, PlaceId, Reply};
 
 use super::body::{Payload, json};
 use super::current::Names;
-use super::gateway::Call;
+use super::gateway::{Call, TIMEOUT_MAX};
 use super::guard::Answered;
 
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a place has to show that it serves. This is longer than an election takes.
 const SERVING_TIMEOUT: Duration = Duration::from_secs(3);
+const ROUND_INTERVAL: Duration = Duration::from_millis(200);
+/// However long a round with the metadata group is held up, it counts as no more than this.
+const ROUND_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// Declare a place lost. Repeat it until the stage is `counted`.
 #[utoipa::path(post, path = "/v1/places/{place}/lost", operation_id = "declare_lost",
@@ -53,6 +57,7 @@ async fn declare_if_safe(
     loop {
         let checked = call.gateway.node.map();
         check_closed_names_survive(call, place, name).await?;
+        call.check_not_paused()?;
         match call.edit_map(Edit::DeclareLost(place).if_unchanged_since(&checked)).await {
             Err(_) if call.gateway.node.map().directory_version > checked.directory_version => {}
             answer => return answer,
@@ -63,17 +68,37 @@ async fn declare_if_safe(
 async fn check_does_not_serve(call: &Call, place: PlaceId, name: &str) -> Result<(), Problem> {
     // Silence says nothing about the place if this node is the one that is cut off.
     call.edit_map(Edit::Nothing).await?;
-    let call = Call { timeout: SERVING_TIMEOUT, ..call.clone() };
-    let Ok(Reply::Occupancy(Occupancy { agents, rows, .. })) =
-        call.ask(place, Command::GetOccupancy).await
-    else {
-        return Ok(());
+    let patient = Call { timeout: TIMEOUT_MAX, ..call.clone() };
+    let asking = async {
+        loop {
+            match patient.ask(place, Command::GetOccupancy).await {
+                Err(problem) if problem.code.is_transient() => sleep(ROUND_INTERVAL).await,
+                answer => return answer,
+            }
+        }
     };
+    let answer = tokio::select! {
+        biased;
+        answer = asking => answer,
+        waited = wait_in_touch(call, SERVING_TIMEOUT) => return waited,
+    };
+    let Ok(Reply::Occupancy(Occupancy { agents, rows, .. })) = answer else { return Ok(()) };
     let message = format!(
         "{name} still serves, so it has not been declared lost; that would give up its rows ({rows}) \
          and the agents that are there ({agents})"
     );
     Err(Problem::new(Code::StillServing, message))
+}
+
+/// Waits for this long, and counts only the time in which this node runs and hears from the metadata group.
+async fn wait_in_touch(call: &Call, mut left: Duration) -> Result<(), Problem> {
+    while !left.is_zero() {
+        let began_at = Instant::now();
+        sleep(ROUND_INTERVAL).await;
+        call.edit_map(Edit::Nothing).await?;
+        left = left.saturating_sub(began_at.elapsed().min(ROUND_TIME_MAX));
+    }
+    Ok(())
 }
 
 /// Every place that the cluster began with knows the names of the closed batches, but one that was added

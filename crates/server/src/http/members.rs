@@ -41,7 +41,7 @@ pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) 
     let map = call.gateway.node.map();
     // A request that is repeated in order to wait need not find out again who is up.
     let is_new = call.directory().find(&name).is_none();
-    let statuses = if is_new { working_views(&call, &map).await } else { Vec::new() };
+    let statuses = if is_new { working_views(&call, &map).await? } else { Vec::new() };
     let up = statuses.iter().flatten().map(|status| (status.node, status.incarnation)).collect();
     call.edit_map(Edit::AddPlace { name: name.clone(), region, up }).await?;
     let place = call.place(&name).await?;
@@ -71,7 +71,7 @@ pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload
     let unknown = || Problem::new(Code::Invalid, format!("there is no node `{name:.80}`"));
     let node = node.ok_or_else(unknown)?;
     let map = call.gateway.node.map();
-    let views = working_views(&call, &map).await;
+    let views = working_views(&call, &map).await?;
     let is_up = views[node.0 as usize].is_some();
     let at_risk =
         map.groups_at_risk(node, views.iter().flatten().map(|it| (it.node, &it.unsettled[..])));
@@ -129,9 +129,11 @@ async fn force_removal(
 
 /// Returns each node's status, indexed by node, with `None` for a node that is down. A node whose
 /// disk has hung still answers, but cannot store a replica, so it counts as down.
-async fn working_views(call: &Call, map: &ClusterMap) -> Vec<Option<Status>> {
+async fn working_views(call: &Call, map: &ClusterMap) -> Result<Vec<Option<Status>>, Problem> {
     let views = views(&call.gateway, map).await;
-    views.into_iter().map(|view| view.filter(|view| !view.is_disk_hung)).collect()
+    // A pause of this node would make the others seem down.
+    call.check_not_paused()?;
+    Ok(views.into_iter().map(|view| view.filter(|view| !view.is_disk_hung)).collect())
 }
 
 pub fn name_groups(map: &ClusterMap, groups: impl IntoIterator<Item = PlaceId>) -> AtRisk {

@@ -31,6 +31,7 @@ mod metrics;
 mod openapi;
 mod outcomes;
 mod overview;
+mod pauses;
 mod probes;
 mod programs;
 mod recent;

@@ -28,6 +28,7 @@ pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> 
             let message = format!("the tables of {name} hold rows ({rows}), so it stays open");
             return Err(Problem::new(Code::HoldsRows, message).into());
         }
+        call.check_not_paused()?;
     }
     let map = call.edit_map(Edit::Retire { place, drops_tables: drop_tables }).await?;
     Ok(json(&progress(&call, &map, place).await?))
