@@ -133,6 +133,26 @@ impl<S: LeaseStore> LeaseWatch<S> {
         Ok(())
     }
 
+    /// Returns `true` as soon as a launcher writes its lease, and `false` once no lease is open. So it
+    /// gives up a silent launcher no sooner than a reader does.
+    pub async fn finds_a_live_launcher(mut self) -> Result<bool, S::Error> {
+        self.poll().await?;
+        let first = self.leases.clone();
+        // A reader that gives a lease up keeps its number, or writes the highest.
+        let is_renewed = |lease: &Lease| {
+            lease.renewal < u64::MAX
+                && first.get(&lease.id).is_none_or(|(old, _)| old.renewal < lease.renewal)
+        };
+        while self.leases.values().any(|(lease, _)| lease.is_open()) {
+            sleep(POLL_INTERVAL).await;
+            self.poll().await?;
+            if self.leases.values().any(|(lease, _)| is_renewed(lease)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Says whether the batch must be read again, because a launcher has been at work meanwhile.
     pub async fn may_have_more(&mut self) -> Result<bool, S::Error> {
         self.poll().await?;
@@ -287,6 +307,21 @@ mod tests {
             [vec![dead], launcher("b", 22..25, second)].concat()
         };
         assert_eq!(wait(true, 0..0, repeated).await, (28, true));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_launcher_counts_as_live_until_it_has_been_silent_for_a_whole_lease() {
+        let finds = async |outage, leases_at| {
+            let start = Instant::now();
+            let watch = LeaseWatch::new(Script { start, leases_at, outage });
+            let Ok(is_live) = watch.finds_a_live_launcher().await;
+            (start.elapsed().as_secs(), is_live)
+        };
+        assert_eq!(finds(0..0, |_| vec![lease("a", 3, Finished)]).await, (0, false));
+        assert_eq!(finds(0..0, |second| vec![lease("a", second / 7, Sending)]).await, (7, true));
+        assert_eq!(finds(1..30, |second| vec![lease("a", second / 33, Sending)]).await, (33, true));
+        assert_eq!(finds(0..0, |_| vec![lease("a", 3, Sending)]).await, (8, false));
+        assert_eq!(finds(0..0, |_| vec![lease("a", 3, Overtaken)]).await, (8, false));
     }
 
     #[tokio::test(start_paused = true)]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::extract::Path;
 use tokio::time::timeout;
-use waypoint_api::{Code, Problem};
+use waypoint_api::{Code, LeaseWatch, Problem};
 use waypoint_place::{Command, Name, Reply};
 
 use super::body::{Done, done};
@@ -38,7 +38,8 @@ pub async fn cancel(call: Call, Path(batch): Path<String>) -> Answered {
 pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     let batch = call.batch_name(&batch)?;
     call.check_batch_exists(&batch).await?;
-    if (BatchLeases { call: call.clone(), batch: batch.clone() }).is_any_renewed().await? {
+    let leases = BatchLeases { call: call.clone(), batch: batch.clone() };
+    if LeaseWatch::new(leases).finds_a_live_launcher().await? {
         let message = format!("a launcher is still sending to the batch `{batch}`");
         return Err(Problem::new(Code::StillRunning, message).into());
     }

@@ -12,23 +12,16 @@
 //! A write does not count on those, because a reader with an older map may not ask them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use axum::extract::Path;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep};
 use waypoint_api::{self as api, Code, LeaseStore, Leases, Problem, check_name};
 use waypoint_place::{Command, Lease, LeaseState, Name, Reply};
 
 use super::body::{Done, Payload, done, json};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
-
-/// How long to wait for a renewal, which a launcher sends every second. This must be less than the
-/// time that a client waits for an answer.
-const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(3);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct BatchLeases {
@@ -52,31 +45,6 @@ pub async fn write(call: Call, Path(batch): Path<String>, mut payload: Payload) 
 pub async fn list(call: Call, Path(batch): Path<String>) -> Answered {
     let leases = BatchLeases { batch: call.batch_name(&batch)?, call }.read().await?;
     Ok(json(&Leases { leases }))
-}
-
-impl BatchLeases {
-    /// Whether a launcher is alive and sending. It waits for a renewal only if a lease is open.
-    pub async fn is_any_renewed(&self) -> Result<bool, Problem> {
-        let sending = async || {
-            let mut leases = self.read().await?;
-            leases.retain(api::Lease::is_open);
-            Ok::<_, Problem>(leases)
-        };
-        let (first, deadline) = (sending().await?, Instant::now() + RENEWAL_WAIT_MAX);
-        let mut latest = first.clone();
-        while !latest.is_empty() && Instant::now() < deadline {
-            sleep(POLL_INTERVAL).await;
-            latest = sending().await?;
-            if latest.iter().any(|lease| !first.iter().any(|old| is_same_write(old, lease))) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-}
-
-fn is_same_write(one: &api::Lease, other: &api::Lease) -> bool {
-    (&one.id, one.renewal) == (&other.id, other.renewal)
 }
 
 impl LeaseStore for BatchLeases {
