@@ -265,7 +265,9 @@ impl ClusterMap {
             let is_open = place.listing.standing == Standing::Open;
             return is_open.then_some(()).ok_or(EditError::NameUsed);
         }
-        if self.loss_recovery.is_some() {
+        // A new place would miss the recovery's earlier phases. But a recovery that waits for places beyond
+        // repair begins again when they are declared lost, and the last of them needs a successor.
+        if self.loss_recovery.is_some() && !self.is_every_open_place_beyond_repair() {
             return Err(EditError::LossRecoveryUnderWay);
         }
         self.check_region_for_place(region)?;
@@ -284,6 +286,12 @@ impl ClusterMap {
             added_tables: self.added_tables.len(),
         });
         Ok(())
+    }
+
+    fn is_every_open_place_beyond_repair(&self) -> bool {
+        let removed = self.removed();
+        let mut open = self.place_ids().filter(|it| self.standing(*it) == Some(Standing::Open));
+        open.all(|place| self.is_beyond_repair(place, &removed))
     }
 
     fn add_table(&mut self, name: &Name) {
@@ -428,6 +436,19 @@ mod tests {
         let grown = with_annex(&cluster(1, 1));
         assert_eq!(grown.places_with_copies_due().count(), 0);
         assert!(hides_launches(&after(&grown, Edit::CopiesDelivered(FIRST))));
+    }
+
+    #[test]
+    fn a_place_is_added_during_a_loss_recovery_only_if_no_open_place_can_be_repaired() {
+        let add = |name: &str| Edit::AddPlace { name: name.into(), region: None, up: [].into() };
+        let mut map = after(&cluster(3, 2), Edit::DeclareLost(FIRST));
+        for node in [1, 2] {
+            assert_eq!(map.edited(&add("annex")), Err(EditError::LossRecoveryUnderWay));
+            map.nodes[node].membership = Membership::Removed;
+        }
+        let map = after(&map, add("annex"));
+        assert_eq!(map.edited(&add("shed")), Err(EditError::LossRecoveryUnderWay));
+        assert!(after(&map, Edit::DeclareLost(PlaceId(1))).may_have_hidden_launches());
     }
 
     #[test]

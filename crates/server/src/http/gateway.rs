@@ -292,7 +292,7 @@ impl Call {
         }
     }
 
-    /// A place that has halted is silent too, but waiting for it would not help.
+    /// A place that has halted or is beyond repair is silent too, but waiting for it would not help.
     pub async fn explain_silence(&self, places: &[PlaceId]) -> Problem {
         let condition = timeout(CONDITION_TIMEOUT, self.gateway.condition()).await.ok().flatten();
         let mut problem = self.unavailable(places);
@@ -301,6 +301,15 @@ impl Call {
             let name = self.directory().name(*place).to_owned();
             problem.message +=
                 &format!("; {name} has halted, and `waypoint status` says what to do");
+        }
+        let map = self.gateway.node.map();
+        let removed = map.removed();
+        let is_gone = |it: &PlaceId| places.contains(it) && map.is_beyond_repair(*it, &removed);
+        if let Some(place) = self.directory().living().find(is_gone) {
+            let name = self.directory().name(place).to_owned();
+            problem.message += &format!(
+                "; {name} cannot be rebuilt, so give it up with `waypoint place declare-lost`"
+            );
         }
         problem
     }

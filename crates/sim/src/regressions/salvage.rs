@@ -1,7 +1,7 @@
 //! A replica of a lost place survives.
 
 use futures_util::future::join;
-use waypoint_node::BlobKey;
+use waypoint_node::{BlobKey, Request};
 use waypoint_place::{InspectQuery, State, View};
 
 use super::*;
@@ -51,6 +51,40 @@ async fn survive_as_a_deposed_leader(sim: &Sim, restarts: bool) -> Checked {
         if matches!(&results.outcomes[..], [outcome] if outcome.result.is_err() || *outcome == real));
     require!(is_honest, "it ended with {:?}, and now has {reply:?}", real.result);
     Ok(())
+}
+
+#[test]
+fn the_last_place_can_be_given_up_when_every_place_is_beyond_repair() {
+    run(
+        || cluster(3, 2),
+        async |sim| {
+            let last = PlaceId(1);
+            let outcome = run_agent(sim, last, &release(source!("lottery"), 0), "[1]").await;
+            sim.sleep(3 * SECOND).await;
+            for node in [N1, N2] {
+                sim.world().host(node).is_written_off = true;
+                sim.world().stop(node, Stop::PowerLost)?;
+            }
+            sim.world().agreed_losses = vec![PLACE, last];
+            for node in [N1, N2] {
+                let may_lose = sim.map().groups().collect();
+                sim.ask(N0, Request::ForceRemoval { node, may_lose }, SECOND).await;
+            }
+            for _ in 0..2 {
+                let node = add_node(sim).await?;
+                sim.world().start(node)?;
+            }
+            edit(sim, Edit::DeclareLost(PLACE)).await?;
+            sim.sleep(3 * SECOND).await;
+            let add = Edit::AddPlace { name: "fresh".to_owned(), region: None, up: [].into() };
+            edit(sim, add).await?;
+            sim.sleep(3 * SECOND).await;
+            require!(sim.map().loss_recovery.is_some(), "the recovery ended without a place");
+            lose(sim, last).await?;
+            require!(results_of(sim, last).await == [outcome], "the outcome has changed");
+            Ok(())
+        },
+    );
 }
 
 #[test]

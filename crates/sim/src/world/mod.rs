@@ -42,6 +42,8 @@ pub struct World {
     /// Whether replicas are checked against each other after every turn.
     pub is_observed: bool,
     pub newest_map: Arc<ClusterMap>,
+    /// The places that a script has agreed to lose by forced removals.
+    pub agreed_losses: Vec<PlaceId>,
     /// The known issues that the run has met.
     pub known_issues: BTreeSet<&'static str>,
     /// By version.
@@ -125,6 +127,7 @@ impl World {
             elision: Elision::default(),
             newest_map: scenario.map.clone(),
             maps: BTreeMap::new(),
+            agreed_losses: Vec::new(),
             known_issues: BTreeSet::new(),
             settings: scenario.settings.clone(),
             pace: scenario.pace,
