@@ -19,7 +19,7 @@ use super::{Log, LogError};
 /// A smaller checkpoint is treated like any other write.
 const POSTPONED_BYTES_MIN: usize = 256 << 10;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Postponed {
     checkpoints: BTreeMap<GroupId, Write>,
     drops: BTreeSet<BlobKey>,
@@ -37,8 +37,23 @@ impl Postponed {
         self.checkpoints.is_empty() && self.drops.is_empty()
     }
 
+    /// Writes what need not wait, and returns that. If it fails, nothing has been postponed, so the same batches
+    /// can be tried again. What is left of them could not: an older checkpoint would displace a postponed one.
+    pub fn commit<F: Files>(
+        &mut self,
+        log: &mut Log<F>,
+        batches: &[Arc<Batch>],
+        write: impl FnOnce(&mut Log<F>, &[Arc<Batch>]) -> Result<(), LogError>,
+    ) -> Result<Vec<Arc<Batch>>, LogError> {
+        let (mut postponed, mut batches) = (self.clone(), batches.to_vec());
+        postponed.sift(log, &mut batches)?;
+        write(log, &batches)?;
+        *self = postponed;
+        Ok(batches)
+    }
+
     /// Takes out of the batches what must wait.
-    pub fn sift<F: Files>(
+    fn sift<F: Files>(
         &mut self,
         log: &mut Log<F>,
         batches: &mut [Arc<Batch>],

@@ -212,21 +212,18 @@ impl<F: Files> Writer<F> {
             size_bytes += next.size_bytes;
             batches.push(next);
         }
-        self.postponed.sift(&mut self.log, &mut batches)?;
         match self.write_to_log(&batches) {
             Err(LogError::Full) => return self.commit_when_there_is_room(batches),
-            outcome => outcome?,
+            written => self.report_synced(&written?),
         }
-        self.report_synced(&batches);
         self.meters.sync_times.lock().record(self.busy_at - began);
         Ok(())
     }
 
     fn commit_when_there_is_room(&mut self, mut batches: Vec<Arc<Batch>>) -> Result<(), LogError> {
         batches.extend(self.deferred.take());
-        loop {
+        let written = loop {
             unless_full(self.log.make_room())?;
-            self.postponed.sift(&mut self.log, &mut batches)?;
             match self.write_to_log(&batches) {
                 Err(LogError::Full) => self.report_room(Room::Full),
                 outcome => break outcome?,
@@ -241,16 +238,19 @@ impl<F: Files> Writer<F> {
                     Err(TryRecvError::Disconnected) => return Ok(()),
                 }
             }
-        }
-        self.report_synced(&batches);
+        };
+        self.report_synced(&written);
         self.measure_room()
     }
 
-    fn write_to_log(&mut self, batches: &[Arc<Batch>]) -> Result<(), LogError> {
-        if let Some(watermark) = &mut self.watermark {
-            watermark.lower(batches.iter().flat_map(|batch| &batch.writes));
-        }
-        self.log.commit(batches)
+    /// Returns the batches without what has been postponed.
+    fn write_to_log(&mut self, batches: &[Arc<Batch>]) -> Result<Vec<Arc<Batch>>, LogError> {
+        self.postponed.commit(&mut self.log, batches, |log, batches| {
+            if let Some(watermark) = &mut self.watermark {
+                watermark.lower(batches.iter().flat_map(|batch| &batch.writes));
+            }
+            log.commit(batches)
+        })
     }
 
     fn report_synced(&mut self, batches: &[Arc<Batch>]) {

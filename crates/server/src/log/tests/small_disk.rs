@@ -47,10 +47,9 @@ fn a_checkpoint_that_does_not_fit_holds_up_no_other_write_and_keeps_its_code() {
     let key = BlobKey::Manifest(Default::default());
     log.write_and_sync(&[Write::PutBlob { key, data: "code".into() }, entry(1, vec![1])]).unwrap();
     let mut postponed = Postponed::default();
-    let mut batches =
+    let batches =
         [batch(vec![checkpoint(0, 1, 10 * MB), Write::DropBlob { key }, entry(2, vec![2])])];
-    postponed.sift(&mut log, &mut batches).unwrap();
-    log.commit(&batches).unwrap();
+    postponed.commit(&mut log, &batches, Log::commit).unwrap();
     postponed.retry(&mut log).unwrap();
     let stored = || open(disk.clone(), &mut Model::new(0)).unwrap().1;
     assert_eq!((stored().groups[&GroupId(0)].entries.len(), stored().blobs.len()), (2, 1));
@@ -60,6 +59,23 @@ fn a_checkpoint_that_does_not_fit_holds_up_no_other_write_and_keeps_its_code() {
         postponed.retry(&mut log).unwrap();
     }
     assert_eq!((stored().groups[&GroupId(0)].entries.len(), stored().blobs.len()), (1, 0));
+}
+
+#[test]
+fn a_second_try_after_a_full_disk_still_keeps_the_code_of_a_postponed_checkpoint() {
+    let (disk, mut log) = log_on_a_disk_of(8 * MB);
+    let key = BlobKey::Manifest(Default::default());
+    log.write_and_sync(&[Write::PutBlob { key, data: "code".into() }, entry(1, vec![1])]).unwrap();
+    let mut postponed = Postponed::default();
+    let batches = [
+        batch(vec![checkpoint(0, 1, 1), entry(2, vec![2])]),
+        batch(vec![checkpoint(0, 2, 10 * MB), Write::DropBlob { key }]),
+    ];
+    postponed.commit(&mut log, &batches, |_, _| Err(LogError::Full)).err().unwrap();
+    postponed.commit(&mut log, &batches, Log::commit).unwrap();
+    postponed.retry(&mut log).unwrap();
+    let stored = open(disk, &mut Model::new(0)).unwrap().1;
+    assert_eq!((stored.groups[&GroupId(0)].entries.len(), stored.blobs.len()), (1, 1));
 }
 
 #[test]
