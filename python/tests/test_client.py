@@ -133,6 +133,24 @@ def test_a_load_keeps_the_later_row_and_stops_at_a_bad_one(cluster):
     assert list(cluster.client.dump("inventory")) == sorted(rows[-100:])
 
 
+def test_a_renewal_that_is_made_as_the_lease_ends_does_not_reopen_it(cluster):
+    is_renewing, has_ended = threading.Event(), threading.Event()
+
+    class Slow(leases.HeldLease):
+        def _next_request(self, state):
+            if state == "sending":
+                is_renewing.set()
+                has_ended.wait()
+            return super()._next_request(state)
+
+    with Slow(cluster.client._nodes, "b"):
+        is_renewing.wait()
+    has_ended.set()
+    time.sleep(1)
+    [lease] = leases._read(Route(cluster.client._nodes), "b")
+    assert lease.state == "finished"
+
+
 def test_an_owner_has_only_its_own(cluster, tmp_path, monkeypatch):
     token = command(cluster, "token", "create", "ann", "--tables", "inventory")
     shutil.copy(cluster.directory / "cluster.json", tmp_path)

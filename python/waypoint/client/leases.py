@@ -173,9 +173,10 @@ class HeldLease:
         answers: queue.SimpleQueue[Problem | None] = queue.SimpleQueue()
         interval = FIRST_HEDGE_SECONDS
         for tried, node in enumerate(itertools.cycle(candidates), 1):
+            # It takes its number first, or it could outrank the write that ends the lease.
+            arguments = node, self._next_request(state), answers
             if self._ended.is_set() if deadline is None else time.monotonic() > deadline:
                 return
-            arguments = node, self._next_request(state), answers
             threading.Thread(target=self._try_at, args=arguments, daemon=True).start()
             due = time.monotonic() + interval
             try:
