@@ -59,6 +59,20 @@ def test_forked_processes_share_no_session_and_no_connection(cluster, monkeypatc
     assert table.get("sum") == 200
 
 
+def test_forked_processes_get_the_results_of_their_own_runs(cluster):
+    echo = Program.from_source("def main(x): return x")
+
+    def work(number):
+        assert cluster.run(echo, number) == number
+
+    for number in range(2):
+        child = multiprocessing.get_context("fork").Process(target=work, args=(number,), daemon=True)
+        child.start()
+        child.join()
+        assert child.exitcode == 0
+    work(2)
+
+
 INTERRUPTED_TEST = """
 import http.client
 from waypoint.client import Client

@@ -8,6 +8,8 @@ kill one process, and the runtime needs no switch for pretending.
 
 import itertools
 import json
+import os
+import secrets
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
@@ -106,6 +108,7 @@ class Cluster:
         self.timeout = timeout
         self._is_replicated = nodes is not None
         self._ids = itertools.count(1)
+        self._pid = os.getpid()
         node_count = places if nodes is None else nodes
         with ExitStack() as resources:
             first_port = claim_ports(node_count, resources)
@@ -157,7 +160,9 @@ class Cluster:
         self, program: ProgramLike, *args: object, place: str = "depot-0", limits: Limits = Limits()
     ) -> Run:
         """Launches `main(*args)`, and does not wait for it to end."""
-        id = f"run-{next(self._ids)}"
+        # A forked process counts on from where its parent was.
+        fork = "" if os.getpid() == self._pid else f"-{secrets.token_hex(8)}"
+        id = f"run-{next(self._ids)}{fork}"
         self.client.launch(program, BATCH, [(id, place, args)], limits=limits)
         return Run(self, id)
 
