@@ -149,8 +149,9 @@ impl Leader {
             return;
         }
         // The launch's home has retired into its registrar, or the registrar is no longer the only open
-        // place. The client's next try will go by way of a witness.
+        // place. The client's next try will go by way of a witness, unless the place is doing without one.
         let lacks_witness = kind == CargoKind::Launch
+            && (context.needs_witnesses || self.draft.state().witness.place.is_some())
             && message.from == self.draft.state().id
             && context.directory.open_after(message.from).next().is_some();
         let mut verdict = match lacks_witness {

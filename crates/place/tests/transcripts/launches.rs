@@ -976,6 +976,22 @@ fn a_launch_that_was_reported_as_lost_stays_so_when_its_stand_in_is_lost_too() {
 }
 
 #[test]
+fn an_unreplicated_registrar_goes_on_taking_launches_without_a_witness() {
+    let mut world = World::beginning_with(1);
+    world.set_needs_witnesses(false);
+    world.set_standing(B, Standing::Retiring);
+    world.unreachable = Some(A);
+    for (count, id) in (1..).zip(["a", "b", "c"]) {
+        let own = starting_at(&mut world, REGISTRAR, id, COUNT_A_RUN);
+        world.tell(REGISTRAR, Command::Launch(own));
+        assert_eq!(outcomes(&mut world, REGISTRAR).len(), count);
+    }
+    world.unreachable = None;
+    world.pass(30.0);
+    assert_eq!(world.state(A).known_launches().count(), 3);
+}
+
+#[test]
 fn a_launch_that_had_ended_gets_its_outcome_back_although_its_stand_in_is_lost_too() {
     for (first, in_time) in ORDERS {
         let mut world = World::new();
