@@ -189,6 +189,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C13](C13-python-retries-for-ever.md) | The Python client retried for ever on a slow top level, and on a body that was too large. |
 | [C14](C14-stranger-at-an-address.md) | A stranger at a dead node's address failed every command. |
 | [C16](C16-sessions-expire-in-a-pause.md) | Pausing one node left a write's fate unknown, if others were writing too. |
+| [C16b](C16b-large-answers-ended-sessions.md) | Sessions with large answers expired within a second (C16c, a repeat of such a write, is open). |
 | [C17](C17-dump-and-load.md) | A table that the cluster had accepted could not be dumped, or its dump could not be loaded (also L11, D11). |
 | [C17b](C17b-dumps-keep-old-rows.md) | Dumps kept up to 64 old copies of a table in a leader's memory. |
 | [C17c](C17c-a-load-that-meets-a-retired-place.md) | A load that met a retired place dropped earlier rows, and named no line. |

@@ -327,6 +327,9 @@ impl Leader {
                 return Err(Rejection::Invalid("a write needs a session".to_owned()));
             }
             None | Some(Recalled::New) => {}
+            Some(Recalled::Applied(answers)) if answers.is_empty() && !operations.is_empty() => {
+                return Err(Rejection::SessionExpired);
+            }
             Some(Recalled::Applied(answers)) => return answered(answers),
             Some(Recalled::Superseded) => return Err(Rejection::Superseded),
             Some(Recalled::Expired) => return Err(Rejection::SessionExpired),

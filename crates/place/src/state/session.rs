@@ -19,7 +19,8 @@ const IDLE_SESSIONS_MAX: usize = 2048;
 const IDLE_TIME_MIN: Duration = Duration::from_secs(120);
 /// Beyond this many, the idlest are forgotten all the same.
 const SESSIONS_MAX: usize = 65_536;
-/// Beyond this total of answers, the idlest session that has large answers is forgotten.
+/// Beyond this total of answers, the idlest session that has large answers loses them. It can still
+/// make new writes.
 const ANSWERS_BYTES_MAX: u64 = 32 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,6 +43,7 @@ struct Session {
 
 pub enum Recalled {
     New,
+    /// There are no answers if they have been dropped to make room.
     Applied(Vec<Answer>),
     Superseded,
     Expired,
@@ -59,14 +61,14 @@ impl Sessions {
         self.answer_bytes + (self.all.len() * size_of::<(SessionId, Session)>()) as u64
     }
 
-    /// Forgets the session that has been idle longest, among those with answers of at least this size.
-    /// Returns whether that freed any answers.
-    fn expire_idlest(&mut self, bytes_min: u64) -> bool {
-        let large = self.all.iter().filter(|(_, it)| it.answer_bytes() >= bytes_min);
-        let idlest = large.min_by_key(|(_, session)| session.last_use).map(|(id, _)| *id);
-        let bytes = idlest.and_then(|id| self.all.remove(&id)).map_or(0, |it| it.answer_bytes());
-        self.answer_bytes = self.answer_bytes.saturating_sub(bytes);
-        bytes > 0
+    /// Drops the answers of the session that has been idle longest, among those with answers of at least
+    /// this size. Returns whether there were any.
+    fn drop_idlest_answers(&mut self, bytes_min: u64) -> bool {
+        let large = self.all.values_mut().filter(|it| it.answer_bytes() >= bytes_min);
+        let Some(idlest) = large.min_by_key(|session| session.last_use) else { return false };
+        self.answer_bytes = self.answer_bytes.saturating_sub(idlest.answer_bytes());
+        idlest.last_answers = Vec::new();
+        true
     }
 
     pub fn newest(&self) -> SessionId {
@@ -106,7 +108,7 @@ impl Sessions {
         let old_bytes = self.all.insert(once.session, session).map_or(0, |it| it.answer_bytes());
         self.answer_bytes = (old_total + new_bytes).saturating_sub(old_bytes);
         while self.answer_bytes > ANSWERS_BYTES_MAX
-            && self.expire_idlest(ANSWERS_BYTES_MAX / SESSIONS_MAX as u64)
+            && self.drop_idlest_answers(ANSWERS_BYTES_MAX / SESSIONS_MAX as u64)
         {}
     }
 

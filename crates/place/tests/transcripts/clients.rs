@@ -36,6 +36,40 @@ fn a_write_applies_once_across_leaders() {
     assert_eq!(world.row(A, "count"), Some(json!(2)));
 }
 
+/// Makes a write with a large answer, and then one in each of 40 other sessions. Returns the first
+/// session, its write and the reply to that.
+fn crowd_out_large_answers(world: &mut World) -> (SessionId, Command, Reply) {
+    let (key, value) = ("large".to_owned(), format!("\"{}\"", "x".repeat(900_000)));
+    let session = open_session(world);
+    world.ask(A, write(session, 1, vec![TableOperation::Put { key: key.clone(), value }]));
+    let operations = vec![TableOperation::Get { key }, add_one()];
+    let first = write(session, 2, operations.clone());
+    let reply = world.ask(A, first.clone());
+    for _ in 0..40 {
+        let other = open_session(world);
+        world.ask(A, write(other, 1, operations.clone()));
+    }
+    (session, first, reply)
+}
+
+#[test]
+fn a_session_outlasts_the_large_answers_of_others() {
+    let mut world = World::new();
+    let (session, first, reply) = crowd_out_large_answers(&mut world);
+    let again = world.ask(A, first);
+    assert!(again == reply || again == Reply::Rejected(Rejection::SessionExpired));
+    let next = world.ask(A, write(session, 3, vec![add_one()]));
+    assert_eq!(next, Reply::Answers(vec![Answer::Json("42".into())]));
+}
+
+#[test]
+#[should_panic = "C16c"]
+fn a_repeated_write_gets_its_answers_however_large_those_of_others_are() {
+    let mut world = World::new();
+    let (_, first, reply) = crowd_out_large_answers(&mut world);
+    assert!(world.ask(A, first) == reply, "C16c");
+}
+
 /// A session keeps its last answers, at every replica.
 #[test]
 fn a_small_request_cannot_ask_for_a_vast_answer() {
