@@ -385,6 +385,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [S3b](S3b-avoidance-outlasts-a-slowdown.md) | A preferred leader got its place back only four minutes after the faults had ended. |
 | [S4](S4-detours-for-large-packets.md) | A hop stayed in doubt for ever if links lost only large packets, although a detour worked. |
 | [X1](X1-cancel-outlives-home.md) | A cancel that exited 0 was forgotten if the launch's home was then lost. |
+| [X1b](X1b-cancel-returned-too-soon.md) | `cancel B ID` exited 0, and the agent then woke at a place that had been down, and went on. |
+| [X1c](X1c-cancel-after-an-interrupted-cancel.md) | After an interrupted `cancel B`, `cancel B ID` exited 0 and did nothing. |
+| [X1d](X1d-a-fence-dropped-cancellations.md) | A cancelled agent could go on while its lost home was being replaced. |
 | [X2](X2-fuel-clock.md) | With much fuel, `now()` ran hours ahead and then went back. |
 | [X2b](X2b-watching-the-clock.md) | After the fix of X2, a long computation that watched the clock never saw it pass half a second. |
 | [Y1](Y1-late-modules.md) | A module that a function imports ran at the build, whether or not the program reached it (also Y2 and Y3). |

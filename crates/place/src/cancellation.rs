@@ -12,6 +12,9 @@ use waypoint_machine::BUDGET_EXCEEDED;
 
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
 
+/// The version that counts as heard from a lost place, so that no list of its own is heard again.
+const LAST_VERSION: u64 = u64::MAX;
+
 /// Why an agent must stop. It stops at its next wait, but never while it is in doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cancellation {
@@ -124,8 +127,13 @@ pub struct Cancellations {
 
 impl Cancellations {
     pub fn issue(&mut self, target: Target, cancellation: Cancellation) {
-        self.issued.insert(target, cancellation);
-        self.version += 1;
+        if self.issued.insert(target, cancellation) != Some(cancellation) {
+            self.version += 1;
+        }
+    }
+
+    pub fn is_issued_for(&self, launch: &LaunchKey) -> bool {
+        Target::find(&self.issued, launch, None).is_some()
     }
 
     pub fn withdraw(&mut self, launch: &LaunchKey) {
@@ -138,6 +146,9 @@ impl Cancellations {
 
     pub fn forget(&mut self, batch: &Name) {
         self.cancelled_batches.remove(batch);
+        self.heard.retain(|target, (_, source)| {
+            target.launch.batch != *batch || self.heard_versions.get(source) != Some(&LAST_VERSION)
+        });
         if self.issued.extract_if(.., |target, _| target.launch.batch == *batch).count() > 0 {
             self.version += 1;
         }
@@ -153,13 +164,27 @@ impl Cancellations {
         let heard_version = self.heard_versions.entry(from).or_default();
         if version > *heard_version {
             *heard_version = version;
-            self.heard.retain(|_, (_, source)| *source != from && !predecessors.contains(source));
+            let is_lost = |place: &PlaceId| self.heard_versions.get(place) == Some(&LAST_VERSION);
+            self.heard.retain(|_, (_, source)| {
+                is_lost(source) || (*source != from && !predecessors.contains(source))
+            });
             self.heard.extend(
                 cancellations
                     .into_iter()
                     .map(|(target, cancellation)| (target, (cancellation, from))),
             );
         }
+    }
+
+    /// Hears no more from a lost place, and drops its list. But an owner may have been told that every
+    /// place knows of its cancellation, and the stand-in announces that only later. So those stay until
+    /// it does, or until the batch is forgotten.
+    pub fn fence(&mut self, lost: PlaceId, is_forgotten: impl Fn(&Name) -> bool) {
+        self.heard_versions.insert(lost, LAST_VERSION);
+        self.heard.retain(|target, (cancellation, source)| {
+            *source != lost
+                || (*cancellation == Cancellation::Requested && !is_forgotten(&target.launch.batch))
+        });
     }
 
     /// Takes over a retired place's cancellations. The next announcement replaces the list that the

@@ -92,7 +92,8 @@ pub enum Command {
     /// `Progress`: the output from byte `from` on, and any trace from entry `notes_from` on. The reply
     /// comes when there is something new, or after a timeout.
     Follow { launch: LaunchKey, from: u64, notes_from: u64 },
-    /// `Done`.
+    /// `Done`, once no agent of the launch can go on from a wait. Until then `Unheard`, and the command
+    /// may be repeated. The launch is cancelled in either case.
     Cancel(LaunchKey),
     /// `Done`. Every place must be told, not only the homes.
     CancelBatch(Name),
@@ -185,6 +186,8 @@ pub enum Reply {
     },
     /// The place has taken what was salvaged, except for the whole states, for which it has no room yet.
     DoneInPart,
+    /// The launch is cancelled, but its agents may be at these places, which have yet to hear of that.
+    Unheard(Vec<PlaceId>),
 }
 
 impl Reply {

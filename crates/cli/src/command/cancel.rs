@@ -1,4 +1,5 @@
-//! `waypoint cancel`: returns once the cancellation is durable. The agents end at their next waits.
+//! `waypoint cancel`: returns once the cancellation is durable, and every place where an agent may be
+//! has it. The agents end at their next waits.
 
 use crate::connection::ClusterOption;
 use crate::error::Error;

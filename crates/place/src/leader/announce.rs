@@ -20,7 +20,6 @@ use crate::ids::PlaceId;
 use crate::letter::Letter;
 use crate::record::Change;
 use crate::resident::Wait;
-use crate::state::Item;
 
 /// A burst of failures shares one hint to each node.
 const HINT_INTERVAL: Duration = Duration::from_millis(100);
@@ -82,14 +81,10 @@ impl Announcer {
     /// costs only one letter.
     fn send_letters(&mut self, draft: &mut Draft, context: Context<'_>) {
         let state = draft.state();
-        let is_cancellations = |(_, item): (_, &Item)| match item {
-            Item::Letter(letter) => matches!(**letter, Letter::Cancellations { .. }),
-            Item::Hop(_) | Item::Launch(_) => false,
-        };
         let behind =
             context.directory.living().filter(|place| state.cancellations.is_behind(*place));
         let (busy, free): (Vec<_>, Vec<_>) =
-            behind.partition(|place| state.outbox.towards(*place).any(is_cancellations));
+            behind.partition(|place| state.is_announcing_to(*place));
         if busy.is_empty() {
             self.announced_version = state.cancellations.version();
         }

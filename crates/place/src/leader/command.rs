@@ -68,6 +68,12 @@ impl Leader {
             }
             command => (command, usize::MAX),
         };
+        // This says only that the client must ask again, so it needs no record to show that it is current.
+        if let Command::Cancel(launch) = &command
+            && let Some(reply) = unheard(committed, context, at, launch)
+        {
+            return self.outputs.push_back(Output::Reply { ticket, reply });
+        }
         if let Some((reply, is_news)) = watch(committed, at, &command) {
             let reply = reply.within(bytes_max);
             match is_news || self.watchers.len() >= WATCHERS_MAX {
@@ -249,7 +255,8 @@ impl Leader {
             }
             Command::Cancel(launch) => {
                 progress(state, at, &launch, u64::MAX, u64::MAX)?;
-                Change::Cancel { home: at, launch }
+                self.draft.change(Change::Cancel { home: at, launch: launch.clone() });
+                return Ok(unheard(self.draft.state(), context, at, &launch).unwrap_or(Reply::Done));
             }
             Command::CancelBatch(batch) if state.forgotten.contains(&batch) => {
                 return Ok(Reply::Done);
@@ -387,6 +394,21 @@ pub(super) fn answered(answers: Vec<Answer>) -> CommandResult {
 /// A successor answers for a retired place's launches, but not for its tables.
 pub(super) fn own(state: &State, at: PlaceId) -> Result<(), Rejection> {
     (at == state.id).then_some(()).ok_or(Rejection::Retired)
+}
+
+/// The reply to a `Cancel` that has been carried out, if some agent of the launch may not know yet.
+fn unheard(state: &State, context: Context<'_>, at: PlaceId, launch: &LaunchKey) -> Option<Reply> {
+    // A launch needs no announcement if all its agents were waiting for their home.
+    if !state.is_running(at, launch) || !state.cancellations.is_issued_for(launch) {
+        return None;
+    }
+    // Any place that does not answer is named first, since the others will soon have their letters.
+    let living = || context.directory.living();
+    let mut places = Vec::from_iter(living().filter(|it| state.is_announcing_to(*it)));
+    if places.is_empty() {
+        places.extend(living().filter(|it| state.cancellations.is_behind(*it)));
+    }
+    (!places.is_empty()).then_some(Reply::Unheard(places))
 }
 
 fn progress(

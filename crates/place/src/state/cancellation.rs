@@ -43,6 +43,14 @@ impl State {
         }
     }
 
+    /// Whether a list of cancellations is on its way to the place.
+    pub(crate) fn is_announcing_to(&self, place: PlaceId) -> bool {
+        self.outbox.towards(place).any(|(_, item)| match item {
+            Item::Letter(letter) => matches!(**letter, Letter::Cancellations { .. }),
+            Item::Hop(_) | Item::Launch(_) => false,
+        })
+    }
+
     pub(super) fn announce(&mut self, places: &[PlaceId], events: &mut Vec<Event>) {
         let version = self.cancellations.version();
         let cancellations: Vec<_> = self

@@ -26,7 +26,7 @@ impl State {
 
     fn shut_out(&mut self, lost: PlaceId, era: Era, events: &mut Vec<Event>) {
         self.homes.remove(&lost);
-        self.cancellations.hear(lost, u64::MAX, &[], Vec::new());
+        self.cancellations.fence(lost, |batch| self.forgotten.contains(batch));
         for item in self.outbox.begin_again(lost, era) {
             match item {
                 Item::Hop(id) => self.wake(id, Wakeup::Stranded, events),

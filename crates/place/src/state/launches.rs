@@ -130,12 +130,10 @@ impl State {
         // A loss recovery finds every living agent. So if a launch first becomes known after the
         // recovery, it has no living agents.
         let is_too_late = self.rebuild_record(home, &key) && self.counted_home(home).is_ok();
-        self.with_launch(home, &key, events, |launch, effects| {
-            launch.restore_arguments(arguments);
-            if is_cancelled {
-                launch.cancel(Cancellation::Requested, effects);
-            }
-        });
+        self.with_launch(home, &key, events, |launch, _| launch.restore_arguments(arguments));
+        if is_cancelled {
+            self.cancel(home, &key, events);
+        }
         if is_too_late {
             self.judge_launch(home, &key, home, events);
         }
@@ -148,6 +146,27 @@ impl State {
         self.with_launch(home, key, events, |launch, effects| {
             launch.cancel(Cancellation::Requested, effects)
         });
+        // The client that cancelled the batch may have been interrupted before it had told every place.
+        if self.cancellations.cancelled_batches.contains(&key.batch)
+            && self.is_running(home, key)
+            && !self.cancellations.is_issued_for(key)
+        {
+            self.issue(
+                Target { launch: key.clone(), agent: None },
+                Cancellation::Requested,
+                events,
+            );
+        }
+    }
+
+    pub(crate) fn is_running(&self, home: PlaceId, key: &LaunchKey) -> bool {
+        let batch = self.homes.get(&home).and_then(|home| home.batches.get(&key.batch));
+        batch.is_some_and(|batch| batch.running.contains_key(&key.id))
+    }
+
+    fn issue(&mut self, target: Target, cancellation: Cancellation, events: &mut Vec<Event>) {
+        events.push(Event::Cancelled(Box::new(target.clone()), cancellation));
+        self.cancellations.issue(target, cancellation);
     }
 
     pub(super) fn cancel_batch(&mut self, name: Name, events: &mut Vec<Event>) {
@@ -271,8 +290,7 @@ impl State {
 
     pub(super) fn read_posts(&mut self, home: PlaceId, letter: Posts, events: &mut Vec<Event>) {
         let key = letter.launch.clone();
-        let batch = self.homes.get(&home).and_then(|home| home.batches.get(&key.batch));
-        if batch.is_some_and(|batch| batch.running.contains_key(&key.id)) {
+        if self.is_running(home, &key) {
             self.with_launch(home, &key, events, |launch, effects| launch.read(letter, effects));
         } else if matches!(letter.posts.last(), Some(Post::Await { .. })) {
             // An agent outlives its launch's record only when a place has been lost.
@@ -355,9 +373,7 @@ impl State {
         // A cancelled batch needs no announcement, because the client tells every place about it.
         if !self.cancellations.cancelled_batches.contains(&key.batch) {
             for (agent, cancellation) in effects.cancellations {
-                let target = Target { launch: key.clone(), agent };
-                events.push(Event::Cancelled(Box::new(target.clone()), cancellation));
-                self.cancellations.issue(target, cancellation);
+                self.issue(Target { launch: key.clone(), agent }, cancellation, events);
             }
         }
     }

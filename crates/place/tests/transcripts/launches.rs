@@ -315,7 +315,7 @@ fn cancelling_one_launch_commits_nothing_at_other_places_unless_the_hints_are_lo
             world.pass(1.0);
             let records = world.elided(REGISTRAR).len();
             world.loses_hints = are_hints_lost;
-            assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
+            assert!(matches!(world.ask(A, Command::Cancel(the_launch())), Reply::Unheard(_)));
             assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled"]);
             assert_eq!(world.elided(REGISTRAR).len() > records, are_hints_lost);
         }
@@ -573,12 +573,102 @@ fn a_cancellation_that_a_second_place_knows_outlives_the_home() {
     launch(&mut world, A, "launch", "def main(_):\n    travel('b')\n    sleep(3600)\n");
     world.pass(1.0);
     (world.loses_hints, world.severed) = (true, Some((A, B)));
-    assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
+    assert!(matches!(world.ask(A, Command::Cancel(the_launch())), Reply::Unheard(_)));
     let known = KnownLaunch { is_cancelled: true, ..KnownLaunch::new(the_launch(), A) };
     assert_eq!(world.ask(REGISTRAR, Command::Witness(known)), Reply::Done);
     lose(&mut world, &[A]);
     assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled"]);
     assert_eq!(world.summary(B).agents, 0);
+}
+
+#[test]
+fn a_cancel_is_not_done_while_an_agent_could_wake_at_a_place_that_has_not_heard() {
+    let mut world = World::new();
+    launch(&mut world, A, "launch", "def main(_):\n    travel('b')\n    sleep(3600)\n");
+    world.pass(1.0);
+    (world.loses_hints, world.unreachable) = (true, Some(B));
+    let cancel = Command::Cancel(the_launch());
+    assert_ne!(world.ask(A, cancel.clone()), Reply::Done);
+    world.pass(5.0);
+    world.fail_over(A);
+    world.pass(5.0);
+    let records = world.elided(A).len();
+    assert_eq!(world.ask(A, cancel.clone()), Reply::Unheard(vec![B]));
+    assert_eq!(world.elided(A).len(), records, "asking again costs no record");
+    world.unreachable = None;
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled"]);
+    assert_eq!(world.ask(A, cancel), Reply::Done);
+}
+
+#[test]
+fn a_cancel_does_not_wait_for_a_place_that_holds_none_of_the_launch() {
+    let mut world = World::new();
+    launch(&mut world, A, "launch", "def main(_):\n    sleep(3600)\n");
+    world.pass(1.0);
+    world.unreachable = Some(B);
+    world.ask(A, Command::Cancel(the_launch()));
+    world.pass(0.2);
+    assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
+}
+
+#[test]
+fn a_cancel_is_done_once_every_place_has_heard_although_a_hop_is_in_doubt() {
+    let mut world = World::new();
+    world.severed = Some((B, REGISTRAR));
+    let source = "def main(_):\n    travel('b')\n    travel('home')\n    sleep(3600)\n";
+    launch(&mut world, A, "launch", source);
+    world.pass(1.0);
+    world.ask(A, Command::Cancel(the_launch()));
+    world.pass(5.0);
+    assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
+    assert_eq!(world.summary(B).in_doubt, 1);
+}
+
+#[test]
+fn a_cancel_that_every_place_has_heard_holds_while_its_lost_home_is_replaced() {
+    let mut world = World::new();
+    (world.loses_hints, world.severed) = (true, Some((B, REGISTRAR)));
+    let source = "def main(_):\n    travel('b')\n    travel('home')\n    rebind('stock').put('shipped', 1)\n";
+    launch(&mut world, A, "launch", source);
+    world.pass(1.0);
+    world.ask(A, Command::Cancel(the_launch()));
+    let known = KnownLaunch { is_cancelled: true, ..KnownLaunch::new(the_launch(), A) };
+    world.ask(REGISTRAR, Command::Witness(known));
+    world.pass(10.0);
+    assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
+    lose_with(&mut world, &[A], |world, phase| {
+        if phase == Phase::Fence {
+            // The places have fenced the home, and its stand-in has yet to learn of the cancellation.
+            world.work(REGISTRAR);
+            world.severed = None;
+            world.pass(10.0);
+        }
+    });
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled"]);
+    assert_eq!(world.row(REGISTRAR, "shipped"), None);
+}
+
+#[test]
+fn a_launch_can_be_cancelled_after_a_cancel_of_its_batch_that_missed_a_place() {
+    for is_home_lost in [false, true] {
+        let mut world = World::new();
+        launch(&mut world, A, "launch", "def main(_):\n    travel('home')\n    sleep(3600)\n");
+        world.pass(1.0);
+        for place in [A, B] {
+            world.ask(place, Command::CancelBatch("batch".into()));
+        }
+        if is_home_lost {
+            (world.loses_hints, world.severed) = (true, Some((A, REGISTRAR)));
+        }
+        world.ask(A, Command::Cancel(the_launch()));
+        if is_home_lost {
+            let known = KnownLaunch { is_cancelled: true, ..KnownLaunch::new(the_launch(), A) };
+            world.ask(B, Command::Witness(known));
+            lose(&mut world, &[A]);
+        }
+        let outcomes = outcomes(&mut world, A);
+        assert_eq!(Vec::from_iter(outcomes.iter().flat_map(|it| failures(it))), ["Cancelled"]);
+    }
 }
 
 #[test]
@@ -879,6 +969,22 @@ fn an_unreplicated_registrar_does_without_a_witness_until_one_answers() {
 }
 
 #[test]
+fn an_unreplicated_registrar_goes_on_taking_launches_without_a_witness() {
+    let mut world = World::beginning_with(1);
+    world.set_needs_witnesses(false);
+    world.set_standing(B, Standing::Retiring);
+    world.unreachable = Some(A);
+    for (count, id) in (1..).zip(["a", "b", "c"]) {
+        let own = starting_at(&mut world, REGISTRAR, id, COUNT_A_RUN);
+        world.tell(REGISTRAR, Command::Launch(own));
+        assert_eq!(outcomes(&mut world, REGISTRAR).len(), count);
+    }
+    world.unreachable = None;
+    world.pass(30.0);
+    assert_eq!(world.state(A).known_launches().count(), 3);
+}
+
+#[test]
 fn a_launch_that_is_first_named_after_the_loss_recovery_is_reported_with_its_image() {
     let source = "
 def child(order):
@@ -973,22 +1079,6 @@ fn a_launch_that_was_reported_as_lost_stays_so_when_its_stand_in_is_lost_too() {
         let outcome = lose_the_stand_in(&mut world, &replicas, in_time);
         assert_eq!(failures(&outcome), ["PlaceLost"], "{first}, {in_time}");
     }
-}
-
-#[test]
-fn an_unreplicated_registrar_goes_on_taking_launches_without_a_witness() {
-    let mut world = World::beginning_with(1);
-    world.set_needs_witnesses(false);
-    world.set_standing(B, Standing::Retiring);
-    world.unreachable = Some(A);
-    for (count, id) in (1..).zip(["a", "b", "c"]) {
-        let own = starting_at(&mut world, REGISTRAR, id, COUNT_A_RUN);
-        world.tell(REGISTRAR, Command::Launch(own));
-        assert_eq!(outcomes(&mut world, REGISTRAR).len(), count);
-    }
-    world.unreachable = None;
-    world.pass(30.0);
-    assert_eq!(world.state(A).known_launches().count(), 3);
 }
 
 #[test]

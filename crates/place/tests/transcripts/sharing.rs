@@ -290,7 +290,7 @@ fn an_owner_rests_after_a_heavy_step_for_longer_than_its_commit_took() {
     assert_eq!(world.summary(A).rows, 15_001);
 
     let mut world = write_rows_slowly("@bob/batch");
-    assert_eq!(world.ask(A, Command::Cancel(bobs_launch())), Reply::Done);
+    assert!(matches!(world.ask(A, Command::Cancel(bobs_launch())), Reply::Unheard(_)));
     world.pass(1.5);
     assert_eq!(world.summary(A).agents, 0, "a cancel waits for the rest");
 }
@@ -363,7 +363,7 @@ def main():
     world.parks_steps = true;
     world.pass(2.0);
     assert_eq!(world.parked.len(), 1);
-    assert_eq!(world.ask(A, Command::Cancel(bobs_launch())), Reply::Done);
+    assert!(matches!(world.ask(A, Command::Cancel(bobs_launch())), Reply::Unheard(_)));
     world.pass(2.0);
     let earlier_bytes = world.stored_bytes();
     world.unpark(A);

@@ -47,7 +47,7 @@ fn an_agent_that_waits_for_the_map_can_be_cancelled() {
     let mut world =
         launch_at_an_ignorant_home(Duration::ZERO, "def main():\n    return go('moon').reason");
     world.pass(5.0);
-    assert_eq!(world.ask(HOME, Command::Cancel(the_launch())), Reply::Done);
+    assert!(matches!(world.ask(HOME, Command::Cancel(the_launch())), Reply::Unheard(_)));
     assert_eq!(failures(&world.finish()), ["Cancelled"]);
 }
 
@@ -74,7 +74,7 @@ fn a_cancellation_follows_an_agent_to_a_place_that_its_home_learns_of_later() {
     world.pass(5.0);
     assert_eq!(world.summary(B).agents, 1);
     world.set_home_ignorant_of_b(true);
-    assert_eq!(world.ask(HOME, Command::Cancel(the_launch())), Reply::Done);
+    assert!(matches!(world.ask(HOME, Command::Cancel(the_launch())), Reply::Unheard(_)));
     world.pass(5.0);
     confirm_the_map(&mut world);
     assert_eq!(failures(&world.finish()), ["Cancelled"]);

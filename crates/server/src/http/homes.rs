@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use futures_util::future::{pending, select_ok};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use waypoint_api::{Code, Problem};
 use waypoint_place::{
     Command, InspectQuery, KnownLaunch, LaunchKey, NewLaunch, PlaceId, Rejection, Reply,
@@ -21,6 +21,9 @@ const REGISTRAR_TIMEOUT: Duration = Duration::from_millis(700);
 const WITNESS_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a cancellation waits for a second place, in a cluster that can do without.
 const OPTIONAL_WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The pause before a home is asked again whether its cancellation has been heard. It doubles each time.
+const CANCEL_PAUSE_MIN: Duration = Duration::from_millis(5);
+const CANCEL_PAUSE_MAX: Duration = Duration::from_millis(200);
 
 impl Call {
     /// Sends a launch to its registrar. A `busy` error is returned instead of retried, so that the
@@ -56,14 +59,44 @@ impl Call {
         }
     }
 
-    /// Cancels a launch. The home may be lost before the launch's agents hear of that, so a second place
-    /// must know too. The home's stand-in then learns it from there.
+    /// Cancels a launch, and succeeds once the launch has ended or every place has heard. Until then an
+    /// agent could wake at a place that has been down, and go on.
     pub async fn cancel(&self, launch: LaunchKey) -> Result<(), Problem> {
+        let (deadline, mut pause) = (Instant::now() + self.timeout, CANCEL_PAUSE_MIN);
         let home = self.find_home(&launch).await?;
+        let mut reply = self.store_cancellation(&launch, home).await?;
+        while let Reply::Unheard(places) = reply {
+            if Instant::now() + pause >= deadline {
+                let mut problem = self.explain_silence(&places).await;
+                problem.message += ", where the cancelled launch may still have agents";
+                return Err(problem);
+            }
+            sleep(pause).await;
+            pause = (2 * pause).min(CANCEL_PAUSE_MAX);
+            let asking = self.ask(home, Command::Cancel(launch.clone()));
+            reply = match timeout_at(deadline + CANCEL_PAUSE_MAX, asking).await {
+                // Only a batch that has ended can be forgotten.
+                Ok(Err(problem)) if problem.code == Code::Forgotten => break,
+                Ok(reply) => reply?,
+                Err(_) => return Err(self.explain_silence(&[home]).await),
+            };
+        }
+        Ok(())
+    }
+
+    /// The home may be lost before the launch's agents hear of that, so a second place
+    /// must know too. The home's stand-in then learns it from there.
+    ///
+    /// Returns the home's reply.
+    async fn store_cancellation(
+        &self,
+        launch: &LaunchKey,
+        home: PlaceId,
+    ) -> Result<Reply, Problem> {
         let known = KnownLaunch { is_cancelled: true, ..KnownLaunch::new(launch.clone(), home) };
         loop {
             let directory = self.directory();
-            self.ask(home, Command::Cancel(launch.clone())).await?;
+            let reply = self.ask(home, Command::Cancel(launch.clone())).await?;
             let others = directory.open_after(directory.resolve(home)).zip(0..);
             let tell = async |(place, turn)| {
                 sleep(WITNESS_INTERVAL * turn).await;
@@ -82,7 +115,7 @@ impl Call {
             }
             // If a place has retired or been lost meanwhile, the two may now be one.
             if self.directory().living().eq(directory.living()) {
-                return Ok(());
+                return Ok(reply);
             }
         }
     }

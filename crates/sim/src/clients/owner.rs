@@ -181,14 +181,15 @@ async fn cancel(sim: &Sim, order: &Order, has_cancelled: &Cell<bool>) -> Checked
     has_cancelled.set(true);
     let command = Command::Cancel(order.key.clone());
     let mut reply = ask_home(sim, &mut client, order, command.clone()).await;
-    if reply == Reply::Done && sim.scenario.may_lose(order.home) {
+    let is_stored = |reply: &Reply| matches!(reply, Reply::Done | Reply::Unheard(_));
+    if is_stored(&reply) && sim.scenario.may_lose(order.home) {
         // As the server does, tell a second place, and then whichever place answers for the home by now.
         let known = KnownLaunch::new(order.key.clone(), order.home);
         let witness = Command::Witness(KnownLaunch { is_cancelled: true, ..known });
         client.command(sim.places()[0], witness).await;
         reply = ask_home(sim, &mut client, order, command).await;
     }
-    let is_right = reply == Reply::Done || is_record_lost(sim, order, &reply);
+    let is_right = is_stored(&reply) || is_record_lost(sim, order, &reply);
     require!(is_right, "its cancel was answered with {reply:?}");
     Ok(())
 }
