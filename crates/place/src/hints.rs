@@ -24,6 +24,8 @@ pub enum Holding {
     Launch(LaunchKey),
     /// What this batch cannot free until it gets more room.
     Stuck(Name),
+    /// This owner waits for a silent place (`leader/outage.rs`). It counts as one byte.
+    CutOff(Name),
 }
 
 /// The largest holdings at one place.

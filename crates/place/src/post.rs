@@ -150,6 +150,11 @@ impl Post {
         }
     }
 
+    /// The agent to whose mailbox it adds a message.
+    pub fn receiver(&self) -> Option<AgentId> {
+        if let Post::Send { to, .. } = self { Some(*to) } else { None }
+    }
+
     /// The size of what a failed agent held, which does not count against any of the program's budgets.
     pub fn bulk_bytes(&self) -> usize {
         let Post::Ended { end, inbox, answer, .. } = self else { return 0 };

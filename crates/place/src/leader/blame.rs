@@ -9,8 +9,10 @@
 //! A launch is *outweighed*, and so waits, if it holds less than can be freed here without its help: rows, other
 //! batches' results, and agents that go on by themselves. An agent that waits for another, or for room, may be part
 //! of a deadlock that spans nodes, and does not count.
+//!
+//! No launch is at fault while its owner is cut off (`outage.rs`) at a place that the node leads, or just afterwards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Leader;
@@ -25,6 +27,8 @@ const REFUSAL_MEMORY: Duration = Duration::from_secs(10);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(5);
 /// How long no launch of a stuck batch must have got the room that it waited for, before they are stopped.
 const DEADLOCK_TIME: Duration = Duration::from_secs(30);
+/// A place that is silent for this long is taken to be down. It is longer than the pause between probes.
+const OUTAGE_TIME: Duration = Duration::from_secs(3);
 const HOLDINGS_MAX: usize = 16;
 
 #[derive(Clone, Default)]
@@ -33,6 +37,10 @@ pub struct Blame {
     refused: BTreeMap<LaunchKey, Moment>,
     /// For each of their batches, when its refusals began, and when it last had one.
     stalled: BTreeMap<Name, (Moment, Moment)>,
+    /// The owners that were cut off here at the last survey.
+    cut_off: BTreeSet<Name>,
+    /// When each owner was last refused memory while it was cut off.
+    outages: BTreeMap<Name, Moment>,
     /// When the last survey was made, and how large the place was.
     surveyed: (Moment, u64),
     holdings: Holdings,
@@ -43,8 +51,13 @@ pub struct Blame {
 }
 
 impl Blame {
-    pub fn note_refusal(&mut self, now: Moment, launch: &LaunchKey) {
+    pub fn note_refusal(&mut self, context: Context<'_>, launch: &LaunchKey) {
+        let now = context.now;
         self.refused.insert(launch.clone(), now);
+        if context.hints.held_bytes(&Holding::CutOff(launch.owner().into()), None) > 0 {
+            self.outages.insert(launch.owner().into(), now);
+            self.stalled.remove(&launch.batch);
+        }
         let span = self.stalled.entry(launch.batch.clone()).or_insert((now, now));
         *span = (if now.since(span.1) < REFUSAL_MEMORY { span.0 } else { now }, now);
     }
@@ -57,6 +70,11 @@ impl Blame {
 
     pub fn has_stalled(&self, now: Moment, launch: &LaunchKey) -> bool {
         self.stalled.get(&launch.batch).is_some_and(|(since, _)| now.since(*since) >= DEADLOCK_TIME)
+    }
+
+    /// Whether an outage may be why the launch lacks room. What has piled up needs some time to leave.
+    pub fn follows_outage(&self, now: Moment, launch: &LaunchKey) -> bool {
+        self.outages.get(launch.owner()).is_some_and(|last| now.since(*last) < REFUSAL_MEMORY)
     }
 
     pub fn has_refused_any(&self) -> bool {
@@ -102,7 +120,7 @@ impl Blame {
 impl Leader {
     /// Notes that an arrival lacks memory. Its agent may try for ever, so a launch that is at fault is stopped.
     pub(super) fn blame_arrival(&mut self, context: Context<'_>, launch: &LaunchKey) {
-        self.blame.note_refusal(context.now, launch);
+        self.blame.note_refusal(context, launch);
         let held_bytes = context.hints.held_bytes(&Holding::Launch(launch.clone()), None);
         if self.blame.has_stalled(context.now, launch)
             && self.blame.holds_much(context, launch, held_bytes)
@@ -122,12 +140,15 @@ impl Leader {
         }
         let ((then, earlier_bytes), size_bytes) = (blame.surveyed, state.size_bytes());
         let least_bytes = context.room.share_bytes;
-        if size_bytes.abs_diff(earlier_bytes) <= least_bytes.max(earlier_bytes / 8)
+        let cut_off = self.transmitter.outages.cut_off(context, OUTAGE_TIME).cloned().collect();
+        if cut_off == blame.cut_off
+            && size_bytes.abs_diff(earlier_bytes) <= least_bytes.max(earlier_bytes / 8)
             && (!has_any || now.since(then) < SURVEY_INTERVAL)
         {
             return;
         }
-        blame.surveyed = (now, size_bytes);
+        (blame.surveyed, blame.cut_off) = ((now, size_bytes), cut_off);
+        blame.outages.retain(|_, last| now.since(*last) < REFUSAL_MEMORY);
         blame.refused.retain(|_, last| now.since(*last) < REFUSAL_MEMORY);
         blame.stalled.retain(|_, (_, last)| now.since(*last) < REFUSAL_MEMORY);
 
@@ -146,7 +167,9 @@ impl Leader {
         let results = sum_by_batch(batches.clone().map(|(name, it)| (name, it.ended_bytes())));
         let agents = state.residents.iter().map(|(_, it)| it).filter(|it| {
             let is_blocked = matches!(it.wait, Wait::Home { .. } | Wait::Table { .. });
-            !is_blocked && it.refusals.is_none() && !blame.refused.contains_key(&it.terms.launch)
+            let launch = &it.terms.launch;
+            (!is_blocked && it.refusals.is_none() && !blame.refused.contains_key(launch))
+                || blame.cut_off.contains(launch.owner())
         });
         let writers = self.shortage.writers().filter(|(it, _)| blame.refused.contains_key(it));
         let all_bytes = agents.map(|it| it.size_bytes() as u64).sum::<u64>()
@@ -164,7 +187,8 @@ impl Leader {
         let stuck = largest(stuck.map(|(batch, bytes)| (Holding::Stuck(batch), bytes)));
         let launches = launches.into_iter().filter(|(_, bytes)| *bytes > least_bytes);
         let launches = largest(launches.map(|(key, bytes)| (Holding::Launch(key), bytes)));
-        let holdings = Holdings::new(stuck.chain(launches).collect());
+        let cut_off = blame.cut_off.iter().map(|owner| (Holding::CutOff(owner.clone()), 1));
+        let holdings = Holdings::new(stuck.chain(launches).chain(cut_off).collect());
         if holdings != blame.holdings {
             blame.holdings = holdings.clone();
             self.outputs.push_back(Output::Holdings(holdings));

@@ -19,6 +19,7 @@ mod inspect;
 mod launch;
 mod leases;
 mod locks;
+mod outage;
 mod rest;
 mod retire;
 mod room;
@@ -214,6 +215,7 @@ impl Leader {
             return self.draft.change(Change::Halt);
         }
         let Message { from, sequence, .. } = message;
+        self.transmitter.outages.end(from);
         match message.body {
             Body::Offer { .. } | Body::Probe { .. } => {
                 self.outputs.extend(data_loss::reminder(committed, &message));

@@ -23,7 +23,7 @@
 //!
 //! A launch is *at fault* if it accounts for much of a large holder that has no room in memory, and for more
 //! than others could free. Once the place has been short for some seconds, such a launch is stopped, with a report. A lack of disk stops no launch,
-//! because another program may be the cause. `blame.rs` finds the faults that one place cannot see.
+//! because another program may be the cause. Nor does an outage (`outage.rs`). `blame.rs` finds the faults that one place cannot see.
 //!
 //! Innocent launches may each need a little more before any of them can end and free what it holds. So one
 //! of them at a time is *favoured*: its holder may take half of the room that it would otherwise leave.
@@ -103,6 +103,8 @@ pub enum Obstacle {
     Busy(usize),
     /// It would fit, but for the copies of the letters that are on their way.
     Mail(Growth),
+    /// It would add to a mailbox that an outage may be filling. See `outage.rs`.
+    Outage,
 }
 
 #[derive(Clone, Default)]
@@ -307,6 +309,13 @@ impl Leader {
         effects: &Effects,
     ) -> Option<Obstacle> {
         let (after, has_ended) = (&effects.resident, effects.resident.boundaries.is_empty());
+        if self.floods_during_outage(
+            context,
+            (after.terms.home, &after.terms.launch),
+            &effects.posts,
+        ) {
+            return Some(Obstacle::Outage);
+        }
         let call = effects.table_call.as_ref();
         let new_bytes = (if has_ended { 0 } else { after.size_bytes() })
             + effects.posts.iter().map(Post::size_bytes).sum::<usize>()
@@ -371,6 +380,9 @@ impl Leader {
         agent_bytes: u64,
         growth: &Growth,
     ) -> bool {
+        if self.blame.follows_outage(context.now, launch) {
+            return false;
+        }
         let own_bytes = match growth.holder {
             Holder::Table(_) => self.shortage.writers.get(launch).copied().unwrap_or(0),
             Holder::Owner(_) => {
@@ -422,6 +434,8 @@ impl Leader {
                         self.review_growth(context, id, growth, &mut released)
                     }
                     Obstacle::Mail(growth) => self.review_mail(context, id, growth, &mut released),
+                    Obstacle::Outage => resident
+                        .is_some_and(|it| !self.is_cut_off(context, it.terms.launch.owner())),
                 };
             if may_go {
                 self.shortage.held.remove(&id);
@@ -472,7 +486,7 @@ impl Leader {
             return true;
         };
         if lack == Lack::Memory {
-            self.blame.note_refusal(context.now, launch);
+            self.blame.note_refusal(context, launch);
         }
         if lack != Lack::Memory || earlier.is_some() || !self.shortage.has_lasted(context.now) {
             return false;
@@ -533,6 +547,11 @@ impl Leader {
         at: PlaceId,
         letter: &mut Letter,
     ) -> Option<Verdict> {
+        if let Letter::Posts(Posts { launch, posts, .. }) = letter
+            && self.floods_during_outage(context, (at, launch), posts)
+        {
+            return None;
+        }
         let (mut verdict, letter_bytes) = (Verdict::Accepted, letter.size_bytes());
         if let Letter::Posts(posts) = letter
             && posts.posts.iter().any(|post| post.bulk_bytes() > 0)
@@ -552,7 +571,7 @@ impl Leader {
             return Some(verdict);
         };
         if lack == Lack::Memory {
-            self.blame.note_refusal(context.now, &launch);
+            self.blame.note_refusal(context, &launch);
         }
         let state = self.draft.state();
         let record = state.homes.get(&at).and_then(|home| home.launch(&launch));

@@ -768,6 +768,119 @@ def main():
     assert_eq!(result(&world.finish()), json!(8));
 }
 
+/// `main` makes a parcel of 300 kB for `b` ten times a second, and `b` is down for a minute.
+#[track_caller]
+fn assert_outage_fails_nobody(room: fn(PlaceId, u64) -> Room, at: &str, give: &str) {
+    let source = format!(
+        "
+from waypoint import resource
+def deliver(route, parcel):
+    for place in route: travel(place)
+def store(table, parcel):
+    table.put('k', parcel)
+def consume():
+    travel('b')
+    while receive(): pass
+def main():
+    travel('b')
+    table, consumer = resource('stock'), spawn(consume)
+    travel('{at}')
+    sleep(2)
+    for _ in range(200):
+        parcel = 'x' * 300_000
+        {give}
+        sleep(0.1)
+    send(consumer, None)
+"
+    );
+    let mut world = World::new();
+    (world.room, world.shares_nodes) = (room, true);
+    world.launch(Limits { memory_bytes: 24 << 20, ..Limits::default() }, &source);
+    world.pass(1.0);
+    world.unreachable = Some(B);
+    world.pass(30.0);
+    [HOME, A].into_iter().for_each(|at| world.fail_over(at));
+    world.pass(40.0);
+    world.unreachable = None;
+    assert_eq!(failures(&world.finish()), [""; 0], "{give} at {at}");
+    assert!(world.peak_bytes < WHOLE_BYTES * 5 / 4, "a place reached {}", world.peak_bytes);
+}
+
+#[test]
+fn a_launch_is_not_stopped_for_what_piles_up_during_an_outage() {
+    for give in [
+        "spawn(deliver, ['b'], parcel)",
+        "spawn(deliver, ['home', 'b'], parcel)",
+        "spawn(store, table, parcel)",
+        "send(consumer, parcel)",
+    ] {
+        let room = |at, bytes| if at == B { Room::default() } else { little_memory(at, bytes) };
+        assert_outage_fails_nobody(room, "a", give);
+    }
+    assert_outage_fails_nobody(little_memory, "a", "spawn(deliver, ['b'], parcel)");
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "BudgetExceeded"]
+fn what_an_outage_has_piled_up_at_two_places_leaves_room_for_its_arrival_on_the_same_nodes() {
+    assert_outage_fails_nobody(little_memory, "a", "spawn(deliver, ['home', 'b'], parcel)");
+}
+
+#[test]
+fn senders_wait_while_an_outage_keeps_a_receiver_from_its_mailbox() {
+    for at in ["home", "a"] {
+        assert_outage_fails_nobody(|_, _| Room::default(), at, "send(consumer, parcel)");
+    }
+}
+
+/// This is an open bug, which the README lists among the known issues. The place `b` takes its next step a minute late.
+#[test]
+#[should_panic = "BudgetExceeded"]
+fn an_outage_that_a_home_cannot_see_overflows_no_mailbox() {
+    let source = "
+def consume():
+    travel('b')
+    sum(range(10**6))
+    while receive(): pass
+def main():
+    consumer = spawn(consume)
+    for _ in range(200):
+        sleep(0.1)
+        send(consumer, 'parcel')
+    send(consumer, None)
+";
+    let mut world = World::new();
+    world.parks_steps = true;
+    world.launch(Limits { mailbox: 100, ..Limits::default() }, source);
+    world.pass(0.05);
+    world.unreachable = Some(B);
+    world.pass(60.0);
+    (world.unreachable, world.parks_steps) = (None, false);
+    world.fail_over(B);
+    assert_eq!(failures(&world.finish()), [""; 0]);
+}
+
+#[test]
+fn a_launch_that_keeps_growing_is_stopped_once_an_outage_is_over() {
+    let source = "
+def hold(cargo):
+    sleep(10_000)
+def main():
+    spawn(travel, 'b')
+    while True:
+        spawn(hold, bytes(500_000))
+        sleep(0.1)
+";
+    let mut world = World::new();
+    (world.room, world.unreachable) = (little_memory, Some(B));
+    world.launch(Limits::default(), source);
+    world.pass(60.0);
+    assert!(world.peak_bytes < WHOLE_BYTES, "a place reached {}", world.peak_bytes);
+    world.unreachable = None;
+    assert_eq!(failures(&world.finish())[0], "BudgetExceeded");
+}
+
 #[test]
 fn a_large_scan_through_a_handle_is_answered_at_the_tables_own_place() {
     let source = "

@@ -1,0 +1,30 @@
+# H1g. An outage of one place failed agents with `BudgetExceeded`.
+
+**How it showed.** `main` made a parcel of 1 MB every 50 ms for another place, two of whose nodes were down for 40 s. If each parcel was a child, on hosts of 2 GB,
+the whole launch was stopped. If each was a message, their receiver failed with "mailbox is full". Without the outage all 400 parcels were delivered.
+
+A tester of the core found it.
+
+**Cause.** What the place would have taken piled up, and was held against the program. Children that were in doubt counted as their launch's own memory, and a home
+went on filling a mailbox although it could not reach the receiver. Agents that waited for a remote table were stopped in the same way, after 30 s.
+
+**Fix.** A leader notes which places have not been heard from since it probed them, and whose agents and letters wait for those (`place/src/leader/outage.rs`).
+After 3 s of that, no launch of those owners is at fault at the places that its node leads, until 10 s after the outage. Their steps still wait for room, so they take no more than before.
+Their agents also count as memory that will be freed, so others wait for it. While a home waits for a silent place on an owner's behalf, it holds back the steps and letters
+that would add to a mailbox of that owner which has used half of its budget. The other half is for the time in which the receiver catches up.
+
+**Tests.** `a_launch_is_not_stopped_for_what_piles_up_during_an_outage` and `senders_wait_while_an_outage_keeps_a_receiver_from_its_mailbox`, in `crates/place/tests/transcripts/room.rs`.
+`a_launch_that_keeps_growing_is_stopped_once_an_outage_is_over` checks the bound.
+
+**Cost.** A launch that really is at fault keeps its memory until the outage is over, if its owner waits for that place. A letter that is held back may delay the owner's other letters to that home.
+
+## H1h, which is open
+
+A place knows of an outage only if it, or another that its node leads, has something on offer to the silent place. So a mailbox still overflows if its agent was running or asleep
+when its place went down, because its home cannot tell that from an agent that does not receive. A launch may also be stopped at a place that is led from another node
+than the one whose offers wait. To cure those, places would have to ask each other, which is a new protocol, and we did not build one.
+
+If the destination shares its nodes with several places at which large agents have piled up, they may also leave it no room for the first of them. Arrivals could be let into the room that is kept
+for small steps. We did not try that, because every place would count on the same reserve.
+
+The tests, which are expected to fail, are `an_outage_that_a_home_cannot_see_overflows_no_mailbox` and `what_an_outage_has_piled_up_at_two_places_leaves_room_for_its_arrival_on_the_same_nodes`.
