@@ -19,6 +19,10 @@
 //! A large step also waits while the copies of letters that are on their way take its room. That stops no launch. Since
 //! those letters may be waiting for it, one such step goes ahead every few seconds.
 //!
+//! A letter stays at its source until it is read, so on shared nodes it may take the very room that it waits for. Once
+//! letters have been *jammed* like that for long, they may use the room that large growth leaves free. One that does not
+//! fit even then stops its launch, if it is large.
+//!
 //! Whatever does not grow the place always goes ahead: reads, deletes, cancelling and forgetting.
 //!
 //! A launch is *at fault* if it accounts for much of a large holder that has no room in memory, and for more
@@ -234,6 +238,16 @@ fn beside_mail(context: Context<'_>) -> Context<'_> {
     Context { room: Room { memory, ..context.room }, ..context }
 }
 
+/// Whether letters that are on their way take a good part of the memory that the nodes have in use.
+fn is_full_of_mail(context: Context<'_>) -> bool {
+    let Room { memory, memory_beside_mail, .. } = context.room;
+    memory.zip(memory_beside_mail).is_some_and(|(all, beside)| {
+        // A letter's copies are counted at about the size of the letter itself.
+        let mail_bytes = all.free_bytes(0) - beside.free_bytes(0);
+        mail_bytes > 0 && mail_bytes >= -all.free_bytes(32) / 4
+    })
+}
+
 /// What an agent may add to the place as it leaves or ends is not counted, because that frees room.
 fn net_bytes(bytes: usize, is_leaving: bool) -> u64 {
     Some(bytes as u64).filter(|it| !is_leaving || *it > SMALL_BYTES_MAX).unwrap_or(0)
@@ -407,6 +421,16 @@ impl Leader {
             || self.blame.is_deadlocked(context, launch, (held_bytes, whole_bytes))
     }
 
+    /// Whether a jammed letter, which would add this much, is to stop its launch.
+    fn is_at_fault_for_jam(&self, context: Context<'_>, launch: &LaunchKey, bytes: u64) -> bool {
+        context
+            .room
+            .memory
+            .is_some_and(|it| bytes > (u64::from(it.whole_mib) << 20) / FAULT_FRACTION)
+            && !self.blame.is_outweighed(launch, bytes)
+            && !self.blame.follows_outage(context.now, launch)
+    }
+
     /// Lets some held steps run again, if they now fit or their agents are to stop.
     pub(super) fn review_held_steps(&mut self, context: Context<'_>) {
         if self.shortage.next_deadline().is_none_or(|due| context.now < due) {
@@ -561,7 +585,13 @@ impl Leader {
             verdict = Verdict::Refused(RefusalReason::Full);
         }
         let Some((launch, growth)) = self.growth_of(letter) else { return Some(verdict) };
-        let Err(lack) = self.check_growth(context, &growth) else {
+        let is_jammed = self.blame.has_stalled(context.now, &launch) && is_full_of_mail(context);
+        let room = self.check_growth(context, &growth).or_else(|lack| {
+            let (state, held_bytes) = (self.draft.state(), self.held_by(&growth.holder));
+            let fits = check(state, context, Priority::Small, held_bytes, growth.bytes).is_ok();
+            (is_jammed && lack == Lack::Memory && fits).then_some(()).ok_or(lack)
+        });
+        let Err(lack) = room else {
             if let Holder::Table(_) = growth.holder {
                 self.shortage.note_rows(&launch, growth.bytes as i64);
             }
@@ -581,9 +611,11 @@ impl Leader {
         });
         let is_stopping = state.cancellation_of_launch(&launch).is_some()
             || record.is_some_and(|record| record.is_cancelled());
-        if !is_stopping
-            && (cancellation.is_none() || !self.is_at_fault(context, &launch, 0, &growth))
-        {
+        let is_at_fault = || {
+            self.is_at_fault(context, &launch, 0, &growth)
+                || (is_jammed && self.is_at_fault_for_jam(context, &launch, growth.bytes))
+        };
+        if !is_stopping && (cancellation.is_none() || !is_at_fault()) {
             return None;
         }
         match letter {

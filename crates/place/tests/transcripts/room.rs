@@ -881,6 +881,42 @@ def main():
     assert_eq!(failures(&world.finish())[0], "BudgetExceeded");
 }
 
+/// All that the nodes hold is letters, which count twice beside mail.
+fn room_of_letters(at: PlaceId, size_bytes: u64) -> Room {
+    let memory_beside_mail = Some(Headroom::new(WHOLE_BYTES, 2 * size_bytes));
+    Room { memory_beside_mail, ..little_memory(at, size_bytes) }
+}
+
+#[test]
+fn a_launch_is_stopped_if_its_result_leaves_no_room_for_its_own_delivery() {
+    let mut world = World::new();
+    (world.room, world.shares_nodes) = (room_of_letters, true);
+    world.launch(Limits::default(), "def main():\n    return 'x' * 10_000_000\n");
+    assert_eq!(failures(&world.finish()), ["BudgetExceeded"]);
+    assert!(world.state(HOME).size_bytes() < 20_000);
+}
+
+#[test]
+fn a_large_result_waits_for_as_long_as_other_places_hold_the_memory() {
+    let mut world = World::new();
+    world.room = full_home;
+    world.launch(Limits::default(), "def main():\n    sleep(1)\n    return 'x' * 3_000_000\n");
+    world.pass(100.0);
+    world.room = little_memory;
+    assert_eq!(result(&world.finish()).as_str().map(str::len), Some(3_000_000));
+}
+
+#[test]
+fn a_letter_may_use_the_room_that_large_steps_leave_if_letters_have_taken_the_rest() {
+    let mut world = World::new();
+    world.room = |at, size_bytes| match at {
+        HOME => room_of_letters(at, size_bytes + WHOLE_BYTES / 16 * 15),
+        _ => Room::default(),
+    };
+    world.launch(Limits::default(), "def main():\n    return 'x' * 500_000\n");
+    assert_eq!(result(&world.finish()).as_str().map(str::len), Some(500_000));
+}
+
 #[test]
 fn a_large_scan_through_a_handle_is_answered_at_the_tables_own_place() {
     let source = "
