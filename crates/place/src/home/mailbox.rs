@@ -156,6 +156,12 @@ impl Launch {
         self.members.iter().flat_map(|(agent, it)| it.messages.iter().map(|each| (*agent, each)))
     }
 
+    pub fn mailbox_bytes(&self, agent: AgentId) -> u64 {
+        let bytes =
+            |it: &Member| it.message_bytes + (it.messages.len() * size_of::<Bytes>()) as u64;
+        self.members.get(&agent).map_or(0, bytes)
+    }
+
     /// Whether the agent's mailbox has used half of either of its budgets.
     pub fn is_half_full(&self, agent: AgentId) -> bool {
         self.members.get(&agent).is_some_and(|it| {

@@ -31,6 +31,9 @@
 //!
 //! Innocent launches may each need a little more before any of them can end and free what it holds. So one
 //! of them at a time is *favoured*: its holder may take half of the room that it would otherwise leave.
+//!
+//! The same goes for a *consumer*: an agent that has messages to receive, and sends only to mailboxes that hold less
+//! than its own. It may have to print or reply before it can free their room, and their senders must not take that from it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -42,7 +45,7 @@ use crate::cancellation::Cancellation;
 use crate::hints::Holding;
 use crate::home::{CHILD_BYTES, Verdict};
 use crate::host::{Context, Headroom, Room};
-use crate::ids::{LaunchKey, Moment, Name, PlaceId, ResidentId};
+use crate::ids::{AgentId, LaunchKey, Moment, Name, PlaceId, ResidentId};
 use crate::letter::Letter;
 use crate::post::{Post, Posts};
 use crate::resident::{Resident, Wait, Wakeup};
@@ -97,6 +100,47 @@ enum Holder {
 pub struct Growth {
     holder: Holder,
     bytes: u64,
+    /// What shows whether it is a consumer's. Only growth that would not fit otherwise needs this.
+    author: Option<Box<Author>>,
+}
+
+impl Growth {
+    fn new(holder: Holder, bytes: u64) -> Growth {
+        Growth { holder, bytes, author: None }
+    }
+}
+
+/// The machine that a step or a letter is from.
+#[derive(Clone)]
+struct Author {
+    home: PlaceId,
+    /// The agents in it, as far as they are known.
+    agents: Vec<AgentId>,
+    /// The agents that it sends to.
+    receivers: BTreeSet<AgentId>,
+}
+
+impl Author {
+    /// `None` if it makes children, because there is no end to the room that those may want.
+    fn new(home: PlaceId, mut agents: Vec<AgentId>, posts: &[Post]) -> Option<Box<Author>> {
+        for post in posts {
+            match post {
+                Post::Born { .. } => return None,
+                Post::Await { agent, .. } => agents.push(*agent),
+                _ => {}
+            }
+        }
+        let receivers = posts.iter().filter_map(Post::receiver).collect();
+        Some(Box::new(Author { home, agents, receivers }))
+    }
+
+    fn is_consumer(&self, state: &State, launch: &LaunchKey) -> bool {
+        state.homes.get(&self.home).and_then(|it| it.launch(launch)).is_some_and(|record| {
+            let bytes = |agent: &AgentId| record.mailbox_bytes(*agent);
+            let own_bytes = self.agents.iter().map(bytes).max().unwrap_or(0);
+            own_bytes > self.receivers.iter().map(bytes).max().unwrap_or(0)
+        })
+    }
 }
 
 /// Why a step is held.
@@ -248,6 +292,11 @@ fn is_full_of_mail(context: Context<'_>) -> bool {
     })
 }
 
+fn is_from_consumer(state: &State, home: PlaceId, letter: &Letter) -> bool {
+    let Letter::Posts(Posts { launch, machine, posts, .. }) = letter else { return false };
+    Author::new(home, vec![*machine], posts).is_some_and(|it| it.is_consumer(state, launch))
+}
+
 /// What an agent may add to the place as it leaves or ends is not counted, because that frees room.
 fn net_bytes(bytes: usize, is_leaving: bool) -> u64 {
     Some(bytes as u64).filter(|it| !is_leaving || *it > SMALL_BYTES_MAX).unwrap_or(0)
@@ -272,8 +321,9 @@ impl Leader {
         launch: &LaunchKey,
         growth: &Growth,
     ) -> Result<(), Lack> {
-        let is_favoured = self.shortage.favoured.as_ref() == Some(launch)
-            && matches!(growth.holder, Holder::Owner(_));
+        let is_favoured = (self.shortage.favoured.as_ref() == Some(launch)
+            && matches!(growth.holder, Holder::Owner(_)))
+            || growth.author.as_ref().is_some_and(|it| it.is_consumer(self.draft.state(), launch));
         let held_bytes = self.held_by(&growth.holder);
         self.check_holder(context, if is_favoured { held_bytes / 2 } else { held_bytes }, growth)
     }
@@ -303,13 +353,13 @@ impl Leader {
             let of_write =
                 |it: &Write| tables.growth_bytes(&it.table, &it.key, it.value.as_deref());
             let bytes = writes.iter().map(of_write).sum::<i64>().max(0) as u64;
-            let growth = Growth { holder: Holder::Table(writes[0].table.clone()), bytes };
+            let growth = Growth::new(Holder::Table(writes[0].table.clone()), bytes);
             Some((self.check_growth(context, &growth).err()?, growth))
         })
     }
 
     pub(super) fn lack_for(&self, context: Context<'_>, owner: &str, bytes: usize) -> Option<Lack> {
-        let growth = Growth { holder: Holder::Owner(owner.into()), bytes: bytes as u64 };
+        let growth = Growth::new(Holder::Owner(owner.into()), bytes as u64);
         self.check_growth(context, &growth).err()
     }
 
@@ -340,8 +390,13 @@ impl Leader {
         let is_leaving = effects.spawned.is_empty()
             && (has_ended || matches!(after.wait, Wait::Hop { traveller: None, .. }));
         let bytes = net_bytes(new_bytes.saturating_sub(old_bytes), is_leaving);
-        let growth = Growth { holder: Holder::Owner(after.terms.launch.owner().into()), bytes };
-        let lacking = match self.check_step(context, &after.terms.launch, &growth) {
+        let mut growth = Growth::new(Holder::Owner(after.terms.launch.owner().into()), bytes);
+        let room = self.check_step(context, &after.terms.launch, &growth).or_else(|_| {
+            let agents = after.boundaries.iter().map(|it| it.agent).collect();
+            growth.author = Author::new(after.terms.home, agents, &effects.posts);
+            self.check_step(context, &after.terms.launch, &growth)
+        });
+        let lacking = match room {
             Ok(()) if bytes <= SMALL_BYTES_MAX || !self.outruns_disk_accounts(context) => {
                 self.lack_for_writes(context, &effects.writes).map(|(_, growth)| growth)
             }
@@ -545,10 +600,7 @@ impl Leader {
                 let births = posts.iter().filter(|it| matches!(it, Post::Born { .. })).count();
                 let is_leaving = births == 0 && (ends || !posts.iter().any(adds));
                 let bytes = net_bytes(letter.size_bytes() + births * CHILD_BYTES, is_leaving);
-                Some((
-                    launch.clone(),
-                    Growth { holder: Holder::Owner(launch.owner().into()), bytes },
-                ))
+                Some((launch.clone(), Growth::new(Holder::Owner(launch.owner().into()), bytes)))
             }
             Letter::TableCall { launch, table, operation, .. } => {
                 let (TableOperation::Put { key, value }
@@ -557,7 +609,7 @@ impl Leader {
                     return None;
                 };
                 let bytes = self.draft.tables().growth_bytes(table, key, Some(value)).max(0) as u64;
-                Some((launch.clone(), Growth { holder: Holder::Table(table.into()), bytes }))
+                Some((launch.clone(), Growth::new(Holder::Table(table.into()), bytes)))
             }
             _ => None,
         }
@@ -589,7 +641,10 @@ impl Leader {
         let room = self.check_growth(context, &growth).or_else(|lack| {
             let (state, held_bytes) = (self.draft.state(), self.held_by(&growth.holder));
             let fits = check(state, context, Priority::Small, held_bytes, growth.bytes).is_ok();
-            (is_jammed && lack == Lack::Memory && fits).then_some(()).ok_or(lack)
+            let may_go = (is_jammed && lack == Lack::Memory && fits)
+                || (is_from_consumer(state, at, letter)
+                    && self.check_holder(context, held_bytes / 2, &growth).is_ok());
+            may_go.then_some(()).ok_or(lack)
         });
         let Err(lack) = room else {
             if let Holder::Table(_) = growth.holder {

@@ -918,6 +918,57 @@ fn a_letter_may_use_the_room_that_large_steps_leave_if_letters_have_taken_the_re
 }
 
 #[test]
+fn a_consumer_can_empty_the_mailbox_that_has_filled_its_home() {
+    let chores = ["pass", "print(number)", "print(number); sleep(0)", "send(parent, number)"];
+    for (at, chore) in ["b", "home"].into_iter().flat_map(|at| chores.map(|it| (at, it))) {
+        let source = format!(
+            "
+def consume(parent):
+    travel('{at}')
+    sleep(10)
+    for number in range(2000):
+        {chore}
+        receive()
+def main():
+    consumer = spawn(consume, me())
+    for _ in range(2000):
+        send(consumer, bytes(10_000))
+        sleep(0)
+    consumer.join()
+"
+        );
+        let mut world = World::new();
+        world.room = little_disk;
+        world.launch(Limits::default(), &source);
+        world.pass(300.0);
+        assert_eq!(world.summary(HOME).launches_running, 0, "{chore} at {at}");
+        assert_eq!(result(&world.finish()), json!(null));
+        assert!(world.peak_bytes < WHOLE_BYTES, "a place reached {}", world.peak_bytes);
+    }
+}
+
+#[test]
+fn an_agent_that_has_messages_to_receive_cannot_fill_a_disk() {
+    for at in ["b", "home"] {
+        let source = format!(
+            "
+def main():
+    travel('{at}')
+    send(me(), 'never received')
+    for _ in range(3000):
+        print('x' * 10_000)
+        sleep(0)
+"
+        );
+        let mut world = World::new();
+        world.room = little_disk;
+        world.launch(Limits::default(), &source);
+        world.pass(60.0);
+        assert!(world.peak_bytes < WHOLE_BYTES, "a place reached {}", world.peak_bytes);
+    }
+}
+
+#[test]
 fn a_large_scan_through_a_handle_is_answered_at_the_tables_own_place() {
     let source = "
 from waypoint import resource
