@@ -323,7 +323,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [L2b](L2b-an-answer-that-waited-for-itself.md) | A scan of over 2 MiB through `resource`, at the table's own place, never ended. |
 | [L2c](L2c-large-rows-between-places.md) | Agents that read or wrote large rows from other places killed their nodes. |
 | [L2d](L2d-a-letter-left-no-room-for-itself.md) | A large message or result could never be delivered, because its own copies were charged against its destination. |
-| [L2e](L2e-a-letter-in-its-own-way.md) | A launch that returned a large result from another place never ended, and was never stopped. |
+| [L2e](L2e-a-letter-in-its-own-way.md) | A launch that returned a large result from another place never ended, and was never stopped (the rest, L2f, is open). |
 | [L3](L3-retire-then-lose.md) | `place retire` and `place declare-lost` waited for each other for ever. |
 | [L4](L4-large-step.md) | A step that wrote many rows never committed, and unseated one leader after another. |
 | [L5](L5-children-of-a-lost-home.md) | When a launch's home was lost, its children at healthy places were stopped with no report. |

@@ -286,7 +286,7 @@ fn beside_mail(context: Context<'_>) -> Context<'_> {
 fn is_full_of_mail(context: Context<'_>) -> bool {
     let Room { memory, memory_beside_mail, .. } = context.room;
     memory.zip(memory_beside_mail).is_some_and(|(all, beside)| {
-        // A letter's copies are counted at about the size of the letter itself.
+        // A letter's copies are counted at a little less than the letter itself.
         let mail_bytes = all.free_bytes(0) - beside.free_bytes(0);
         mail_bytes > 0 && mail_bytes >= -all.free_bytes(32) / 4
     })

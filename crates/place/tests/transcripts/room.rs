@@ -896,6 +896,21 @@ fn a_launch_is_stopped_if_its_result_leaves_no_room_for_its_own_delivery() {
     assert!(world.state(HOME).size_bytes() < 20_000);
 }
 
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "it still waits"]
+fn a_launch_ends_although_the_results_of_its_batch_fill_other_places_of_its_nodes() {
+    let mut world = World::new();
+    (world.room, world.shares_nodes) = (little_memory, true);
+    for id in 0..12 {
+        launch_as(&mut world, "batch", id, "def main(): return 'x' * 10**6");
+        world.pass(0.1);
+    }
+    world.launch(Limits::default(), "def main():\n    travel('b')\n    return 'x' * 4_000_000\n");
+    world.pass(300.0);
+    assert_eq!(world.summary(HOME).launches_running, 0, "it still waits");
+}
+
 #[test]
 fn a_large_result_waits_for_as_long_as_other_places_hold_the_memory() {
     let mut world = World::new();
