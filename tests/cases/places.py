@@ -202,6 +202,20 @@ def failover_to_a_smaller_node():
         return story(outcome)
 
 
+def grows_after_a_failover():
+    """An agent's leader is away for 5 s, in which the agent wakes at a smaller node and outgrows it. That must not fail the agent."""
+    with Uneven(3, 1) as stage:
+        wait_until(lambda: stage.place_status()["depot-0"]["leader"] == "n0", "n0 leads")
+        start(stage, "b", "grow", 450, 3, flags=["--max-memory", 1 << 30, "--fuel", 10**9])
+        wait_until(lambda: "asleep" in stage.attempt("inspect", "b", "a").stdout, "the agent sleeps")
+        stage.kill("n0")
+        time.sleep(5)
+        stage.restart("n0")
+        outcome = outcome_of(stage, "b", 60)
+        require(outcome.get("result") == 450, story(outcome))
+        return story(outcome)
+
+
 def findings_are_reported(*errands):
     with Stage(1, 4) as stage:
         missing = []
@@ -324,6 +338,7 @@ CASES = [
     report_has_the_comprehension,
     report_has_the_served_object,
     failover_to_a_smaller_node,
+    grows_after_a_failover,
     output_is_whole,
     agent_near_the_recursion_limit,
     blank_lines_are_read,

@@ -132,6 +132,7 @@ fn main() {
         programs: &[(program.hash(), program.clone())].into_iter().collect(),
         hints: &Hints::default(),
         needs_witnesses: true,
+        has_other_nodes: true,
         load_percent: 0,
         is_short_of_room: false,
         holds_starts: false,

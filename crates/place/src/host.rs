@@ -28,6 +28,8 @@ pub struct Context<'a> {
     pub map_freshness: MapFreshness,
     /// Whether a launch waits for a witness even while none answers.
     pub needs_witnesses: bool,
+    /// Whether the cluster has another node, which may have more memory than this one.
+    pub has_other_nodes: bool,
     /// Must contain every program that the place's state refers to, and the programs of every message
     /// and command that is passed in.
     pub programs: &'a HashMap<ProgramHash, Arc<Program>>,

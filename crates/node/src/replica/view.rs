@@ -120,6 +120,7 @@ impl View {
             directory: &self.topology.directory,
             map_freshness: self.map_freshness,
             needs_witnesses: self.topology.map.needs_witnesses(),
+            has_other_nodes: self.topology.map.nodes.len() > 1,
             programs: &self.programs,
             backstop: self.backstop,
             hints: &self.hints,

@@ -153,7 +153,7 @@ impl Leader {
             blame: Blame::default(),
             admission: Admission::default(),
             last_starter: None,
-            scheduler: Scheduler::new(committed, seed, context.now),
+            scheduler: Scheduler::new(committed, seed),
             locks: Locks::default(),
             early_steps: Vec::new(),
             unconfirmed: Unconfirmed::default(),

@@ -41,8 +41,8 @@ const INLINE_FUEL: u64 = 100_000;
 const INLINE_BYTES_MAX: usize = 6 << 20;
 /// For each tenant. The host decides how many of them really run at once.
 const LONG_STEPS_AT_ONCE_MAX: usize = 4;
-/// A new leader that is too small for an agent waits this long for a larger one to take over again,
-/// before it fails the agent.
+/// A leader that finds itself too small for an agent's step waits this long for a larger one to take
+/// over, before it fails the agent.
 const LARGER_HOST_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A home, and an owner whose letters go there.
@@ -71,9 +71,10 @@ pub struct Scheduler {
     running_counts: BTreeMap<Option<Tenant>, usize>,
     /// The residents whose heavy steps were discarded because their owner was resting. See `rest.rs`.
     postponed: BTreeMap<ResidentId, Tenant>,
-    /// The residents that this host is too small for, which wait until `patient_until`.
+    /// The residents that this host is too small for, which wait until their time in `patient_until`.
     oversized: Vec<ResidentId>,
-    patient_until: Moment,
+    /// An entry outlasts the wait, until the step is recorded, so that no step waits twice.
+    patient_until: BTreeMap<ResidentId, Moment>,
 }
 
 #[derive(Clone)]
@@ -100,7 +101,7 @@ enum Deferred {
 }
 
 impl Scheduler {
-    pub fn new(committed: &State, seed: [u8; 32], now: Moment) -> Scheduler {
+    pub fn new(committed: &State, seed: [u8; 32]) -> Scheduler {
         let runnable = committed
             .residents
             .iter()
@@ -119,7 +120,7 @@ impl Scheduler {
             running_counts: BTreeMap::new(),
             postponed: BTreeMap::new(),
             oversized: Vec::new(),
-            patient_until: now + LARGER_HOST_PATIENCE,
+            patient_until: BTreeMap::new(),
         }
     }
 
@@ -132,7 +133,7 @@ impl Scheduler {
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        (!self.oversized.is_empty()).then_some(self.patient_until)
+        self.oversized.iter().filter_map(|id| self.patient_until.get(id)).min().copied()
     }
 
     pub fn can_start(&self, draft: &Draft) -> bool {
@@ -287,14 +288,16 @@ impl Leader {
     /// Stops the long steps of cancelled agents, and ends the waits for a larger host or for the time.
     pub(super) fn review_steps(&mut self, context: Context<'_>) {
         let (state, scheduler) = (self.draft.state(), &mut self.scheduler);
+        let is_cancelled =
+            |id| state.residents.get(id).is_some_and(|it| state.cancellation_of(it).is_some());
         for (id, running) in &scheduler.running {
-            if state.residents.get(*id).is_some_and(|it| state.cancellation_of(it).is_some()) {
+            if is_cancelled(*id) {
                 running.stop.store(true, Relaxed);
             }
         }
-        if context.now >= scheduler.patient_until {
-            scheduler.woken.append(&mut scheduler.oversized);
-        }
+        scheduler.woken.extend(scheduler.oversized.extract_if(.., |id| {
+            is_cancelled(*id) || scheduler.patient_until.get(id).is_none_or(|it| context.now >= *it)
+        }));
         for (due, mut stepped) in std::mem::take(&mut self.early_steps) {
             let running = self.scheduler.running.get(&stepped.id);
             stepped.result.take_if(|_| running.is_some_and(|it| it.stop.load(Relaxed)));
@@ -305,8 +308,16 @@ impl Leader {
         }
     }
 
-    fn waits_for_larger_host(&self, context: Context<'_>, effects: &Effects) -> bool {
-        effects.needs_larger_host && context.now < self.scheduler.patient_until
+    fn waits_for_larger_host(
+        &mut self,
+        context: Context<'_>,
+        id: ResidentId,
+        effects: &Effects,
+    ) -> bool {
+        let now = context.now;
+        effects.needs_larger_host
+            && context.has_other_nodes
+            && now < *self.scheduler.patient_until.entry(id).or_insert(now + LARGER_HOST_PATIENCE)
     }
 
     fn runnable(&self, id: ResidentId) -> Resident {
@@ -383,7 +394,7 @@ impl Leader {
         effects: Option<Effects>,
     ) -> Result<(), Deferred> {
         let effects = effects.ok_or(Deferred::TooLong)?;
-        if self.waits_for_larger_host(context, &effects) {
+        if self.waits_for_larger_host(context, id, &effects) {
             return Err(Deferred::Oversized);
         }
         if self.locks.forbid_inline(&before.terms.launch, &effects.writes) {
@@ -495,7 +506,7 @@ impl Leader {
             return;
         }
         self.locks.release(id);
-        if self.waits_for_larger_host(context, &effects) {
+        if self.waits_for_larger_host(context, id, &effects) {
             return self.defer(id, Deferred::Oversized);
         }
         let before = self.runnable(id);
@@ -532,6 +543,7 @@ impl Leader {
         let address = Address { place: self.draft.state().id, resident: id };
         self.scheduler.seeds.remove(&id);
         self.scheduler.postponed.remove(&id);
+        self.scheduler.patient_until.remove(&id);
         let earlier = self.draft.state().residents.get(id).map(|earlier| &earlier.wait);
         assert!(matches!(earlier, None | Some(Wait::Over(_))), "a waiting agent has taken a step");
         // A sleep counts from the end of its step, which may have run for a long time.

@@ -77,7 +77,7 @@ pub struct Effects {
     /// be sending posts from another place by now.
     pub stranded: Option<Letter>,
     pub map_use: MapUse,
-    /// The step fails its agent only because this host is too small for the agent's image.
+    /// The step fails its agent for lack of memory, on a host that gives it less than its budget.
     pub needs_larger_host: bool,
     /// When the step began, by the place's steady clock.
     pub clock: Timestamp,
@@ -179,7 +179,10 @@ impl AgentStep {
             Err(Dropped::TooLargeForHost) => Some((self.too_large_for_host(), unread)),
             // A discarded step writes nothing and counts as having failed when it began, so its reads
             // need no check.
-            Err(Dropped::Failed(failure)) => Some((self.dropped(*failure), unread)),
+            Err(Dropped::Failed(failure)) => {
+                let needs_larger_host = failure.is_out_of_memory() && self.is_host_small();
+                Some((Effects { needs_larger_host, ..self.dropped(*failure) }, unread))
+            }
         }
     }
 

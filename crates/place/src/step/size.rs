@@ -24,11 +24,15 @@ const ASKED_AT_ONCE: &str = "its variables held under half of its budget, so the
                              traceback asked for more at once than was left";
 
 impl AgentStep {
+    /// Whether this host gives the agent less memory than its budget.
+    pub(super) fn is_host_small(&self) -> bool {
+        self.memory_bytes() < self.resident.terms.limits.memory_bytes
+    }
+
     /// An image that a larger node has stored may be within its budget, and yet too large for this one.
     pub(super) fn unrestorable(&self, error: ImageError) -> Dropped {
-        let is_host_small = self.memory_bytes() < self.resident.terms.limits.memory_bytes;
         match error {
-            ImageError::OverBudget if is_host_small => Dropped::TooLargeForHost,
+            ImageError::OverBudget if self.is_host_small() => Dropped::TooLargeForHost,
             error => unusable(error),
         }
     }
@@ -70,7 +74,7 @@ impl Run<'_> {
             let limit_bytes = self.step.memory_bytes();
             let held_little = memory.is_complete && memory.total_bytes < limit_bytes / 2;
             failure.help = held_little.then(|| ASKED_AT_ONCE.to_owned());
-            if limit_bytes < self.step.resident.terms.limits.memory_bytes {
+            if self.step.is_host_small() {
                 failure.help = Some(format!(
                     "the node that ran it can give one agent only {} MiB, which is less than its \
                      budget, so raising --max-memory will not help",

@@ -489,6 +489,61 @@ fn an_agent_that_is_too_large_for_a_new_leader_waits_for_a_larger_one() {
     assert_eq!(result(&world.finish()), 600_000);
 }
 
+/// Its agent wakes after `seconds`, on a host that has been too small for it since the first second.
+fn failed_over_to_a_small_host(before: &str, seconds: u32, after: &str) -> World {
+    let source = format!(
+        "def main(order):\n    {before}\n    sleep({seconds})\n    {after}\n    return len(cargo)\n"
+    );
+    let mut world = launched(Limits::default(), &source);
+    world.pass(1.0);
+    world.set_backstop(&crate::backstop::SmallHost);
+    world.fail_over(A);
+    world
+}
+
+const CARGO: &str = "cargo = [0] * 2_000_000";
+
+#[test]
+fn an_agent_that_outgrows_a_new_leader_waits_for_a_larger_one() {
+    let after_long_work = format!("for _ in range(200_000): pass\n    {CARGO}");
+    let in_a_child = "cargo = range(agent(lambda: len([0] * 2_000_000)).join())";
+    for growth in [CARGO, &after_long_work, in_a_child] {
+        let mut world = failed_over_to_a_small_host("pass", 5, growth);
+        world.pass(20.0);
+        world.set_backstop(&());
+        world.fail_over(A);
+        assert_eq!(result(&world.finish()), 2_000_000);
+    }
+}
+
+#[test]
+fn the_wait_for_a_larger_host_begins_when_the_agent_wakes() {
+    let mut world = failed_over_to_a_small_host("cargo = [0] * 600_000", 100, "pass");
+    world.pass(120.0);
+    world.set_backstop(&());
+    world.fail_over(A);
+    assert_eq!(result(&world.finish()), 600_000);
+}
+
+#[test]
+fn an_agent_that_outgrows_every_host_fails_and_keeps_its_state() {
+    let mut world = failed_over_to_a_small_host(FINDINGS, 5, CARGO);
+    let outcome = world.finish();
+    let help = main_report(&outcome).failure.help.as_deref();
+    assert!(help.is_some_and(|it| it.contains("only 8 MiB")), "{outcome:?}");
+    assert_has_all_findings(&whole_frames(&mut world, None));
+}
+
+#[test]
+fn a_cancellation_ends_the_wait_for_a_larger_host() {
+    let mut world = failed_over_to_a_small_host("cargo = [0] * 600_000", 5, "pass");
+    world.pass(6.0);
+    world.ask(HOME, Command::Cancel(the_launch()));
+    world.pass(10.0);
+    let view = inspect(&mut world, InspectQuery::Launch { launch: the_launch(), agents: vec![] });
+    assert!(matches!(view, View::Ended(outcome) if failures(&outcome) == ["Cancelled"]));
+}
+
 #[test]
 fn a_state_that_is_far_over_its_budget_is_not_written_out() {
     let source = format!(

@@ -102,6 +102,7 @@ impl Surroundings {
             }),
             programs: &self.programs,
             needs_witnesses: !self.does_without_witnesses,
+            has_other_nodes: true,
             hints: &self.hints,
             load_percent: self.load_percent,
             is_impaired: false,
