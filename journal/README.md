@@ -238,6 +238,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [H4](H4-program-versions.md) | Each version of a program held its own copy of every module, and nothing counted them. |
 | [H5](H5-upload-that-prints.md) | An upload of 93 bytes killed the node that built it. |
 | [H6](H6-whole-state-as-text.md) | `inspect --full` on one failed agent killed the nodes that were asked. |
+| [H6b](H6b-many-whole-states.md) | `inspect --full` of a launch with very many failed children did not return. |
 | [H7](H7-spare-capacity.md) | Short strings kept the room of the long ones that they were cut from. |
 | [H7b](H7b-long-names-of-tables.md) | An agent that asked for tables with very long names took gigabytes outside its budget. |
 | [H8](H8-endless-children.md) | One launch of endless loops stopped every other owner's long steps at its place. |

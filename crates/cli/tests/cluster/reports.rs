@@ -1,8 +1,11 @@
 //! Failed children are shown at once, and `inspect --full` gives the whole state of a failed agent.
 
+use std::io::read_to_string;
+
 use serde_json::Value;
 
-use crate::harness::{Cluster, Running, launches, wait_until};
+use crate::harness::{Cluster, Running, launches, poll, wait_until};
+use crate::stale_maps::send;
 
 const AUDITOR: &str = "
 from waypoint import receive, send, spawn, travel
@@ -70,4 +73,36 @@ fn a_failed_child_is_shown_at_once_and_whole_states_outlive_a_restart() {
     assert!(shown.contains("message = {'never': 'read'}"), "{shown}");
     cluster.run(&["forget", "b"], "").succeeds();
     assert!(cluster.run(&["inspect", "b", id, "--full"], "").stderr.contains("forgotten"));
+}
+
+#[test]
+fn whole_states_for_which_an_answer_has_no_time_can_be_asked_for_singly() {
+    let source = "
+from waypoint import spawn
+def count(shelf):
+    raise KeyError(shelf)
+def main(number):
+    for shelf in range(20_000):
+        spawn(count, shelf)
+";
+    let cluster = Cluster::start(1, 1);
+    cluster.launch(source, "b", &launches(1, "depot-0"));
+    let outcome = cluster.outcomes("b").remove(0);
+    let id = outcome["id"].as_str().unwrap();
+
+    // Each state takes a commit and a new process, so no machine shows them all in two seconds.
+    let request = format!("GET /v1/batches/b/launches/{id}/agents?full=true");
+    let answer = poll(|| {
+        let response = read_to_string(send(&cluster, 0, &request, 2)).unwrap();
+        let answer: Value = serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()?;
+        answer["outcome"]["failures"].as_array().cloned()
+    });
+    let reports = answer.expect("the node answers");
+    let (first, last) = (&reports[0], &reports[19_999]);
+    assert_eq!(first["state"]["complete"], true);
+    assert_eq!(last["state"]["complete"], false);
+
+    let agent = last["agent"].as_str().unwrap();
+    let alone = json(&cluster, &["inspect", "b", id, "--full", "--agent", agent]);
+    assert_eq!(alone["outcome"]["failures"][19_999]["state"]["complete"], true);
 }

@@ -27,7 +27,7 @@ fn start(nodes: usize, places: usize) -> Cluster {
 }
 
 /// Sends a request to this very node, which need not be awake yet.
-fn send(cluster: &Cluster, node: usize, request: &str, timeout_seconds: u32) -> TcpStream {
+pub fn send(cluster: &Cluster, node: usize, request: &str, timeout_seconds: u32) -> TcpStream {
     let config = waypoint_config::Cluster::open(&cluster.directory()).unwrap();
     send_as(config.token().unwrap().expose(), cluster, node, request, timeout_seconds)
 }

@@ -42,11 +42,15 @@ pub struct Reader<'a> {
     home: PlaceId,
     program: Option<Arc<Program>>,
     text_bytes: usize,
+    /// After this, further agents keep their short form. A client waits for only twice its timeout, and would
+    /// then ask for everything again.
+    deadline: Instant,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(call: &'a Call, launch: &'a LaunchKey, home: PlaceId) -> Reader<'a> {
-        Reader { call, launch, home, program: None, text_bytes: 0 }
+        let deadline = Instant::now() + call.timeout;
+        Reader { call, launch, home, program: None, text_bytes: 0, deadline }
     }
 
     /// Replaces the short frames of `main`, or of the child at this position among the launch's reports.
@@ -58,7 +62,7 @@ impl<'a> Reader<'a> {
         child: Option<u64>,
     ) -> Result<(), Problem> {
         state.complete = Some(false);
-        if self.text_bytes > ANSWER_BYTES_MAX {
+        if self.text_bytes > ANSWER_BYTES_MAX || Instant::now() > self.deadline {
             return Ok(());
         }
         // The turn is taken first, so that only one state is in memory however many are asked for.
