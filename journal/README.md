@@ -456,6 +456,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [Y22b](Y22b-hidden-modules.md) | A computed import gave the standard module that one of the program's files hides. |
 | [Y22c](Y22c-versions-and-lines.md) | `metadata.version`, `linecache` and `dateutil` still got false answers about the host. |
 | [Y22d](Y22d-search-paths-in-functions.md) | An import stopped after a function had added a harmless directory to `sys.path`. |
+| [Y22e](Y22e-imports-behind-standard-functions.md) | A standard function failed if another that it calls had an import of its own. |
 | [Y23](Y23-recursion-and-weak-references.md) | `setrecursionlimit` was ignored, and weak references never died. |
 | [Y23b](Y23b-lowered-limits-and-weak-caches.md) | A lowered recursion limit was ignored, and a weak cache was `Unsupported`. |
 | [Y23c](Y23c-weak-references-end.md) | A weak reference went on giving an object that nothing else held. |

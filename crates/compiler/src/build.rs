@@ -40,6 +40,23 @@ const WAYS_OUT: [&str; 6] = ["__import__", "__builtins__", "print", "compile", "
 const STATELESS: [&str; 5] = ["__future__", "math", "cmath", "itertools", "dataclasses"];
 /// The library's functions import these in too many places to tell whether the program will get there.
 const ALWAYS_IMPORTED_EARLY: [&str; 3] = ["warnings", "linecache", "copyreg"];
+/// The library's functions that import something, and that a program reaches without naming them. Each is given with its
+/// module, and with the word by which a program reaches it, unless most uses of the module can.
+const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 13] = [
+    ("argparse", "_copy_items", None),
+    ("argparse", "_fill_text", None),
+    ("argparse", "_split_lines", None),
+    ("collections", "most_common", Some("statistics")),
+    ("functools", "singledispatch", Some("singledispatchmethod")),
+    ("gettext", "_expand_lang", None),
+    ("gettext", "translation", None),
+    ("http.cookies", "_getdate", None),
+    ("ipaddress", "_BaseAddress", None),
+    ("random", "seed", Some("Random")),
+    ("re._parser", "_class_escape", None),
+    ("re._parser", "_escape", None),
+    ("urllib.parse", "_checknetloc", None),
+];
 /// A module that mentions one of these may compute the names that it imports.
 const COMPUTED_IMPORTS: [&str; 2] = ["__import__", "import_module"];
 /// A program that mentions one of these keeps a list of all its classes.
@@ -404,6 +421,10 @@ impl Builder {
                 Some(_) if ALWAYS_IMPORTED_EARLY.contains(&&*import.module) => true,
                 Some(function) => {
                     mentioned.contains(&**function) && !matches!(&**function, "main" | "test")
+                        || REACHED_INDIRECTLY.iter().any(|&(module, callee, word)| {
+                            (module, callee) == (name, function)
+                                && word.is_none_or(|word| mentioned.contains(word))
+                        })
                 }
             };
             let imports = compiled.imports.iter().filter(can_be_reached);

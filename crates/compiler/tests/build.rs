@@ -249,6 +249,26 @@ fn a_module_that_is_installed_and_did_not_ship_is_unsupported() {
 }
 
 #[test]
+fn what_one_standard_function_imports_for_another_ships() {
+    let parser = "(p := argparse.ArgumentParser('p', description='d')).add_argument('-a', action='append', help='h')";
+    for (module, truth) in [
+        ("statistics", "statistics.mode('abb') == 'b'"),
+        ("random", "random.Random('abc').randrange(1000) == 790"),
+        ("functools", "functools.singledispatchmethod(len).func is len"),
+        ("re", r"re.match(r'\N{DIGIT ONE}', '1')"),
+        ("re", r"re.match(r'[\N{DIGIT ONE}]', '1')"),
+        ("urllib.parse", "urllib.parse.urlparse('//bücher.de/x').path == '/x'"),
+        ("ipaddress", "f'{ipaddress.ip_address(1):x}' == '00000001'"),
+        ("gettext", "gettext.gettext('a') == 'a'"),
+        ("argparse", &format!("{parser} and p.parse_args(['-a1', '-a2']).a == ['1', '2']")),
+        ("argparse", &format!("{parser} and p.format_help()")),
+    ] {
+        let main = format!("import {module}\ndef main(): return bool({truth})");
+        assert_eq!(result_of(&built(&[("main.py", &main)]).unwrap()), "true", "{truth}");
+    }
+}
+
+#[test]
 fn an_edit_changes_an_importer_only_if_it_changes_the_importers_values() {
     let main = "import rules\nfrom rules import Base, RATES, price\nclass Order(Base): pass\n\
         FEE = price(1)\nPRICES = [price, RATES]";
