@@ -464,6 +464,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [Y23e](Y23e-more-callbacks-on-time.md) | A package's finalizer waited for `gc.collect()` if a top level had made its object, or if that was a generator. |
 | [Y23f](Y23f-callbacks-among-thousands.md) | A package's callback ran late among thousands, for a `WeakMethod`, and at exit. |
 | [Y23g](Y23g-finalizers-in-short-steps-and-at-the-end.md) | A package's finalizer ran late in a short step, and one that ran at the end could fail its agent. |
+| [Y23h](Y23h-a-copy-of-the-result.md) | A finalizer that was left at the end doubled the memory of `main`'s result. |
 | [Y24](Y24-match-in-exec.md) | A `match` that binds a name, in text given to `exec`, panicked the compiler. |
 | [Y25](Y25-smaller-differences.md) | Several smaller things differed from CPython. |
 | [Y25b](Y25b-failed-imports-and-coding-lines.md) | A failed import kept its globals, and a `coding` line was ignored. |

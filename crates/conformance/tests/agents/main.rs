@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use waypoint_compiler::{SentDirectory, Sources};
 use waypoint_conformance::{Mode, programs_in, repository_path};
-use waypoint_machine::{Answer, Budget, Machine, Program, Request, Stop};
+use waypoint_machine::{Answer, Budget, Ending, Machine, Program, Request, Stop};
 use world::World;
 
 fn link(sources: &Sources) -> Arc<Program> {
@@ -576,6 +576,25 @@ def main(): return leases.RESULT
             "{result:?}"
         );
     }
+}
+
+#[test]
+fn a_finalizer_at_the_end_does_not_double_the_memory_of_the_result() {
+    let package = "import weakref
+KEPT = []
+def lease(): KEPT.append(set()); weakref.finalize(KEPT[0], print, 'ended')
+";
+    let main = "import leases
+def main():
+    leases.lease()
+    return [[[]] for _ in range(100_000)]
+";
+    let budget = Budget { memory_bytes: 16 << 20, ..Budget::default() };
+    let program = link(&with_leases(main, package));
+    let mut machine = Machine::launch(program, "[]", b"main", budget).unwrap();
+    let stop = machine.run();
+    assert!(matches!(&stop, Stop::Ended(Ending::Json(it)) if it.len() == 500_001), "{stop:?}");
+    assert!(!machine.take_output().is_empty());
 }
 
 /// A program that drops the build's leases one by one beside so many rows, and checks that each has ended.

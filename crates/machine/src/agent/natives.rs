@@ -53,12 +53,13 @@ pub const NATIVES: &[Native] = &[
     Native::function("agent.table", table),
     Native::function("agent.unpack", unpack),
     Native::function("agent.from_json", from_json),
-    Native::function("agent.through_json", |machine, args| {
+    Native::function("agent.to_json", |machine, args| {
         let text = json::encode(machine, args.exactly::<1>()?[0])?;
-        json::decode(machine, &text)
+        machine.heap.new_str(text)
     }),
     Native::function("agent.end", end),
     Native::function("agent.end_with_json", end_with_json),
+    Native::function("agent.end_with_text", end_with_text),
     Native::function("agent.fail", report::fail),
 ];
 
@@ -344,6 +345,13 @@ fn end(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [value] = args.exactly()?;
     machine.check_no_generator_was_dropped()?;
     Err(Cause::Stop(Stop::Ended(Ending::Parcel(machine.pack(value)?))).into())
+}
+
+/// Ends the agent with what `agent.to_json` gave.
+fn end_with_text(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [text] = args.exactly()?;
+    machine.check_no_generator_was_dropped()?;
+    Err(Cause::Stop(Stop::Ended(Ending::Json(json::encoded_earlier(machine, text)?))).into())
 }
 
 fn end_with_json(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

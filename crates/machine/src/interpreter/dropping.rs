@@ -577,8 +577,11 @@ impl Machine {
         (program.module_of(frame.routine).name == "_weakref"
             && program.routine(frame.routine).code.name == "finalize_at_exit")
             .then_some(())?;
-        let result = *self.stack.get(frame.base as usize + 1)?;
+        let [_, result, text] = *self.stack.get(frame.base as usize..)?.first_chunk()?;
         self.check_no_generator_was_dropped().ok()?;
+        if !text.is_none() {
+            return json::encoded_earlier(self, text).ok();
+        }
         json::encode_plain(self, result).ok()?
     }
 

@@ -4,6 +4,7 @@
 //! value needs the program's help the writer gives up, and `json.py` takes that one level apart.
 //! When there are hooks the reader lists the steps that build the value, and `json.py` takes them.
 
+mod check;
 mod read;
 mod scan;
 mod write;
@@ -39,6 +40,14 @@ pub fn encode(machine: &mut Machine, value: Value) -> Result<String> {
 /// The same, or `None` if it would have to ask.
 pub fn encode_plain(machine: &mut Machine, value: Value) -> Result<Option<String>> {
     Writer::new(machine, Style::COMPACT, 0).write(value)
+}
+
+/// What [`encode`] gave, from the string in which the library has kept it. The library comes from the
+/// program's owner, and a host trusts the text, so it is checked.
+pub fn encoded_earlier(machine: &Machine, text: Value) -> Result<String> {
+    let text = machine.heap.str(&text)?.to_owned();
+    machine.heap.charge_bytes(text.len())?;
+    check::is_compact(&text).then_some(text).ok_or_else(|| fault("a result is not JSON"))
 }
 
 /// `json.loads(text)`, except that a syntax error is a plain `ValueError`. Never asks.

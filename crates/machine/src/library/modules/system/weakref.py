@@ -26,26 +26,27 @@ def watch(reference):
     _watch_for_end(reference._box__[1])
 
 
-def finalize_at_exit(finalize, result):
-    """Runs the finalizers that are left when `main` has returned. Gives its result as it was before that.
+def finalize_at_exit(finalize, result, text=None):
+    """Runs any finalizers that are left when `main` has returned, and then ends the agent with its result as it was before that.
 
-    If one of them is `Unsupported`, the machine reads `result` from this frame, and ends the agent with it.
+    If one of them is `Unsupported`, the machine reads the result's JSON `text` from this frame, and ends the agent with it.
     """
     def pending():
         return [each for each, info in finalize._registry.items() if info.atexit and _is_ours(info.weakref)]
 
-    if pending():
-        try:
-            result = _native("agent.through_json")(result)
-        except Exception:
-            return result
+    if not pending():
+        return result
+    try:
+        text = _native("agent.to_json")(result)
+    except Exception:
+        return result
     while left := pending():
         for each in reversed(left):
             try:
                 each()
             except BaseException:
                 pass
-    return result
+    _native("agent.end_with_text")(text)
 
 
 def _is_ours(reference):
