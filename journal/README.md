@@ -311,6 +311,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K10d](K10d-one-loss-long-after-two.md) | After two losses, a later loss of their stand-in alone put every batch in doubt. |
 | [K10e](K10e-failures-said-to-try-again.md) | After two losses, `batches --failures` said to try again. |
 | [K10f](K10f-only-one-launch-without-a-witness.md) | In the Python fixture, only one launch could start while every other place was unreachable. |
+| [K10g](K10g-a-batch-with-few-traces.md) | After places were lost together, `results` exited 0 although a launch of a small batch was missing. |
+| [K10h](K10h-only-newer-places-were-left.md) | A batch stopped being in doubt when its stand-in was lost, and only newer places were left. |
 | [K11](K11-failed-states.md) | Failed agents' states filled the nodes' memory, and nothing refused. |
 | [K13](K13-colliding-keys.md) | Keys that were chosen to collide made the backstop restart every node. |
 | [K13b](K13b-fuel-and-the-seed.md) | The random seed of a dict's index could change a step's fuel, and with it `now()`. |

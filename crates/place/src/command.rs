@@ -158,7 +158,7 @@ pub enum Reply {
     Batches {
         /// The batches that the place knows of. The list is complete only after `Phase::Report`.
         known: Vec<Name>,
-        /// The latest [`LossRecoveryOrder::batches`] that it was given, less those forgotten since.
+        /// The batches that earlier losses left in doubt, less those forgotten since, if it has that list.
         doubtful: Option<Vec<Name>>,
     },
     Published(Document),
@@ -541,13 +541,15 @@ impl Salvaged {
     }
 }
 
-/// The names of the batches in which no more launches may run.
+/// The names of the batches in which no more launches may run, or may have run without trace.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClosedBatches {
     /// False if the sender was added lately, and still waits for these names itself.
     pub is_complete: bool,
     pub cancelled: Vec<Name>,
     pub forgotten: Vec<Name>,
+    /// The batches in which a loss may have hidden launches, if the sender has that list.
+    pub doubtful: Option<Vec<Name>>,
 }
 
 impl Command {

@@ -68,6 +68,9 @@ pub struct KnownLaunch {
     pub arguments: Bytes,
     /// Whether its owner has cancelled it.
     pub is_cancelled: bool,
+    /// Whether a loss may have hidden other launches of its batch. A replica's node says so when it names the
+    /// launch, because the loss recovery may have found no trace of the batch. So does a copy for a witness.
+    pub is_batch_in_doubt: bool,
 }
 
 impl KnownLaunch {
@@ -76,7 +79,13 @@ impl KnownLaunch {
 
     /// A launch of which nothing is known but its name and its home.
     pub fn new(key: LaunchKey, home: PlaceId) -> KnownLaunch {
-        KnownLaunch { key, home, arguments: Bytes::new(), is_cancelled: false }
+        KnownLaunch {
+            key,
+            home,
+            arguments: Bytes::new(),
+            is_cancelled: false,
+            is_batch_in_doubt: false,
+        }
     }
 
     pub(crate) fn size_bytes(all: &[KnownLaunch]) -> usize {

@@ -97,6 +97,10 @@ impl Leases {
         }
     }
 
+    pub fn batch_names(&self) -> impl Iterator<Item = Name> {
+        self.all.keys().map(|(batch, _)| batch.clone())
+    }
+
     pub fn of<'a>(&'a self, batch: &'a Name) -> impl Iterator<Item = &'a Lease> {
         let from_first = self.all.range((batch.clone(), Name::default())..);
         from_first.take_while(move |((name, _), _)| name == batch).map(|(_, (lease, _))| lease)

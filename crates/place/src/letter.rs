@@ -62,9 +62,7 @@ pub struct HandoverState {
     pub cancellations: Cancellations,
     /// The batches that a later loss recovery must be told about.
     pub batches: Vec<Name>,
-    /// The batches in which an earlier loss may have hidden launches, if there has been such a loss.
-    pub doubtful_batches: Option<Vec<Name>>,
-    /// The successor may have been added after these were cancelled or forgotten.
+    /// The successor may have been added after these were cancelled, forgotten or put in doubt.
     pub closed: ClosedBatches,
     /// By batch and holder: until when no new launch is accepted, measured by `clock`.
     pub launch_holds: BTreeMap<(Name, u64), Timestamp>,

@@ -187,9 +187,11 @@ impl Node {
                     .push(Output::SetAside { place: *place, state: Box::new(state.clone()) });
             }
             let has_program = |hash| self.code.programs().contains_key(&hash);
+            let entry = self.topology.map.places.get(place.0 as usize);
+            let hides_launches = entry.is_some_and(|it| it.hides_launches);
             let commands = match stage {
                 Stage::Outcomes => state.salvage_outcomes(directory, *term, has_program),
-                Stage::Names => state.salvage_launches(directory),
+                Stage::Names => state.salvage_launches(directory, hides_launches),
             };
             for (to, command) in commands {
                 salvage.commands.entry(to).or_default().push_back(command);

@@ -66,17 +66,16 @@ impl Claims {
             let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
             let wanted = claims.0.iter().filter(move |(_, it)| it.is_confirmed == is_confirmed);
             wanted.map(move |(id, claim)| KnownLaunch {
-                key: key(id),
-                home: claim.home,
                 arguments: claim.arguments.clone(),
                 is_cancelled: claim.is_cancelled,
+                ..KnownLaunch::new(key(id), claim.home)
             })
         })
     }
 
     /// Adds what another place knows of a launch, and returns whether the launch was unknown here.
     pub fn learn(&mut self, launch: &KnownLaunch) -> bool {
-        let KnownLaunch { ref key, home, ref arguments, is_cancelled } = *launch;
+        let KnownLaunch { ref key, home, ref arguments, is_cancelled, .. } = *launch;
         let earlier = self.get(key).cloned();
         let is_new = earlier.is_none();
         let blank = Claim { home, is_confirmed: true, arguments: Bytes::new(), is_cancelled };

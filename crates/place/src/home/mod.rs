@@ -92,6 +92,12 @@ impl Home {
         }
     }
 
+    pub fn learn_late_of_lost_batch(&mut self, batch: &Name) {
+        if let Loss::Of(batches) = &mut self.loss {
+            batches.insert(batch.clone());
+        }
+    }
+
     /// Whether the batch existed when this place was lost. The loss recovery has then rebuilt the records
     /// and claims of the launches that left a trace elsewhere, but there may have been others.
     pub fn may_lack_launches_of(&self, batch: &Name) -> bool {
@@ -155,7 +161,8 @@ impl Home {
     }
 
     pub fn batch_names(&self) -> impl Iterator<Item = Name> {
-        self.batches.keys().cloned().chain(self.claims.batch_names())
+        let claimed = self.claims.batch_names().chain(self.copies.batch_names());
+        self.batches.keys().cloned().chain(claimed)
     }
 
     /// Those that have a record, a confirmed claim or a copy here, given that this is the place `id`.

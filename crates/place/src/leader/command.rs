@@ -303,7 +303,7 @@ impl Leader {
         let state = self.draft.state();
         match state.is_loss_recovery_phase_over(phase) && !owes_copies {
             true => Ok(Reply::Batches {
-                known: state.loss_recovery.batches(),
+                known: state.batches_with_traces(),
                 doubtful: state.loss_recovery.doubtful_batches(),
             }),
             false => Err(Rejection::Busy),

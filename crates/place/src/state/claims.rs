@@ -60,6 +60,7 @@ impl State {
         launches: Vec<KnownLaunch>,
         events: &mut Vec<Event>,
     ) {
+        launches.iter().for_each(|launch| self.hear_of_doubt(launch));
         let mut by_home: BTreeMap<PlaceId, Vec<_>> = BTreeMap::new();
         for launch in self.restore_claims(registrar, launches) {
             by_home.entry(launch.home).or_default().push(launch);

@@ -126,7 +126,8 @@ impl State {
     }
 
     pub(super) fn read_lost_record(&mut self, known: KnownLaunch, events: &mut Vec<Event>) {
-        let KnownLaunch { key, home, arguments, is_cancelled } = known;
+        self.hear_of_doubt(&known);
+        let KnownLaunch { key, home, arguments, is_cancelled, is_batch_in_doubt } = known;
         // A loss recovery finds every living agent. So if a launch first becomes known after the
         // recovery, it has no living agents.
         let is_too_late = self.rebuild_record(home, &key) && self.counted_home(home).is_ok();
@@ -135,6 +136,10 @@ impl State {
             self.cancel(home, &key, events);
         }
         if is_too_late {
+            // If this place is the registrar too, no other may know that the batch is in doubt.
+            if is_batch_in_doubt {
+                self.witness.owe_copies();
+            }
             self.judge_launch(home, &key, home, events);
         }
     }
@@ -228,6 +233,7 @@ impl State {
             is_complete: !self.is_newcomer,
             cancelled: self.cancellations.cancelled_batches.iter().cloned().collect(),
             forgotten: self.forgotten.iter().cloned().collect(),
+            doubtful: self.loss_recovery.doubtful_batches(),
         }
     }
 
@@ -235,6 +241,9 @@ impl State {
     /// behalf.
     pub(super) fn close_batches(&mut self, closed: ClosedBatches, events: &mut Vec<Event>) {
         self.is_newcomer &= !closed.is_complete;
+        if let Some(batches) = &closed.doubtful {
+            self.keep_list_of_doubts(batches);
+        }
         for batch in closed.cancelled {
             if !self.is_closed(&batch) {
                 self.cancel_batch(batch, events);

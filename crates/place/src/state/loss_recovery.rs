@@ -15,8 +15,12 @@
 //! Every launch is known at two places (`witness.rs`), so one loss hides none. If two places are lost
 //! together, a launch may have run without leaving any trace. In the batches that existed then, the
 //! stand-in therefore refuses ids that it does not know. To find those batches, each place keeps the
-//! name of every batch that has taken a step there, until the batch is forgotten. Every place also keeps
-//! the list that results, so that a later loss of that stand-in alone puts no newer batch in doubt.
+//! name of every batch that has taken a step there, until the batch is forgotten, and reports those with
+//! every other batch of which it has a trace. Every place also keeps the list that results, and a place
+//! that is added is sent it, so that a later loss of that stand-in alone puts no newer batch in doubt.
+//!
+//! A batch may have no trace but on a replica of a lost place, which can return at any time. The launches
+//! that such a replica names therefore bring the doubt with them, to every place that comes to know of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,8 +48,10 @@ pub struct LossRecovery {
     parting: BTreeSet<(LaunchKey, AgentId)>,
     /// The batches that have taken a step here, or that had a launch record here during a `Report`.
     batches: BTreeSet<Name>,
-    /// The batches in which a loss may have hidden launches. `None` if the place has seen no such loss.
-    doubtful: Option<BTreeSet<Name>>,
+    /// The batches in which a loss may have hidden launches.
+    doubtful: BTreeSet<Name>,
+    /// Whether `doubtful` includes the list that a loss recovery made.
+    has_list_of_doubts: bool,
 }
 
 impl LossRecovery {
@@ -82,11 +88,11 @@ impl LossRecovery {
     }
 
     pub fn doubtful_batches(&self) -> Option<Vec<Name>> {
-        Some(self.doubtful.as_ref()?.iter().cloned().collect())
+        self.has_list_of_doubts.then(|| self.doubtful.iter().cloned().collect())
     }
 
-    pub fn note_doubtful(&mut self, batches: impl Iterator<Item = Name>) {
-        self.doubtful.get_or_insert_default().extend(batches);
+    pub fn with_doubt(&self, launch: KnownLaunch) -> KnownLaunch {
+        KnownLaunch { is_batch_in_doubt: self.doubtful.contains(&launch.key.batch), ..launch }
     }
 
     pub fn note_batch(&mut self, batch: &Name) {
@@ -98,7 +104,7 @@ impl LossRecovery {
 
     pub fn forget(&mut self, batch: &Name) {
         self.batches.remove(batch);
-        self.doubtful.iter_mut().for_each(|doubtful| _ = doubtful.remove(batch));
+        self.doubtful.remove(batch);
     }
 
     /// Notes a resident that is being stored. An old copy in doubt does not prove that its agent is
@@ -145,6 +151,34 @@ impl LossRecovery {
 }
 
 impl State {
+    /// Every batch of which anything is known here. Even an abandoned lease counts, because its launcher may
+    /// have had launches acknowledged before it failed.
+    pub(crate) fn batches_with_traces(&self) -> Vec<Name> {
+        let LossRecovery { batches, doubtful, .. } = &self.loss_recovery;
+        let cancelled = &self.cancellations.cancelled_batches;
+        let mut all: BTreeSet<Name> =
+            batches.iter().chain(doubtful).chain(cancelled).cloned().collect();
+        all.extend(self.leases.batch_names());
+        all.into_iter().collect()
+    }
+
+    pub(super) fn keep_list_of_doubts(&mut self, batches: &[Name]) {
+        let kept = batches.iter().filter(|batch| !self.forgotten.contains(*batch));
+        self.loss_recovery.doubtful.extend(kept.cloned());
+        self.loss_recovery.has_list_of_doubts = true;
+    }
+
+    /// Puts the launch's batch in doubt, if the launch says so and the loss recovery did not find the batch.
+    pub(super) fn hear_of_doubt(&mut self, launch: &KnownLaunch) {
+        let batch = &launch.key.batch;
+        if launch.is_batch_in_doubt
+            && !self.forgotten.contains(batch)
+            && self.loss_recovery.doubtful.insert(batch.clone())
+        {
+            self.homes.values_mut().for_each(|home| home.learn_late_of_lost_batch(batch));
+        }
+    }
+
     /// Whether this place has nothing left to do for a phase that it has begun.
     pub(crate) fn is_loss_recovery_phase_over(&self, phase: Phase) -> bool {
         // A new coordinator starts again from the first phase. An earlier phase must count as over,
@@ -258,13 +292,14 @@ impl State {
     fn judge(&mut self, order: &LossRecoveryOrder, events: &mut Vec<Event>) {
         // The lost place may have been the witness, or this place may now answer for it.
         self.witness.owe_copies();
+        let mut doubtful = Vec::new();
         if let Some(batches) = &order.batches {
-            let kept = batches.iter().filter(|batch| !self.forgotten.contains(*batch));
-            self.loss_recovery.doubtful = Some(kept.cloned().collect());
+            self.keep_list_of_doubts(batches);
+            doubtful.extend(self.loss_recovery.doubtful.iter().cloned());
         }
         let mut running = Vec::new();
         for (id, home) in &mut self.homes {
-            home.learn_of_lost_batches(order.batches.as_deref().unwrap_or_default());
+            home.learn_of_lost_batches(&doubtful);
             home.for_each_running(|key, _| running.push((*id, key.clone())));
         }
         let latest = order.lost.last().map_or(self.id, |(lost, _)| *lost);

@@ -49,7 +49,6 @@ impl State {
             clock: self.clock,
             cancellations: self.cancellations.clone(),
             batches: self.loss_recovery.batches(),
-            doubtful_batches: self.loss_recovery.doubtful_batches(),
             launch_holds: self.launch_holds.clone(),
             leases: self.leases.clone(),
         };
@@ -111,9 +110,6 @@ impl State {
         self.cancellations.absorb(handover_state.cancellations);
         handover_state.batches.iter().for_each(|batch| self.loss_recovery.note_batch(batch));
         let is_kept = |batch: &Name| !self.forgotten.contains(batch);
-        if let Some(batches) = handover_state.doubtful_batches {
-            self.loss_recovery.note_doubtful(batches.into_iter().filter(is_kept));
-        }
         for (key, until) in handover_state.launch_holds.into_iter().filter(|(it, _)| is_kept(&it.0))
         {
             let own = self.launch_holds.entry(key).or_default();

@@ -284,11 +284,18 @@ impl State {
     }
 
     /// The commands that name this replica's launches to their registrars, if their homes are lost.
-    pub fn salvage_launches(&self, directory: &Directory) -> Vec<(PlaceId, Command)> {
+    /// `hides_launches` says whether the loss of this place has put all the batches of the time in doubt.
+    pub fn salvage_launches(
+        &self,
+        directory: &Directory,
+        hides_launches: bool,
+    ) -> Vec<(PlaceId, Command)> {
         let mut by_registrar: BTreeMap<PlaceId, Vec<KnownLaunch>> = BTreeMap::new();
         let is_lost =
             |it: &KnownLaunch| matches!(directory.standing(it.home), Standing::Lost { .. });
         for launch in self.known_launches().filter(is_lost) {
+            let mut launch = self.loss_recovery.with_doubt(launch);
+            launch.is_batch_in_doubt |= hides_launches;
             by_registrar.entry(directory.registrar_of(&launch.key)).or_default().push(launch);
         }
         let commands = by_registrar.into_iter().flat_map(|(registrar, mut launches)| {

@@ -121,7 +121,8 @@ impl State {
         let claims = homes().flat_map(|(_, it)| [true, false].map(|is| it.claims.launches(is)));
         let records = homes().flat_map(|(id, home)| home.known_launches(*id));
         let cancelled = records.filter(|launch| launch.is_cancelled);
-        claims.flatten().chain(cancelled).filter(is_recorded_here).collect()
+        let known = claims.flatten().chain(cancelled).filter(is_recorded_here);
+        known.map(|launch| self.loss_recovery.with_doubt(launch)).collect()
     }
 
     /// Acts on the verdict on a letter to `to`, if the letter held copies.
@@ -144,6 +145,7 @@ impl State {
     }
 
     pub(super) fn keep_copies(&mut self, at: PlaceId, launches: &[KnownLaunch]) {
+        launches.iter().for_each(|launch| self.hear_of_doubt(launch));
         let copies = &mut self.homes.entry(at).or_default().copies;
         for launch in launches.iter().filter(|it| !self.forgotten.contains(&it.key.batch)) {
             copies.learn(launch);

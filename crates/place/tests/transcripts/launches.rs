@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use serde_json::json;
 use waypoint_place::{
-    Body, Command, Era, InspectQuery, KnownLaunch, LaunchKey, Limits, LossRecoveryOrder, NewLaunch,
-    Outcome, Phase, PlaceId, Rejection, Reply, Standing, State, Terms, View,
+    Body, Command, Era, InspectQuery, KnownLaunch, LaunchKey, Lease, LeaseState, Limits,
+    LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply, Standing, State,
+    Terms, View,
 };
 
 use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
@@ -1010,7 +1011,7 @@ def main(order):
         if !is_in_time {
             salvage(&mut world, &replica, 1);
         }
-        for (to, command) in replica.salvage_launches(world.directory()) {
+        for (to, command) in replica.salvage_launches(world.directory(), true) {
             assert_eq!(world.ask(to, command), Reply::Done);
         }
         assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"; 2]);
@@ -1426,4 +1427,36 @@ fn an_outcome_does_not_change_while_the_last_replica_of_its_lost_home_is_down() 
     salvage(&mut world, &replica, 1);
     assert_eq!(outcomes(&mut world, A), before);
     assert_eq!(meanwhile, before, "the outcome has changed");
+}
+
+fn is_in_doubt(world: &mut World, home: PlaceId, batch: &str) -> bool {
+    match world.ask(home, Command::Results { batch: batch.into(), from: 0, wait: false }) {
+        Reply::Results(results) => results.may_be_incomplete,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The launch `hidden` vanishes with the two places, and no agent of the batch has been at `B`.
+#[test]
+fn two_losses_put_a_batch_in_doubt_whatever_trace_it_has_left() {
+    let lease = |state| {
+        let lease = Lease { id: "launcher".into(), renewal: 1, state, fingerprint: None };
+        Command::WriteLease { batch: "batch".into(), lease }
+    };
+    let traces = [
+        Command::Witness(KnownLaunch::new(the_launch(), A)),
+        lease(LeaseState::Finished),
+        lease(LeaseState::Abandoned),
+        Command::CancelBatch("batch".into()),
+    ];
+    let puts_in_doubt = traces.map(|trace| {
+        let mut world = World::new();
+        launch(&mut world, A, "hidden", COUNT_A_RUN);
+        assert_eq!(world.ask(B, trace), Reply::Done);
+        lose(&mut world, &[REGISTRAR, A]);
+        assert!(!is_in_doubt(&mut world, A, "later"));
+        is_in_doubt(&mut world, A, "batch")
+            && launch(&mut world, B, "hidden", COUNT_A_RUN) == Reply::Rejected(Rejection::Lost)
+    });
+    assert_eq!(puts_in_doubt, [true; 4]);
 }

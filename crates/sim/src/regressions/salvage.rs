@@ -168,35 +168,99 @@ fn a_place_that_was_alone_hides_no_launch_once_the_coordinator_has_had_it_send_i
     );
 }
 
-/// One stand-in is a place that was added after the two losses, and so was never told of them.
+async fn is_in_doubt(sim: &Sim, home: PlaceId, batch: &str) -> bool {
+    let results = Command::Results { batch: batch.into(), from: 0, wait: false };
+    match Client::new(sim).command(home, results).await {
+        Reply::Results(results) => results.may_be_incomplete,
+        reply => panic!("the results are {reply:?}"),
+    }
+}
+
+/// One stand-in is a place that was added after the two losses, and so took no part in their recovery.
 #[test]
 fn the_loss_of_a_stand_in_leaves_in_doubt_only_the_batches_that_were_so_before() {
     let script = async |sim: &Sim| {
-        let is_in_doubt = async |home, batch: &str| {
-            let results = Command::Results { batch: batch.into(), from: 0, wait: false };
-            match Client::new(sim).command(PlaceId(home), results).await {
-                Reply::Results(results) => results.may_be_incomplete,
-                reply => panic!("the results are {reply:?}"),
-            }
-        };
         let code = release(source!("lottery"), 0);
         run_agent(sim, PLACE, &code, "[0]").await;
         edit(sim, Edit::DeclareLost(PlaceId(2))).await?;
         lose(sim, PlaceId(3)).await?;
-        require!(is_in_doubt(3, "batch").await, "the two losses did not overlap");
+        require!(is_in_doubt(sim, PlaceId(3), "batch").await, "the two losses did not overlap");
         let up = sim.nodes().into_iter().map(|it| (it, status(sim, it).incarnation)).collect();
         edit(sim, Edit::AddPlace { name: "annex".to_owned(), region: None, up }).await?;
         launch_in(sim, "later", PLACE, &code, "[0]").await;
         for stand_in in [4, 5, 6] {
             lose(sim, PlaceId(stand_in)).await?;
             for home in 2..=stand_in {
-                require!(is_in_doubt(home, "batch").await, "the doubt was lost with {stand_in}");
-                require!(!is_in_doubt(home, "later").await, "the loss of {stand_in} hid launches");
+                require!(
+                    is_in_doubt(sim, PlaceId(home), "batch").await,
+                    "the doubt was lost with {stand_in}"
+                );
+                require!(
+                    !is_in_doubt(sim, PlaceId(home), "later").await,
+                    "the loss of {stand_in} hid launches"
+                );
             }
         }
         Ok(())
     };
     run(|| cluster(3, 6), script);
+}
+
+/// The added place is the witness of one batch and the home of the other, and must tell them apart.
+#[test]
+fn a_batch_stays_in_doubt_when_only_places_that_were_added_since_are_left() {
+    let script = async |sim: &Sim| {
+        let code = release(source!("lottery"), 0);
+        let registrar = sim.map().directory().registrar_of(&key_in("batch"));
+        let [home, last] = [1, 2].map(|step| PlaceId((registrar.0 + step) % 3));
+        run_agent(sim, home, &code, "[0]").await;
+        edit(sim, Edit::DeclareLost(last)).await?;
+        lose(sim, home).await?;
+        require!(is_in_doubt(sim, home, "batch").await, "the two losses did not overlap");
+        let up = sim.nodes().into_iter().map(|it| (it, status(sim, it).incarnation)).collect();
+        edit(sim, Edit::AddPlace { name: "annex".to_owned(), region: None, up }).await?;
+        let is_delivered =
+            || sim.map().places.len() == 4 && sim.map().places_with_copies_due().count() == 0;
+        wait_until(sim, "the copies are delivered", is_delivered).await?;
+        launch_in(sim, "later", PlaceId(3), &code, "[0]").await;
+        sim.sleep(SECOND).await;
+        lose(sim, registrar).await?;
+        require!(is_in_doubt(sim, home, "batch").await, "the doubt was lost");
+        require!(!is_in_doubt(sim, home, "later").await, "a newer batch is in doubt");
+        Ok(())
+    };
+    run(|| cluster(3, 3), script);
+}
+
+fn key_in(batch: &str) -> LaunchKey {
+    LaunchKey { batch: batch.into(), id: "a".into() }
+}
+
+/// Only the replicas of the two lost places know of the batch, so the loss recovery cannot list it.
+#[test]
+fn a_batch_that_only_a_replica_names_is_in_doubt_after_two_losses_and_not_after_one() {
+    let script = async |sim: &Sim| {
+        let code = release(source!("lottery"), 0);
+        let registrar = sim.map().directory().registrar_of(&key_in("batch"));
+        let after = |step| PlaceId((registrar.0 + step) % 5);
+        let (home, stand_in, other) = (after(1), after(2), after(4));
+        run_agent(sim, home, &code, "[0]").await;
+        edit(sim, Edit::DeclareLost(registrar)).await?;
+        lose(sim, home).await?;
+        sim.sleep(5 * SECOND).await;
+        require!(results_of(sim, home).await.len() == 1, "the launch was not salvaged");
+        require!(is_in_doubt(sim, home, "batch").await, "its batch is not in doubt");
+
+        launch_in(sim, "later", other, &code, "[0]").await;
+        for place in [stand_in, other] {
+            lose(sim, place).await?;
+            sim.sleep(5 * SECOND).await;
+            require!(is_in_doubt(sim, home, "batch").await, "the doubt was lost with {place:?}");
+            require!(!is_in_doubt(sim, place, "later").await, "the loss of {place:?} hid launches");
+        }
+        Ok(())
+    };
+    run(|| cluster(3, 5), script);
 }
 
 fn has_copied_its_replica(sim: &Sim, node: NodeId) -> bool {
