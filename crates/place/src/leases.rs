@@ -13,10 +13,36 @@ use crate::command::{Lease, LeaseState};
 use crate::ids::{Name, owner_of};
 use crate::ledger::{Ledger, name_bytes};
 
-/// Beyond this many, an owner's lease that was written longest ago is dropped. If owners shared the
-/// limit, one could displace another's live lease, and so make its `results --wait` end early.
-/// For the same reason, the leases that have ended and those that have not each have this limit.
-const LEASES_PER_OWNER_MAX: usize = 1024;
+/// Beyond this many in a [`Pool`], the lease that was written longest ago is dropped.
+const LEASES_PER_POOL_MAX: usize = 1024;
+
+/// Leases that share a limit, and so can displace each other. No two owners share one, and no lease that
+/// has ended can displace a live one, because that would make `results --wait` end early.
+#[derive(Clone, Copy, PartialEq)]
+enum Pool<'a> {
+    Unended {
+        owner: &'a str,
+    },
+    /// Their batches may not exist, and so may never be forgotten.
+    Abandoned {
+        owner: &'a str,
+    },
+    /// Another place may have missed the end of such a lease. Once the end is dropped, that place's copy
+    /// looks like a dead launcher's. So these are kept until their batch is forgotten, if they are few.
+    Finished {
+        batch: &'a str,
+    },
+}
+
+impl<'a> Pool<'a> {
+    fn of(batch: &'a Name, lease: &Lease) -> Pool<'a> {
+        match lease.state {
+            _ if !is_ended_by_its_launcher(lease) => Pool::Unended { owner: owner_of(batch) },
+            LeaseState::Finished => Pool::Finished { batch },
+            _ => Pool::Abandoned { owner: owner_of(batch) },
+        }
+    }
+}
 
 /// A lease that has ended is kept too, so that a late copy of a renewal cannot bring it back.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -55,10 +81,10 @@ impl Leases {
             let others = of_batch.map(|(_, (other, _))| other);
             others.filter(|other| other.may_be_repeated_by(&lease)).for_each(Lease::overtake);
         }
-        let has_ended = is_ended_by_its_launcher(&lease);
+        let pool = Pool::of(&batch, &lease);
         let earlier = self.insert(key, lease);
-        if earlier.is_none_or(|earlier| is_ended_by_its_launcher(&earlier) != has_ended) {
-            self.keep_to_limit(owner_of(&batch), has_ended);
+        if earlier.is_none_or(|earlier| Pool::of(&batch, &earlier) != pool) {
+            self.keep_to_limit(pool);
         }
     }
 
@@ -86,12 +112,10 @@ impl Leases {
         self.all.insert(key, (lease, self.writes)).map(|(earlier, _)| earlier)
     }
 
-    fn keep_to_limit(&mut self, owner: &str, has_ended: bool) {
-        let own = self.all.iter().filter(|((batch, _), (lease, _))| {
-            owner_of(batch) == owner && is_ended_by_its_launcher(lease) == has_ended
-        });
+    fn keep_to_limit(&mut self, pool: Pool<'_>) {
+        let own = self.all.iter().filter(|((batch, _), (lease, _))| Pool::of(batch, lease) == pool);
         let writes: Vec<u64> = own.map(|(_, (_, write))| *write).collect();
-        if writes.len() > LEASES_PER_OWNER_MAX {
+        if writes.len() > LEASES_PER_POOL_MAX {
             let oldest = writes.into_iter().min();
             self.remove_if(|_, write| Some(write) == oldest);
         }

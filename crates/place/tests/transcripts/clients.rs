@@ -225,6 +225,34 @@ fn an_owners_flood_of_leases_displaces_only_its_own() {
     }
 }
 
+/// Whether `A` still has the end of a lease on "old", after 1,100 later launchers of the same owner have ended.
+fn keeps_a_finished_lease(later_batch: fn(u32) -> String, later_state: LeaseState) -> bool {
+    let mut world = World::new();
+    let mut write = |batch: &str, id: &str, state| {
+        let lease = Lease { id: id.into(), renewal: 1, state, fingerprint: None };
+        assert_eq!(world.ask(A, Command::WriteLease { batch: batch.into(), lease }), Reply::Done);
+    };
+    write("old", "first", LeaseState::Finished);
+    (0..1100).for_each(|it| write(&later_batch(it), &it.to_string(), later_state));
+    let Reply::Leases(leases) = world.ask(A, Command::ListLeases("old".into())) else { panic!() };
+    leases.iter().any(|lease| lease.id == "first")
+}
+
+/// Another place may have missed the end, and its copy would then be taken for that of a dead launcher.
+#[test]
+fn a_finished_lease_outlasts_the_launchers_of_other_batches() {
+    assert!(keeps_a_finished_lease(|it| format!("later-{it}"), LeaseState::Finished));
+    assert!(keeps_a_finished_lease(|_| "old".to_owned(), LeaseState::Abandoned));
+}
+
+/// This is the known issue K3s.
+#[test]
+#[should_panic(expected = "the lease was dropped")]
+fn a_finished_lease_outlasts_the_launchers_of_its_own_batch() {
+    let is_kept = keeps_a_finished_lease(|_| "old".to_owned(), LeaseState::Finished);
+    assert!(is_kept, "the lease was dropped");
+}
+
 #[test]
 fn a_held_batch_takes_no_launch_until_the_hold_ends() {
     let mut world = World::new();
@@ -301,18 +329,21 @@ fn any_launcher_may_be_a_repeat_of_one_that_died_before_its_first_line() {
 
 #[test]
 fn launchers_that_finish_do_not_displace_one_that_is_paused() {
-    let mut world = World::new();
+    use LeaseState::{Abandoned, Finished, Sending};
     let lease = |state| Lease { id: "a".into(), renewal: 0, state, fingerprint: None };
-    let mut write = |batch: &str, state| {
-        world.ask(A, Command::WriteLease { batch: batch.into(), lease: lease(state) });
-    };
-    write("paused", LeaseState::Sending);
-    for batch in (0..1100).map(|number| format!("b{number}")) {
-        write(&batch, LeaseState::Sending);
-        write(&batch, LeaseState::Finished);
-    }
-    for (batch, kept) in [("paused", vec![lease(LeaseState::Sending)]), ("b0", Vec::new())] {
-        assert_eq!(world.ask(A, Command::ListLeases(batch.into())), Reply::Leases(kept));
+    for (end, oldest) in [(Finished, vec![lease(Finished)]), (Abandoned, Vec::new())] {
+        let mut world = World::new();
+        let mut write = |batch: &str, state| {
+            world.ask(A, Command::WriteLease { batch: batch.into(), lease: lease(state) });
+        };
+        write("paused", Sending);
+        for batch in (0..1100).map(|number| format!("b{number}")) {
+            write(&batch, Sending);
+            write(&batch, end);
+        }
+        for (batch, kept) in [("paused", vec![lease(Sending)]), ("b0", oldest)] {
+            assert_eq!(world.ask(A, Command::ListLeases(batch.into())), Reply::Leases(kept));
+        }
     }
 }
 
