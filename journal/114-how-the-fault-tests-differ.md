@@ -24,7 +24,7 @@ faults and checks, and changes that only follow a type or a name.
 ## The seeds that fail
 
 `crates/sim/expected-failures` names each seed of `.ci/run` and `cargo test` that fails, with its bug. A survey fails if such a seed passes, or fails in another way.
-A run names every known issue that it has met, and only once all its other checks have passed. The same seeds send the same packets in debug and release builds, and on any number of threads. When this was written:
+A run names every known issue that it has met, and only once all its other checks have passed. K14b is the exception: it fails a run at once, also with `--known-issues`. The same seeds send the same packets in debug and release builds, and on any number of threads. When this was written:
 
 | seeds | how many fail | why |
 |---|---|---|
@@ -47,8 +47,8 @@ or came while another node was down. [K2c's entry](K2c-a-death-during-an-exclusi
 | `writes_apply_once_while_their_node_freezes_and_dies` in `api/client.rs` | It waits for the cluster to be healthy between the pause and the kill. | It met K2c only now and then, so it cannot be expected to fail. The case `known:death-beside-a-paused-node` fails every time. |
 | `sim/src/clients/owner.rs` | If faults have spoiled two disks or more, and destroyed a lost place's replica, an owner whose launch has no trace repeats it. | The old check demanded data whose every copy was destroyed ([K8g](K8g-wiped-before-salvage.md)). No seed of CI's lines with `--losses` needed this when we looked. |
 | `Output::Forked` in `sim/src/world/turn.rs` | It failed the run. Now it does so only if the node's disk is good. | It now also means that a founder has set an old log aside before using it (R4). One seed in about 4,000 did that. A second history that is used still fails the comparison of the replicas. |
-| The tests in `cluster/lost.rs` and `cluster/warnings.rs` that empty three disks | They accept the loss at a place that has lost two of its three, if it says that it has halted. It always used to go on by itself. `warnings.rs` looks for the halted place's name anywhere in the log line, which may name that second place too. | Two bad disks are beyond the promise, and going on unasked could lose confirmed writes (R3, R10). The rest of each test is as strict, or stricter. |
-| `can_go_on` in `crates/model` | Every replica asked its peers once. One may now ask twice, if it holds the answer of a peer that had lost its disk and has recovered since. That needs two bad disks, one after the other. (For a time every replica could ask twice, always.) | The old check was wrong once groups could halt (R10). Such answers are the same as those of two bad disks at once, so the replica must not go on from them. It shows as halted until its next answers. `a_replica_that_hears_of_two_losses_one_after_the_other_asks_again` plays this. |
+| The tests in `cluster/lost.rs` and `cluster/warnings.rs` that empty three disks | They accept the loss at a place that has lost two of its three, if it says that it has halted. It always used to go on by itself. `warnings.rs` looks for the halted place's name anywhere in the log line, which may name that second place too, and expects three halted replicas where it expected one. | Two bad disks are beyond the promise, and going on unasked could lose confirmed writes (R3, R10). The rest of each test is as strict, or stricter. |
+| `can_go_on` in `crates/model` | Every replica asked its peers once. One may now ask twice, if it holds the answer of a peer that had lost its disk and has recovered since, and a second disk has been lost too. With `--exclusions`, the replicas also readmit each other first. (For a time every replica could ask twice, always.) | The old check was wrong once groups could halt (R10). Such answers are the same as those of two bad disks at once, so the replica must not go on from them. It shows as halted until its next answers. `a_replica_that_hears_of_two_losses_one_after_the_other_asks_again` plays this. |
 | `SURVIVES_ONE` in `crates/model` | With `--exclusions`, which is new, the voters that are left need not go on if one of them waits to be released by the failed voter, or by a learner. (For a time the property was waived during any exclusion.) | This is K2c. `a_group_goes_on_without_any_one_node_during_an_exclusion` has the strict form, and is expected to fail. The learner counts only because the check lets no learner answer. |
 
 ## Different, and as strict

@@ -481,11 +481,15 @@ impl State {
         self.at(me).exclusion.has_pledge()
     }
 
-    /// Whether the replica holds the answer of a peer that had lost its disk then, and has recovered since.
+    /// Whether the replica holds the answer of a peer that had lost its disk then, and has recovered since, and
+    /// there is a second loss to add to it.
     fn believes_in_a_past_loss(&self, me: u8) -> bool {
-        self.at(me).recovery.answers().any(|(peer, answer)| {
-            answer.provenance.lost.is_some() && !self.at(peer.0 as u8).disk.is_lost
-        })
+        let answers = self.at(me).recovery.answers();
+        let told = answers.filter(|(_, answer)| answer.provenance.lost.is_some());
+        let told = Vec::from_iter(told.map(|(peer, _)| peer.0 as u8));
+        let is_lost = |it: &u8| self.at(*it).disk.is_lost;
+        let losses = members(self.newest()).filter(|it| told.contains(it) || is_lost(it)).count();
+        !told.iter().all(is_lost) && losses > 1
     }
 
     /// Whether one of these has an exclusion that cannot end without a member that is not among them.
