@@ -14,4 +14,4 @@ Calling every such answer incomplete would fail `batches` just when an operator 
 **The tests.** `nor_does_it_if_the_disk_of_one_follower_is_nearly_full`, in `crates/sim/src/regressions/inspection.rs`. The rest is `an_inspection_is_confirmed_even_on_a_disk_that_is_nearly_full`, in
 `crates/place/tests/transcripts/inspection.rs`, which is expected to fail.
 
-**What it cost.** Polling now uses room on one follower's nearly full disk, so that node may count as down sooner. If another node is down too, the place then waits.
+**What it cost.** Polling now uses room on one follower's nearly full disk, so that node may count as down sooner. If another node is down too, the place then waits. A tester showed that with 43 to 109 calls of `batches`, and it is now part of C19g. We kept the fix, because a wrong answer is worse than a wait.

@@ -69,7 +69,10 @@ impl Leader {
                 if !self.occupancy().allows_freezing(drops_tables) {
                     return Ok(self.close(attempt));
                 }
-                self.draft.change(Change::Retire(Lifecycle::Frozen { successor, attempt }));
+                // It would stay frozen for as long as one of those places is down.
+                if !state.outbox.has_leases() {
+                    self.draft.change(Change::Retire(Lifecycle::Frozen { successor, attempt }));
+                }
                 Err(Rejection::Busy)
             }
         }

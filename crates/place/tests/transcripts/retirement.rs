@@ -243,3 +243,19 @@ fn a_silent_launchers_lease_is_copied_when_the_places_that_keep_it_change() {
     }
     assert_eq!(copied, ["retire", "lose", "add"]);
 }
+
+/// A frozen place takes no launch, for any home that it answers for.
+#[test]
+fn a_place_does_not_freeze_while_it_owes_a_lease_to_one_that_is_down() {
+    let mut world = World::new();
+    write_lease(&mut world, HOME, "batch", &lease("a", 1, LeaseState::Sending));
+    world.unreachable = Some(B);
+    world.retire(HOME, A);
+    world.pass(5.0);
+    let freeze = Command::Freeze { attempt: 1, successor: B, drops_tables: true };
+    assert_eq!(world.ask(A, freeze), Reply::Rejected(Rejection::Busy));
+    assert_eq!(world.ask(A, Command::CreateTable("more".into())), Reply::Done);
+    world.unreachable = None;
+    world.pass(30.0);
+    world.retire(A, B);
+}
