@@ -18,6 +18,8 @@ and the cases `view-in-a-traceback` and `view-after-a-long-parse`.
 **What it cost.** Every return tests one more flag. The rest falls only on programs that name `memoryview` or `getbuffer`. There, a function with a handler returns through the slow tier, unwinding a frame costs a little fuel,
 and an exception that is kept also keeps those variables and their buffers, as in CPython, and takes them along on a hop.
 
+This fix caused [Y25o](Y25o-views-kept-too-long.md). Since that was fixed, an exception keeps only the small variables of the program's own frames.
+
 **What is left of Y25e.**
 
 - In the loop itself, a view is missed silently if it is beyond the glimpse, is never used, and is dropped before the next search. To be exact there would take a search at every turn, which is quadratic, or a count of references.

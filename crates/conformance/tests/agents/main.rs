@@ -168,6 +168,26 @@ def main():
 }
 
 #[test]
+fn an_exception_hops_without_the_large_variables_that_hold_views() {
+    let world = run_text(
+        "from waypoint import travel
+def beside_a_view():
+    held = [memoryview(bytearray(4)), 'x' * 100_000]; raise KeyError
+def under_a_view():
+    view = memoryview(bytearray(100_000)); raise KeyError
+def attempt(fail):
+    view = memoryview(bytearray(100_000))
+    try: fail()
+    except KeyError as error: return error
+def main():
+    errors = [attempt(beside_a_view), attempt(under_a_view)]; travel('depot-1'); print(len(errors))
+",
+    );
+    assert_eq!(world.output, "2\n");
+    assert!(world.hop_bytes[0] < 10_000, "{:?}", world.hop_bytes);
+}
+
+#[test]
 fn an_agent_with_one_small_list_is_under_300_bytes() {
     let world = run_text(
         "from waypoint import travel\ndef main():\n    cargo = [1, 2, 3]\n    travel('depot-1')\n",

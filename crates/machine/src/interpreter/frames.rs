@@ -15,6 +15,9 @@ use crate::value::Value;
 
 pub const NATIVES: &[Native] = &[
     Native::function("_calling_module", calling_module),
+    Native::function("_clear_views", |machine, args| {
+        machine.clear_views(args.exactly::<1>()?[0]).map(|()| Value::NONE)
+    }),
     Native::function("_frame_variables", frame_variables),
     Native::function("_frames", frames),
     Native::function("_handled_exception", |machine, _| {
@@ -28,12 +31,20 @@ pub const NATIVES: &[Native] = &[
     }),
     Native::getter("traceback.tb_frame", |machine, args| {
         let frame = machine.describe_position(outermost(machine, args)?)?;
+        let traceback = args.exactly::<1>()?[0];
+        let holds_any = !machine.contents_of(traceback)?.generators.is_none();
+        // A program that an earlier binary built has a prelude without this helper.
+        if holds_any && machine.program().global(ModuleId::PRELUDE, "_frame_that_holds").is_some() {
+            return machine.delegate("_frame_that_holds", &[frame, traceback]);
+        }
         machine.delegate("_frame_of_traceback", &[frame])
     }),
     Native::getter("traceback.tb_next", |machine, args| {
-        let mut positions = machine.positions_in(args.exactly::<1>()?[0])?.to_vec();
+        let contents = machine.contents_of(args.exactly::<1>()?[0])?;
+        // In CPython, an inner frame holds the outer ones through `f_back`.
+        let (mut positions, kept) = (contents.traceback.clone(), contents.generators);
         positions.pop();
-        machine.new_traceback(positions, Value::NONE)
+        machine.new_traceback(positions, kept)
     }),
 ];
 
