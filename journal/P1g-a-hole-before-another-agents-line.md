@@ -14,6 +14,8 @@ A tester who read the fix of [P1f](P1f-a-gap-where-no-line-was-lost.md) found it
 
 Neither applies to a launch with one machine. We also found a remnant of P1f: the lines of a child that was born after the replica's last entry always came after the gap. They now continue `output` if its parent's letter does.
 
+[P1h](P1h-one-rule-for-restored-output.md) has since replaced all this, and the second test below, with one rule.
+
 **Tests.** `a_line_that_may_follow_from_another_agents_lost_line_comes_after_the_gap` and `output_goes_on_if_no_line_can_follow_from_a_lost_one`, in `transcripts/launches.rs`, and the case `promises:hole-before-another-agents-line`.
 
 **Cost.** One more flag for each machine in a salvaged launch's record. If the replica is behind, a line may be in `output_after_gap` although it did not depend on anything that was lost.

@@ -352,6 +352,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [P1e](P1e-a-hole-in-the-output.md) | After a loss, `output` could have a hole in it, and nothing showed where. |
 | [P1f](P1f-a-gap-where-no-line-was-lost.md) | After a home was lost, `output` ended early although every line had survived, and one line could be dropped. |
 | [P1g](P1g-a-hole-before-another-agents-line.md) | After a home was lost, `output` could have one agent's line without the line of another that had caused it. |
+| [P1h](P1h-one-rule-for-restored-output.md) | After a home was lost, `output` could still have a hole, or have two agents' lines sorted by agent. |
+| [P1i](P1i-a-line-read-before-a-loss.md) | A line that a home has read can follow, through a row, from one that is lost afterwards (open). |
 | [P2](P2-whole-arguments.md) | When a home was lost, the arguments that were all that was left of a launch were cut to 1,000 bytes. |
 | [P2b](P2b-arguments-after-two-losses.md) | A launch that had ended lost its arguments with its registrar. |
 | [P3](P3-reports-without-state.md) | Some `PlaceLost` reports had no state at all. |

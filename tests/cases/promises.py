@@ -219,9 +219,27 @@ def hole_before_another_agents_line():
         return story
 
 
+def order_after_a_loss():
+    """Two agents print in turn while their home is down, and one of its replicas survives."""
+    with Stage(*REGIONS) as stage:
+        down = stage.place_status()["depot-6"]["replicas"][:2]
+        stage.launch(AGENTS / "promises" / "turns.py", "b", [{"id": "a", "place": "depot-6", "args": []}])
+        time.sleep(3)
+        stage.kill(*down)
+        stage.load("inventory", [("depot-0", "turn", 0)])
+        time.sleep(5)
+        stage.command("place", "declare-lost", "depot-6", "--force", timeout_s=60)
+        (outcome,) = from_lines(stage.attempt("results", "b", "--wait", timeout_s=60).stdout)
+        output = outcome["output"]
+        story = f"output is {output}, and output_after_gap is {outcome.get('output_after_gap')}"
+        require(output == list(map(str, range(len(output)))), story)
+        return story
+
+
 CASES = {
     "result-after-a-printed-line": result_after_a_printed_line,
     "hole-before-another-agents-line": hole_before_another_agents_line,
+    "order-after-a-loss": order_after_a_loss,
     "report-without-state": report_without_state,
     "arguments-cut-short": arguments_cut_short,
     "doubt-after-pauses": doubt_after_pauses,

@@ -446,34 +446,29 @@ pub struct SalvagedLeftovers {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Printed {
     pub text: String,
-    /// How many of each machine's letters that covers. Their senders may send them again.
-    pub letters_read: BTreeMap<AgentId, LettersRead>,
+    pub letters: LettersPrinted,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LettersRead {
-    pub count: u64,
-    /// Whether the machine's next letter may follow from another machine's letter that the output lacks. It may if the
-    /// machine was waiting, because the lost home may have gone on to read that letter, and to wake the machine.
-    pub may_depend_on_others: bool,
-}
-
-impl LettersRead {
-    /// For an agent that has ended.
-    pub(crate) const ALL: LettersRead =
-        LettersRead { count: u64::MAX, may_depend_on_others: false };
+/// The letters that an output covers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LettersPrinted {
+    /// How many of each machine's letters. Their senders may send them again.
+    pub counts: BTreeMap<AgentId, u64>,
+    /// The launch's machine, if it had only one after those letters. Then that machine's next letter is known to come
+    /// next in the output. Among several, any line may follow from a line of another that is lost or yet to come.
+    pub sole_machine: Option<AgentId>,
 }
 
 impl Printed {
     pub(crate) fn size_bytes(&self) -> usize {
         size_of::<Printed>()
             + self.text.len()
-            + self.letters_read.len() * size_of::<(AgentId, LettersRead)>()
+            + self.letters.counts.len() * size_of::<(AgentId, u64)>()
     }
 
     /// This is greater for a replica that is more up to date.
     pub(crate) fn extent(&self) -> (usize, u128) {
-        (self.text.len(), self.letters_read.values().map(|it| u128::from(it.count)).sum())
+        (self.text.len(), self.letters.counts.values().copied().map(u128::from).sum())
     }
 }
 

@@ -6,7 +6,8 @@
 //! post that announced the machine. The home therefore sees events in causal order, and can tell that
 //! the launch has ended by counting the agents that were born and the agents that ended.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cmp::max_by_key;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,7 +17,7 @@ use waypoint_machine::{Encoding, ProgramHash};
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
 use crate::cancellation::Cancellation;
-use crate::command::{LettersRead, Printed};
+use crate::command::{LettersPrinted, Printed};
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 use crate::launch::{Limits, NewLaunch};
 use crate::leftovers::{Leftover, LeftoverKind, Leftovers};
@@ -49,6 +50,7 @@ pub struct Launch {
     arguments: Bytes,
     /// The launch's machines, by their outermost agents.
     pub(super) machines: BTreeMap<AgentId, Correspondent>,
+    letters_arrived: u64,
     pub(super) members: BTreeMap<AgentId, Member>,
     pub(super) cancellation: Option<Cancellation>,
     pub(super) dead_letters: u64,
@@ -72,8 +74,8 @@ pub struct Launch {
     output_after_gap: String,
     /// How much of the start of that is from a replica of the lost home, and so follows `output` with no gap.
     restored_bytes: usize,
-    /// How many of each machine's letters the output up to there covers, unless that is just those that were read.
-    letters_printed: Option<BTreeMap<AgentId, LettersRead>>,
+    /// The letters that the output up to there covers, unless that is just those that were read.
+    letters_printed: Option<Box<LettersPrinted>>,
     trace: Option<Box<Trace>>,
     result: Option<Result<String, Box<Report>>>,
     /// The program that can show the values which children have returned.
@@ -95,9 +97,18 @@ pub struct Launch {
 pub struct Correspondent {
     is_announced: bool,
     letters_read: u64,
-    early: BTreeMap<u64, (Address, Vec<Post>)>,
+    early: BTreeMap<u64, Unread>,
     /// The server whose reply it waits for.
     pub calling: Option<AgentId>,
+}
+
+/// A letter that cannot be read yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Unread {
+    /// How many of the launch's letters had arrived before it.
+    arrival: u64,
+    address: Address,
+    posts: Vec<Post>,
 }
 
 impl Correspondent {
@@ -150,6 +161,7 @@ impl Launch {
             limits: Limits::default(),
             arguments: Bytes::new(),
             machines: BTreeMap::new(),
+            letters_arrived: 0,
             members: BTreeMap::new(),
             cancellation: None,
             dead_letters: 0,
@@ -218,90 +230,55 @@ impl Launch {
 
     /// The output up to its first gap.
     pub fn printed(&self) -> Printed {
-        let letters_read = self.letters_printed.clone().unwrap_or_else(|| {
-            let ended = self.members.iter().filter(|(_, it)| !it.has_mailbox());
+        let letters = self.letters_printed.as_deref().cloned().unwrap_or_else(|| {
             let announced = self.machines.iter().filter(|(_, it)| it.is_announced);
-            let waiting: BTreeSet<_> =
-                self.members.values().filter_map(Member::waiting_machine).collect();
-            let read = announced.map(|(id, it)| {
-                (
-                    *id,
-                    LettersRead {
-                        count: it.letters_read,
-                        may_depend_on_others: waiting.contains(id),
-                    },
-                )
-            });
-            read.chain(ended.map(|(id, _)| (*id, LettersRead::ALL))).collect()
+            let mut counts: BTreeMap<_, _> =
+                announced.map(|(id, it)| (*id, it.letters_read)).collect();
+            let sole_machine = counts.keys().next().copied().filter(|_| counts.len() == 1);
+            let ended = self.members.iter().filter(|(_, it)| !it.has_mailbox());
+            counts.extend(ended.map(|(id, _)| (*id, u64::MAX)));
+            LettersPrinted { counts, sole_machine }
         });
         let restored = self.output_after_gap.get(..self.restored_bytes).unwrap_or_default();
-        Printed { text: self.output.clone() + restored, letters_read }
+        Printed { text: self.output.clone() + restored, letters }
     }
 
     /// Leaves out what has been printed since this record was `earlier`.
     pub fn take_back_output(&mut self, earlier: Option<&Launch>) {
         self.output.truncate(earlier.map_or(0, |it| it.output.len()));
         self.restored_bytes = earlier.map_or(0, |it| it.restored_bytes);
-        self.letters_printed = Some(earlier.map(Launch::printed).unwrap_or_default().letters_read);
+        self.letters_printed =
+            Some(earlier.map(Launch::printed).unwrap_or_default().letters.into());
     }
 
-    /// Whether any letter that is known to have been sent is neither here nor covered by a replica's output.
-    pub(super) fn lacks_letters_after(
-        &self,
-        printed: &Printed,
-        letters_sent: &BTreeMap<AgentId, u64>,
-    ) -> bool {
-        letters_sent.iter().any(|(id, sent)| {
-            let covered = printed.letters_read.get(id).map_or(0, |it| it.count);
-            let is_here = |number| {
-                self.machines
-                    .get(id)
-                    .is_some_and(|it| number < it.letters_read || it.early.contains_key(&number))
-            };
-            self.lacks_letters(*id, *sent) && !(covered..*sent).all(is_here)
-        })
-    }
-
-    /// Adds the output that the lost home had, and that of the letters which continue it.
-    pub(super) fn restore_output(&mut self, printed: Printed, lacks_letters: bool) {
-        let Printed { text, mut letters_read } = printed;
+    /// Adds the output that the lost home had, if that is more than is here, and that of the letters which continue it.
+    pub(super) fn restore_output(&mut self, salvaged: Printed) {
+        let Printed { text, letters } = max_by_key(salvaged, self.printed(), Printed::extent);
         let Some(lost) = text.strip_prefix(&self.output) else { return };
         self.output_after_gap.insert_str(0, lost);
-        // A machine need not wait at its home to hear from another, because they can share a table.
-        letters_read.values_mut().for_each(|it| it.may_depend_on_others |= lacks_letters);
-        let mut readable: Vec<AgentId> = letters_read.keys().rev().copied().collect();
-        (self.restored_bytes, self.letters_printed) = (lost.len(), Some(letters_read));
+        (self.restored_bytes, self.letters_printed) = (lost.len(), Some(letters.into()));
         let mut machines = std::mem::take(&mut self.machines);
-        while let Some(id) = readable.pop() {
-            for (number, (_, posts)) in
-                machines.get_mut(&id).into_iter().flat_map(|it| &mut it.early)
-            {
-                readable.extend(self.continue_output(id, *number, posts));
+        for (id, machine) in &mut machines {
+            for (number, letter) in &mut machine.early {
+                self.continue_output(*id, *number, &mut letter.posts);
             }
         }
         self.machines = machines;
     }
 
-    /// Takes the output out of a letter, if the restored output has it already, or has all that it may follow from.
-    /// Returns the new machines whose letters may now continue the output too.
-    fn continue_output(
-        &mut self,
-        machine: AgentId,
-        number: u64,
-        posts: &mut Vec<Post>,
-    ) -> Vec<AgentId> {
-        let Some(all) = &mut self.letters_printed else { return Vec::new() };
-        let Some(&read) = all.get(&machine) else { return Vec::new() };
-        let has_others = || all.iter().any(|(id, it)| *id != machine && it.count < u64::MAX);
-        let is_next = number == read.count && !(read.may_depend_on_others && has_others());
-        let mut parted = Vec::new();
+    /// Takes the output out of a letter, if the restored output has it already, or if it is the next letter of the
+    /// launch's only machine.
+    fn continue_output(&mut self, machine: AgentId, number: u64, posts: &mut Vec<Post>) {
+        let Some(letters) = self.letters_printed.as_deref_mut() else { return };
+        let Some(count) = letters.counts.get_mut(&machine) else { return };
+        let is_next = number == *count && letters.sole_machine == Some(machine);
         if is_next {
-            let may_depend_on_others = posts.last() == Some(&Post::Interrupted);
-            all.insert(machine, LettersRead { count: number + 1, may_depend_on_others });
-            parted.extend(partings(posts));
-            parted.iter().for_each(|agent| _ = all.entry(*agent).or_default());
-        } else if number >= read.count {
-            return parted;
+            *count += 1;
+            letters
+                .sole_machine
+                .take_if(|_| posts.iter().any(|it| matches!(it, Post::Parted { .. })));
+        } else if number >= *count {
+            return;
         }
         posts.retain(|post| {
             let Post::Output(text) = post else { return true };
@@ -311,7 +288,6 @@ impl Launch {
             }
             false
         });
-        parted
     }
 
     pub fn trace(&self) -> Option<&Trace> {
@@ -356,7 +332,7 @@ impl Launch {
 
     /// The letters that cannot be read yet.
     pub fn unread(&self) -> impl Iterator<Item = (AgentId, &[Post])> {
-        self.machines.iter().flat_map(|(id, it)| it.early.values().map(|(_, it)| (*id, &it[..])))
+        self.machines.iter().flat_map(|(id, it)| it.early.values().map(|it| (*id, &it.posts[..])))
     }
 
     /// Keeps the values of children, for a launch in which an agent has failed. If `main` is lost, they all
@@ -502,7 +478,10 @@ impl Launch {
         }
         self.mail_bytes += posts_bytes(&letter.posts);
         let correspondent = self.machines.entry(letter.machine).or_default();
-        correspondent.early.insert(letter.number, (letter.address, letter.posts));
+        let Posts { address, posts, .. } = letter;
+        let arrival = self.letters_arrived;
+        self.letters_arrived += 1;
+        correspondent.early.insert(letter.number, Unread { arrival, address, posts });
         let mut readable = vec![letter.machine];
         while let Some(machine) = readable.pop() {
             while let Some((address, posts)) = self.next_letter(machine) {
@@ -552,18 +531,27 @@ impl Launch {
             .machines
             .iter()
             .flat_map(|(id, machine)| machine.early.range(counted.get(id).copied().unwrap_or(0)..));
-        letters.flat_map(|(_, (_, posts))| births(posts)).collect()
+        letters.flat_map(|(_, it)| births(&it.posts)).collect()
     }
 
-    /// Takes the letters that wait behind one that will never come.
+    /// Takes the letters that wait behind one that will never come. They are in the order of their arrival, except
+    /// that none is before an earlier letter of its own machine.
     pub(super) fn take_unread(&mut self) -> Vec<(Address, Vec<Post>)> {
-        let unread = self.machines.values_mut().map(|machine| std::mem::take(&mut machine.early));
-        unread.flat_map(BTreeMap::into_values).collect()
+        let mut unread = Vec::new();
+        for machine in self.machines.values_mut() {
+            let mut latest = 0;
+            for letter in std::mem::take(&mut machine.early).into_values() {
+                latest = letter.arrival.max(latest);
+                unread.push((latest, letter));
+            }
+        }
+        unread.sort_by_key(|(latest, _)| *latest);
+        unread.into_iter().map(|(_, it)| (it.address, it.posts)).collect()
     }
 
     fn next_letter(&mut self, machine: AgentId) -> Option<(Address, Vec<Post>)> {
         let correspondent = self.machines.get_mut(&machine).filter(|each| each.is_announced)?;
-        let (_, posts) = correspondent.early.get(&correspondent.letters_read)?;
+        let Unread { posts, .. } = correspondent.early.get(&correspondent.letters_read)?;
         if posts.last() == Some(&Post::Interrupted) {
             return None;
         }
@@ -573,8 +561,8 @@ impl Launch {
             // An emptied tree keeps its root, which is larger than all the rest of a small agent.
             correspondent.early = BTreeMap::new();
         }
-        self.mail_bytes = self.mail_bytes.saturating_sub(posts_bytes(&letter.1));
-        Some(letter)
+        self.mail_bytes = self.mail_bytes.saturating_sub(posts_bytes(&letter.posts));
+        Some((letter.address, letter.posts))
     }
 
     /// Acts on one post. If the post announces a new machine, returns that machine, whose letters may
@@ -765,13 +753,6 @@ impl Launch {
 fn births(posts: &[Post]) -> impl Iterator<Item = AgentId> {
     posts.iter().filter_map(|post| match post {
         Post::Born { agent, .. } => Some(*agent),
-        _ => None,
-    })
-}
-
-fn partings(posts: &[Post]) -> impl Iterator<Item = AgentId> {
-    posts.iter().filter_map(|post| match post {
-        Post::Parted { agent } => Some(*agent),
         _ => None,
     })
 }

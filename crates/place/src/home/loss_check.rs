@@ -39,8 +39,7 @@ impl Launch {
     pub fn hear_of_salvaged(&mut self, Remains { agents, printed }: Remains) {
         let mut reports: Vec<Report> = agents.into_values().collect();
         let Some(loss_check) = self.loss_check.as_deref() else { return };
-        let LossCheck { unseen, seen, stranded, letters_sent } = loss_check;
-        let lacks_letters = self.lacks_letters_after(&printed, letters_sent);
+        let LossCheck { unseen, seen, stranded, .. } = loss_check;
         let may_lack_births =
             self.has_gap(loss_check) || (self.is_rebuilt && unseen.contains(&AgentId::FIRST));
         let is_unknown = |agent| !seen.contains(&agent) && !self.members.contains_key(&agent);
@@ -53,7 +52,7 @@ impl Launch {
         }
         reports.into_iter().for_each(|report| self.hear_of_stranded(report.agent, report));
         if may_lack_births && self.is_rebuilt {
-            self.restore_output(printed, lacks_letters);
+            self.restore_output(printed);
         }
     }
 

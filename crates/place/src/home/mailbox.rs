@@ -84,11 +84,6 @@ impl Member {
         self.waiter.is_some()
     }
 
-    /// The machine that it is in, if it waits.
-    pub fn waiting_machine(&self) -> Option<AgentId> {
-        self.waiter.as_ref().map(|waiter| waiter.machine)
-    }
-
     pub fn is_serving(&self) -> bool {
         self.serving.is_some()
     }

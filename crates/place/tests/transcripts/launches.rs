@@ -1386,23 +1386,75 @@ def main(_):
     assert_eq!(outputs, [["start\n", "confirmed\n"]; 3]);
 }
 
+/// In the first launch no letter is lost, but the replica does not show what woke `main`. In the second, the replica
+/// lacks the only letter of a child that has ended.
 #[test]
-fn output_goes_on_if_no_line_can_follow_from_a_lost_one() {
-    let beside_others = "
-def child(seconds):
-    travel('b')
-    sleep(seconds)
-    print('line')
+fn a_line_that_follows_from_another_agents_line_through_a_row_never_leaves_a_hole() {
+    let common = "
+def order():
+    sleep(2)
+    print('ordered')
+    rebind('stock').add('go', 1)
+
+def confirm():
+    while not rebind('stock').get('go'):
+        sleep(0.5)
+    sleep(5)
+    print('confirmed')
+    sleep(999)
 
 def main(_):
-    spawn(receive)
-    spawn(child, 6)
+    travel('b')
+    print('start')
+";
+    let after_a_wait = "
+    spawn(confirm)
+    try:
+        receive(timeout=3.5)
+    except TimeoutError:
+        order()
+    sleep(999)
+";
+    let after_an_end = "
+    spawn(order)
+    confirm()
+";
+    let outputs =
+        [after_a_wait, after_an_end].map(|it| output_from_a_replica(&format!("{common}{it}"), 3.0));
+    assert_eq!(outputs, [["start\n", "ordered\nconfirmed\n"], ["start\n", "confirmed\n"]]);
+}
+
+#[test]
+fn the_lines_of_two_agents_are_not_sorted_by_agent_after_their_home_is_lost() {
+    let source = "
+def count(first):
+    sleep(2 + first)
+    for number in range(first, 6, 2):
+        print(number)
+        sleep(2)
+
+def main(_):
+    travel('b')
+    print('start')
+    spawn(count, 1)
+    count(0)
+";
+    assert_eq!(output_from_a_replica(source, 0.0), ["start\n", "0\n1\n2\n3\n4\n5\n"]);
+}
+
+#[test]
+fn output_goes_on_for_as_long_as_a_launch_has_one_machine() {
+    let until_a_birth = "
+def main(_):
+    spawn(int).join()
     travel('b')
     sleep(5)
-    print('line')
-    spawn(child, 2).join()
+    print('alone')
+    spawn(print, 'child')
+    sleep(1)
+    print('parent')
 ";
-    let alone = "
+    let after_a_wait = "
 def main(_):
     travel('b')
     try:
@@ -1411,8 +1463,50 @@ def main(_):
         sleep(5)
         print('line')
 ";
-    let outputs = [beside_others, alone].map(|source| output_from_a_replica(source, 3.0));
-    assert_eq!(outputs, [["line\nline\nline\n", ""], ["line\n", ""]]);
+    let in_its_first_letter = "
+def main(_):
+    travel('b')
+    sleep(5)
+    print('line')
+    receive()
+";
+    let outputs = [until_a_birth, after_a_wait, in_its_first_letter]
+        .map(|source| output_from_a_replica(source, 3.0));
+    assert_eq!(outputs, [["alone\n", "child\nparent\n"], ["line\n", ""], ["line\n", ""]]);
+}
+
+/// This is an open bug, which the README lists among the known issues. The child's letter goes down with `B`, and
+/// `main` has read the row there before that.
+#[test]
+#[should_panic = "the output has a hole"]
+fn a_line_that_its_home_has_read_does_not_follow_from_one_that_is_lost_later() {
+    let source = "
+def order():
+    travel('b')
+    sleep(2)
+    print('ordered')
+    rebind('stock').add('go', 1)
+    travel('home')
+    sleep(999)
+
+def main(_):
+    spawn(order)
+    travel('b')
+    while not rebind('stock').get('go'):
+        sleep(0.5)
+    travel('home')
+    print('confirmed')
+    sleep(999)
+";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    world.severed = Some((B, A));
+    world.pass(5.0);
+    lose(&mut world, &[B]);
+    let outcome = outcomes(&mut world, A).remove(0);
+    assert_eq!(outcome.output, "confirmed\n");
+    assert_eq!(outcome.output_around_gap().0, "", "the output has a hole");
 }
 
 /// This is an open bug, which the README lists among the known issues.
