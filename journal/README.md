@@ -370,6 +370,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [R4e](R4e-an-alarm-before-the-peers-could-call.md) | A restored first machine logged that its places had halted, before its peers could call. |
 | [R5](R5-lost-region.md) | After a region was lost, the map could never be edited again. |
 | [R5b](R5b-the-last-place-had-no-successor.md) | With two machines of three gone, `place add` and the last `declare-lost` waited for each other. |
+| [R5c](R5c-every-place-had-halted.md) | With every place halted, `place add` and the last `declare-lost` waited for each other. |
 | [R6](R6-healthy-too-soon.md) | `status --wait-healthy` returned while an emptied node held nothing. |
 | [R6b](R6b-ready-too-soon.md) | `/readyz` succeeded at a restarted node while a peer was down, or while a peer was being readmitted. |
 | [R6c](R6c-healthy-beside-a-cut-link.md) | `status --wait-healthy` returned although two replicas of a place could not reach each other. |

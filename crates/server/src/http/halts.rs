@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use waypoint_api::AtRisk;
 use waypoint_node::{ClusterMap, Halt, METADATA_GROUP, Request, Status};
-use waypoint_place::PlaceId;
+use waypoint_place::{PlaceId, Standing};
 
 use super::body::{Payload, json};
 use super::gateway::Call;
@@ -51,6 +51,22 @@ pub fn halts(views: &[Option<Status>]) -> BTreeMap<PlaceId, Halt> {
     let newest = views.iter().flatten().map(|view| view.map_version).max();
     let current = views.iter().flatten().filter(|view| Some(view.map_version) == newest);
     current.flat_map(|view| view.halted.iter().copied()).collect()
+}
+
+/// Whether every open place but `lost` has lost its data, although by the map some could be repaired.
+pub fn are_only_halted_places_left(
+    map: &ClusterMap,
+    views: &[Option<Status>],
+    lost: Option<PlaceId>,
+) -> bool {
+    let (halts, removed) = (halts(views), map.removed());
+    let is_open = |it: &PlaceId| Some(*it) != lost && map.standing(*it) == Some(Standing::Open);
+    let mut left = map
+        .place_ids()
+        .filter(is_open)
+        .filter(|it| !map.is_beyond_repair(*it, &removed))
+        .peekable();
+    left.peek().is_some() && left.all(|it| halts.get(&it).is_some_and(|halt| halt.has_no_copy()))
 }
 
 /// Says why the group has halted, and what to do.

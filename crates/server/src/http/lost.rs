@@ -17,6 +17,8 @@ use super::body::{Payload, json};
 use super::current::Names;
 use super::gateway::{Call, TIMEOUT_MAX};
 use super::guard::Answered;
+use super::halts::are_only_halted_places_left;
+use super::status::views;
 
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a place has to show that it serves. This is longer than an election takes.
@@ -32,6 +34,9 @@ pub async fn declare(call: Call, Path(name): Path<String>, mut body: Payload) ->
     let DeclareLost { force } =
         if body.bytes.is_empty() { DeclareLost::default() } else { body.parse().await? };
     let place = call.place(&name).await?;
+    if call.directory().resolve(place) == place {
+        check_a_successor_can_serve(&call, place, &name).await?;
+    }
     let map = match !force && call.directory().resolve(place) == place {
         true => declare_if_safe(&call, place, &name).await?,
         false => call.edit_map(Edit::DeclareLost(place)).await?,
@@ -45,6 +50,37 @@ pub async fn declare(call: Call, Path(name): Path<String>, mut body: Payload) ->
     let silent = directory.living().zip(pings).filter(|(_, ping)| ping.is_err());
     let silent = silent.map(|(place, _)| directory.name(place).to_owned()).collect();
     Ok(json(&Loss::Counting { silent }))
+}
+
+/// No place can be added during a loss recovery that waits for a halted place, and the last of those cannot
+/// be given up without a successor. So the new place must come before the first loss.
+async fn check_a_successor_can_serve(
+    call: &Call,
+    lost: PlaceId,
+    name: &str,
+) -> Result<(), Problem> {
+    let map = call.gateway.node.map();
+    let (None, Ok(successor)) = (&map.loss_recovery, map.successor_for(lost)) else {
+        return Ok(());
+    };
+    let views = tokio::select! {
+        Ok(_) = call.ask(successor, Command::Ping) => return Ok(()),
+        views = views(&call.gateway, &map) => views,
+    };
+    if !are_only_halted_places_left(&map, &views, Some(lost)) {
+        return Ok(());
+    }
+    Err(Problem {
+        code: Code::Invalid,
+        message: format!(
+            "{name} has not been declared lost, because no other place has its data, and there must \
+             be one to take over its launches"
+        ),
+        remedy:
+            "run `waypoint place add` first, and while that waits, declare the old places lost in \
+                 another terminal"
+                .to_owned(),
+    })
 }
 
 async fn declare_if_safe(

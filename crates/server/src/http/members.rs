@@ -17,7 +17,7 @@ use waypoint_place::{Command, PlaceId};
 use super::body::{Done, Payload, done, json};
 use super::gateway::{Call, refusal_of_edit};
 use super::guard::Answered;
-use super::halts::{accept, halts};
+use super::halts::{accept, are_only_halted_places_left, halts};
 use super::openapi::{Map, Node};
 use super::status::views;
 
@@ -43,7 +43,14 @@ pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) 
     let is_new = call.directory().find(&name).is_none();
     let statuses = if is_new { working_views(&call, &map).await? } else { Vec::new() };
     let up = statuses.iter().flatten().map(|status| (status.node, status.incarnation)).collect();
-    call.edit_map(Edit::AddPlace { name: name.clone(), region, up }).await?;
+    if let Err(mut problem) = call.edit_map(Edit::AddPlace { name: name.clone(), region, up }).await
+    {
+        if map.loss_recovery.is_some() && are_only_halted_places_left(&map, &statuses, None) {
+            problem.message += "; it waits for places that have halted, so if their disks are gone for \
+                good, add nodes and run `waypoint node remove --force` for two nodes of each such place";
+        }
+        return Err(problem.into());
+    }
     let place = call.place(&name).await?;
     call.ask(place, Command::Ping).await?;
     call.announce_place(place).await?;
