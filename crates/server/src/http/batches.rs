@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::extract::Path;
 use tokio::time::timeout;
-use waypoint_api::{Code, LeaseWatch, Problem};
+use waypoint_api::{Code, Lease, LeaseStore, LeaseWatch, Problem};
 use waypoint_place::{Command, Name, Reply};
 
 use super::body::{Done, done};
@@ -39,7 +39,7 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     let batch = call.batch_name(&batch)?;
     call.check_batch_exists(&batch).await?;
     let leases = BatchLeases { call: call.clone(), batch: batch.clone() };
-    if LeaseWatch::new(leases).finds_a_live_launcher().await? {
+    if LeaseWatch::new(leases.clone()).finds_a_live_launcher().await? {
         let message = format!("a launcher is still sending to the batch `{batch}`");
         return Err(Problem::new(Code::StillRunning, message).into());
     }
@@ -52,6 +52,11 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     let checking = async {
         call.tell_everywhere(hold(HOLD_TIMEOUTS * call.timeout + HOLD_MARGIN)).await?;
         check_ended(&call, &batch).await?;
+        // The checks may have waited long for a place. The next try finds out whether this launcher lives.
+        if leases.read().await?.iter().any(Lease::is_open) {
+            let message = format!("a launcher has begun to send to the batch `{batch}`");
+            return Err(Problem::new(Code::Unavailable, message));
+        }
         call.check_not_paused()
     };
     let is_late = |_| Err(Problem::new(Code::Unavailable, "not every place answered in time"));
