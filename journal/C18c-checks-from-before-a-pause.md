@@ -13,7 +13,8 @@ silence, also if its own node had been cut off or its disk had hung since the ch
 gets `unavailable` in place of its step that cannot be undone. This covers `forget`, `declare-lost`, `place retire`, `node remove` and `place add`. A deadline would have missed a
 request that waited in its socket. `declare-lost` also keeps asking the place until it has counted 3 s in which its node heard from the metadata group.
 
-A try whose answer is lost can still take effect, as any request can, if its node runs and is only slow to reach the places. Its timeouts bound that.
+A try whose answer is lost can still take effect, as any request can, if its node runs and is only slow to reach the places. Its timeouts bound that, and the clients
+[report no refusal of a `forget`](C18f-a-refusal-after-an-unanswered-forget.md) after such a try.
 
 **Test.** The cases `clients:refused-forget-is-not-carried-out-later`, `clients:paused-node-gives-up-no-serving-place` and
 `clients:paused-node-retires-and-removes-nothing`, and the unit test in `http/pauses.rs`.

@@ -198,6 +198,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C18c](C18c-checks-from-before-a-pause.md) | A node that woke from a pause forgot a batch, or gave up a place, on the strength of checks that no longer held. |
 | [C18d](C18d-forget-beside-a-paused-launcher.md) | `forget` succeeded beside a launcher that was paused for 4 s. |
 | [C18e](C18e-a-launcher-that-began-during-forget.md) | `forget` succeeded beside a launcher that began while it waited for a place. |
+| [C18f](C18f-a-refusal-after-an-unanswered-forget.md) | `forget` reported a refusal while an earlier try could still take effect. |
 | [C19](C19-revocation-never-confirmed.md) | After a node was removed, no revocation was ever confirmed. |
 | [C19b](C19b-incomplete-answers-succeeded.md) | `batches`, `stuck`, `inspect` and `token revoke` exited 0 with an incomplete answer. |
 | [C19c](C19c-a-woken-leader-showed-the-past.md) | After a pause, a node answered `batches`, `stuck` and `inspect` from the past. |

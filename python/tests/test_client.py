@@ -13,7 +13,7 @@ from support import ROOT, command
 from waypoint import client as api
 from waypoint.client import Client, Launch, LeaseExpired, Operation, Program, errors, leases, wire
 from waypoint.client.leases import RENEWAL_MAX, Lease
-from waypoint.client.nodes import Request
+from waypoint.client.nodes import Nodes, Request
 from waypoint.client.route import Route
 from waypoint.testing import Cluster
 
@@ -89,6 +89,25 @@ def test_large_values_pass(cluster):
     assert cluster.run(ECHO, large) == [large]
     with pytest.raises(api.TooLarge):
         cluster.client.table("depot-0", "inventory").put("a", large * 3)
+
+
+@pytest.mark.parametrize(
+    ("lost", "raised"), [("DELETE", api.Unavailable), ("GET", api.StillRunning)]
+)
+def test_forget_is_refused_only_if_no_try_is_in_doubt(cluster, monkeypatch, lost, raised):
+    """The answer to the first request with the method `lost` never comes."""
+    cluster.client.launch(WAIT, "b", [("x", "depot-1")])
+    client, send, losses = Client(), Nodes.send, [lost]
+
+    def lossy(nodes, node, request, timeout):
+        if request.method in losses:
+            losses.clear()
+            raise errors.Silent(f"{node.name} does not answer")
+        return send(nodes, node, request, timeout)
+
+    monkeypatch.setattr(Nodes, "send", lossy)
+    with pytest.raises(raised):
+        client.forget("b")
 
 
 def test_a_batch_is_streamed_cancelled_and_forgotten(cluster):

@@ -114,8 +114,11 @@ class Client:
         self._call("POST", f"{target}/cancel")
 
     def forget(self, batch: str) -> None:
-        """Frees a batch's outcomes, or raises `StillRunning`. Its name cannot be used again."""
-        self._call("DELETE", batch_path(batch))
+        """Frees a batch's outcomes, or raises `StillRunning`. Its name cannot be used again.
+
+        If a try went unanswered, and may yet take effect, it raises `Unavailable` instead.
+        """
+        Route(self._nodes).call_irrevocably(Request("DELETE", batch_path(batch)))
 
     # Tables
 

@@ -8,7 +8,9 @@ from collections.abc import Callable
 from typing import Any
 
 from .directory import MapCache, Node
-from .errors import NoCluster, NoSuchPlace, Problem, Unavailable, is_transient
+from .errors import (
+    NoCluster, NoSuchBatch, NoSuchPlace, Problem, Silent, StillRunning, Unavailable, is_transient,
+)  # fmt: skip
 from .nodes import Nodes, Request, Response
 
 FIRST_PAUSE_SECONDS = 0.005
@@ -117,6 +119,33 @@ class Route:
             except Problem as error:
                 problem = error
             self.suffer(problem)
+
+    def call_irrevocably(self, request: Request) -> None:
+        """Like `call`, but no refusal that could change is final once a try has gone unanswered."""
+        unanswered_at = None
+        while True:
+            node = self.pick()
+            # A node that is silent already gets no try, and so leaves none in doubt.
+            problem = self._try_at(node, Request("GET", "/v1/health"))
+            if not isinstance(problem, Silent):
+                problem = self._try_at(node, request)
+                unanswered_at = node if isinstance(problem, Silent) else unanswered_at
+            if problem is None:
+                return
+            if unanswered_at and isinstance(problem, StillRunning | NoSuchBatch):
+                raise Unavailable(
+                    f"{problem.message}, but {unanswered_at.name} did not answer an earlier try",
+                    "the request may yet take effect",
+                )
+            self.suffer(problem)
+
+    def _try_at(self, node: Node, request: Request) -> Problem | None:
+        try:
+            with self.nodes.send(node, request, self.timeout(request)) as response:
+                response.whole()
+        except Problem as problem:
+            return problem
+        return None
 
     def _check_time(self, awaited: str) -> None:
         self.check_deadline(awaited)
