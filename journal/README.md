@@ -208,6 +208,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C19g](C19g-reads-take-the-last-room.md) | On disks that other programs have filled, reads use up the room that `forget` needs (open). |
 | [C20](C20-a-new-operators-token.md) | Changing the operator's token failed an owner's running `launch`, and its writes (C20b). |
 | [C20c](C20c-healthy-while-the-token-is-replaced.md) | `status --wait-healthy` failed at random while the operator's token was being replaced. |
+| [C20d](C20d-waits-with-a-token-that-is-refused.md) | With a wrong token and a node gone, `status --wait-healthy` never ended, and `status --wait` failed at random during a change of the token. |
 | [C21](C21-forked-runs-shared-an-id.md) | In the Python fixture, a forked process got the result of another's run. |
 | [D1](D1-a-failed-sync-and-the-page-cache.md) | After a failed sync the node trusted the page cache, and the next reboot lost its log. |
 | [D2](D2-memory-at-a-start.md) | A node needed several times more memory to start than to run. |

@@ -15,6 +15,8 @@ use crate::api::{Code, NodeStatus, Status, name_some};
 use crate::{Client, Error, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How long to wait for a node that may take a token which all the others refuse. It may be gone for good.
+const REFUSED_TIME_MAX: Duration = Duration::from_secs(60);
 /// The wait is reported only after this time, by which an ordinary restart has finished.
 const REPORT_AFTER: Duration = Duration::from_secs(2);
 
@@ -24,7 +26,11 @@ impl Client {
         let started = Instant::now();
         loop {
             let status = match self.status().await {
-                Err(error) if is_wrong_token(&error) && !self.do_all_nodes_refuse().await => {
+                Err(error)
+                    if is_wrong_token(&error)
+                        && started.elapsed() < REFUSED_TIME_MAX
+                        && !self.do_all_nodes_refuse().await =>
+                {
                     self.report_waiting(
                         "a node that takes the token, which those that are up do not",
                     );
@@ -46,6 +52,23 @@ impl Client {
                     }
                     served => return served.map(|()| status),
                 },
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Like `wait_for_service`, but a token that is being replaced needs only one node that takes it.
+    pub async fn wait_for_service_at_any_node(&self) -> Result<()> {
+        loop {
+            match self.wait_for_service().await {
+                Err(error) if is_wrong_token(&error) => {
+                    if self.is_ready_at_any_node().await {
+                        return Ok(());
+                    }
+                    // This fails unless some node takes the token.
+                    self.status().await?;
+                }
+                served => return served,
             }
             sleep(POLL_INTERVAL).await;
         }

@@ -36,7 +36,7 @@ impl Status {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         named.with_client(async |client| {
             if self.wait {
-                client.wait_for_service().await?;
+                client.wait_for_service_at_any_node().await?;
             }
             let status = match self.wait_healthy {
                 true => client.wait_until_healthy().await?,
