@@ -10,18 +10,87 @@
 //!
 //! If the name chooses fewer than three, as it can after a retirement, other places make up the number.
 //! A write does not count on those, because a reader with an older map may not ask them.
+//!
+//! A place that misses a write is normally given the next, a second later. If the launcher falls silent
+//! instead, the gateway repeats its last write until every place has it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::Path;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
 use waypoint_api::{self as api, Code, LeaseStore, Leases, Problem, check_name};
-use waypoint_place::{Command, Lease, LeaseState, Name, Reply};
+use waypoint_place::{Command, Lease, LeaseState, Name, PlaceId, Reply};
 
 use super::body::{Done, Payload, done, json};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
+
+const REPEAT_PAUSE: Duration = Duration::from_secs(1);
+/// While more leases than this are being written, a write that fails is not repeated.
+const REPEATED_LEASES_MAX: usize = 4096;
+
+/// By batch and id: the newest write of each lease that the gateway is still making.
+#[derive(Default)]
+pub struct LeaseWrites(Mutex<BTreeMap<(Name, Name), Lease>>);
+
+/// One write of a lease. It is among the gateway's [`LeaseWrites`] until it is dropped, or a newer one begins.
+struct LeaseWrite {
+    call: Call,
+    key: (Name, Name),
+    lease: Lease,
+}
+
+impl LeaseWrite {
+    fn begin(call: Call, batch: Name, lease: Lease) -> LeaseWrite {
+        let key = (batch, lease.id.clone());
+        let mut writes = call.gateway.lease_writes.0.lock();
+        if writes.get(&key).is_none_or(|newest| *newest < lease) {
+            writes.insert(key.clone(), lease.clone());
+        }
+        drop(writes);
+        LeaseWrite { call, key, lease }
+    }
+
+    /// The end of a lease is not repeated, because coming late it could overtake a launcher that began after it.
+    fn is_worth_repeating(&self) -> bool {
+        let writes = self.call.gateway.lease_writes.0.lock();
+        matches!(self.lease.state, LeaseState::Sending | LeaseState::Expired)
+            && writes.get(&self.key) == Some(&self.lease)
+            && writes.len() <= REPEATED_LEASES_MAX
+    }
+
+    /// Reports the result of the first try, and then goes on for as long as that is worth it.
+    async fn store_at(&self, place: PlaceId, first: oneshot::Sender<Result<Reply, Problem>>) {
+        let command = Command::WriteLease { batch: self.key.0.clone(), lease: self.lease.clone() };
+        let mut first = Some(first);
+        while first.is_some() || self.is_worth_repeating() {
+            let written = self.call.ask(place, command.clone()).await;
+            let may_yet_succeed = written.as_ref().is_err_and(|it| it.code.is_transient());
+            if let Some(first) = first.take() {
+                let _ = first.send(written);
+            }
+            if !may_yet_succeed {
+                return;
+            }
+            sleep(REPEAT_PAUSE).await;
+        }
+    }
+}
+
+impl Drop for LeaseWrite {
+    fn drop(&mut self) {
+        let mut writes = self.call.gateway.lease_writes.0.lock();
+        if writes.get(&self.key) == Some(&self.lease) {
+            writes.remove(&self.key);
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct BatchLeases {
@@ -60,11 +129,12 @@ impl LeaseStore for BatchLeases {
             api::LeaseState::Finished => LeaseState::Finished,
         };
         let lease = Lease { id: id.into(), renewal, state, fingerprint };
-        let command = Command::WriteLease { batch: self.batch.clone(), lease };
-        // Each write is a task, so that the others go on after the first has succeeded.
+        let write = Arc::new(LeaseWrite::begin(self.call.clone(), self.batch.clone(), lease));
+        // Each place has a task, so that the others go on after the first has succeeded.
         let start = |place| {
-            let (call, command) = (self.call.clone(), command.clone());
-            tokio::spawn(async move { call.ask(place, command).await })
+            let (write, (first, written)) = (write.clone(), oneshot::channel());
+            tokio::spawn(async move { write.store_at(place, first).await });
+            written
         };
         let directory = self.call.directory();
         let mut writes = FuturesUnordered::new();
