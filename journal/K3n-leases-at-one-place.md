@@ -12,6 +12,6 @@ the leases that their launchers have not ended are sent to the places that now k
 
 **Tests.** `a_silent_launchers_lease_is_copied_when_the_places_that_keep_it_change`, in `transcripts/retirement.rs`, and the cases `clients:lease-outlasts-retirements-and-a-loss` and `clients:lease-outlasts-the-only-first-place`.
 
-**Cost.** One more kind of letter. In such a cluster, a read of the leases needs up to two more places. A place cannot retire while it has yet to deliver such a letter to a place that is down.
+**Cost.** One more kind of letter. In such a cluster, a read of the leases needs up to two more places. While one of those is down, a `launch` takes 1.07 s instead of 0.07 s, also in the pytest fixture. A place cannot retire while it has yet to deliver such a letter to a place that is down.
 
 As before, a write waits for only one copy. `place retire` and `place add` do not wait for the copies either, which follow as soon as their places answer. Leases that have ended are not copied, so losses can still make a batch that never had a launch cease to exist.

@@ -15,4 +15,4 @@ A place that is down and has nothing of the launch does not hold the command up,
 The case of [X1](X1-cancel-outlives-home.md) used to check nothing unless `cancel` exited 0. It now also checks a `cancel` that says that it is waiting, or it would have passed without looking.
 
 **Cost.** A cancel of one launch usually returns when the launch has ended, and takes one more commit at the home. The repeats in between take none. It waits while the launch cannot end and any place is down, as when an agent is in doubt
-towards that place or waits for its table. If a launch cannot end, and its home keeps cancelling others, the command waits for a moment at which every place has the newest list. A reply has one more kind.
+towards that place or waits for its table. In the pytest fixture, `cancel` then raises `Unavailable`, after 46 s in one run, where it used to return in 1 s. If a launch cannot end, and its home keeps cancelling others, the command waits for a moment at which every place has the newest list. A reply has one more kind.
