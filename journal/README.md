@@ -483,9 +483,10 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [Y25c](Y25c-fuel-of-ordered-dicts.md) | Programs that read an `OrderedDict` ran out of fuel. |
 | [Y25d](Y25d-hints-traps-and-views.md) | Five more small differences from CPython (also Y6b and Y20b). |
 | [Y25e](Y25e-views-and-the-order-of-globals.md) | `BufferError` was never raised, and `globals()` could have another order. |
-| [Y25n](Y25n-views-in-tracebacks.md) | A resize missed a view in a traceback, and most views after a long parse (the rest of Y25e is open). |
+| [Y25n](Y25n-views-in-tracebacks.md) | A resize missed most views after a long parse. The fix for a view in a traceback was undone, so that part of Y25e is open. |
 | [Y25o](Y25o-views-kept-too-long.md) | An exception kept views that CPython's does not, so a resize raised a false `BufferError`, or a hop was too large. |
 | [Y25p](Y25p-names-of-bytes-io-methods.md) | Seven methods of `BytesIO` were named `method`. |
+| [Y25q](Y25q-views-in-exceptions-undone.md) | An exception that kept views left generators unclosed, and took its caller's objects on a hop. The change was undone. |
 | [Y25f](Y25f-annotations-in-an-enum.md) | An annotation in the body of an enum raised `AttributeError`. |
 | [Y25g](Y25g-defaults-and-views.md) | Replacing the defaults of a dataclass's `__init__`, and `type` of a view of `globals()`, were `Unsupported`. |
 | [Y25h](Y25h-keyword-defaults-in-place.md) | A change in place to the `__kwdefaults__` of a dataclass's `__init__` had no effect. |

@@ -7,19 +7,12 @@ had kept an object with a small view and a large list. The fix of [Y25n](Y25n-vi
 **The causes.** An exception kept the variables of standard modules' frames, though CPython uses C in place of several of those modules. It kept them whatever their size. `frame.clear()` did nothing.
 And `tb_next` made a traceback that held nothing, which then replaced what the exception held.
 
-**The fix.**
+**The first fix.** An exception kept only the variables of the program's own frames, and only those that reached at most 64 KiB. `frame.clear()` let go of them, and `tb_next` held what its traceback held.
+That cured these programs, and broke others ([Y25q](Y25q-views-in-exceptions-undone.md)).
 
-- An exception keeps only the variables of the program's own frames, which are the frames that its traceback shows. It keeps only those that reach at most 64 KiB, as it does for generators ([Y9i](Y9i-large-variables-of-a-catcher.md)).
-- Each frame's variables are in one list, which all its exceptions share, and `frame.clear()` empties the lists of its traceback.
-- `tb_next` holds what its traceback holds, as CPython's inner frames hold the outer ones.
+**The fix.** Both that change and the part of Y25n that it mended are undone. An exception keeps no variable for the sake of a view.
 
-**The tests.** `bytes/views_that_tracebacks_let_go.py` in `tests/language`, `an_exception_hops_without_the_large_variables_that_hold_views` in `crates/conformance/tests/agents`, and the case `resize-after-a-short-pickle`.
+**The tests.** `bytes/views_that_tracebacks_let_go.py` and `bytes/generators_beside_views.py` in `tests/language`, `an_exception_hops_without_the_large_variables_that_hold_views` in `crates/conformance/tests/agents`,
+and the case `resize-after-a-short-pickle`.
 
-**What it cost.** Part of Y25n's fix is undone, so these are part of Y25e again. In each, a resize succeeds where CPython raises `BufferError`.
-
-- A view in a large variable, or of a large buffer, is missed if only a traceback holds it (`large-view-in-a-traceback`). To keep just the view of such a variable would raise a false error once the program
-  took the view out of it, and would still carry the buffer. To leave it out of images only would make the answer depend on when the agent was saved.
-- So is a view in a module such as `base64`, which is Python in CPython too (`view-in-a-standard-frame`). We have no list of the functions that CPython replaces with C.
-- `clear()` of a single frame lets go of the views of the other frames too.
-
-In a program that names `memoryview` or `getbuffer`, catching an exception makes up to two more small objects.
+**What it cost.** A resize again misses a view that only a traceback holds, which is part of Y25e.

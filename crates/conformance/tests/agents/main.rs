@@ -188,6 +188,48 @@ def main():
 }
 
 #[test]
+fn an_exception_hops_without_the_small_variables_that_hold_views() {
+    let world = run_text(
+        "from waypoint import travel
+def parse(rows):
+    view = memoryview(bytearray(30_000)); rows.append(view); raise KeyError
+def attempt():
+    rows = []
+    try: parse(rows)
+    except KeyError as error: rows.append('x' * 100_000); return error
+def main():
+    errors = [attempt(), attempt()]; travel('depot-1'); print(len(errors))
+",
+    );
+    assert_eq!(world.output, "2\n");
+    assert!(world.hop_bytes[0] < 10_000, "{:?}", world.hop_bytes);
+}
+
+#[test]
+fn an_exception_that_hops_takes_nothing_from_an_object_with_a_view() {
+    let top_level = "from waypoint import agent, move, travel
+def report(error): travel('depot-1'); return 1
+class Reader:
+    def __init__(self): self.view = memoryview(bytearray(4))
+    def read(self): raise ValueError
+    def reports(self):
+        try: self.read()
+        except ValueError as error: yield agent(report, error).join()
+def main():
+    reader = Reader()
+";
+    assert_each_succeeds(
+        top_level,
+        &[
+            "reader.rows = (n for n in range(5)); next(reader.rows)
+    assert list(reader.reports()) == [1] and next(reader.rows) == 1",
+            "reader.ledger = move([1]); assert list(reader.reports()) == [reader.ledger[0]]",
+            "reader.running = reader.reports(); assert list(reader.running) == [1]",
+        ],
+    );
+}
+
+#[test]
 fn an_agent_with_one_small_list_is_under_300_bytes() {
     let world = run_text(
         "from waypoint import travel\ndef main():\n    cargo = [1, 2, 3]\n    travel('depot-1')\n",

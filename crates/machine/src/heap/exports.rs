@@ -77,13 +77,6 @@ impl Heap {
         views.into_iter().for_each(|id| self.list_view(id));
     }
 
-    /// Whether a value is a view that prevents a resize, or has one near it.
-    pub fn is_near_a_view(&self, value: Value) -> Result<bool> {
-        let near = self.objects_near(&[value])?;
-        self.charge(near.len() / 4)?;
-        Ok(near.into_iter().any(|id| self.viewed_array(id).is_some()))
-    }
-
     fn may_search(&mut self, frames: &[Frame]) -> bool {
         let Heap { exports, program, .. } = self;
         let is_own = |it: &&Frame| program.module_of(it.routine).origin != Origin::Library;

@@ -220,7 +220,7 @@ pub struct Exception {
     pub suppress_context: bool,
     /// The frames that it has passed through, innermost first.
     pub traceback: Vec<Position>,
-    /// The loose generators that those frames held, and their variables that held views, in nested tuples, or `None`. A message leaves them out.
+    /// The loose generators that those frames held, in nested tuples, or `None`. A message leaves them out.
     pub generators: Value,
 }
 

@@ -296,63 +296,6 @@ impl Machine {
         Ok(())
     }
 
-    /// The top frame's variables that hold a view of a `bytearray`. In CPython, a traceback that holds the frame would
-    /// prevent a resize. The whole variable is kept, because another holder may yet take the view out of it.
-    /// A large one is left out, since the exception may hop. So is a standard module's, which may have no frame in CPython.
-    fn variables_with_views(&self) -> Result<Vec<Value>> {
-        let (frame, mut kept) = (self.frame(), Vec::new());
-        if self.program().names_views
-            && self.program().module_of(frame.routine).origin == Origin::Program
-        {
-            let locals = &self.program().routine(frame.routine).code.locals;
-            for (name, value) in locals.iter().zip(&self.stack[frame.base as usize..]) {
-                if (name == ".0" || !name.starts_with('.'))
-                    && self.heap.is_near_a_view(*value)?
-                    && self.is_small(*value)
-                {
-                    kept.push(*value);
-                }
-            }
-        }
-        Ok(kept)
-    }
-
-    /// The list in which all exceptions keep those variables of the top frame, if it has caught any.
-    /// Until the frame ends, it is the only item of the list in [`Self::caught_slot`].
-    fn caught_views(&self) -> Option<Value> {
-        self.heap.items(self.stack[self.caught_slot()?]).ok()?.first().copied()
-    }
-
-    /// `True` tells this link of the exception's chain from those that hold generators.
-    fn keep_views(&mut self, exception: Value, views: Value) -> Result<()> {
-        let link = [Value::TRUE, views, self.exception_mut(exception)?.generators];
-        self.exception_mut(exception)?.generators = self.heap.new_tuple(link)?;
-        Ok(())
-    }
-
-    /// For when an exception is about to leave the top frame.
-    pub(super) fn unwind_views(&mut self, exception: Value) -> Result<()> {
-        let kept = self.variables_with_views()?;
-        if kept.is_empty() {
-            return Ok(());
-        }
-        let views = self.caught_views().map_or_else(|| self.heap.new_list(kept), Ok)?;
-        self.keep_views(exception, views)
-    }
-
-    /// For `frame.clear()`. It lets go of the views of all the traceback's frames that have ended.
-    pub(super) fn clear_views(&mut self, traceback: Value) -> Result<()> {
-        let mut link = self.contents_of(traceback)?.generators;
-        while let Some(Object::Tuple(parts)) = self.heap.peek(link) {
-            self.heap.charge(1)?;
-            link = parts.last().copied().unwrap_or(Value::NONE);
-            if let [Value::TRUE, views, _] = parts[..] {
-                self.heap.list_mut(views)?.clear();
-            }
-        }
-        Ok(())
-    }
-
     /// The slot of the top frame that stands for the frame in the exceptions that it has caught.
     fn caught_slot(&self) -> Option<usize> {
         let frame = self.frame();
@@ -362,42 +305,31 @@ impl Machine {
 
     /// CPython's traceback also holds the frame that catches. The exception gets a list, which is filled when that frame ends.
     pub(super) fn note_catcher(&mut self, exception: Value) -> Result<()> {
-        let may_matter = self.program().has_cleanups || self.program().names_views;
-        let Some(slot) = self.caught_slot().filter(|_| may_matter) else {
+        let Some(slot) = self.caught_slot().filter(|_| self.program().has_cleanups) else {
             return Ok(());
         };
         if self.stack[slot].as_object().is_none() {
-            let views = self.program().names_views.then(|| self.heap.new_list(Vec::new()));
-            self.stack[slot] = self.heap.new_list(Vec::from_iter(views.transpose()?))?;
-        }
-        if let Some(views) = self.caught_views() {
-            self.keep_views(exception, views)?;
+            self.stack[slot] = self.heap.new_list(Vec::new())?;
         }
         let kept = [self.stack[slot], self.exception_mut(exception)?.generators];
         self.exception_mut(exception)?.generators = self.heap.new_tuple(kept)?;
         Ok(())
     }
 
-    /// For the end of the top frame. The exceptions that it has caught keep those of its variables that hold generators or views.
+    /// For the end of the top frame. The exceptions that it has caught keep those of its variables that hold generators.
     pub(super) fn leave_generators_to_caught(&mut self) -> Result<()> {
-        let has_generators = self.has_loose_generators();
-        if !has_generators && !self.program().names_views {
+        if !self.has_loose_generators() {
             return Ok(());
         }
         let Some(slot) = self.caught_slot().filter(|it| self.stack[*it].as_object().is_some())
         else {
             return Ok(());
         };
-        if let Some(views) = self.caught_views() {
-            let kept = self.variables_with_views()?;
-            self.heap.grow(kept.len() * VALUE_BYTES)?;
-            *self.heap.list_mut(views)? = kept;
-        }
         // A list is emptied from its end.
         let count = self.program().routine(self.frame().routine).code.locals.len();
         let variables = self.stack[self.frame().base as usize..][..count].iter().rev().copied();
         let mut kept = Vec::new();
-        for variable in variables.filter(|_| has_generators) {
+        for variable in variables {
             let inside = self.watched_in(&[variable]);
             if !inside.is_empty() && self.is_small(variable) {
                 kept.push(variable);
@@ -408,7 +340,6 @@ impl Machine {
         }
         self.heap.grow(kept.len() * VALUE_BYTES)?;
         *self.heap.list_mut(self.stack[slot])? = kept;
-        self.stack[slot] = Value::NONE;
         Ok(())
     }
 

@@ -118,10 +118,6 @@ impl Machine {
                 let positions = self.positions_in(traceback)?.to_vec();
                 self.heap.grow(positions.len() * VALUE_BYTES)?;
                 self.exception_mut(exception)?.traceback = positions;
-                if self.program().names_views {
-                    let kept = self.contents_of(traceback)?.generators;
-                    self.exception_mut(exception)?.generators = kept;
-                }
             }
             _ => return Err(type_error("__traceback__ must be a traceback or None")),
         }
@@ -190,10 +186,7 @@ fn with_traceback(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 fn traceback(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let exception = payload(machine, args)?;
-    // `contextlib` puts an earlier traceback back, which lets go of the views in its generator.
-    let kept = if machine.program().names_views { exception.generators } else { Value::NONE };
-    machine.new_traceback(exception.traceback.clone(), kept)
+    machine.new_traceback(payload(machine, args)?.traceback.clone())
 }
 
 fn first_argument(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

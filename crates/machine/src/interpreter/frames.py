@@ -61,8 +61,8 @@ class _Frame:
     __module__ = "builtins"
     __getattr__ = _lacking
 
-    def __init__(self, frames, index, traceback=None):
-        self._frames, self._index, self._traceback = frames, index, traceback
+    def __init__(self, frames, index):
+        self._frames, self._index = frames, index
 
     f_code = property(lambda self: _Code(self._frames[self._index]))
     f_globals = property(lambda self: _Globals(self._frames[self._index][0]))
@@ -91,16 +91,11 @@ class _Frame:
         return self.f_globals if variables is None else variables
 
     def clear(self):
-        if self._traceback is not None:
-            _clear_views(self._traceback)
+        pass
 
 
 def _frame_of_traceback(frame):
     return _Frame([frame], -1)
-
-
-def _frame_that_holds(frame, traceback):
-    return _Frame([frame], -1, traceback)
 
 
 _Code.__name__ = _Code.__qualname__ = "code"

@@ -15,9 +15,6 @@ use crate::value::Value;
 
 pub const NATIVES: &[Native] = &[
     Native::function("_calling_module", calling_module),
-    Native::function("_clear_views", |machine, args| {
-        machine.clear_views(args.exactly::<1>()?[0]).map(|()| Value::NONE)
-    }),
     Native::function("_frame_variables", frame_variables),
     Native::function("_frames", frames),
     Native::function("_handled_exception", |machine, _| {
@@ -31,40 +28,33 @@ pub const NATIVES: &[Native] = &[
     }),
     Native::getter("traceback.tb_frame", |machine, args| {
         let frame = machine.describe_position(outermost(machine, args)?)?;
-        let traceback = args.exactly::<1>()?[0];
-        let holds_any = !machine.contents_of(traceback)?.generators.is_none();
-        // A program that an earlier binary built has a prelude without this helper.
-        if holds_any && machine.program().global(ModuleId::PRELUDE, "_frame_that_holds").is_some() {
-            return machine.delegate("_frame_that_holds", &[frame, traceback]);
-        }
         machine.delegate("_frame_of_traceback", &[frame])
     }),
     Native::getter("traceback.tb_next", |machine, args| {
-        let contents = machine.contents_of(args.exactly::<1>()?[0])?;
-        // In CPython, an inner frame holds the outer ones through `f_back`.
-        let (mut positions, kept) = (contents.traceback.clone(), contents.generators);
+        let mut positions = machine.positions_in(args.exactly::<1>()?[0])?.to_vec();
         positions.pop();
-        machine.new_traceback(positions, kept)
+        machine.new_traceback(positions)
     }),
 ];
 
-/// A traceback keeps its positions under this name, in an [`Exception`] without arguments.
+/// A traceback keeps its positions under this name, in an [`Exception`] that holds nothing else.
 const POSITIONS: &str = "<positions>";
 
 impl Machine {
     /// A traceback object, or `None` if there are no positions. The innermost is first.
-    /// It holds `generators` as an [`Exception`] does.
-    pub(super) fn new_traceback(
-        &mut self,
-        traceback: Vec<Position>,
-        generators: Value,
-    ) -> Result<Value> {
+    pub(super) fn new_traceback(&mut self, traceback: Vec<Position>) -> Result<Value> {
         if traceback.is_empty() {
             return Ok(Value::NONE);
         }
         let (arguments, cause, context) = (Value::NONE, Value::NONE, Value::NONE);
-        let holder =
-            Exception { arguments, cause, context, suppress_context: false, traceback, generators };
+        let holder = Exception {
+            arguments,
+            cause,
+            context,
+            suppress_context: false,
+            traceback,
+            generators: Value::NONE,
+        };
         let holder = self.heap.allocate(Object::Exception(Box::new(holder)))?;
         let object =
             self.heap.new_instance(Value::builtin_type(Type::Traceback), Value::UNBOUND)?;
@@ -74,14 +64,10 @@ impl Machine {
     }
 
     pub(super) fn positions_in(&self, traceback: Value) -> Result<&[Position]> {
-        Ok(&self.contents_of(traceback)?.traceback)
-    }
-
-    pub(super) fn contents_of(&self, traceback: Value) -> Result<&Exception> {
         let attributes = self.heap.instance(traceback)?.map_or(Value::NONE, |it| it.attributes);
         let holder = self.heap.lookup_str(self.heap.dict(attributes)?, POSITIONS)?;
         match self.heap.object(holder.unwrap_or(Value::NONE))? {
-            Some(Object::Exception(holder)) => Ok(holder),
+            Some(Object::Exception(holder)) => Ok(&holder.traceback),
             _ => Err(self.heap.expected("traceback", traceback)),
         }
     }

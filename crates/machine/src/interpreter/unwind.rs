@@ -265,7 +265,6 @@ impl Machine {
             }
             self.remember_frame();
             self.unwind_generators(exception, self.frame().base as usize)?;
-            self.unwind_views(exception)?;
             self.leave_generators_to_caught()?;
             if let (Role::Generator, generator) = self.pop_frame() {
                 self.finish_generator(generator)?;

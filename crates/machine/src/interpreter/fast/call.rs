@@ -164,8 +164,6 @@ impl<'a> Sprint<'a> {
 
     #[inline(always)]
     pub(super) fn leave(&mut self) -> Option<()> {
-        // An exception that the frame has caught may have to keep its views.
-        require(!self.program.names_views || self.routine.code.handlers.is_empty())?;
         let [caller, frame] = self.frames.last_chunk()?;
         let (routine, pc) = (self.program.routine(caller.routine), caller.pc as usize);
         let is_called = matches!(routine.fused.get(pc)?, Fused::Call(_) | Fused::CallMethod(_));
