@@ -157,15 +157,6 @@ impl Launch {
         self.members.get(&agent).map_or(0, bytes)
     }
 
-    /// Whether the agent's mailbox has used half of either of its budgets.
-    pub fn is_half_full(&self, agent: AgentId) -> bool {
-        self.members.get(&agent).is_some_and(|it| {
-            !it.has_overflowed
-                && (it.messages.len() as u64 > self.limits.mailbox / 2
-                    || it.message_bytes > self.limits.memory_bytes / 2)
-        })
-    }
-
     pub fn knows(&self, agent: AgentId) -> bool {
         self.members.contains_key(&agent)
     }

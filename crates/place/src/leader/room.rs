@@ -151,8 +151,6 @@ pub enum Obstacle {
     Busy(usize),
     /// It would fit, but for the copies of the letters that are on their way.
     Mail(Growth),
-    /// It would add to a mailbox that an outage may be filling. See `outage.rs`.
-    Outage,
 }
 
 #[derive(Clone, Default)]
@@ -373,13 +371,6 @@ impl Leader {
         effects: &Effects,
     ) -> Option<Obstacle> {
         let (after, has_ended) = (&effects.resident, effects.resident.boundaries.is_empty());
-        if self.floods_during_outage(
-            context,
-            (after.terms.home, &after.terms.launch),
-            &effects.posts,
-        ) {
-            return Some(Obstacle::Outage);
-        }
         let call = effects.table_call.as_ref();
         let new_bytes = (if has_ended { 0 } else { after.size_bytes() })
             + effects.posts.iter().map(Post::size_bytes).sum::<usize>()
@@ -513,8 +504,6 @@ impl Leader {
                         self.review_growth(context, id, growth, &mut released)
                     }
                     Obstacle::Mail(growth) => self.review_mail(context, id, growth, &mut released),
-                    Obstacle::Outage => resident
-                        .is_some_and(|it| !self.is_cut_off(context, it.terms.launch.owner())),
                 };
             if may_go {
                 self.shortage.held.remove(&id);
@@ -623,11 +612,6 @@ impl Leader {
         at: PlaceId,
         letter: &mut Letter,
     ) -> Option<Verdict> {
-        if let Letter::Posts(Posts { launch, posts, .. }) = letter
-            && self.floods_during_outage(context, (at, launch), posts)
-        {
-            return None;
-        }
         let (mut verdict, letter_bytes) = (Verdict::Accepted, letter.size_bytes());
         if let Letter::Posts(posts) = letter
             && posts.posts.iter().any(|post| post.bulk_bytes() > 0)

@@ -827,11 +827,45 @@ fn what_an_outage_has_piled_up_at_two_places_leaves_room_for_its_arrival_on_the_
     assert_outage_fails_nobody(little_memory, "a", "spawn(deliver, ['home', 'b'], parcel)");
 }
 
+/// This is an open bug, which the README lists among the known issues.
 #[test]
-fn senders_wait_while_an_outage_keeps_a_receiver_from_its_mailbox() {
+#[should_panic = "BudgetExceeded"]
+fn an_outage_that_keeps_a_receiver_from_its_mailbox_does_not_overflow_it() {
     for at in ["home", "a"] {
         assert_outage_fails_nobody(|_, _| Room::default(), at, "send(consumer, parcel)");
     }
+}
+
+/// Only `trip` is bound for `b`. At most 75 messages are sent between two rounds in which `main` takes them all.
+#[test]
+fn an_outage_holds_back_no_messages_for_a_receiver_that_does_not_wait_for_it() {
+    let source = "
+def report(parent, delay):
+    sleep(delay)
+    for number in range(5): send(parent, number)
+def main():
+    travel('home')
+    trip = spawn(travel, 'b')
+    for number in range(150):
+        spawn(report, me(), 0.1 + number * 0.2)
+    count = 0
+    for _ in range(11):
+        sleep(3)
+        try:
+            while True:
+                receive(timeout=0)
+                count += 1
+        except TimeoutError:
+            pass
+    trip.join()
+    return count
+";
+    let mut world = World::new();
+    world.unreachable = Some(B);
+    world.launch(Limits { mailbox: 100, ..Limits::default() }, source);
+    world.pass(45.0);
+    world.unreachable = None;
+    assert_eq!(result(&world.finish()), json!(750));
 }
 
 /// This is an open bug, which the README lists among the known issues. The place `b` takes its next step a minute late.
