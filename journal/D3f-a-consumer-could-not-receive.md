@@ -14,4 +14,4 @@ We did not admit such letters without a limit, because an agent that kept a mess
 
 **Tests.** `a_consumer_can_empty_the_mailbox_that_has_filled_its_home`, in `crates/place/tests/transcripts/room.rs`. `an_agent_that_has_messages_to_receive_cannot_fill_a_disk` checks the bound.
 
-**Cost.** An owner whose agents have messages may take twelve thirteenths of a place's room, instead of six sevenths. A consumer that adds more than it frees still waits in the end.
+**Cost.** An owner whose agents have messages may take twelve thirteenths of a place's room, instead of six sevenths. A consumer that adds more than it frees still waits in the end. So does one that needs a child, a server or a hop, which is [D3g](D3g-a-consumer-that-waits-for-others.md).

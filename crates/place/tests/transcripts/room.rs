@@ -996,6 +996,31 @@ def main():
     }
 }
 
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "the consumer is stuck"]
+fn a_consumer_that_makes_children_can_empty_the_mailbox_that_has_filled_its_home() {
+    let source = "
+def consume():
+    travel('b')
+    sleep(10)
+    for _ in range(2000):
+        spawn(len, receive()[:1]).join()
+def main():
+    consumer = spawn(consume)
+    for _ in range(2000):
+        send(consumer, bytes(10_000))
+        sleep(0)
+    consumer.join()
+";
+    let mut world = World::new();
+    world.room = little_disk;
+    world.launch(Limits::default(), source);
+    world.pass(300.0);
+    assert_eq!(world.summary(HOME).launches_running, 0, "the consumer is stuck");
+    assert_eq!(result(&world.finish()), json!(null));
+}
+
 #[test]
 fn an_agent_that_has_messages_to_receive_cannot_fill_a_disk() {
     for at in ["b", "home"] {
