@@ -7,13 +7,13 @@ A tester who read the fix of [L2d](L2d-a-letter-left-no-room-for-itself.md) foun
 **Cause.** A letter stays at its source until it is read. On shared nodes it therefore took the room that its home needed to accept it. The home held nothing of that owner, and so never found the launch at fault.
 
 **Fix.** Letters are *jammed* if their batch has been refused memory for 30 s, and the copies of letters are counted at a quarter of the memory that the nodes have in use. The home sees that from the two figures that L2d's fix gave it.
-A jammed letter may use the room that large growth otherwise leaves free. If it does not fit even then, and is over a sixteenth of the whole, its launch is stopped with `BudgetExceeded`
+A jammed letter may use the room that large growth otherwise leaves free. If it does not fit even then, is over a sixteenth of the whole, and would not fit beside the letters alone, its launch is stopped with `BudgetExceeded`
 (`place/src/leader/room.rs`). The result stays where the agent ended, like any that its home has no room for. A letter still waits if rows or other batches at its destination hold more than it does, or if other things than letters fill the nodes.
 
 **Tests.** `a_launch_is_stopped_if_its_result_leaves_no_room_for_its_own_delivery` and `a_letter_may_use_the_room_that_large_steps_leave_if_letters_have_taken_the_rest`, in `crates/place/tests/transcripts/room.rs`.
 `a_large_result_waits_for_as_long_as_other_places_hold_the_memory` checks that no more is stopped.
 
-**Cost.** Such a launch fails, although its result is within its budget. A large letter may also be stopped if it would have fitted later, once other places on its nodes had freed their memory.
+**Cost.** Such a launch fails, although its result is within its budget. The first form of this fix also stopped letters that would have fitted later, which is [L2g](L2g-a-letter-stopped-for-a-neighbour.md).
 
 ## L2f, which is open
 

@@ -21,7 +21,7 @@
 //!
 //! A letter stays at its source until it is read, so on shared nodes it may take the very room that it waits for. Once
 //! letters have been *jammed* like that for long, they may use the room that large growth leaves free. One that does not
-//! fit even then stops its launch, if it is large.
+//! fit even then stops its launch, if it is large and would not fit if the nodes held nothing but letters.
 //!
 //! Whatever does not grow the place always goes ahead: reads, deletes, cancelling and forgetting.
 //!
@@ -280,14 +280,17 @@ fn beside_mail(context: Context<'_>) -> Context<'_> {
     Context { room: Room { memory, ..context.room }, ..context }
 }
 
+/// How much memory the copies of the letters that are on their way are counted at. That is eight ninths of the most
+/// that the letters themselves take.
+fn mail_bytes(context: Context<'_>) -> i64 {
+    let Room { memory, memory_beside_mail, .. } = context.room;
+    memory.zip(memory_beside_mail).map_or(0, |(all, it)| all.free_bytes(0) - it.free_bytes(0))
+}
+
 /// Whether letters that are on their way take a good part of the memory that the nodes have in use.
 fn is_full_of_mail(context: Context<'_>) -> bool {
-    let Room { memory, memory_beside_mail, .. } = context.room;
-    memory.zip(memory_beside_mail).is_some_and(|(all, beside)| {
-        // A letter's copies are counted at a little less than the letter itself.
-        let mail_bytes = all.free_bytes(0) - beside.free_bytes(0);
-        mail_bytes > 0 && mail_bytes >= -all.free_bytes(32) / 4
-    })
+    let bytes = mail_bytes(context);
+    bytes > 0 && context.room.memory.is_some_and(|it| bytes >= -it.free_bytes(32) / 4)
 }
 
 fn is_from_consumer(state: &State, home: PlaceId, letter: &Letter) -> bool {
@@ -469,10 +472,12 @@ impl Leader {
 
     /// Whether a jammed letter, which would add this much, is to stop its launch.
     fn is_at_fault_for_jam(&self, context: Context<'_>, launch: &LaunchKey, bytes: u64) -> bool {
-        context
-            .room
-            .memory
-            .is_some_and(|it| bytes > (u64::from(it.whole_mib) << 20) / FAULT_FRACTION)
+        let Some(memory) = context.room.memory else { return false };
+        let (whole_bytes, more_bytes) = (i64::from(memory.whole_mib) << 20, bytes as i64);
+        // This would be left if the nodes held only the letters, and a little for programs.
+        let left = whole_bytes - whole_bytes / 32 - mail_bytes(context) * 9 / 8 - more_bytes;
+        bytes > whole_bytes as u64 / FAULT_FRACTION
+            && more_bytes > left * HELD_PER_FREE_BYTE
             && !self.blame.is_outweighed(launch, bytes)
             && !self.blame.follows_outage(context.now, launch)
     }

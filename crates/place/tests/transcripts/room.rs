@@ -946,6 +946,22 @@ fn a_launch_ends_although_the_results_of_its_batch_fill_other_places_of_its_node
 }
 
 #[test]
+fn a_result_that_would_fit_waits_for_what_other_places_of_its_nodes_hold() {
+    let mut world = World::new();
+    world.shares_nodes = true;
+    world.room = |_, size_bytes| {
+        let memory = |bytes| Some(Headroom::new(WHOLE_BYTES, WHOLE_BYTES / 2 + bytes));
+        let room = little_memory(HOME, size_bytes);
+        Room { memory: memory(size_bytes), memory_beside_mail: memory(2 * size_bytes), ..room }
+    };
+    world.launch(Limits::default(), "def main():\n    return 'x' * 5_000_000\n");
+    world.pass(100.0);
+    assert_eq!(world.summary(HOME).launches_running, 1);
+    world.room = room_of_letters;
+    assert_eq!(result(&world.finish()).as_str().map(str::len), Some(5_000_000));
+}
+
+#[test]
 fn a_large_result_waits_for_as_long_as_other_places_hold_the_memory() {
     let mut world = World::new();
     world.room = full_home;
