@@ -5,13 +5,15 @@ A case asks for what a user would see, and takes a clear refusal wherever a refu
 The cases that limit the nodes' memory need Linux, and up to 6 GiB.
 """
 
+import os
 import resource
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
-from harness import AGENTS, by_id, last_line, main, require, require_all_done, to_lines, wait_until
+from harness import AGENTS, binary, by_id, last_line, main, require, require_all_done, to_lines, wait_until
 from stage import Stage, run_cases
 
 ERRANDS = AGENTS / "places" / "errands.py"
@@ -216,6 +218,16 @@ def grows_after_a_failover():
         return story(outcome)
 
 
+def growing_buffer_fits_a_step():
+    """A step within the default budget takes at most 768 MiB, also if its host is so fast that it ends before the allocator returns any pages."""
+    command = [binary(), "run", AGENTS / "places" / "buffer.py"]
+    with subprocess.Popen(command, env=os.environ | {"_RJEM_MALLOC_CONF": "dirty_decay_ms:-1"}, stdout=subprocess.DEVNULL) as process:
+        _, status, usage = os.wait4(process.pid, 0)
+    figure = f"it took {usage.ru_maxrss >> 10} MiB, and its wait status was {status}"
+    require(status == 0 and usage.ru_maxrss >> 10 <= 768, figure)
+    return figure
+
+
 def findings_are_reported(*errands):
     with Stage(1, 4) as stage:
         missing = []
@@ -339,6 +351,7 @@ CASES = [
     report_has_the_served_object,
     failover_to_a_smaller_node,
     grows_after_a_failover,
+    growing_buffer_fits_a_step,
     output_is_whole,
     agent_near_the_recursion_limit,
     blank_lines_are_read,
