@@ -407,6 +407,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [X1b](X1b-cancel-returned-too-soon.md) | `cancel B ID` exited 0, and the agent then woke at a place that had been down, and went on. |
 | [X1c](X1c-cancel-after-an-interrupted-cancel.md) | After an interrupted `cancel B`, `cancel B ID` exited 0 and did nothing. |
 | [X1d](X1d-a-fence-dropped-cancellations.md) | A cancelled agent could go on while its lost home was being replaced. |
+| [X1e](X1e-a-fence-dropped-the-cancel-of-a-failed-launch.md) | A cancel of a launch that had already failed was dropped with its lost home. |
 | [X2](X2-fuel-clock.md) | With much fuel, `now()` ran hours ahead and then went back. |
 | [X2b](X2b-watching-the-clock.md) | After the fix of X2, a long computation that watched the clock never saw it pass half a second. |
 | [Y1](Y1-late-modules.md) | A module that a function imports ran at the build, whether or not the program reached it (also Y2 and Y3). |

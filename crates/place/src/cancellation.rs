@@ -178,12 +178,12 @@ impl Cancellations {
 
     /// Hears no more from a lost place, and drops its list. But an owner may have been told that every
     /// place knows of its cancellation, and the stand-in announces that only later. So those stay until
-    /// it does, or until the batch is forgotten.
+    /// it does, or until the batch is forgotten. A launch keeps its first reason to stop, so the owner's
+    /// cancellation may be listed under any reason that stops a whole launch.
     pub fn fence(&mut self, lost: PlaceId, is_forgotten: impl Fn(&Name) -> bool) {
         self.heard_versions.insert(lost, LAST_VERSION);
-        self.heard.retain(|target, (cancellation, source)| {
-            *source != lost
-                || (*cancellation == Cancellation::Requested && !is_forgotten(&target.launch.batch))
+        self.heard.retain(|target, (_, source)| {
+            *source != lost || (target.agent.is_none() && !is_forgotten(&target.launch.batch))
         });
     }
 

@@ -650,6 +650,40 @@ fn a_cancel_that_every_place_has_heard_holds_while_its_lost_home_is_replaced() {
 }
 
 #[test]
+fn a_cancel_of_a_launch_that_had_failed_holds_while_its_lost_home_is_replaced() {
+    let mut world = World::new();
+    (world.loses_hints, world.severed) = (true, Some((B, REGISTRAR)));
+    let source = "
+def child():
+    travel('b')
+    travel('home')
+    rebind('stock').put('shipped', 1)
+
+def main(_):
+    spawn(child)
+    sleep(2)
+    raise ValueError('main fails')
+";
+    launch(&mut world, A, "launch", source);
+    world.pass(5.0);
+    world.ask(A, Command::Cancel(the_launch()));
+    let known = KnownLaunch { is_cancelled: true, ..KnownLaunch::new(the_launch(), A) };
+    world.ask(REGISTRAR, Command::Witness(known));
+    world.pass(10.0);
+    assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
+    assert_eq!(world.summary(B).in_doubt, 1);
+    lose_with(&mut world, &[A], |world, phase| {
+        if phase == Phase::Fence {
+            world.work(REGISTRAR);
+            world.severed = None;
+            world.pass(10.0);
+        }
+    });
+    assert_eq!(world.row(REGISTRAR, "shipped"), None);
+    assert!(outcomes(&mut world, A)[0].result.is_err());
+}
+
+#[test]
 fn a_launch_can_be_cancelled_after_a_cancel_of_its_batch_that_missed_a_place() {
     for is_home_lost in [false, true] {
         let mut world = World::new();
