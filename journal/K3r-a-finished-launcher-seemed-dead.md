@@ -10,7 +10,7 @@ A tester of the clients found it.
 
 **Test.** `a_finished_lease_outlasts_the_launchers_of_other_batches`, in `transcripts/clients.rs`. The test of [K3b](K3b-paused-launcher-is-overlooked.md) required a finished lease to be dropped. It now requires that of an abandoned one.
 
-**Cost.** Each batch that is not forgotten keeps its finished leases at three places, where they count towards its owner's memory. A place looks through all its leases when a launcher begins or ends.
+**Cost.** Each batch that is not forgotten keeps its finished leases at three places, where they count towards its owner's memory. At first they also [slowed every launcher](K3v-finished-leases-slowed-others.md).
 
 **Still open (K3s).** Over 1,024 later launchers of the same batch displace the lease as before. Without a limit, the list that a reader polls would grow without bound. Repairing the stale copy on a read would help only
 a batch that is read in time. A full fix needs the three places to tell each other of the end, which was not built. `a_finished_lease_outlasts_the_launchers_of_its_own_batch` shows it, and is expected to fail.

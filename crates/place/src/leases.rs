@@ -5,7 +5,7 @@
 //! a lease survives a change of leader, and no node's clock can end it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -46,11 +46,31 @@ impl<'a> Pool<'a> {
 
 /// A lease that has ended is kept too, so that a late copy of a renewal cannot bring it back.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredLeases")]
 pub struct Leases {
     /// By batch and id, each with the number of the write that stored it.
     all: BTreeMap<(Name, Name), (Lease, u64)>,
     writes: u64,
     bytes: Ledger,
+    /// The keys of the leases in the owners' pools. These are few, but finished leases can be very many.
+    #[serde(skip)]
+    unfinished: BTreeSet<(Name, Name)>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename = "Leases")]
+struct StoredLeases {
+    all: BTreeMap<(Name, Name), (Lease, u64)>,
+    writes: u64,
+    bytes: Ledger,
+}
+
+impl From<StoredLeases> for Leases {
+    fn from(StoredLeases { all, writes, bytes }: StoredLeases) -> Leases {
+        let unfinished = all.iter().filter(|(_, (lease, _))| !is_finished(lease));
+        let unfinished = unfinished.map(|(key, _)| key.clone()).collect();
+        Leases { all, writes, bytes, unfinished }
+    }
 }
 
 impl Leases {
@@ -64,10 +84,17 @@ impl Leases {
         if self.all.contains_key(&key) { 0 } else { lease_bytes(&key) }
     }
 
-    fn remove_if(&mut self, is_chosen: impl Fn(&Name, u64) -> bool) {
-        for (key, _) in self.all.extract_if(.., |(batch, _), (_, write)| is_chosen(batch, *write)) {
+    fn remove(&mut self, keys: Vec<(Name, Name)>) {
+        for key in keys {
+            self.all.remove(&key);
+            self.unfinished.remove(&key);
             self.bytes.subtract(owner_of(&key.0), lease_bytes(&key));
         }
+    }
+
+    fn keys_of<'a>(&'a self, batch: &'a str) -> impl Iterator<Item = &'a (Name, Name)> {
+        let from_first = self.all.range((batch.into(), Name::default())..).map(|(key, _)| key);
+        from_first.take_while(move |(name, _)| name == batch)
     }
 
     pub fn write(&mut self, batch: Name, lease: Lease) {
@@ -91,7 +118,7 @@ impl Leases {
     /// Takes in another place's leases. Unlike `write`, this overtakes none, because a launcher that has finished
     /// may have done so before the others began. It drops none either, so the two places' limits add up.
     pub fn absorb(&mut self, mut other: Leases, is_forgotten: impl Fn(&Name) -> bool) {
-        other.remove_if(|batch, _| is_forgotten(batch));
+        other.remove(other.all.keys().filter(|(batch, _)| is_forgotten(batch)).cloned().collect());
         let by_age = |Leases { all, writes, .. }| {
             all.into_iter()
                 .map(move |(key, (lease, write))| (writes.saturating_sub(write), key, lease))
@@ -109,15 +136,24 @@ impl Leases {
     fn insert(&mut self, key: (Name, Name), lease: Lease) -> Option<Lease> {
         self.writes += 1;
         self.bytes.add(owner_of(&key.0), self.growth_bytes(&key.0, &lease));
+        match is_finished(&lease) {
+            true => self.unfinished.remove(&key),
+            false => self.unfinished.insert(key.clone()),
+        };
         self.all.insert(key, (lease, self.writes)).map(|(earlier, _)| earlier)
     }
 
     fn keep_to_limit(&mut self, pool: Pool<'_>) {
-        let own = self.all.iter().filter(|((batch, _), (lease, _))| Pool::of(batch, lease) == pool);
-        let writes: Vec<u64> = own.map(|(_, (_, write))| *write).collect();
-        if writes.len() > LEASES_PER_POOL_MAX {
-            let oldest = writes.into_iter().min();
-            self.remove_if(|_, write| Some(write) == oldest);
+        let mut keys: Vec<_> = match pool {
+            Pool::Finished { batch } => self.keys_of(batch).collect(),
+            Pool::Unended { owner } | Pool::Abandoned { owner } => {
+                self.unfinished.iter().filter(|(batch, _)| owner_of(batch) == owner).collect()
+            }
+        };
+        keys.retain(|key| Pool::of(&key.0, &self.all[*key].0) == pool);
+        if keys.len() > LEASES_PER_POOL_MAX {
+            let oldest = keys.into_iter().min_by_key(|key| self.all[*key].1);
+            self.remove(Vec::from_iter(oldest.cloned()));
         }
     }
 
@@ -142,7 +178,7 @@ impl Leases {
     }
 
     pub fn forget(&mut self, batch: &Name) {
-        self.remove_if(|name, _| name == batch);
+        self.remove(self.keys_of(batch).cloned().collect());
     }
 }
 
@@ -150,7 +186,47 @@ fn lease_bytes((batch, id): &(Name, Name)) -> usize {
     name_bytes(batch) + name_bytes(id)
 }
 
+fn is_finished(lease: &Lease) -> bool {
+    lease.state == LeaseState::Finished && is_ended_by_its_launcher(lease)
+}
+
 /// Any other lease may have a launcher that is only paused.
 fn is_ended_by_its_launcher(lease: &Lease) -> bool {
     matches!(lease.state, LeaseState::Abandoned | LeaseState::Finished) && lease.renewal < u64::MAX
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    fn lease(state: LeaseState) -> Lease {
+        Lease { id: "x".into(), renewal: 1, state, fingerprint: None }
+    }
+
+    #[test]
+    fn an_owners_limit_holds_across_a_checkpoint() {
+        let mut leases = Leases::default();
+        leases.write("finished".into(), lease(LeaseState::Finished));
+        for number in 0..=LEASES_PER_POOL_MAX {
+            leases.write(number.to_string().into(), lease(LeaseState::Sending));
+        }
+        assert_eq!(leases.unended().len(), LEASES_PER_POOL_MAX);
+        assert!(!leases.unended().contains_key("0"));
+        let bytes = postcard::to_stdvec(&leases).unwrap();
+        assert_eq!(postcard::from_bytes::<Leases>(&bytes).unwrap(), leases);
+    }
+
+    /// This takes well under a second, and took minutes when each write looked at every lease.
+    #[test]
+    fn a_lease_is_not_slowed_by_the_finished_ones_of_other_batches() {
+        let (mut leases, began) = (Leases::default(), Instant::now());
+        for number in 0..100_000 {
+            let batch = Name::from(format!("@ann/{number}"));
+            leases.write(batch.clone(), lease(LeaseState::Sending));
+            leases.write(batch, lease(LeaseState::Finished));
+            assert!(began.elapsed() < Duration::from_secs(60), "only {number} were written");
+        }
+    }
 }
