@@ -8,7 +8,7 @@ use waypoint_place::{
     Rejection, Reply, Standing,
 };
 
-use crate::launches::lose;
+use crate::launches::{launch, lose};
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
 /// A source that was told "retired" instead would run its own copy too.
@@ -258,4 +258,18 @@ fn a_place_does_not_freeze_while_it_owes_a_lease_to_one_that_is_down() {
     world.unreachable = None;
     world.pass(30.0);
     world.retire(A, B);
+}
+
+#[test]
+#[should_panic = "K3u"]
+fn a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down() {
+    let mut world = World::new();
+    launch(&mut world, A, "launch", "def main(_):\n    travel('b')\n    sleep(2)\n");
+    world.pass(1.0);
+    world.unreachable = Some(A);
+    world.pass(5.0);
+    let freeze = Command::Freeze { attempt: 1, successor: HOME, drops_tables: true };
+    assert_eq!(world.ask(B, freeze), Reply::Rejected(Rejection::Busy));
+    world.pass(30.0);
+    assert_eq!(world.ask(B, Command::CreateTable("more".into())), Reply::Done, "K3u");
 }

@@ -1,0 +1,13 @@
+# K3u. A retiring place that owes a letter to a place that is down holds up other work
+
+**This bug is open.**
+
+**How it showed.** An agent ended at a place while its home was down, and that place was then retired. A `launch` of another batch, at a healthy place, waited until the home was back. So it did when the retiring place owed a cancellation.
+
+A tester who read [K3t's fix](K3t-frozen-behind-a-lease.md) found it, with two more forms that come of that fix. While a retirement waits to deliver a lease, other retirements wait too. And if its successor goes down meanwhile, the place still freezes afterwards.
+
+**Cause.** A place freezes without looking at any letters but leases, and hands over only once its outbox is empty. It looks for leases only after the map has given it the turn to hand over, and its successor has been asked whether it is up.
+
+**What was tried.** No fix was built. A place that froze only with an empty outbox would still hold the map's turn, and a busy one might never freeze. It should report old letters in its `Occupancy`, so that the coordinator does not count it as ready. K3t's fix stays, because without it launches wait in place of retirements.
+
+**Test.** `a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down`, in `crates/place/tests/transcripts/retirement.rs`, is expected to fail.
