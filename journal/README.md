@@ -482,6 +482,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [Y23f](Y23f-callbacks-among-thousands.md) | A package's callback ran late among thousands, for a `WeakMethod`, and at exit. |
 | [Y23g](Y23g-finalizers-in-short-steps-and-at-the-end.md) | A package's finalizer ran late in a short step, and one that ran at the end could fail its agent. |
 | [Y23h](Y23h-a-copy-of-the-result.md) | A finalizer that was left at the end doubled the memory of `main`'s result. |
+| [Y23i](Y23i-the-same-numbers-for-other-formats.md) | Two binaries with the same version numbers could not read each other's programs. |
 | [Y24](Y24-match-in-exec.md) | A `match` that binds a name, in text given to `exec`, panicked the compiler. |
 | [Y25](Y25-smaller-differences.md) | Several smaller things differed from CPython. |
 | [Y25b](Y25b-failed-imports-and-coding-lines.md) | A failed import kept its globals, and a `coding` line was ignored. |

@@ -35,7 +35,7 @@ use crate::error::Interrupt;
 use crate::image::ImageError;
 
 /// Its last byte is the version, which changes with the bytecode, with what the natives take, and with the encoding of objects.
-const MAGIC: &[u8; 4] = b"WPM\x08";
+const MAGIC: &[u8; 4] = b"WPM\x09";
 
 /// The BLAKE3 hash of a module's bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,0 +1,12 @@
+# Y23i. Two binaries with the same version numbers could not read each other's programs
+
+**How it showed.** A tester who read the fixes of Y23h and Y25o found it. A node that was upgraded from 4e7c8ef3 did not start if it held a program that imports `dataclasses`, and said that the program was missing.
+Both binaries said "protocol 9, data format 10". Neither had been released.
+
+**The cause.** Stored programs name their natives, and those fixes changed the natives. Other fixes changed packets and records. Each pinned the formats again without raising their numbers, since those were still unreleased.
+
+**The fix.** The numbers are now protocol 10, data format 11, place format 9 and module format 9. Older data is refused with a message that names both formats.
+
+**The tests** are the pinned formats in `crates/formats/pinned`, which hold these numbers. The tester's script was run again by hand.
+
+**What it cost.** Nothing converts older data.
