@@ -8,7 +8,11 @@
 That also mends `random.Random` with a string as its seed, `argparse`, `gettext`, `functools.singledispatchmethod`, `\N{...}` in a pattern, a URL whose host is not ASCII, a cookie's expiry, and formatting an IP address.
 We did not follow every call by its name, because `logging.getLogger` would then bring in `pickle`.
 
-**The test.** `what_one_standard_function_imports_for_another_ships` in `crates/compiler/tests/build.rs`.
+A tester who read the fix found three that the list lacked, and we added them: `codecs` for `ElementTree.tostring`, `functools` for `copy.deepcopy(int | None)`, and `gzip` for `tarfile`.
+An archive can now be written with `w:gz`. Reading one with `r` still stops with `Unsupported`, because `tarfile` then tries `bz2`, and so does reading a gzipped one, which needs `max_length`.
+
+**The tests.** `what_one_standard_function_imports_for_another_ships` and `gzip_ships_with_tarfile` in `crates/compiler/tests/build.rs`.
 
 **What it cost.** A program that uses `re` or `urllib.parse` also ships `unicodedata`, which has 2 KB of source. One that mentions `Random` ships `hashlib`, and one that uses `ipaddress` ships `re`.
+One that mentions `deepcopy` ships `functools` and `operator`, and one that uses `tarfile` ships `gzip`.
 The list must be reviewed when the bundled library is upgraded.

@@ -42,11 +42,14 @@ const STATELESS: [&str; 5] = ["__future__", "math", "cmath", "itertools", "datac
 const ALWAYS_IMPORTED_EARLY: [&str; 3] = ["warnings", "linecache", "copyreg"];
 /// The library's functions that import something, and that a program reaches without naming them. Each is given with its
 /// module, and with the word by which a program reaches it, unless most uses of the module can.
-const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 13] = [
+const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 17] = [
+    ("_pyio", "TextIOWrapper", Some("tostring")),
+    ("_pyio", "TextIOWrapper", Some("tostringlist")),
     ("argparse", "_copy_items", None),
     ("argparse", "_fill_text", None),
     ("argparse", "_split_lines", None),
     ("collections", "most_common", Some("statistics")),
+    ("copyreg", "pickle_union", Some("deepcopy")),
     ("functools", "singledispatch", Some("singledispatchmethod")),
     ("gettext", "_expand_lang", None),
     ("gettext", "translation", None),
@@ -55,6 +58,7 @@ const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 13] = [
     ("random", "seed", Some("Random")),
     ("re._parser", "_class_escape", None),
     ("re._parser", "_escape", None),
+    ("tarfile", "gzopen", None),
     ("urllib.parse", "_checknetloc", None),
 ];
 /// A module that mentions one of these may compute the names that it imports.

@@ -260,12 +260,23 @@ fn what_one_standard_function_imports_for_another_ships() {
         ("urllib.parse", "urllib.parse.urlparse('//bücher.de/x').path == '/x'"),
         ("ipaddress", "f'{ipaddress.ip_address(1):x}' == '00000001'"),
         ("gettext", "gettext.gettext('a') == 'a'"),
+        ("xml.etree.ElementTree as ET", "ET.tostring(ET.Element('a')) == b'<a />'"),
+        ("xml.etree.ElementTree as ET", "b''.join(ET.tostringlist(ET.Element('a'))) == b'<a />'"),
+        ("copy", "copy.deepcopy(int | None) == int | None"),
         ("argparse", &format!("{parser} and p.parse_args(['-a1', '-a2']).a == ['1', '2']")),
         ("argparse", &format!("{parser} and p.format_help()")),
     ] {
         let main = format!("import {module}\ndef main(): return bool({truth})");
         assert_eq!(result_of(&built(&[("main.py", &main)]).unwrap()), "true", "{truth}");
     }
+}
+
+#[test]
+fn gzip_ships_with_tarfile() {
+    let main = "import io, tarfile\ndef main():\n \
+        try: tarfile.open(fileobj=io.BytesIO(b'plain'), mode='r:gz')\n \
+        except tarfile.ReadError as error: return str(error)";
+    assert_eq!(result_of(&built(&[("main.py", main)]).unwrap()), r#""not a gzip file""#);
 }
 
 #[test]
