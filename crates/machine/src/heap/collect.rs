@@ -212,8 +212,14 @@ impl Object {
         match self {
             Object::List(items) => _ = release_spare_room(items),
             Object::Dict(dict) | Object::Set(dict) => dict.release_spare_room(),
-            // What was dropped from the front is not known, so only a copy is sure to release it.
-            Object::ByteArray(array) if array.version != 0 => array.bytes = array.bytes[..].into(),
+            Object::ByteArray(array) if array.version != 0 => {
+                // Only `try_reclaim` sees the room that was dropped from the front, and only a copy
+                // releases it. An array that merely grew has less room than this, and is left alone.
+                let is_sparse = array.bytes.try_reclaim(array.bytes.len() + 8);
+                if is_sparse {
+                    array.bytes = array.bytes[..].into();
+                }
+            }
             _ => {}
         }
     }
@@ -227,4 +233,44 @@ pub(super) fn release_spare_room<T>(items: &mut Vec<T>) -> bool {
         items.shrink_to(items.len() + items.len() / 2);
     }
     is_sparse
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::{Buf, BytesMut};
+
+    use super::Object;
+    use crate::heap::ByteArray;
+
+    /// What is left of a `bytearray` that has been resized, after a collection.
+    fn collected(bytes: BytesMut) -> BytesMut {
+        let mut object = Object::ByteArray(ByteArray { bytes, version: 1 });
+        object.release_spare_room();
+        let Object::ByteArray(array) = object else { unreachable!() };
+        array.bytes
+    }
+
+    #[test]
+    fn a_collection_does_not_copy_a_growing_bytearray() {
+        let mut bytes = BytesMut::new();
+        for _ in 0..100 {
+            bytes.resize(bytes.len() + 1000, 7);
+            let before = (bytes.as_ptr(), bytes.capacity());
+            bytes = collected(bytes);
+            assert_eq!((bytes.as_ptr(), bytes.capacity()), before);
+        }
+    }
+
+    #[test]
+    fn a_collection_releases_what_a_bytearray_dropped_at_either_end() {
+        let contents: Vec<u8> = (0..=u8::MAX).cycle().take(100_000).collect();
+        for start in [0, 500, 50_000, 99_000] {
+            let mut bytes = BytesMut::from(&contents[..]);
+            bytes.advance(start);
+            bytes.truncate(1000);
+            let mut bytes = collected(bytes);
+            assert_eq!(bytes, contents[start..][..1000]);
+            assert!(!bytes.try_reclaim(1000), "the room around byte {start} was kept");
+        }
+    }
 }
