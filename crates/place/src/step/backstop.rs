@@ -60,6 +60,9 @@ impl AgentStep {
             "the agent's step {fault}, also when it was run in isolation, so it was dropped. This is \
              a bug in Waypoint: please report it with the program"
         );
-        self.dropped(Report::bare(kind, &message, self.place).failure)
+        let failure = Report::bare(kind, &message, self.place).failure;
+        // An allocation that the host refuses is a crash too, and a larger host may grant it.
+        let needs_larger_host = fault == Fault::Crash && self.is_host_small();
+        Effects { needs_larger_host, ..self.dropped(failure) }
     }
 }

@@ -83,6 +83,25 @@ fn an_agent_whose_state_cannot_even_be_read_fails_with_the_launchs_arguments() {
     assert_eq!(frames[0].variables, [("arguments".to_owned(), "[]".to_owned())]);
 }
 
+/// An allocation that the host refuses ends the process, although the step may be within its budget.
+#[test]
+fn a_step_that_crashes_on_a_small_host_waits_for_a_larger_one() {
+    let mut world = World::new();
+    let source = "def main():\n    sleep(10)\n    for _ in range(200_000): pass\n    return 42\n";
+    world.launch(Limits::default(), source);
+    world.pass(5.0);
+    world.set_backstop(&SmallHost);
+    world.parks_steps = true;
+    world.pass(10.0);
+    world.parked[0].blame(Fault::Crash);
+    world.unpark(A);
+    world.pass(5.0);
+    world.parks_steps = false;
+    world.set_backstop(&());
+    world.fail_over(A);
+    assert_eq!(result(&world.finish()), 42);
+}
+
 #[test]
 fn a_budget_that_is_larger_than_the_host_cannot_abort_it() {
     for value in ["'x' * (1 << 50)", "[0] * (1 << 50)", "bytes(1 << 50)", "1 << (1 << 50)"] {
