@@ -1,6 +1,6 @@
 # L7c. A buffer that grows within its budget can take more than a small host has.
 
-This bug is open.
+This bug is partly open.
 
 **How it showed.** One agent wrote 240 MB to an `io.BytesIO`, within the default budget. On hosts of 1,000 MB, nodes were killed for their size in five of six runs, up to 18 times in 30 s.
 Hosts of 2,000 MB lost none, and the same data in a list did no harm. With 450 MB and a failover to a node of 1.2 GB, an allocation failed, and the agent failed with `MachineFault`,
@@ -8,10 +8,17 @@ without the wait for a larger node that [L7b](L7b-growing-at-a-smaller-node.md) 
 
 A tester who read the fix of L7b found it. The bug is older than that fix.
 
-**Cause.** The allocator keeps freed pages for 2 s (`cli/src/allocator.rs`), and the budget does not count what a growing buffer leaves there. So the peak depends on the host's speed.
-`waypoint run` took 388 MiB if pages were returned at once, 1,327 MiB if they never were, and between 646 MiB and about 1.2 GB as it is. A failed allocation goes to the backstop, which does not ask for a larger host.
+**Cause.** Every collection copied each `bytearray` that had ever been resized, to release what it might have dropped from its front. The copy had no room to grow, so the next write moved it again.
+The allocator keeps freed pages for 2 s (`cli/src/allocator.rs`), and the budget does not count those copies. Separately, a failed allocation went to the backstop, which did not ask for a larger host.
 
-**What was tried.** With `_RJEM_MALLOC_CONF=dirty_decay_ms:0` the local run stays well within the 768 MiB that a step may take. That setting changes every allocation of a node, and we had no time to test it
-in a cluster under load, so it is not the default. Returning the pages only after a large buffer has moved was not built.
+**Fix.** A collection copies a `bytearray` only if it has more spare room than contents, which growth alone never gives it. `waypoint run` now takes 580 MB for those 240 MB, where it took 1,258.
+A step that crashes on a host that gives it less than its budget waits for a larger one, as in L7b.
 
-**Test.** The case `places:growing-buffer-fits-a-step` is expected to fail. It has the allocator keep all freed pages, as it does in a step of under 2 s, so that the result does not depend on the host's speed.
+**Tests.** `a_collection_does_not_copy_a_growing_bytearray` in `crates/machine/src/heap/collect.rs`, and `a_step_that_crashes_on_a_small_host_waits_for_a_larger_one` in `crates/place/tests/transcripts/backstop.rs`.
+The case `places:growing-buffer-fits-a-step` has the allocator keep all freed pages, as it does in a step of under 2 s, so that the result does not depend on the host's speed.
+
+**Cost.** A `bytearray` that has shrunk may keep twice its size after a collection, or three times if it shrank at both ends. On a host that is too small for its budget, an agent whose step crashes for any reason fails 30 s later than before.
+
+**What is open.** A buffer that grows until the default budget stops it takes about 850 MiB, where it took 1.5 GB. That killed no node of 1,000 MB in one run, but it is more than the 768 MiB that a step may take.
+The buffer still moves when it doubles, and leaves its old pages with the allocator. `_RJEM_MALLOC_CONF=dirty_decay_ms:0` returns them at once, but it changes every allocation of a node, and we had no time to test it
+in a cluster under load. The case `places:runaway-buffer-fits-a-step` is expected to fail.

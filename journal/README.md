@@ -347,7 +347,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [L6d](L6d-what-only-the-home-held.md) | A failed launch did not report unread messages, or the values of children that were not joined. |
 | [L7](L7-smaller-node.md) | A failover to a node with less memory threw a sleeping agent's state away. |
 | [L7b](L7b-growing-at-a-smaller-node.md) | A short failover to a smaller node still failed an agent that grew there. |
-| [L7c](L7c-a-growing-buffer.md) | A buffer that grows within its budget can take more than a small host has (open). |
+| [L7c](L7c-a-growing-buffer.md) | A buffer that grows within its budget could take more than a small host has (partly open). |
 | [L8](L8-dropped-output.md) | A launch was `done` although part of its output had been dropped. |
 | [L8b](L8b-the-last-lines-of-a-lost-child.md) | A `done` launch can lack the last lines that a lost child printed, but now says so (partly open). |
 | [L9](L9-boundaries.md) | An agent could be reported as failed and also go on at its destination (also C10). |

@@ -218,14 +218,24 @@ def grows_after_a_failover():
         return story(outcome)
 
 
-def growing_buffer_fits_a_step():
+def buffer_fits_a_step(program, exit_code):
     """A step within the default budget takes at most 768 MiB, also if its host is so fast that it ends before the allocator returns any pages."""
-    command = [binary(), "run", AGENTS / "places" / "buffer.py"]
+    command = [binary(), "run", AGENTS / "places" / program]
     with subprocess.Popen(command, env=os.environ | {"_RJEM_MALLOC_CONF": "dirty_decay_ms:-1"}, stdout=subprocess.DEVNULL) as process:
         _, status, usage = os.wait4(process.pid, 0)
     figure = f"it took {usage.ru_maxrss >> 10} MiB, and its wait status was {status}"
-    require(status == 0 and usage.ru_maxrss >> 10 <= 768, figure)
+    require(os.waitstatus_to_exitcode(status) == exit_code and usage.ru_maxrss >> 10 <= 768, figure)
     return figure
+
+
+def growing_buffer_fits_a_step():
+    """A buffer that grows within the default budget takes no more than a step may."""
+    return buffer_fits_a_step("buffer.py", 0)
+
+
+def runaway_buffer_fits_a_step():
+    """A buffer that grows until the default budget stops it takes no more than a step may."""
+    return buffer_fits_a_step("runaway_buffer.py", 1)
 
 
 def findings_are_reported(*errands):
@@ -352,6 +362,7 @@ CASES = [
     failover_to_a_smaller_node,
     grows_after_a_failover,
     growing_buffer_fits_a_step,
+    runaway_buffer_fits_a_step,
     output_is_whole,
     agent_near_the_recursion_limit,
     blank_lines_are_read,
