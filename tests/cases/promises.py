@@ -236,7 +236,25 @@ def order_after_a_loss():
         return story
 
 
+def child_after_its_parent():
+    """While the home is down, `main` prints a line and only then spawns a child that prints another. The home is then lost."""
+    with Stage(*REGIONS) as stage:
+        pairs = [(f"depot-{here}", f"depot-{there}") for here in range(3) for there in range(3) if here != there]
+        stage.launch(AGENTS / "promises" / "orders.py", "b", [{"id": ">".join(pair), "place": "depot-6", "args": pair} for pair in pairs])
+        time.sleep(3)
+        stage.kill(*stage.place_status()["depot-6"]["replicas"])
+        stage.load("inventory", [(f"depot-{number}", "go", 1) for number in range(3)])
+        time.sleep(3)
+        stage.command("place", "declare-lost", "depot-6", "--force", timeout_s=60)
+        outcomes = from_lines(stage.attempt("results", "b", "--wait", timeout_s=60).stdout)
+        lines = [each["output"] + each.get("output_after_gap", []) for each in outcomes]
+        story = f"the lines are {lines}"
+        require(len(lines) == 6 and not any(each[-2:] == ["confirmed", "ordered"] for each in lines), story)
+        return story
+
+
 CASES = {
+    "child-after-its-parent": child_after_its_parent,
     "result-after-a-printed-line": result_after_a_printed_line,
     "hole-before-another-agents-line": hole_before_another_agents_line,
     "order-after-a-loss": order_after_a_loss,

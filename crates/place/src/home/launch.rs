@@ -7,7 +7,7 @@
 //! the launch has ended by counting the agents that were born and the agents that ended.
 
 use std::cmp::max_by_key;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -535,13 +535,20 @@ impl Launch {
     }
 
     /// Takes the letters that wait behind one that will never come. They are in the order of their arrival, except
-    /// that none is before an earlier letter of its own machine.
+    /// that none is before an earlier letter of its own machine, or before the one that announces that machine.
     pub(super) fn take_unread(&mut self) -> Vec<(Address, Vec<Post>)> {
-        let mut unread = Vec::new();
-        for machine in self.machines.values_mut() {
-            let mut latest = 0;
-            for letter in std::mem::take(&mut machine.early).into_values() {
+        let parted =
+            |post: &Post| if let Post::Parted { agent } = post { Some(*agent) } else { None };
+        let letters = self.machines.values().flat_map(|machine| machine.early.values());
+        let announced_later =
+            BTreeSet::from_iter(letters.flat_map(|it| &it.posts).filter_map(parted));
+        let first = self.machines.keys().filter(|id| !announced_later.contains(id));
+        let (mut pending, mut unread) = (Vec::from_iter(first.map(|id| (*id, 0))), Vec::new());
+        while let Some((id, mut latest)) = pending.pop() {
+            let early = self.machines.get_mut(&id).map(|it| std::mem::take(&mut it.early));
+            for letter in early.into_iter().flat_map(BTreeMap::into_values) {
                 latest = letter.arrival.max(latest);
+                pending.extend(letter.posts.iter().filter_map(parted).map(|it| (it, latest)));
                 unread.push((latest, letter));
             }
         }
