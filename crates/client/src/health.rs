@@ -23,12 +23,13 @@ const REPORT_AFTER: Duration = Duration::from_secs(2);
 impl Client {
     /// Returns once any one node could be stopped, with the status that showed it.
     pub async fn wait_until_healthy(&self) -> Result<Status> {
-        let started = Instant::now();
+        let (started, mut refused_since) = (Instant::now(), None);
         loop {
             let status = match self.status().await {
                 Err(error)
                     if is_wrong_token(&error)
-                        && started.elapsed() < REFUSED_TIME_MAX
+                        && refused_since.get_or_insert_with(Instant::now).elapsed()
+                            < REFUSED_TIME_MAX
                         && !self.do_all_nodes_refuse().await =>
                 {
                     self.report_waiting(
@@ -39,6 +40,7 @@ impl Client {
                 }
                 status => status?,
             };
+            refused_since = None;
             match describe_problem(&status).or(unfinished_change(&self.map().await)) {
                 Some(_) if started.elapsed() < REPORT_AFTER => {}
                 Some(awaited) => self.report_waiting(&awaited),
