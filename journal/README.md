@@ -199,6 +199,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C18d](C18d-forget-beside-a-paused-launcher.md) | `forget` succeeded beside a launcher that was paused for 4 s. |
 | [C18e](C18e-a-launcher-that-began-during-forget.md) | `forget` succeeded beside a launcher that began while it waited for a place. |
 | [C18f](C18f-a-refusal-after-an-unanswered-forget.md) | `forget` reported a refusal while an earlier try could still take effect. |
+| [C18g](C18g-a-refusal-after-forget-had-begun.md) | `forget` was refused for a launcher, after an earlier try had freed outcomes. |
 | [C19](C19-revocation-never-confirmed.md) | After a node was removed, no revocation was ever confirmed. |
 | [C19b](C19b-incomplete-answers-succeeded.md) | `batches`, `stuck`, `inspect` and `token revoke` exited 0 with an incomplete answer. |
 | [C19c](C19c-a-woken-leader-showed-the-past.md) | After a pause, a node answered `batches`, `stuck` and `inspect` from the past. |
@@ -209,6 +210,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C20](C20-a-new-operators-token.md) | Changing the operator's token failed an owner's running `launch`, and its writes (C20b). |
 | [C20c](C20c-healthy-while-the-token-is-replaced.md) | `status --wait-healthy` failed at random while the operator's token was being replaced. |
 | [C20d](C20d-waits-with-a-token-that-is-refused.md) | With a wrong token and a node gone, `status --wait-healthy` never ended, and `status --wait` failed at random during a change of the token. |
+| [C20e](C20e-a-minute-from-the-first-refusal.md) | A long wait for health failed when the only node with the new token restarted. |
 | [C21](C21-forked-runs-shared-an-id.md) | In the Python fixture, a forked process got the result of another's run. |
 | [D1](D1-a-failed-sync-and-the-page-cache.md) | After a failed sync the node trusted the page cache, and the next reboot lost its log. |
 | [D2](D2-memory-at-a-start.md) | A node needed several times more memory to start than to run. |
@@ -362,6 +364,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [P1g](P1g-a-hole-before-another-agents-line.md) | After a home was lost, `output` could have one agent's line without the line of another that had caused it. |
 | [P1h](P1h-one-rule-for-restored-output.md) | After a home was lost, `output` could still have a hole, or have two agents' lines sorted by agent. |
 | [P1i](P1i-a-line-read-before-a-loss.md) | A line that a home has read can follow, through a row, from one that is lost afterwards (open). |
+| [P1j](P1j-a-child-before-its-parent.md) | After a home was lost, a child's line came before one that its parent had printed earlier. |
 | [P2](P2-whole-arguments.md) | When a home was lost, the arguments that were all that was left of a launch were cut to 1,000 bytes. |
 | [P2b](P2b-arguments-after-two-losses.md) | A launch that had ended lost its arguments with its registrar. |
 | [P3](P3-reports-without-state.md) | Some `PlaceLost` reports had no state at all. |

@@ -39,7 +39,9 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     let batch = call.batch_name(&batch)?;
     call.check_batch_exists(&batch).await?;
     let leases = BatchLeases { call: call.clone(), batch: batch.clone() };
-    if LeaseWatch::new(leases.clone()).finds_a_live_launcher().await? {
+    // Once an earlier try has freed outcomes, it is too late to spare a launcher.
+    let has_begun = async || Ok::<_, Problem>(count_running(&call, &batch).await?.1);
+    if LeaseWatch::new(leases.clone()).finds_a_live_launcher().await? && !has_begun().await? {
         let message = format!("a launcher is still sending to the batch `{batch}`");
         return Err(Problem::new(Code::StillRunning, message).into());
     }
@@ -53,7 +55,7 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
         call.tell_everywhere(hold(HOLD_TIMEOUTS * call.timeout + HOLD_MARGIN)).await?;
         check_ended(&call, &batch).await?;
         // The checks may have waited long for a place. The next try finds out whether this launcher lives.
-        if leases.read().await?.iter().any(Lease::is_open) {
+        if leases.read().await?.iter().any(Lease::is_open) && !has_begun().await? {
             let message = format!("a launcher has begun to send to the batch `{batch}`");
             return Err(Problem::new(Code::Unavailable, message));
         }
@@ -77,7 +79,8 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     Ok(done())
 }
 
-async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
+/// How many of the batch's launches are running, and whether any home has forgotten it already.
+async fn count_running(call: &Call, batch: &Name) -> Result<(u64, bool), Problem> {
     let (mut asked, mut replies) = (0, Vec::new());
     while let Some(homes) = call.homes_not_asked(&mut asked) {
         replies.extend(call.ask_each(homes.collect(), count_command(batch)).await?);
@@ -92,6 +95,11 @@ async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
             Err(problem) => return Err(problem),
         }
     }
+    Ok((running, has_begun))
+}
+
+async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
+    let (running, has_begun) = count_running(call, batch).await?;
     let message = format!("the batch `{batch}` is still running ({running} of its launches)");
     match running {
         0 => Ok(()),
