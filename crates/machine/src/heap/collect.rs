@@ -205,6 +205,9 @@ impl Heap {
     }
 }
 
+/// A larger `bytearray` is not copied just to release a little room, because the allocator keeps the old copies.
+const ALWAYS_COPIED_BYTES_MAX: usize = 16 << 20;
+
 impl Object {
     /// The budget counts contents, so a container that was emptied must not keep the host's memory.
     #[inline]
@@ -214,9 +217,9 @@ impl Object {
             Object::Dict(dict) | Object::Set(dict) => dict.release_spare_room(),
             Object::ByteArray(array) if array.version != 0 => {
                 // Only `try_reclaim` sees the room that was dropped from the front, and only a copy
-                // releases it. An array that merely grew has less room than this, and is left alone.
-                let is_sparse = array.bytes.try_reclaim(array.bytes.len() + 8);
-                if is_sparse {
+                // releases it. An array that merely grew has less room than this, and a large one is left alone.
+                let length = array.bytes.len();
+                if length <= ALWAYS_COPIED_BYTES_MAX || array.bytes.try_reclaim(length + 8) {
                     array.bytes = array.bytes[..].into();
                 }
             }
@@ -252,13 +255,21 @@ mod tests {
 
     #[test]
     fn a_collection_does_not_copy_a_growing_bytearray() {
-        let mut bytes = BytesMut::new();
+        let mut bytes = BytesMut::zeroed(super::ALWAYS_COPIED_BYTES_MAX);
         for _ in 0..100 {
             bytes.resize(bytes.len() + 1000, 7);
             let before = (bytes.as_ptr(), bytes.capacity());
             bytes = collected(bytes);
             assert_eq!((bytes.as_ptr(), bytes.capacity()), before);
         }
+    }
+
+    #[test]
+    fn a_small_bytearray_keeps_no_room_that_the_budget_does_not_count() {
+        let mut bytes = BytesMut::zeroed(2900);
+        bytes.advance(950);
+        bytes.truncate(1000);
+        assert_eq!(collected(bytes).capacity(), 1000);
     }
 
     #[test]
