@@ -236,24 +236,37 @@ def order_after_a_loss():
         return story
 
 
-def child_after_its_parent():
-    """While the home is down, `main` prints a line and only then spawns a child that prints another. The home is then lost."""
+def lines_printed_while_the_home_is_down(agent):
+    """Each launch's lines, after its home has been lost with all its replicas."""
     with Stage(*REGIONS) as stage:
         pairs = [(f"depot-{here}", f"depot-{there}") for here in range(3) for there in range(3) if here != there]
-        stage.launch(AGENTS / "promises" / "orders.py", "b", [{"id": ">".join(pair), "place": "depot-6", "args": pair} for pair in pairs])
+        stage.launch(AGENTS / "promises" / agent, "b", [{"id": ">".join(pair), "place": "depot-6", "args": pair} for pair in pairs])
         time.sleep(3)
         stage.kill(*stage.place_status()["depot-6"]["replicas"])
         stage.load("inventory", [(f"depot-{number}", "go", 1) for number in range(3)])
         time.sleep(3)
         stage.command("place", "declare-lost", "depot-6", "--force", timeout_s=60)
         outcomes = from_lines(stage.attempt("results", "b", "--wait", timeout_s=60).stdout)
-        lines = [each["output"] + each.get("output_after_gap", []) for each in outcomes]
-        story = f"the lines are {lines}"
-        require(len(lines) == 6 and not any(each[-2:] == ["confirmed", "ordered"] for each in lines), story)
-        return story
+        require(len(outcomes) == len(pairs), "outcomes are missing")
+        return [each["output"] + each.get("output_after_gap", []) for each in outcomes]
+
+
+def child_after_its_parent():
+    """`main` prints a line, and only then spawns a child that prints another."""
+    lines = lines_printed_while_the_home_is_down("orders.py")
+    require(not any(each[-2:] == ["confirmed", "ordered"] for each in lines), f"the lines are {lines}")
+    return f"the lines are {lines}"
+
+
+def siblings_in_turn():
+    """`main` spawns two children, which print in turn at one other place."""
+    lines = lines_printed_while_the_home_is_down("siblings.py")
+    require(all(each == sorted(each) for each in lines), f"the lines are {lines}")
+    return f"the lines are {lines}"
 
 
 CASES = {
+    "siblings-in-turn": siblings_in_turn,
     "child-after-its-parent": child_after_its_parent,
     "result-after-a-printed-line": result_after_a_printed_line,
     "hole-before-another-agents-line": hole_before_another_agents_line,

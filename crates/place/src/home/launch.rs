@@ -542,18 +542,22 @@ impl Launch {
         let letters = self.machines.values().flat_map(|machine| machine.early.values());
         let announced_later =
             BTreeSet::from_iter(letters.flat_map(|it| &it.posts).filter_map(parted));
-        let first = self.machines.keys().filter(|id| !announced_later.contains(id));
-        let (mut pending, mut unread) = (Vec::from_iter(first.map(|id| (*id, 0))), Vec::new());
-        while let Some((id, mut latest)) = pending.pop() {
-            let early = self.machines.get_mut(&id).map(|it| std::mem::take(&mut it.early));
-            for letter in early.into_iter().flat_map(BTreeMap::into_values) {
-                latest = letter.arrival.max(latest);
-                pending.extend(letter.posts.iter().filter_map(parted).map(|it| (it, latest)));
-                unread.push((latest, letter));
+        let mut joining = Vec::from_iter(
+            self.machines.keys().copied().filter(|id| !announced_later.contains(id)),
+        );
+        // Each machine that may go on, by the arrival of its next letter.
+        let (mut ready, mut unread) = (BTreeSet::new(), Vec::new());
+        loop {
+            let next = |id| Some((self.machines.get(&id)?.early.first_key_value()?.1.arrival, id));
+            ready.extend(joining.drain(..).filter_map(next));
+            let Some((_, id)) = ready.pop_first() else { return unread };
+            if let Some((_, letter)) =
+                self.machines.get_mut(&id).and_then(|it| it.early.pop_first())
+            {
+                joining.extend(letter.posts.iter().filter_map(parted).chain([id]));
+                unread.push((letter.address, letter.posts));
             }
         }
-        unread.sort_by_key(|(latest, _)| *latest);
-        unread.into_iter().map(|(_, it)| (it.address, it.posts)).collect()
     }
 
     fn next_letter(&mut self, machine: AgentId) -> Option<(Address, Vec<Post>)> {
