@@ -238,7 +238,32 @@ def hop_despite_lost_large_packets():
     return figure
 
 
+def repeat_beside_a_node_that_is_cut_off():
+    """A site with n0 and a `launch` is cut off. The `launch` is killed, and repeated elsewhere. Later the link returns."""
+    with Crowd(3, 3) as crowd:
+        plain, lines = AGENTS / "clients" / "plain.py", [to_lines([{"id": id, "place": "depot-0", "args": []}]) for id in "ab"]
+        command = [harness.binary(), "launch", plain, "--batch", "b", "--cluster", crowd._config]
+        # It has n0's group, so that it is on n0's side of the cut.
+        first = harness._start(command, group=FIRST_GROUP, text=True, bufsize=1, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        first.stdin.write(lines[0])
+        first.stdout.readline()
+        nodes = json.loads((crowd._config / "cluster.json").read_text())["map"]["nodes"]
+        ports = ", ".join(node["http_address"].rsplit(":")[-1] for node in nodes[1:])
+        crowd._set_cut("launcher", [f"ct mark 1 tcp dport {{ {ports} }} drop"])
+        with crowd.cut(["n0"], ["n1", "n2"]):
+            time.sleep(4)
+            first.kill()
+            crowd.command("launch", plain, "--batch", "b", stdin="".join(lines), timeout_s=60)
+            time.sleep(25)
+        crowd.heal()
+        time.sleep(3)
+        read = crowd.attempt("results", "b", "--wait", timeout_s=60)
+        require(read.returncode == 0, f"after the repeat exited 0, `results --wait` exited {read.returncode}: {read.stderr!r}")
+        return "the repeat still counts"
+
+
 CASES = {
+    "repeat-beside-a-node-that-is-cut-off": repeat_beside_a_node_that_is_cut_off,
     "hop-despite-lost-large-packets": hop_despite_lost_large_packets,
     "move-despite-hiccups": move_despite_hiccups,
     "lost-place-returns": lost_place_returns,

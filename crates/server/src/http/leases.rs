@@ -16,6 +16,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::extract::Path;
@@ -44,6 +45,7 @@ struct LeaseWrite {
     call: Call,
     key: (Name, Name),
     lease: Lease,
+    is_stored: AtomicBool,
 }
 
 impl LeaseWrite {
@@ -54,13 +56,15 @@ impl LeaseWrite {
             writes.insert(key.clone(), lease.clone());
         }
         drop(writes);
-        LeaseWrite { call, key, lease }
+        LeaseWrite { call, key, lease, is_stored: AtomicBool::new(false) }
     }
 
     /// The end of a lease is not repeated, because coming late it could overtake a launcher that began after it.
+    /// Nor is a write that no place has stored, because coming late it would make a dead launcher seem alive.
     fn is_worth_repeating(&self) -> bool {
         let writes = self.call.gateway.lease_writes.0.lock();
         matches!(self.lease.state, LeaseState::Sending | LeaseState::Expired)
+            && self.is_stored.load(Ordering::Relaxed)
             && writes.get(&self.key) == Some(&self.lease)
             && writes.len() <= REPEATED_LEASES_MAX
     }
@@ -71,6 +75,7 @@ impl LeaseWrite {
         let mut first = Some(first);
         while first.is_some() || self.is_worth_repeating() {
             let written = self.call.ask(place, command.clone()).await;
+            self.is_stored.fetch_or(written.is_ok(), Ordering::Relaxed);
             let may_yet_succeed = written.as_ref().is_err_and(|it| it.code.is_transient());
             if let Some(first) = first.take() {
                 let _ = first.send(written);
