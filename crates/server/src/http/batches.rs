@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use axum::extract::Path;
+use futures_util::future::join_all;
 use tokio::time::timeout;
 use waypoint_api::{Code, Lease, LeaseStore, LeaseWatch, Problem};
 use waypoint_place::{Command, Name, Reply};
@@ -40,8 +41,8 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     call.check_batch_exists(&batch).await?;
     let leases = BatchLeases { call: call.clone(), batch: batch.clone() };
     // Once an earlier try has freed outcomes, it is too late to spare a launcher.
-    let has_begun = async || Ok::<_, Problem>(count_running(&call, &batch).await?.1);
-    if LeaseWatch::new(leases.clone()).finds_a_live_launcher().await? && !has_begun().await? {
+    let has_begun = async || is_partly_forgotten(&call, &batch).await;
+    if LeaseWatch::new(leases.clone()).finds_a_live_launcher().await? && !has_begun().await {
         let message = format!("a launcher is still sending to the batch `{batch}`");
         return Err(Problem::new(Code::StillRunning, message).into());
     }
@@ -55,7 +56,7 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
         call.tell_everywhere(hold(HOLD_TIMEOUTS * call.timeout + HOLD_MARGIN)).await?;
         check_ended(&call, &batch).await?;
         // The checks may have waited long for a place. The next try finds out whether this launcher lives.
-        if leases.read().await?.iter().any(Lease::is_open) && !has_begun().await? {
+        if leases.read().await?.iter().any(Lease::is_open) && !has_begun().await {
             let message = format!("a launcher has begun to send to the batch `{batch}`");
             return Err(Problem::new(Code::Unavailable, message));
         }
@@ -79,8 +80,14 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     Ok(done())
 }
 
-/// How many of the batch's launches are running, and whether any home has forgotten it already.
-async fn count_running(call: &Call, batch: &Name) -> Result<(u64, bool), Problem> {
+/// A home that is down does not count, or a refusal would wait for it, and outlast its reason.
+async fn is_partly_forgotten(call: &Call, batch: &Name) -> bool {
+    let homes = call.homes_not_asked(&mut 0).into_iter().flatten();
+    let replies = join_all(homes.map(|home| call.ask(home, count_command(batch)))).await;
+    replies.iter().any(|reply| reply.as_ref().is_err_and(|it| it.code == Code::Forgotten))
+}
+
+async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
     let (mut asked, mut replies) = (0, Vec::new());
     while let Some(homes) = call.homes_not_asked(&mut asked) {
         replies.extend(call.ask_each(homes.collect(), count_command(batch)).await?);
@@ -95,11 +102,6 @@ async fn count_running(call: &Call, batch: &Name) -> Result<(u64, bool), Problem
             Err(problem) => return Err(problem),
         }
     }
-    Ok((running, has_begun))
-}
-
-async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
-    let (running, has_begun) = count_running(call, batch).await?;
     let message = format!("the batch `{batch}` is still running ({running} of its launches)");
     match running {
         0 => Ok(()),
