@@ -200,6 +200,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C18e](C18e-a-launcher-that-began-during-forget.md) | `forget` succeeded beside a launcher that began while it waited for a place. |
 | [C18f](C18f-a-refusal-after-an-unanswered-forget.md) | `forget` reported a refusal while an earlier try could still take effect. |
 | [C18g](C18g-a-refusal-after-forget-had-begun.md) | `forget` was refused for a launcher, after an earlier try had freed outcomes. |
+| [C18h](C18h-a-refusal-that-waited.md) | With a place down, `forget` beside a live launcher waited, and later freed the batch. |
 | [C19](C19-revocation-never-confirmed.md) | After a node was removed, no revocation was ever confirmed. |
 | [C19b](C19b-incomplete-answers-succeeded.md) | `batches`, `stuck`, `inspect` and `token revoke` exited 0 with an incomplete answer. |
 | [C19c](C19c-a-woken-leader-showed-the-past.md) | After a pause, a node answered `batches`, `stuck` and `inspect` from the past. |
@@ -237,6 +238,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [H1e](H1e-tiny-agents.md) | Launches whose agents kept spawning, and held next to nothing, still killed their nodes. |
 | [H1f](H1f-steps-that-ended-after-a-stop.md) | Children that returned large values killed their nodes, again at every start. |
 | [H1g](H1g-an-outage-failed-agents.md) | An outage of one place failed agents with `BudgetExceeded` (the rest, H1h, is open). |
+| [H1i](H1i-a-runaway-during-an-outage.md) | During an outage, a runaway launch holds up its owner's other launches (open). |
 | [H2](H2-messages-and-rows.md) | Unread messages, or rows, grew until the cluster was down for good. |
 | [H2b](H2b-states-that-stay.md) | A failed agent's whole state was dropped when its home had no memory left. |
 | [H2c](H2c-leases-and-names.md) | Leases, sessions and the names of closed batches were in no account of memory. |
@@ -283,6 +285,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K3t](K3t-frozen-behind-a-lease.md) | A retiring place froze while it owed a lease to a place that was down, and held up other launches. |
 | [K3u](K3u-frozen-behind-a-letter.md) | A retiring place that owes a letter to a place that is down holds up other work. It is open. |
 | [K3v](K3v-finished-leases-slowed-others.md) | One owner's finished leases slowed other owners, and restarts. |
+| [K3w](K3w-a-late-write-undid-a-repeat.md) | A dead launcher's last write arrived late, and undid its repeat. |
 | [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
 | [K4b](K4b-a-leader-out-of-reach.md) | A leader whose node lost large packets kept its place, if it had nothing large to commit. |
 | [K4c](K4c-the-test-held-up-small-writes.md) | The test for lost large packets stalled small writes that would have got through. |
@@ -350,6 +353,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [L7](L7-smaller-node.md) | A failover to a node with less memory threw a sleeping agent's state away. |
 | [L7b](L7b-growing-at-a-smaller-node.md) | A short failover to a smaller node still failed an agent that grew there. |
 | [L7c](L7c-a-growing-buffer.md) | A buffer that grows within its budget could take more than a small host has (partly open). |
+| [L7d](L7d-trimmed-buffers.md) | Many trimmed `bytearray`s took more memory than the budget counts. |
 | [L8](L8-dropped-output.md) | A launch was `done` although part of its output had been dropped. |
 | [L8b](L8b-the-last-lines-of-a-lost-child.md) | A `done` launch can lack the last lines that a lost child printed, but now says so (partly open). |
 | [L9](L9-boundaries.md) | An agent could be reported as failed and also go on at its destination (also C10). |
@@ -365,6 +369,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [P1h](P1h-one-rule-for-restored-output.md) | After a home was lost, `output` could still have a hole, or have two agents' lines sorted by agent. |
 | [P1i](P1i-a-line-read-before-a-loss.md) | A line that a home has read can follow, through a row, from one that is lost afterwards (open). |
 | [P1j](P1j-a-child-before-its-parent.md) | After a home was lost, a child's line came before one that its parent had printed earlier. |
+| [P1k](P1k-siblings-sorted-again.md) | After a home was lost, the lines of two children were sorted by child. |
 | [P2](P2-whole-arguments.md) | When a home was lost, the arguments that were all that was left of a launch were cut to 1,000 bytes. |
 | [P2b](P2b-arguments-after-two-losses.md) | A launch that had ended lost its arguments with its registrar. |
 | [P3](P3-reports-without-state.md) | Some `PlaceLost` reports had no state at all. |
