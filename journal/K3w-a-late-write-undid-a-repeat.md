@@ -8,4 +8,4 @@
 
 **The test** is the case `scale:repeat-beside-a-node-that-is-cut-off`.
 
-**What it cost.** Nothing.
+**What it cost.** It caused [K3y](K3y-a-lost-renewal-ended-the-repeats.md).

@@ -16,7 +16,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::extract::Path;
@@ -40,23 +39,20 @@ const REPEATED_LEASES_MAX: usize = 4096;
 #[derive(Default)]
 pub struct LeaseWrites(Mutex<BTreeMap<(Name, Name), Lease>>);
 
-/// One write of a lease. It is among the gateway's [`LeaseWrites`] until it is dropped, or a newer one begins.
+/// One write of a lease. It is among the gateway's [`LeaseWrites`] from when a place has stored it
+/// until it is dropped, or a newer one is stored.
 struct LeaseWrite {
     call: Call,
     key: (Name, Name),
     lease: Lease,
-    is_stored: AtomicBool,
 }
 
 impl LeaseWrite {
-    fn begin(call: Call, batch: Name, lease: Lease) -> LeaseWrite {
-        let key = (batch, lease.id.clone());
-        let mut writes = call.gateway.lease_writes.0.lock();
-        if writes.get(&key).is_none_or(|newest| *newest < lease) {
-            writes.insert(key.clone(), lease.clone());
+    fn note_stored(&self) {
+        let mut writes = self.call.gateway.lease_writes.0.lock();
+        if writes.get(&self.key).is_none_or(|newest| *newest < self.lease) {
+            writes.insert(self.key.clone(), self.lease.clone());
         }
-        drop(writes);
-        LeaseWrite { call, key, lease, is_stored: AtomicBool::new(false) }
     }
 
     /// The end of a lease is not repeated, because coming late it could overtake a launcher that began after it.
@@ -64,7 +60,6 @@ impl LeaseWrite {
     fn is_worth_repeating(&self) -> bool {
         let writes = self.call.gateway.lease_writes.0.lock();
         matches!(self.lease.state, LeaseState::Sending | LeaseState::Expired)
-            && self.is_stored.load(Ordering::Relaxed)
             && writes.get(&self.key) == Some(&self.lease)
             && writes.len() <= REPEATED_LEASES_MAX
     }
@@ -75,7 +70,9 @@ impl LeaseWrite {
         let mut first = Some(first);
         while first.is_some() || self.is_worth_repeating() {
             let written = self.call.ask(place, command.clone()).await;
-            self.is_stored.fetch_or(written.is_ok(), Ordering::Relaxed);
+            if written.is_ok() {
+                self.note_stored();
+            }
             let may_yet_succeed = written.as_ref().is_err_and(|it| it.code.is_transient());
             if let Some(first) = first.take() {
                 let _ = first.send(written);
@@ -134,7 +131,8 @@ impl LeaseStore for BatchLeases {
             api::LeaseState::Finished => LeaseState::Finished,
         };
         let lease = Lease { id: id.into(), renewal, state, fingerprint };
-        let write = Arc::new(LeaseWrite::begin(self.call.clone(), self.batch.clone(), lease));
+        let key = (self.batch.clone(), lease.id.clone());
+        let write = Arc::new(LeaseWrite { call: self.call.clone(), key, lease });
         // Each place has a task, so that the others go on after the first has succeeded.
         let start = |place| {
             let (write, (first, written)) = (write.clone(), oneshot::channel());
