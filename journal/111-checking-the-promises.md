@@ -242,6 +242,8 @@ Two more people who wrote none of the code ran these, with new seeds. The first 
 | 4e7c8ef3 | The extension | 101 | 83 | 6,831 | 181,969 |
 | aca0296d | The saved check, unchanged | 27 | 27 | 1,216 | 77,827 |
 | aca0296d | The extension | 54 | 49 | 2,744 | 109,741 |
+| 2e45a794 | The saved check, unchanged, by a third person | 27 | 27 | 1,182 | 61,678 |
+| 2e45a794 | Twelve profiles of the extension | 12 | 12 | 974 | 14,102 |
 
 - The staged known issues broke their promises each time. R4b lost confirmed writes, K8c changed outcomes, and K2 and K2c stalled a batch.
 - At 4e7c8ef3, three runs showed [X1b](X1b-cancel-returned-too-soon.md) and five showed [C18d](C18d-forget-beside-a-paused-launcher.md). Neither came back at aca0296d.

@@ -201,6 +201,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C18f](C18f-a-refusal-after-an-unanswered-forget.md) | `forget` reported a refusal while an earlier try could still take effect. |
 | [C18g](C18g-a-refusal-after-forget-had-begun.md) | `forget` was refused for a launcher, after an earlier try had freed outcomes. |
 | [C18h](C18h-a-refusal-that-waited.md) | With a place down, `forget` beside a live launcher waited, and later freed the batch. |
+| [C18i](C18i-forget-waits-for-a-lease-place.md) | `forget` beside a live launcher waits if a lease place is down, and later frees the batch (open). |
 | [C19](C19-revocation-never-confirmed.md) | After a node was removed, no revocation was ever confirmed. |
 | [C19b](C19b-incomplete-answers-succeeded.md) | `batches`, `stuck`, `inspect` and `token revoke` exited 0 with an incomplete answer. |
 | [C19c](C19c-a-woken-leader-showed-the-past.md) | After a pause, a node answered `batches`, `stuck` and `inspect` from the past. |
@@ -286,6 +287,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K3u](K3u-frozen-behind-a-letter.md) | A retiring place that owes a letter to a place that is down holds up other work. It is open. |
 | [K3v](K3v-finished-leases-slowed-others.md) | One owner's finished leases slowed other owners, and restarts. |
 | [K3w](K3w-a-late-write-undid-a-repeat.md) | A dead launcher's last write arrived late, and undid its repeat. |
+| [K3x](K3x-a-renewal-in-flight.md) | A dead launcher's last renewal can still undo its repeat (open). |
+| [K3y](K3y-a-lost-renewal-ended-the-repeats.md) | A renewal that no place stored ended the repeats of one that was stored. |
 | [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
 | [K4b](K4b-a-leader-out-of-reach.md) | A leader whose node lost large packets kept its place, if it had nothing large to commit. |
 | [K4c](K4c-the-test-held-up-small-writes.md) | The test for lost large packets stalled small writes that would have got through. |
@@ -370,6 +373,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [P1i](P1i-a-line-read-before-a-loss.md) | A line that a home has read can follow, through a row, from one that is lost afterwards (open). |
 | [P1j](P1j-a-child-before-its-parent.md) | After a home was lost, a child's line came before one that its parent had printed earlier. |
 | [P1k](P1k-siblings-sorted-again.md) | After a home was lost, the lines of two children were sorted by child. |
+| [P1l](P1l-lines-of-several-agents-after-an-outage.md) | After an outage of the home, the lines of several agents may be out of order (open). |
 | [P2](P2-whole-arguments.md) | When a home was lost, the arguments that were all that was left of a launch were cut to 1,000 bytes. |
 | [P2b](P2b-arguments-after-two-losses.md) | A launch that had ended lost its arguments with its registrar. |
 | [P3](P3-reports-without-state.md) | Some `PlaceLost` reports had no state at all. |

@@ -236,15 +236,16 @@ def order_after_a_loss():
         return story
 
 
-def lines_printed_while_the_home_is_down(agent):
+def lines_printed_while_the_home_is_down(agent, *more, is_done=lambda stage: True):
     """Each launch's lines, after its home has been lost with all its replicas."""
     with Stage(*REGIONS) as stage:
         pairs = [(f"depot-{here}", f"depot-{there}") for here in range(3) for there in range(3) if here != there]
-        stage.launch(AGENTS / "promises" / agent, "b", [{"id": ">".join(pair), "place": "depot-6", "args": pair} for pair in pairs])
+        stage.launch(AGENTS / "promises" / agent, "b", [{"id": ">".join(pair), "place": "depot-6", "args": [*pair, *more]} for pair in pairs])
         time.sleep(3)
         stage.kill(*stage.place_status()["depot-6"]["replicas"])
         stage.load("inventory", [(f"depot-{number}", "go", 1) for number in range(3)])
         time.sleep(3)
+        wait_until(lambda: is_done(stage), "the agents have printed")
         stage.command("place", "declare-lost", "depot-6", "--force", timeout_s=60)
         outcomes = from_lines(stage.attempt("results", "b", "--wait", timeout_s=60).stdout)
         require(len(outcomes) == len(pairs), "outcomes are missing")
@@ -258,15 +259,17 @@ def child_after_its_parent():
     return f"the lines are {lines}"
 
 
-def siblings_in_turn():
+def siblings_in_turn(pause_s=0):
     """`main` spawns two children, which print in turn at one other place."""
-    lines = lines_printed_while_the_home_is_down("siblings.py")
+    is_done = lambda stage: not pause_s or 6 in stage.dump("inventory", "depot-0").values()
+    lines = lines_printed_while_the_home_is_down("siblings.py", pause_s, is_done=is_done)
     require(all(each == sorted(each) for each in lines), f"the lines are {lines}")
     return f"the lines are {lines}"
 
 
 CASES = {
     "siblings-in-turn": siblings_in_turn,
+    "siblings-born-apart": lambda: siblings_in_turn(0.2),
     "child-after-its-parent": child_after_its_parent,
     "result-after-a-printed-line": result_after_a_printed_line,
     "hole-before-another-agents-line": hole_before_another_agents_line,

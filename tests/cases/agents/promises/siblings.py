@@ -11,10 +11,13 @@ def player(who, place, key):
         sleep(0.05)
 
 
-def main(here, there):
+def main(here, there, pause_s=0):
     travel(here)
     while not rebind("inventory").get("go", 0):
         sleep(0.1)
-    children = [spawn(player, who, there, here) for who in range(2)]
+    children = [spawn(player, 0, there, here)]
+    if pause_s:
+        sleep(pause_s)
+    children.append(spawn(player, 1, there, here))
     for child in children:
         child.join()
