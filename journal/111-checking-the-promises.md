@@ -244,6 +244,7 @@ Two more people who wrote none of the code ran these, with new seeds. The first 
 | aca0296d | The extension | 54 | 49 | 2,744 | 109,741 |
 | 2e45a794 | The saved check, unchanged, by a third person | 27 | 27 | 1,182 | 61,678 |
 | 2e45a794 | Twelve profiles of the extension | 12 | 12 | 974 | 14,102 |
+| 84d5a968 | The saved check, unchanged, by a fourth person | 27 | 27 | 1,474 | 62,068 |
 
 - The staged known issues broke their promises each time. R4b lost confirmed writes, K8c changed outcomes, and K2 and K2c stalled a batch.
 - At 4e7c8ef3, three runs showed [X1b](X1b-cancel-returned-too-soon.md) and five showed [C18d](C18d-forget-beside-a-paused-launcher.md). Neither came back at aca0296d.
@@ -251,7 +252,7 @@ Two more people who wrote none of the code ran these, with new seeds. The first 
 - At aca0296d the saved judge missed 2 of its 41 falsified histories. They had been planted in a `run`, which has no acknowledgement to compare with, and were caught when planted elsewhere.
 - Promises 40 to 44, 48 to 52, 64, 66, 69, 78, 82 to 84, 94 and 95 were not checked.
 
-Beside the first check, four testers read the code and attacked the core, the clients, the operator's tools and the latest fixes. They wrote up 30 finds, of which this check had shown two. Ten more testers then attacked the fixes, and
+Beside the first check, four testers read the code and attacked the core, the clients, the operator's tools and the latest fixes. They wrote up 30 finds, of which this check had shown two. Twelve more testers then attacked the fixes, and
 found that many had caused new bugs. Each bug's entry says who found it. Half of H1g's fix and half of Y25n's were undone.
 
 The night of 500,000 agents took 283, 290 and 290 s at 4e7c8ef3, against 225, 221 and 211 s at 8d0f41d, with no violation. The longest stall after a crash was 2.2 s against 0.5 s, and the largest node had 866 MiB against 651. It was not timed again after that.
