@@ -323,6 +323,24 @@ def test_a_repeat_overtakes_a_dead_launcher_although_some_of_its_ids_are_refused
         list(cluster.client.results("b"))
 
 
+@pytest.mark.waypoint(timeout=120)
+def test_a_refusal_is_logged_before_the_input_ends(cluster, caplog):
+    program = Program.from_source("def main(): pass")
+    cluster.client.launch(program, "b", [Launch("old", "depot-2", [])])
+    command(cluster, "place", "declare-lost", "depot-0", "--force")
+
+    def waits_for_an_answer():
+        yield Launch("new", "depot-2", [])
+        deadline = time.monotonic() + 60
+        while "has refused new," not in caplog.text:
+            if time.monotonic() > deadline:
+                pytest.fail("nothing tells of the refusal")
+            time.sleep(0.05)
+
+    with pytest.raises(PlaceLost, match="1 launches were refused"):
+        cluster.client.launch(program, "b", waits_for_an_answer())
+
+
 def test_a_timeout_says_what_was_awaited(cluster, caplog):
     cluster.make_unreachable("depot-0")
     client = Client(timeout=3)

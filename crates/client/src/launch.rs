@@ -99,6 +99,8 @@ struct Launcher {
     repeats: HashMap<String, Vec<u64>>,
     /// The ids that were refused because their registrars had been lost.
     refused: Vec<String>,
+    /// How many of those the user has been told of.
+    refusals_announced: usize,
     requests: JoinSet<()>,
     read: u64,
     /// `held` is the size of all launches that have been read but not acknowledged. `parked` is the
@@ -174,6 +176,7 @@ impl Client {
             queues: BTreeMap::new(),
             repeats: HashMap::new(),
             refused: Vec::new(),
+            refusals_announced: 0,
             requests: JoinSet::new(),
             read: 0,
             held: Size::default(),
@@ -210,6 +213,9 @@ impl Launcher {
         loop {
             if let Some(ending) = ending.take_if(|_| self.held.count == 0) {
                 return self.report_refused().and(ending);
+            }
+            if self.held.count == 0 {
+                self.announce_refusals();
             }
             let has_room = self.has_room();
             tokio::select! {
@@ -413,6 +419,18 @@ impl Launcher {
             self.due_queue.add(role);
         }
         Ok(())
+    }
+
+    /// Refusals become an error only when the input ends, and its producer may be waiting for an answer.
+    fn announce_refusals(&mut self) {
+        let first = std::mem::replace(&mut self.refusals_announced, self.refused.len());
+        let ids: Vec<&str> = self.refused[first..].iter().map(String::as_str).collect();
+        if !ids.is_empty() {
+            self.launch_sender.client.force_report(&format!(
+                "more input; the cluster has refused {}, because of a place that was declared lost",
+                name_some(&ids)
+            ));
+        }
     }
 
     fn report_refused(&self) -> Result<()> {

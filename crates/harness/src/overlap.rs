@@ -1,12 +1,12 @@
 //! A script that reads a batch's results while its `launch` is still sending.
 //!
-//! The reader starts once the first launch has been acknowledged, and the rest of the input comes later.
+//! The reader starts once the first launch has been acknowledged or refused, and the rest of the input comes later.
 //! Sometimes the launcher is paused in between, for longer than its lease lasts.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -24,6 +24,7 @@ const TRIPS: u32 = 4;
 const GAP_MS_MAX: u64 = 2000;
 const PAUSE: Duration = LEASE_TIME.saturating_add(Duration::from_secs(2));
 const PAUSE_ONE_IN: u32 = 8;
+const REFUSAL: &str = "the cluster has refused";
 
 pub async fn work(stage: Arc<Stage>, scripts: Arc<Scripts>, mut rng: Rng) {
     for number in (1..).take_while(|_| stage.is_open()) {
@@ -52,8 +53,7 @@ async fn overlap(
     let mut stdin = child.stdin.take().context("the launcher has no input")?;
     // If the command exits without reading its input, its status says why.
     let _ = stdin.write_all(first.as_bytes()).await;
-    let mut printed = Vec::new();
-    child.stdout.as_mut().context("the launcher has no output")?.read_buf(&mut printed).await?;
+    let (printed, said) = first_answer(&mut child).await?;
 
     let launching = async {
         if pauses {
@@ -66,11 +66,37 @@ async fn overlap(
         drop(stdin);
         let mut output = child.wait_with_output().await?;
         output.stdout.splice(..0, printed);
+        output.stderr.splice(..0, said);
+        ensure!(
+            !(output.status.success() && tells_of_a_refusal(&output.stderr)),
+            "the launcher of {batch} succeeded after a refusal"
+        );
         Exit::of(output)
     };
     let results = Command::Results { batch: batch.clone() };
     let (launcher, reader) = tokio::try_join!(launching, results.run(binary, directory))?;
     Ok(Event::Overlapped { batch, launcher, reader })
+}
+
+/// Reads a launcher's output and its messages until it has acknowledged or refused a launch, or has exited.
+/// The checker decides whether a refusal was justified.
+async fn first_answer(launcher: &mut Child) -> Result<(Vec<u8>, Vec<u8>)> {
+    let (mut printed, mut said) = (Vec::new(), Vec::new());
+    let streams = launcher.stdout.as_mut().zip(launcher.stderr.as_mut());
+    let (stdout, stderr) = streams.context("the launcher has no output")?;
+    let refusing = async {
+        while !tells_of_a_refusal(&said) && stderr.read_buf(&mut said).await? > 0 {}
+        std::io::Result::Ok(said.len())
+    };
+    tokio::select! {
+        read = stdout.read_buf(&mut printed) => read?,
+        read = refusing => read?,
+    };
+    Ok((printed, said))
+}
+
+fn tells_of_a_refusal(said: &[u8]) -> bool {
+    String::from_utf8_lossy(said).contains(REFUSAL)
 }
 
 fn signal(child: &Child, signal: Signal) -> Result<()> {

@@ -72,7 +72,7 @@ class Client:
         It reads `launches` no faster than the cluster takes them. The first launch with an id wins,
         and any other does nothing, so it is safe to call again with the same input. A bad launch
         raises, once all before it are durable. Ids that a loss has left in doubt raise `PlaceLost`,
-        once all the others are.
+        once all the others are. Each is logged when it is refused.
 
         `on_acknowledged` gets each id when it is durable: on other threads, but one at a time.
         What it raises ends the call.

@@ -8,6 +8,7 @@ Requests can overtake each other. So a launch whose id is in the window already 
 shares the verdict of the first. That is how the first launch with an id always wins.
 """
 
+import logging
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
@@ -20,6 +21,8 @@ from .nodes import Nodes, Request
 from .program import Upload
 from .route import Abandoned, Route, check_place
 from .values import ARGUMENTS_DEPTH_MAX, batch_path, check_name, dump, encode
+
+_log = logging.getLogger("waypoint")
 
 # Of launches that have been read and not acknowledged.
 WINDOW_MAX = 65_536
@@ -74,6 +77,10 @@ class _Lane:
         return not self.queue and self.idle_launch_senders == self.launch_senders
 
 
+def _name_some(ids: list[str]) -> str:
+    return ", ".join(ids[:5]) + (", ..." if ids[5:] else "")
+
+
 class Launcher:
     def __init__(
         self,
@@ -101,6 +108,7 @@ class Launcher:
         self._failure: BaseException | None = None
         # The ids that were refused because their registrars had been lost.
         self._refused: list[str] = []
+        self._refusals_announced = 0
 
     def run(self, launches: Iterable[LaunchLike]) -> int:
         count = 0
@@ -127,13 +135,22 @@ class Launcher:
     def report_refused(self) -> None:
         """Raises if a loss has left any ids in doubt."""
         if self._refused:
-            some = ", ".join(self._refused[:5]) + (", ..." if self._refused[5:] else "")
+            some = _name_some(self._refused)
             raise PlaceLost(
                 f"{len(self._refused)} launches were refused ({some}): their ids were recorded at a "
                 "place that has been declared lost, so the cluster cannot tell whether they have run "
                 "already",
                 "if you know that they have never been launched, launch them in a new batch",
             )
+
+    def _announce_refusals(self) -> None:
+        """Refusals are raised only when the input ends, and its producer may be waiting for an answer."""
+        with self._progress:
+            ids = self._refused[self._refusals_announced :]
+            self._refusals_announced += len(ids)
+        if ids:
+            message = "the cluster has refused %s, because of a place that was declared lost"
+            _log.warning(message, _name_some(ids))
 
     def _check(self, number: int, given: LaunchLike) -> _Pending:
         try:
@@ -219,6 +236,7 @@ class Launcher:
             problem = self._exchange(route, failed)
         except Problem as error:
             problem = error
+        self._announce_refusals()
         accepted = len(share) - len(failed)
         if accepted:
             route.succeed()

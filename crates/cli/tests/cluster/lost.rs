@@ -4,6 +4,8 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::io::Write;
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 use waypoint_place::{LaunchKey, PlaceId};
@@ -132,6 +134,17 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
     for lines in [launched.lines(), results("far").lines()] {
         assert_eq!((lines.len(), &ids(&lines)), (accepted.len(), &accepted));
     }
+    // A producer may wait for each line's answer before it writes the next.
+    let refused = (COUNT..2 * COUNT).find(|number| !is_accepted(number)).unwrap();
+    let mut command = cluster.command(&["launch", "job.py", "--batch", "far"]);
+    let mut launcher = Running::start(command.stdin(Stdio::piped()));
+    let mut input = launcher.child.stdin.take().unwrap();
+    writeln!(input, "{}", more.lines().nth(refused).unwrap()).unwrap();
+    let notice = format!("has refused a{refused},");
+    wait_until("the launcher tells of the refusal", || launcher.stderr().contains(&notice));
+    drop(input);
+    assert_eq!(launcher.finish().fails(1, "1 launches were refused").stdout, "");
+
     assert_eq!(ids(&repeat("near", "depot-4").succeeds().lines()), ids(&named));
     assert_eq!(repeat("near", "depot-1").succeeds().lines().len(), COUNT);
     let all = results("near").lines();
