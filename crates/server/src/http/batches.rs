@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::extract::Path;
 use futures_util::future::join_all;
 use tokio::time::timeout;
-use waypoint_api::{Code, Lease, LeaseStore, LeaseWatch, Problem};
+use waypoint_api::{Code, Lease, LeaseStore, Problem};
 use waypoint_place::{Command, Name, Reply};
 
 use super::body::{Done, done};
@@ -42,7 +42,7 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     let leases = BatchLeases { call: call.clone(), batch: batch.clone() };
     // Once an earlier try has freed outcomes, it is too late to spare a launcher.
     let has_begun = async || is_partly_forgotten(&call, &batch).await;
-    if LeaseWatch::new(leases.clone()).finds_a_live_launcher().await? && !has_begun().await {
+    if leases.has_a_live_launcher().await? && !has_begun().await {
         let message = format!("a launcher is still sending to the batch `{batch}`");
         return Err(Problem::new(Code::StillRunning, message).into());
     }

@@ -20,11 +20,11 @@ use std::time::Duration;
 
 use axum::extract::Path;
 use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{self, FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
-use waypoint_api::{self as api, Code, LeaseStore, Leases, Problem, check_name};
+use waypoint_api::{self as api, Code, LeaseStore, LeaseWatch, Leases, Problem, check_name};
 use waypoint_place::{Command, Lease, LeaseState, Name, PlaceId, Reply};
 
 use super::body::{Done, Payload, done, json};
@@ -34,6 +34,10 @@ use super::guard::Answered;
 const REPEAT_PAUSE: Duration = Duration::from_secs(1);
 /// While more leases than this are being written, a write that fails is not repeated.
 const REPEATED_LEASES_MAX: usize = 4096;
+/// A search for a live launcher that has taken this long also watches each place by itself. It does not
+/// begin so, because a place may lag a moment behind one that has the end of the lease.
+const WATCH_EACH_AFTER: Duration = Duration::from_millis(500);
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// By batch and id: the newest write of each lease that the gateway is still making.
 #[derive(Default)]
@@ -118,6 +122,65 @@ pub async fn list(call: Call, Path(batch): Path<String>) -> Answered {
     Ok(json(&Leases { leases }))
 }
 
+impl BatchLeases {
+    /// One place can show that a launcher lives, but it takes all three to show that none does.
+    pub async fn has_a_live_launcher(&self) -> Result<bool, Problem> {
+        tokio::select! {
+            biased;
+            found = LeaseWatch::new(self.clone()).finds_a_live_launcher() => found,
+            true = self.is_renewed_at_any_place() => Ok(true),
+        }
+    }
+
+    /// Waits for as long as none is.
+    async fn is_renewed_at_any_place(&self) -> bool {
+        sleep(WATCH_EACH_AFTER).await;
+        let poll = |place| async move {
+            let reply = self.call.ask(place, Command::ListLeases(self.batch.clone())).await;
+            (place, reply)
+        };
+        let polls = |place| {
+            let later = stream::repeat(WATCH_INTERVAL).then(sleep);
+            Box::pin(stream::iter([()]).chain(later).then(move |()| poll(place)))
+        };
+        let places = self.call.directory().lease_places(&self.batch);
+        let mut replies = stream::select_all(places.into_iter().map(polls));
+        let mut seen = SeenRenewals::default();
+        while let Some((place, reply)) = replies.next().await {
+            if let Ok(Reply::Leases(leases)) = reply
+                && seen.finds_a_new_one(place, leases)
+            {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+/// What the places that answer have shown of a batch's leases so far.
+#[derive(Default)]
+struct SeenRenewals {
+    places: BTreeSet<PlaceId>,
+    /// By the id of the lease.
+    highest: BTreeMap<Name, u64>,
+}
+
+impl SeenRenewals {
+    /// Whether a launcher has written to this place since its last reply. A place that only catches up with
+    /// another does not show that.
+    fn finds_a_new_one(&mut self, place: PlaceId, leases: Vec<Lease>) -> bool {
+        let mut has_risen = false;
+        for Lease { id, renewal, state, .. } in leases {
+            if self.highest.get(&id).is_none_or(|highest| *highest < renewal) {
+                self.highest.insert(id, renewal);
+                has_risen |= matches!(state, LeaseState::Sending | LeaseState::Overtaken);
+            }
+        }
+        let is_first_reply = self.places.insert(place);
+        has_risen && !is_first_reply
+    }
+}
+
 impl LeaseStore for BatchLeases {
     type Error = Problem;
 
@@ -200,5 +263,38 @@ impl Call {
             }
         }
         Err(failure)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::LeaseState::{Abandoned, Expired, Finished, Sending};
+    use super::*;
+
+    fn lease(renewal: u64, state: LeaseState) -> Lease {
+        Lease { id: "a".into(), renewal, state, fingerprint: None }
+    }
+
+    /// Each reply is a place, and its copy of one lease.
+    fn shows_a_live_launcher(replies: &[(u8, u64, LeaseState)]) -> bool {
+        let mut seen = SeenRenewals::default();
+        replies.iter().any(|&(place, renewal, state)| {
+            seen.finds_a_new_one(PlaceId(place.into()), vec![lease(renewal, state)])
+        })
+    }
+
+    #[test]
+    fn a_renewal_at_one_place_shows_a_live_launcher() {
+        assert!(shows_a_live_launcher(&[(0, 3, Sending), (0, 4, Sending)]));
+        assert!(shows_a_live_launcher(&[(0, 3, Expired), (1, 1, Sending), (1, 4, Sending)]));
+    }
+
+    #[test]
+    fn copies_that_differ_or_catch_up_or_end_show_no_live_launcher() {
+        assert!(!shows_a_live_launcher(&[(0, 3, Sending), (1, 9, Sending), (1, 9, Sending)]));
+        assert!(!shows_a_live_launcher(&[(0, 3, Sending), (1, 9, Sending), (0, 9, Sending)]));
+        assert!(!shows_a_live_launcher(&[(0, 3, Sending), (1, 9, Finished), (0, 8, Sending)]));
+        assert!(!shows_a_live_launcher(&[(0, 3, Sending), (0, 4, Finished)]));
+        assert!(!shows_a_live_launcher(&[(0, 3, Sending), (0, u64::MAX, Abandoned)]));
     }
 }
