@@ -290,6 +290,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K3w](K3w-a-late-write-undid-a-repeat.md) | A dead launcher's last write arrived late, and undid its repeat. |
 | [K3x](K3x-a-renewal-in-flight.md) | A dead launcher's last renewal can still undo its repeat (open). |
 | [K3y](K3y-a-lost-renewal-ended-the-repeats.md) | A renewal that no place stored ended the repeats of one that was stored. |
+| [K3z](K3z-a-revocation-ended-the-repeats.md) | The revocation of a dead launcher's token ended the repeats of its lease. |
+| [K3o](K3o-a-write-that-was-stored-late.md) | A renewal that one place stored late was not repeated at those that had refused it. |
 | [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
 | [K4b](K4b-a-leader-out-of-reach.md) | A leader whose node lost large packets kept its place, if it had nothing large to commit. |
 | [K4c](K4c-the-test-held-up-small-writes.md) | The test for lost large packets stalled small writes that would have got through. |

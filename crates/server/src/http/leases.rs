@@ -16,6 +16,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::extract::Path;
@@ -23,12 +24,13 @@ use futures_util::StreamExt;
 use futures_util::stream::{self, FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use waypoint_api::{self as api, Code, LeaseStore, LeaseWatch, Leases, Problem, check_name};
 use waypoint_place::{Command, Lease, LeaseState, Name, PlaceId, Reply};
 
 use super::body::{Done, Payload, done, json};
-use super::gateway::{Call, unexpected};
+use super::caller::Caller;
+use super::gateway::{Call, rejected, unexpected};
 use super::guard::Answered;
 
 const REPEAT_PAUSE: Duration = Duration::from_secs(1);
@@ -40,20 +42,29 @@ const WATCH_EACH_AFTER: Duration = Duration::from_millis(500);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// By batch and id: the newest write of each lease that the gateway is still making.
-#[derive(Default)]
-pub struct LeaseWrites(Mutex<BTreeMap<(Name, Name), Lease>>);
+#[derive(Clone, Default)]
+pub struct LeaseWrites(Arc<Mutex<BTreeMap<(Name, Name), Lease>>>);
+
+type Written = Result<Reply, Problem>;
 
 /// One write of a lease. It is among the gateway's [`LeaseWrites`] from when a place has stored it
 /// until it is dropped, or a newer one is stored.
 struct LeaseWrite {
-    call: Call,
+    writes: LeaseWrites,
     key: (Name, Name),
     lease: Lease,
+    /// How many places' first tries have yet to end.
+    first_tries: AtomicUsize,
 }
 
 impl LeaseWrite {
+    fn new(writes: &LeaseWrites, batch: &Name, lease: Lease, places: usize) -> LeaseWrite {
+        let key = (batch.clone(), lease.id.clone());
+        LeaseWrite { writes: writes.clone(), key, lease, first_tries: places.into() }
+    }
+
     fn note_stored(&self) {
-        let mut writes = self.call.gateway.lease_writes.0.lock();
+        let mut writes = self.writes.0.lock();
         if writes.get(&self.key).is_none_or(|newest| *newest < self.lease) {
             writes.insert(self.key.clone(), self.lease.clone());
         }
@@ -62,36 +73,57 @@ impl LeaseWrite {
     /// The end of a lease is not repeated, because coming late it could overtake a launcher that began after it.
     /// Nor is a write that no place has stored, because coming late it would make a dead launcher seem alive.
     fn is_worth_repeating(&self) -> bool {
-        let writes = self.call.gateway.lease_writes.0.lock();
+        let writes = self.writes.0.lock();
         matches!(self.lease.state, LeaseState::Sending | LeaseState::Expired)
             && writes.get(&self.key) == Some(&self.lease)
             && writes.len() <= REPEATED_LEASES_MAX
     }
 
-    /// Reports the result of the first try, and then goes on for as long as that is worth it.
-    async fn store_at(&self, place: PlaceId, first: oneshot::Sender<Result<Reply, Problem>>) {
-        let command = Command::WriteLease { batch: self.key.0.clone(), lease: self.lease.clone() };
-        let mut first = Some(first);
-        while first.is_some() || self.is_worth_repeating() {
-            let written = self.call.ask(place, command.clone()).await;
-            if written.is_ok() {
-                self.note_stored();
-            }
-            let may_yet_succeed = written.as_ref().is_err_and(|it| it.code.is_transient());
-            if let Some(first) = first.take() {
-                let _ = first.send(written);
-            }
-            if !may_yet_succeed {
-                return;
-            }
-            sleep(REPEAT_PAUSE).await;
+    /// Reports the result of one place's first try, and then goes on for as long as that is worth it.
+    async fn store<F: Future<Output = Written>>(
+        &self,
+        first_try: impl Future<Output = Written>,
+        report: oneshot::Sender<Written>,
+        repeat: impl Fn() -> F,
+    ) {
+        let written = first_try.await;
+        if written.is_ok() {
+            self.note_stored();
         }
+        self.first_tries.fetch_sub(1, Ordering::SeqCst);
+        let mut is_owed = may_yet_succeed(&written);
+        let _ = report.send(written);
+        while is_owed {
+            sleep(REPEAT_PAUSE).await;
+            // Another place may yet store this write, which then ends the repeats of the one before it.
+            let is_undecided = self.first_tries.load(Ordering::SeqCst) > 0;
+            is_owed = match self.is_worth_repeating() {
+                true => may_yet_succeed(&repeat().await),
+                false => is_undecided,
+            };
+        }
+    }
+}
+
+/// A repeat needs no token. See [`repeat_write`].
+fn may_yet_succeed(written: &Written) -> bool {
+    written.as_ref().is_err_and(|it| it.code.is_transient() || it.code == Code::Unauthorized)
+}
+
+/// A repeat only copies what a place has accepted, so the node makes it in its own name, even if the
+/// launcher's token has been revoked. It asks once, so that a place which stays full is not kept busy.
+async fn repeat_write(call: &Call, place: PlaceId, command: Command) -> Written {
+    let own = Call { caller: Caller::Operator, ..call.clone() };
+    match timeout(own.timeout, own.request(place, command)).await {
+        Ok(Ok(Reply::Rejected(rejection))) => Err(rejected(own.directory().name(place), rejection)),
+        Ok(written) => written,
+        Err(_) => Err(own.unavailable(&[place])),
     }
 }
 
 impl Drop for LeaseWrite {
     fn drop(&mut self) {
-        let mut writes = self.call.gateway.lease_writes.0.lock();
+        let mut writes = self.writes.0.lock();
         if writes.get(&self.key) == Some(&self.lease) {
             writes.remove(&self.key);
         }
@@ -194,17 +226,23 @@ impl LeaseStore for BatchLeases {
             api::LeaseState::Finished => LeaseState::Finished,
         };
         let lease = Lease { id: id.into(), renewal, state, fingerprint };
-        let key = (self.batch.clone(), lease.id.clone());
-        let write = Arc::new(LeaseWrite { call: self.call.clone(), key, lease });
+        let command = Command::WriteLease { batch: self.batch.clone(), lease: lease.clone() };
+        let directory = self.call.directory();
+        let places = directory.lease_places(&self.batch);
+        let all_writes = &self.call.gateway.lease_writes;
+        let write = Arc::new(LeaseWrite::new(all_writes, &self.batch, lease, places.len()));
         // Each place has a task, so that the others go on after the first has succeeded.
         let start = |place| {
-            let (write, (first, written)) = (write.clone(), oneshot::channel());
-            tokio::spawn(async move { write.store_at(place, first).await });
+            let (write, call, command) = (write.clone(), self.call.clone(), command.clone());
+            let (report, written) = oneshot::channel();
+            tokio::spawn(async move {
+                let repeat = || repeat_write(&call, place, command.clone());
+                write.store(call.ask(place, command.clone()), report, repeat).await
+            });
             written
         };
-        let directory = self.call.directory();
         let mut writes = FuturesUnordered::new();
-        for place in directory.lease_places(&self.batch) {
+        for place in places {
             let is_chosen = directory.chosen_lease_places(&self.batch).any(|it| it == place);
             writes.extend(Some(start(place)).filter(|_| is_chosen));
         }
@@ -296,5 +334,41 @@ mod tests {
         assert!(!shows_a_live_launcher(&[(0, 3, Sending), (1, 9, Finished), (0, 8, Sending)]));
         assert!(!shows_a_live_launcher(&[(0, 3, Sending), (0, 4, Finished)]));
         assert!(!shows_a_live_launcher(&[(0, 3, Sending), (0, u64::MAX, Abandoned)]));
+    }
+
+    /// Writes a lease at two places. The first refuses it at once with `refusal`, and the second gives `answer`
+    /// after 10.5 s. Returns after how many seconds the write is repeated at the first, if it is.
+    async fn repeated_after(state: LeaseState, refusal: Code, answer: Written) -> Option<u64> {
+        let (writes, start) = (LeaseWrites::default(), tokio::time::Instant::now());
+        let write = LeaseWrite::new(&writes, &"b".into(), lease(2, state), 2);
+        let repeated = Mutex::new(None);
+        let repeat = || async {
+            *repeated.lock() = Some(start.elapsed().as_secs());
+            Ok(Reply::Done)
+        };
+        let refusing = async { Err(Problem::new(refusal, "no")) };
+        let slow = async {
+            sleep(Duration::from_millis(10_500)).await;
+            answer
+        };
+        let report = || oneshot::channel().0;
+        tokio::join!(write.store(refusing, report(), repeat), write.store(slow, report(), repeat));
+        drop(write);
+        assert!(writes.0.lock().is_empty());
+        repeated.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_that_one_place_stores_late_is_repeated_at_one_that_refused_it_early() {
+        assert_eq!(repeated_after(Sending, Code::Busy, Ok(Reply::Done)).await, Some(11));
+        assert_eq!(repeated_after(Sending, Code::Unauthorized, Ok(Reply::Done)).await, Some(11));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_the_end_of_a_lease_nor_a_write_that_no_place_has_stored_is_repeated() {
+        assert_eq!(repeated_after(Finished, Code::Busy, Ok(Reply::Done)).await, None);
+        for code in [Code::Unavailable, Code::Unauthorized] {
+            assert_eq!(repeated_after(Sending, code, Err(Problem::new(code, "no"))).await, None);
+        }
     }
 }
