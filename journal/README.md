@@ -377,6 +377,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [P1j](P1j-a-child-before-its-parent.md) | After a home was lost, a child's line came before one that its parent had printed earlier. |
 | [P1k](P1k-siblings-sorted-again.md) | After a home was lost, the lines of two children were sorted by child. |
 | [P1l](P1l-lines-of-several-agents-after-an-outage.md) | After an outage of the home, the lines of several agents may be out of order (open). |
+| [P1m](P1m-letters-that-waited-for-the-same-one.md) | After an outage of the home, the lines of children that were born in one step were sorted by child. |
 | [P2](P2-whole-arguments.md) | When a home was lost, the arguments that were all that was left of a launch were cut to 1,000 bytes. |
 | [P2b](P2b-arguments-after-two-losses.md) | A launch that had ended lost its arguments with its registrar. |
 | [P3](P3-reports-without-state.md) | Some `PlaceLost` reports had no state at all. |

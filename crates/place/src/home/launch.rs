@@ -483,12 +483,16 @@ impl Launch {
         self.letters_arrived += 1;
         correspondent.early.insert(letter.number, Unread { arrival, address, posts });
         let mut readable = vec![letter.machine];
-        while let Some(machine) = readable.pop() {
-            while let Some((address, posts)) = self.next_letter(machine) {
-                for post in posts {
-                    readable.extend(self.read_post(machine, address, post, effects));
-                }
+        // One letter may let those of several machines be read. They are merged by their arrival.
+        let mut ready = BTreeSet::new();
+        loop {
+            ready.extend(readable.drain(..).filter_map(|id| self.first_arrival(id)));
+            let Some((_, machine)) = ready.pop_first() else { break };
+            let Some((address, posts)) = self.next_letter(machine) else { continue };
+            for post in posts {
+                readable.extend(self.read_post(machine, address, post, effects));
             }
+            readable.push(machine);
         }
         self.close_servers_if_alone(effects);
         self.stop_if_deadlocked_by_loss(effects);
@@ -548,8 +552,7 @@ impl Launch {
         // Each machine that may go on, by the arrival of its next letter.
         let (mut ready, mut unread) = (BTreeSet::new(), Vec::new());
         loop {
-            let next = |id| Some((self.machines.get(&id)?.early.first_key_value()?.1.arrival, id));
-            ready.extend(joining.drain(..).filter_map(next));
+            ready.extend(joining.drain(..).filter_map(|id| self.first_arrival(id)));
             let Some((_, id)) = ready.pop_first() else { return unread };
             if let Some((_, letter)) =
                 self.machines.get_mut(&id).and_then(|it| it.early.pop_first())
@@ -558,6 +561,11 @@ impl Launch {
                 unread.push((letter.address, letter.posts));
             }
         }
+    }
+
+    /// When the first of a machine's unread letters arrived, and the machine.
+    fn first_arrival(&self, machine: AgentId) -> Option<(u64, AgentId)> {
+        Some((self.machines.get(&machine)?.early.first_key_value()?.1.arrival, machine))
     }
 
     fn next_letter(&mut self, machine: AgentId) -> Option<(Address, Vec<Post>)> {

@@ -1509,6 +1509,85 @@ def main(_):
     assert_eq!(outputs, [["alone\n", "child\nparent\n"], ["line\n", ""], ["line\n", ""]]);
 }
 
+/// Runs `main` at `B`, which cannot reach the home for 20 s. The letters from the other places arrive meanwhile.
+fn output_after_the_letters_of_b_are_late(functions: &str, main: &str) -> String {
+    let source = format!("{functions}\ndef main(_):\n    travel('b')\n    sleep(2)\n    {main}\n");
+    let mut world = World::new();
+    launch(&mut world, A, "a", &source);
+    world.pass(1.0);
+    world.severed = Some((B, A));
+    world.pass(20.0);
+    world.severed = None;
+    let outcome = outcomes(&mut world, A).remove(0);
+    assert_eq!(failures(&outcome), [""; 0]);
+    outcome.output.replace('\n', " ")
+}
+
+const PRINT_IN_TURN: &str = "
+def play(who, players=2):
+    travel('home')
+    table = rebind('stock')
+    while (turn := table.get('turn', 0)) < 6:
+        if turn % players == who:
+            print(turn)
+            table.put('turn', turn + 1)
+        sleep(0.1)
+
+def lead(who):
+    travel('home')
+    print('leading')
+    spawn(play, who, 3)
+    play(who + 1, 3)
+";
+
+#[test]
+fn letters_that_have_waited_for_the_same_one_are_read_in_the_order_of_their_arrival() {
+    let mains = [
+        "spawn(play, 0); spawn(play, 1)",
+        "spawn(play, 1); play(0)",
+        "print('first'); spawn(play, 2, 3); spawn(lead, 0)",
+    ];
+    let outputs = mains.map(|it| output_after_the_letters_of_b_are_late(PRINT_IN_TURN, it));
+    assert_eq!(outputs, ["0 1 2 3 4 5 ", "0 1 2 3 4 5 ", "first leading 0 1 2 3 4 5 "]);
+}
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "the lines are sorted by agent"]
+fn letters_that_have_waited_for_different_ones_are_read_in_the_order_of_their_arrival() {
+    let main = "spawn(play, 0); sleep(0.2); spawn(play, 1)";
+    let output = output_after_the_letters_of_b_are_late(PRINT_IN_TURN, main);
+    assert_eq!(output, "0 1 2 3 4 5 ", "the lines are sorted by agent");
+}
+
+/// The child's first letter is stuck at `B`, so its second waits at the home.
+#[test]
+fn a_letter_that_cannot_be_read_yet_holds_up_no_other_agent() {
+    let source = "
+def child():
+    travel('b')
+    sleep(2)
+    print('at b')
+    travel('home')
+    print('at home')
+
+def main(_):
+    spawn(child)
+    travel('home')
+    sleep(5)
+    send(me(), 'done')
+    rebind('stock').put('main', receive())
+";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    world.severed = Some((B, A));
+    world.pass(20.0);
+    assert_eq!(world.row(REGISTRAR, "main"), Some(json!("done")));
+    world.severed = None;
+    assert_eq!(outcomes(&mut world, A).remove(0).output, "at b\nat home\n");
+}
+
 /// This is an open bug, which the README lists among the known issues. The child's letter goes down with `B`, and
 /// `main` has read the row there before that.
 #[test]
