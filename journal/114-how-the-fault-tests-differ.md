@@ -50,7 +50,7 @@ or came while another node was down. [K2c's entry](K2c-a-death-during-an-exclusi
 | The tests in `cluster/lost.rs` and `cluster/warnings.rs` that empty three disks | They accept the loss at a place that has lost two of its three, if it says that it has halted. It always used to go on by itself. `warnings.rs` looks for the halted place's name anywhere in the log line, which may name that second place too, and expects three halted replicas where it expected one. | Two bad disks are beyond the promise, and going on unasked could lose confirmed writes (R3, R10). The rest of each test is as strict, or stricter. |
 | `can_go_on` in `crates/model` | Every replica asked its peers once. One may now ask twice, if it holds the answer of a peer that had lost its disk and has recovered since, and a second disk has been lost too. With `--exclusions`, the replicas also readmit each other first. (For a time every replica could ask twice, always.) | The old check was wrong once groups could halt (R10). Such answers are the same as those of two bad disks at once, so the replica must not go on from them. It shows as halted until its next answers. `a_replica_that_hears_of_two_losses_one_after_the_other_asks_again` plays this. |
 | `SURVIVES_ONE` in `crates/model` | With `--exclusions`, which is new, the voters that are left need not go on if one of them waits to be released by the failed voter, or by a learner. (For a time the property was waived during any exclusion.) | This is K2c. `a_group_goes_on_without_any_one_node_during_an_exclusion` has the strict form, and is expected to fail. The learner counts only because the check lets no learner answer. |
-| A transcript of restored output, from P1g's fix | It no longer requires the lines of several machines in `output`. | [P1h](P1h-one-rule-for-restored-output.md) puts those after the gap on purpose. Nothing checks that program's lines now. |
+| A transcript of restored output, from P1g's fix | It no longer requires the lines of several machines in `output`. | [P1h](P1h-one-rule-for-restored-output.md) puts those after the gap on purpose. `the_lines_of_several_machines_all_survive_their_home_after_the_gap` has the same program, and requires all its lines there. |
 
 ## Different, and as strict
 

@@ -1476,6 +1476,26 @@ def main(_):
     assert_eq!(output_from_a_replica(source, 0.0), ["start\n", "0\n1\n2\n3\n4\n5\n"]);
 }
 
+/// No letter is lost, but the replica cannot show that.
+#[test]
+fn the_lines_of_several_machines_all_survive_their_home_after_the_gap() {
+    let beside_others = "
+def child(seconds):
+    travel('b')
+    sleep(seconds)
+    print('line')
+
+def main(_):
+    spawn(receive)
+    spawn(child, 6)
+    travel('b')
+    sleep(5)
+    print('line')
+    spawn(child, 2).join()
+";
+    assert_eq!(output_from_a_replica(beside_others, 3.0), ["", "line\nline\nline\n"]);
+}
+
 #[test]
 fn output_goes_on_for_as_long_as_a_launch_has_one_machine() {
     let until_a_birth = "
