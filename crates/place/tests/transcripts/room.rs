@@ -769,8 +769,7 @@ def main():
 }
 
 /// `main` makes a parcel of 300 kB for `b` ten times a second, and `b` is down for a minute.
-#[track_caller]
-fn assert_outage_fails_nobody(room: fn(PlaceId, u64) -> Room, at: &str, give: &str) {
+fn world_after_an_outage(room: fn(PlaceId, u64) -> Room, at: &str, give: &str) -> World {
     let source = format!(
         "
 from waypoint import resource
@@ -802,6 +801,12 @@ def main():
     [HOME, A].into_iter().for_each(|at| world.fail_over(at));
     world.pass(40.0);
     world.unreachable = None;
+    world
+}
+
+#[track_caller]
+fn assert_outage_fails_nobody(room: fn(PlaceId, u64) -> Room, at: &str, give: &str) {
+    let mut world = world_after_an_outage(room, at, give);
     assert_eq!(failures(&world.finish()), [""; 0], "{give} at {at}");
     assert!(world.peak_bytes < WHOLE_BYTES * 5 / 4, "a place reached {}", world.peak_bytes);
 }
@@ -833,6 +838,26 @@ fn what_an_outage_has_piled_up_at_two_places_leaves_room_for_its_arrival_on_the_
 fn an_outage_that_keeps_a_receiver_from_its_mailbox_does_not_overflow_it() {
     for at in ["home", "a"] {
         assert_outage_fails_nobody(|_, _| Room::default(), at, "send(consumer, parcel)");
+    }
+}
+
+/// The parcels come to 60 MB, and the mailbox has a budget of 24 MiB.
+#[test]
+fn a_mailbox_that_overflows_in_an_outage_fails_only_its_receiver() {
+    for at in ["home", "a"] {
+        let mut world = world_after_an_outage(|_, _| Room::default(), at, "send(consumer, parcel)");
+        let outcome = world.finish();
+        assert!(world.peak_bytes < 30 << 20, "a place reached {}", world.peak_bytes);
+        assert_eq!(result(&outcome), json!(null));
+        assert!(outcome.failures.len() <= 1, "{:?} at {at}", failures(&outcome));
+        for report in &outcome.failures {
+            assert!(
+                report.failure.message.contains("mailbox is full"),
+                "{}",
+                report.failure.message
+            );
+            assert!(outcome.dead_letters > 0, "the messages are not accounted for");
+        }
     }
 }
 
