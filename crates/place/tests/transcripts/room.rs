@@ -940,6 +940,38 @@ def main():
     assert_eq!(failures(&world.finish())[0], "BudgetExceeded");
 }
 
+/// The first launch gathers parcels until it hears from `b`, which takes 2 s if that place is up. Nothing of that launch
+/// is on offer to `b`, so only its owner's other launch shows that there is an outage.
+#[test]
+fn a_launch_that_waits_for_a_silent_place_without_an_offer_is_not_stopped() {
+    let gather = "
+from waypoint import resource
+def hold(parcel):
+    while not rebind('stock').get('go'): sleep(1)
+def scout(table):
+    travel('b')
+    sleep(2)
+    table.put('go', 1)
+def main():
+    spawn(scout, resource('stock'))
+    while not rebind('stock').get('go'):
+        spawn(hold, bytes(300_000))
+        sleep(0.1)
+";
+    for outage_seconds in [0.0, 70.0] {
+        let mut world = World::new();
+        world.room = little_memory;
+        launch_as(&mut world, "batch", 0, gather);
+        launch_as(&mut world, "other", 0, "def main():\n    sleep(1)\n    travel('b')\n");
+        world.pass(0.5);
+        (world.unreachable, world.severed) = (Some(B), Some((B, A)));
+        world.pass(outage_seconds);
+        (world.unreachable, world.severed) = (None, None);
+        let outcome = crate::launches::outcomes(&mut world, A).remove(0);
+        assert_eq!(failures(&outcome), [""; 0], "after an outage of {outage_seconds} s");
+    }
+}
+
 /// All that the nodes hold is letters, which count twice beside mail.
 fn room_of_letters(at: PlaceId, size_bytes: u64) -> Room {
     let memory_beside_mail = Some(Headroom::new(WHOLE_BYTES, 2 * size_bytes));
