@@ -215,6 +215,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C20e](C20e-a-minute-from-the-first-refusal.md) | A long wait for health failed when the only node with the new token restarted. |
 | [C21](C21-forked-runs-shared-an-id.md) | In the Python fixture, a forked process got the result of another's run. |
 | [C22](C22-a-refusal-that-nobody-was-told-of.md) | `launch` said nothing of a refused id until its input ended, so a producer that waited for an answer hung. |
+| [C23](C23-the-console-changed-results.md) | The console showed a result of `1.0` as `1`, and reordered keys. |
 | [D1](D1-a-failed-sync-and-the-page-cache.md) | After a failed sync the node trusted the page cache, and the next reboot lost its log. |
 | [D2](D2-memory-at-a-start.md) | A node needed several times more memory to start than to run. |
 | [D3](D3-full-of-its-own-data.md) | A cluster that filled its own disks was stuck for good. |
@@ -362,6 +363,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [L7d](L7d-trimmed-buffers.md) | Many trimmed `bytearray`s took more memory than the budget counts. |
 | [L8](L8-dropped-output.md) | A launch was `done` although part of its output had been dropped. |
 | [L8b](L8b-the-last-lines-of-a-lost-child.md) | A `done` launch can lack the last lines that a lost child printed, but now says so (partly open). |
+| [L8c](L8c-the-console-hid-missing-lines.md) | The console did not say that lines may be missing from an output. |
 | [L9](L9-boundaries.md) | An agent could be reported as failed and also go on at its destination (also C10). |
 | [L12](L12-travel-timeout.md) | `travel` gave up at once after a long step. |
 | [L13](L13-moved-context.md) | Raising while handling an exception that had moved used up the memory budget. |

@@ -6,6 +6,7 @@ Nothing here asserts how long something takes. Each test also fails on any uncau
 page, and on any breach of its content security policy.
 """
 
+import json
 import unittest
 
 from browser import ENTER, ESCAPE, RIGHT, Browser, wait_until
@@ -133,6 +134,35 @@ class ConsoleTest(unittest.TestCase):
         browser.wait_for(".result", str(BIG))
         self.search("nobody")
         browser.wait_for(".results", "Nothing matches")
+
+    def test_a_result_is_shown_as_it_was_returned(self):
+        numbers = [1.0, -0.0, 1e-07, 1e16, 2**53 + 1, -BIG, 10**400]
+        texts = ["", "\\", '\\"', '"result": [1, {', "é\n"]
+        nested = {"10": numbers, "9": texts, "outcome": {"result": [[], {}, [None, True]]}}
+        results = {"float": 1.0, "none": None, "text": "}", "empty": [], "nested": nested}
+        self.cluster.launch("def main(value):\n    return value\n", "monday", {id: [it] for id, it in results.items()})
+        self.cluster.launch("def main():\n    return list(range(20_000))\n", "monday", {"long": []})
+        for id, result in results.items():
+            self.browser.open(self.cluster.link(batch="monday", id=id))
+            self.browser.wait_for("h1", id)
+            self.assertEqual(self.browser.wait_for(".result pre"), json.dumps(result, indent=2, ensure_ascii=False))
+            self.assertEqual(self.browser.texts(".incomplete"), [])
+        self.browser.open(self.cluster.link(batch="monday", id="long"))
+        shown = self.browser.wait_for(".result pre", "prints the whole")
+        self.assertEqual(shown[:50_000], json.dumps(list(range(20_000)), indent=2)[:50_000])
+
+    def test_it_says_when_lines_may_be_missing_from_an_output(self):
+        source = (
+            "from waypoint import AgentFailed, sleep, spawn, travel\n"
+            "def child():\n    travel('depot-1')\n    sleep(3600)\n"
+            "def main():\n    try:\n        spawn(child).join()\n    except AgentFailed:\n        return 'went on'\n"
+        )
+        self.cluster.launch(source, "monday", {"parent": []})
+        self.browser.open(self.cluster.link(batch="monday", id="parent"))
+        self.browser.wait_for(".agents", "depot-1asleep")
+        self.cluster.run("place", "declare-lost", "depot-1", "--force")
+        self.browser.wait_for(".result", "went on")
+        self.assertEqual(self.browser.texts(".incomplete"), ["Lines may be missing from the launch's output."])
 
     def test_what_agents_say_is_only_ever_text(self):
         browser = self.browser

@@ -2,7 +2,7 @@
 // A launch that has ended shows its outcome, and a failed one the stack that it failed with.
 
 import { badge, card, empty, facts, fill, h, table } from "./dom.js";
-import { bytes, count, plural } from "./format.js";
+import { bytes, count, jsonAt, plural } from "./format.js";
 import { address, batchLink } from "./links.js";
 import { silentPlaces } from "./notices.js";
 import { get } from "./session.js";
@@ -48,7 +48,7 @@ export function agentPage({ batch, id, agent }, watch) {
 
 /** Only the first few agents come with their frames, so a later one must be asked for by name. */
 async function inspect(route, agent) {
-  const launch = await get(route, {}, keepBigIntegers);
+  const launch = await get(route, {}, parseLaunch);
   const listed = launch.agents.find(({ id }) => id === agent);
   if (!agent || launch.outcome || listed?.frames.length > 0) return launch;
   const [found] = (await get(route, { agent })).agents;
@@ -57,10 +57,11 @@ async function inspect(route, agent) {
   return launch;
 }
 
-/** A result may hold integers that a double would round. */
-function keepBigIntegers(_key, value, context) {
-  const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
-  return (isRounded || value === Infinity) && context ? JSON.rawJSON(context.source) : value;
+/** The result is taken from the text, because parsing turns `1.0` into `1`, rounds large integers and reorders keys. */
+function parseLaunch(text) {
+  const launch = JSON.parse(text);
+  if (launch.outcome) launch.resultText = jsonAt(text, ["outcome", "result"], TEXT_CHARACTERS_MAX);
+  return launch;
 }
 
 function statusBadges({ status, stopping, outcome }) {
@@ -161,13 +162,14 @@ function agentList({ batch, id, agents, unlisted }, shown) {
   return card(".agents", "Agents", aside, h("div.scroll", list));
 }
 
-function outcomePanels({ outcome, sources }, frameIndex) {
+function outcomePanels({ outcome, resultText, sources }, frameIndex) {
   const { error, state, output, failures, dead_letters } = outcome;
   const letters = dead_letters > 0 && badge("warn", plural(dead_letters, "dead letter"));
   return [
-    error ? report(outcome) : card(".result", "Result", letters, block(pretty(outcome.result))),
+    error ? report(outcome) : card(".result", "Result", letters, block(resultText)),
     state?.path.places.length > 1 && card("", "Path", null, path(state.path)),
     state?.frames.length > 0 && stackPanels(state, sources, frameIndex),
+    outcome.output_incomplete && h("p.notice.warn.incomplete", "Lines may be missing from the launch's output."),
     output.length > 0 && card(".output", "Output", null, block(output.join("\n"))),
     outcome.output_after_gap &&
       card("", "Output after a gap", null, block(outcome.output_after_gap.join("\n"))),
@@ -183,10 +185,6 @@ function failedAgents(failures, unlisted) {
 function report({ agent, error, place }) {
   const aside = agent && h("span.soft", `agent ${agent}`);
   return card(".failure", `${error.type} at ${place}`, aside, block(error.traceback || error.message));
-}
-
-function pretty(value) {
-  return JSON.stringify(value ?? null, null, 2);
 }
 
 function block(text) {

@@ -1,4 +1,4 @@
-// Numbers as people read them. What is not known is a dash, and never a zero.
+// Numbers and results as people read them. What is not known is a dash, and never a zero.
 
 export const UNKNOWN = "–";
 
@@ -53,4 +53,55 @@ export function names(list) {
 
 export function sum(items, measure) {
   return items.reduce((total, item) => total + (measure(item) ?? 0), 0);
+}
+
+/**
+ * The value under these keys of a valid JSON text, indented, and with its numbers and the order of its keys as they
+ * are written there. It stops once it is longer than `charactersMax`.
+ */
+export function jsonAt(text, path, charactersMax) {
+  const tokens = jsonTokens(text);
+  const wanted = path.map((key) => JSON.stringify(key));
+  const keys = [];
+  let previous = null;
+  for (let token; (token = tokens.next().value); previous = token) {
+    if (opens(token)) keys.push(null);
+    else if (closes(token)) keys.pop();
+    else if (token === ":") {
+      keys[keys.length - 1] = previous;
+      const isThere = keys.length === wanted.length && keys.every((key, depth) => key === wanted[depth]);
+      if (isThere) return indentValue(tokens, charactersMax);
+    }
+  }
+  return "null";
+}
+
+function indentValue(tokens, charactersMax) {
+  let [shown, depth, previous] = ["", 0, null];
+  for (const token of tokens) {
+    if (closes(token)) depth -= 1;
+    if (previous === "," || opens(previous) !== closes(token)) shown += "\n" + "  ".repeat(depth);
+    if (previous === ":") shown += " ";
+    shown += token.startsWith('"') ? JSON.stringify(JSON.parse(token)) : token;
+    if (opens(token)) depth += 1;
+    if (depth === 0 || shown.length > charactersMax) break;
+    previous = token;
+  }
+  return shown;
+}
+
+const opens = (token) => token === "{" || token === "[";
+const closes = (token) => token === "}" || token === "]";
+
+/** Strings are scanned by hand, because a pattern for them runs out of stack on a long one. */
+function* jsonTokens(text) {
+  const pattern = /[{}[\],:"]|[^{}[\],:"\s]+/g;
+  for (let match; (match = pattern.exec(text)); ) {
+    if (match[0] === '"') {
+      let end = pattern.lastIndex;
+      while (end < text.length && text[end] !== '"') end += text[end] === "\\" ? 2 : 1;
+      pattern.lastIndex = end + 1;
+    }
+    yield text.slice(match.index, pattern.lastIndex);
+  }
 }

@@ -49,7 +49,7 @@ export function shareWithTabs(onChange) {
 }
 
 /** `get(["batches", name], {after})` gives the JSON of `/v1/batches/NAME?after=…`. */
-export async function get(segments, query = {}, reviver = undefined) {
+export async function get(segments, query = {}, parse = JSON.parse) {
   const given = Object.entries(query).filter(([, value]) => value !== undefined);
   const url = `../v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(given)}`;
   const headers = { Authorization: `Bearer ${encodeURI(token())}` };
@@ -57,7 +57,7 @@ export async function get(segments, query = {}, reviver = undefined) {
   let response, body;
   try {
     response = await fetch(url, options);
-    body = JSON.parse(await response.text(), reviver);
+    body = parse(await response.text());
   } catch (error) {
     throw new Silence(error.message);
   }
