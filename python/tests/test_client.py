@@ -293,6 +293,23 @@ def test_a_loss_that_the_input_itself_meets_does_not_pass_for_its_end(cluster):
     assert [lease["state"] for lease in leases] == ["abandoned"]
 
 
+@pytest.mark.parametrize("interruption", [KeyboardInterrupt, SystemExit])
+def test_a_launcher_that_is_interrupted_counts_as_killed(cluster, interruption):
+    is_acknowledged = threading.Event()
+
+    def launches():
+        yield "first", "depot-0"
+        is_acknowledged.wait()
+        raise interruption
+
+    with pytest.raises(interruption):
+        cluster.client.launch(ECHO, "b", launches(), on_acknowledged=lambda _: is_acknowledged.set())
+    with pytest.raises(LeaseExpired):
+        list(cluster.client.results("b"))
+    cluster.client.launch(ECHO, "b", [("first", "depot-0"), ("last", "depot-0")])
+    assert sorted(outcome.id for outcome in cluster.client.results("b")) == ["first", "last"]
+
+
 def write_files(directory, files):
     for name, contents in files.items():
         (directory / name).parent.mkdir(parents=True, exist_ok=True)

@@ -104,10 +104,12 @@ class HeldLease:
         threading.Thread(target=self._renew, daemon=True).start()
         return self
 
-    def __exit__(self, failure: object, *details: object) -> None:
+    def __exit__(self, failure: type[BaseException] | None, *details: object) -> None:
         self._ended.set()
         if failure is not None:
-            self._hedge("abandoned", time.monotonic() + ABANDON_SECONDS_MAX)
+            # A launcher that is stopped, as by Ctrl-C, counts as killed. Its lease is left to expire.
+            if issubclass(failure, Exception):
+                self._hedge("abandoned", time.monotonic() + ABANDON_SECONDS_MAX)
             return
         self._write("finished")
         # Our clocks may miss a pause of the whole machine, so it is always worth a look.
