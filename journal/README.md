@@ -214,6 +214,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C20d](C20d-waits-with-a-token-that-is-refused.md) | With a wrong token and a node gone, `status --wait-healthy` never ended, and `status --wait` failed at random during a change of the token. |
 | [C20e](C20e-a-minute-from-the-first-refusal.md) | A long wait for health failed when the only node with the new token restarted. |
 | [C21](C21-forked-runs-shared-an-id.md) | In the Python fixture, a forked process got the result of another's run. |
+| [C21b](C21b-the-client-drew-from-its-callers-generator.md) | The Python client drew from its caller's `random`, so repeating a seeded script started more agents. |
 | [C22](C22-a-refusal-that-nobody-was-told-of.md) | `launch` said nothing of a refused id until its input ended, so a producer that waited for an answer hung. |
 | [C23](C23-the-console-changed-results.md) | The console showed a result of `1.0` as `1`, and reordered keys. |
 | [D1](D1-a-failed-sync-and-the-page-cache.md) | After a failed sync the node trusted the page cache, and the next reboot lost its log. |

@@ -1,6 +1,7 @@
 """The client, on a cluster in which nothing fails."""
 
 import json
+import random
 import re
 import shutil
 import subprocess
@@ -82,6 +83,15 @@ def test_launches_are_sent_while_the_input_waits(cluster):
         acknowledged.release()
 
     assert cluster.client.launch(ECHO, "b", one_at_a_time(), on_acknowledged=note) == 20
+
+
+def test_the_callers_random_numbers_are_left_alone(cluster, monkeypatch):
+    before = random.getstate()
+    cluster.client.launch(ECHO, "b", [("a", "depot-0")])
+    cluster.client.status()
+    monkeypatch.setattr(Nodes, "seems_alive", lambda *_: False)
+    assert [outcome.id for outcome in cluster.client.results("b")] == ["a"]
+    assert random.getstate() == before
 
 
 def test_large_values_pass(cluster):

@@ -13,7 +13,6 @@ without sending the rest.
 import itertools
 import math
 import queue
-import random
 import secrets
 import threading
 import time
@@ -23,7 +22,7 @@ from typing import NamedTuple, Self
 from .directory import Node
 from .errors import LeaseExpired, Problem, Silent, Unavailable, is_transient
 from .nodes import Nodes, Request
-from .route import Abandoned, Route
+from .route import Abandoned, Route, chance
 from .values import batch_path, dump
 
 RENEW_SECONDS = 1.0
@@ -170,7 +169,7 @@ class HeldLease:
     def _hedge(self, state: str, deadline: float | None = None) -> None:
         """Asks ever more nodes until a write settles. A renewal stops when the lease is ended."""
         nodes = self._nodes
-        candidates = random.sample(nodes.map_cache.nodes, len(nodes.map_cache.nodes))
+        candidates = chance.sample(nodes.map_cache.nodes, len(nodes.map_cache.nodes))
         candidates.sort(key=nodes.seems_alive, reverse=True)
         answers: queue.SimpleQueue[Problem | None] = queue.SimpleQueue()
         interval = FIRST_HEDGE_SECONDS

@@ -1,10 +1,10 @@
 """Where and when to try next, and telling the user what the wait is for."""
 
 import logging
-import random
 import threading
 import time
 from collections.abc import Callable
+from random import SystemRandom
 from typing import Any
 
 from .directory import MapCache, Node
@@ -29,6 +29,10 @@ DISAGREEMENTS_MAX = 30
 DISAGREEMENT_PAUSE_SECONDS = 0.1
 
 _log = logging.getLogger("waypoint")
+
+# The caller may have seeded `random`, so the client must not draw from it. This has no state, so
+# forked processes do not all choose the same nodes.
+chance = SystemRandom()
 
 
 class Abandoned(Exception):
@@ -57,7 +61,7 @@ class Route:
         self._deadline = deadline
         self._first_timeout = first_timeout
         self._timeout_max = timeout_max
-        self._first = random.randrange(len(nodes.map_cache.nodes))
+        self._first = chance.randrange(len(nodes.map_cache.nodes))
         self._passed_over = 0
         self.succeed()
 
@@ -71,7 +75,7 @@ class Route:
         first = (self._first + self._passed_over) % len(map_cache.nodes)
         others = map_cache.nodes[first:] + map_cache.nodes[:first]
         ranked = own[self._passed_over % (len(own) + 1) :] + others
-        return next(filter(self.nodes.seems_alive, ranked), None) or random.choice(others)
+        return next(filter(self.nodes.seems_alive, ranked), None) or chance.choice(others)
 
     def timeout(self, request: Request) -> float:
         seconds = self._timeout + len(request.body) / BYTES_PER_SECOND_MIN

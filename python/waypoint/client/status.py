@@ -1,12 +1,11 @@
 """Looking at the cluster. These calls wait for no place: each answer says what was out of reach."""
 
-import random
 import time
 from typing import Any
 
 from .errors import Incomplete, Problem, Unavailable, is_transient
 from .nodes import Nodes, Request
-from .route import Route
+from .route import Route, chance
 
 # No further node is asked after this.
 SEARCH_SECONDS_MAX = 2.8
@@ -15,7 +14,7 @@ NODE_TIMEOUT_SECONDS = 2.2
 
 
 def status(nodes: Nodes) -> dict[str, Any]:
-    candidates = random.sample(nodes.map_cache.nodes, len(nodes.map_cache.nodes))
+    candidates = chance.sample(nodes.map_cache.nodes, len(nodes.map_cache.nodes))
     candidates.sort(key=nodes.seems_alive, reverse=True)
     started = time.monotonic()
     views: list[dict[str, Any]] = []
