@@ -193,6 +193,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C17](C17-dump-and-load.md) | A table that the cluster had accepted could not be dumped, or its dump could not be loaded (also L11, D11). |
 | [C17b](C17b-dumps-keep-old-rows.md) | Dumps kept up to 64 old copies of a table in a leader's memory. |
 | [C17c](C17c-a-load-that-meets-a-retired-place.md) | A load that met a retired place dropped earlier rows, and named no line. |
+| [C17d](C17d-a-load-after-the-main-thread.md) | `Client.load` on another thread loaded nothing once the main thread had ended. |
 | [C18](C18-refused-forget-frees.md) | A `forget` that was refused as `still_running` could have freed outcomes. |
 | [C18b](C18b-launch-into-a-half-forgotten-batch.md) | A launch could get into a batch whose `forget` had been interrupted, and its outcome could never be read. |
 | [C18c](C18c-checks-from-before-a-pause.md) | A node that woke from a pause forgot a batch, or gave up a place, on the strength of checks that no longer held. |

@@ -5,6 +5,7 @@ import random
 import re
 import shutil
 import subprocess
+import sys
 import threading
 import time
 
@@ -160,6 +161,21 @@ def test_a_load_keeps_the_later_row_and_stops_at_a_bad_one(cluster):
     with pytest.raises(api.NoSuchPlace, match="^row 20001: "):
         cluster.client.load("inventory", [*rows, ("nowhere", "a", 1), ("depot-0", "b", 1)])
     assert list(cluster.client.dump("inventory")) == sorted(rows[-100:])
+
+
+def test_a_thread_may_load_after_the_main_one_has_ended(cluster):
+    script = """
+import threading
+from waypoint.client import Client
+
+def rows():
+    threading.main_thread().join()
+    yield from [("depot-0", "a", 1), ("depot-1", "b", 2)]
+
+threading.Thread(target=Client().load, args=("inventory", rows())).start()
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
+    assert sorted(cluster.client.dump("inventory")) == [("depot-0", "a", 1), ("depot-1", "b", 2)]
 
 
 def test_a_renewal_that_is_made_as_the_lease_ends_does_not_reopen_it(cluster):

@@ -13,7 +13,6 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -22,6 +21,7 @@ from typing import Any
 from .directory import MapCache, Directory, Node
 from .errors import Problem, Silent, TooLarge, WrongCluster, is_transient, parse_problem
 from .forks import keep_from_children
+from .threads import for_each
 from .values import BODY_BYTES_MAX, parse
 from .wire import Connection, Watch
 
@@ -228,8 +228,7 @@ class Nodes:
                     pass
 
         if not self._is_found:
-            with ThreadPoolExecutor(PROBES_MAX) as threads:
-                list(threads.map(probe, self.map_cache.nodes))
+            for_each(self.map_cache.nodes, probe, PROBES_MAX, threading.Event())
         return self._is_found
 
     @contextmanager

@@ -6,7 +6,6 @@ import re
 import threading
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -14,6 +13,7 @@ from .errors import PlaceRetired, Problem, Silent, TooLarge, parse_problem
 from .forks import keep_from_children
 from .nodes import Nodes, Request, Response
 from .route import TIMEOUT_SECONDS_MAX, Route, check_place, refresh_map
+from .threads import for_each
 from .values import VALUE_BYTES_MAX, check_name, dump, encode, encode_text, path
 
 # A place forgets its idlest sessions, and a write in a forgotten one has an unknown fate. So only a
@@ -215,11 +215,7 @@ def _write_backlog(sessions: Sessions, table: str, backlog: dict[str, list[Opera
             # It has retired meanwhile. The rows that were read for other places still stand.
             retired.append(problem)
 
-    with ThreadPoolExecutor(LOAD_THREADS_MAX) as threads:
-        try:
-            list(threads.map(write, backlog))
-        finally:
-            abandoned.set()
+    for_each(backlog, write, LOAD_THREADS_MAX, abandoned)
     if retired:
         raise retired[0]
 
