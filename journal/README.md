@@ -169,6 +169,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | bug | what happened |
 |---|---|
 | [C2](C2-launch-before-its-lease.md) | `results --wait` exited 0 with outcomes missing when a few idle nodes were dead. |
+| [C2b](C2b-results-over-http-1-0.md) | Over HTTP/1.0, results that broke off looked complete. |
 | [C3](C3-load-over-a-slow-link.md) | `table load` never ended over a slow link. |
 | [C4](C4-slow-bodies.md) | An owner could stop all writes with 21 slow connections, even after its token was revoked. |
 | [C5](C5-small-requests-take-gigabytes.md) | Small requests took gigabytes of a node's memory (also L10). |

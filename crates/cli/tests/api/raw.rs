@@ -20,16 +20,22 @@ impl Caller {
         Caller { address, token: cluster.token().unwrap().expose().to_owned() }
     }
 
-    /// In HTTP/1.0, so that a stream comes without chunks.
     pub fn call(&self, method: &str, path: &str, body: &str) -> (u16, String) {
+        self.call_in("HTTP/1.1", method, path, body)
+    }
+
+    fn call_in(&self, version: &str, method: &str, path: &str, body: &str) -> (u16, String) {
         let mut socket = TcpStream::connect(&self.address).unwrap();
         let head =
             format!("Authorization: Bearer {}\r\nContent-Length: {}", self.token, body.len());
-        let request = format!("{method} /v1/{path} HTTP/1.0\r\n{head}\r\n\r\n{body}");
+        let request =
+            format!("{method} /v1/{path} {version}\r\nConnection: close\r\n{head}\r\n\r\n{body}");
         socket.write_all(request.as_bytes()).unwrap();
         let mut response = String::new();
         socket.read_to_string(&mut response).unwrap();
         let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        let is_chunked = head.contains("transfer-encoding: chunked");
+        let body = if is_chunked { join_chunks(body) } else { body.to_owned() };
         (head[9..12].parse().unwrap(), body.trim().to_owned())
     }
 
@@ -44,6 +50,19 @@ impl Caller {
         let error = &parse(&body)["error"];
         assert!(error["message"].is_string() && error["remedy"].is_string(), "{body}");
         format!("{status} {}", error["code"].as_str().unwrap())
+    }
+}
+
+fn join_chunks(mut chunks: &str) -> String {
+    let mut whole = String::new();
+    loop {
+        let (size, rest) = chunks.split_once("\r\n").expect("the stream has a last chunk");
+        let (chunk, rest) = rest.split_at(usize::from_str_radix(size, 16).unwrap());
+        if chunk.is_empty() {
+            return whole;
+        }
+        whole.push_str(chunk);
+        chunks = rest.strip_prefix("\r\n").unwrap();
     }
 }
 
@@ -71,6 +90,19 @@ async fn a_value_passes_exactly_from_a_row_through_an_agent_to_a_result() {
     let outcome = api.ok("GET", "batches/b/results?wait=true", "").replace(' ', "");
     let rest = r#""output":[],"failures":[],"dead_letters":0"#;
     assert_eq!(outcome, format!(r#"{{"id":"a","status":"done","result":{value},{rest}}}"#));
+}
+
+#[tokio::test]
+async fn results_are_refused_where_a_broken_stream_would_look_complete() {
+    let (cluster, _) = start(1, 1).await;
+    let api = Caller::new(cluster.directory());
+    api.ok("POST", "batches/b/leases", r#"{"id": "mine", "renewal": 0, "state": "finished"}"#);
+    for path in ["batches/b/results", "batches/b/results?wait=true"] {
+        assert_eq!(api.ok("GET", path, ""), "");
+        let (status, body) = api.call_in("HTTP/1.0", "GET", path, "");
+        assert_eq!(status, 400);
+        assert!(body.contains("HTTP/1.1"), "{body}");
+    }
 }
 
 #[tokio::test]

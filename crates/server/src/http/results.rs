@@ -12,6 +12,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use axum::extract::{Path, Query};
+use axum::http::Version;
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
@@ -127,7 +128,18 @@ fn page_lines(mut page: Page) -> Vec<u8> {
 #[utoipa::path(get, path = "/v1/batches/{batch}/results", operation_id = "stream_results",
     tag = "results", params(Options),
     responses((status = OK, body = ResultLine, content_type = JSON_LINES)))]
-pub async fn all(call: Call, Path(batch): Path<String>, options: Query<Options>) -> Answered {
+pub async fn all(
+    call: Call,
+    version: Version,
+    Path(batch): Path<String>,
+    options: Query<Options>,
+) -> Answered {
+    // This stream has no closing line, so only its last chunk shows that it is complete.
+    if version < Version::HTTP_11 {
+        let message = "in HTTP/1.0, results that break off would look complete";
+        let remedy = "use HTTP/1.1, also between a proxy and the node".to_owned();
+        return Err(Problem { remedy, ..Problem::new(api::Code::Invalid, message) }.into());
+    }
     let name = call.batch_name(&batch)?;
     let mut watch = LeaseWatch::new(BatchLeases { call: call.clone(), batch: name.clone() });
     check_exists(&call, &name, options.wait.then_some(&mut watch)).await?;
