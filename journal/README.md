@@ -211,6 +211,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C19e](C19e-polling-filled-a-disk.md) | Looking at a cluster whose disks were nearly full took it down. |
 | [C19f](C19f-a-short-disk-and-a-deposed-leader.md) | Beside a disk that was nearly full, a deposed leader showed its past (open if a commit needs that disk). |
 | [C19g](C19g-reads-take-the-last-room.md) | On disks that other programs have filled, reads use up the room that `forget` needs (open). |
+| [C19h](C19h-the-console-kept-old-failures.md) | The console went on listing a forgotten batch's failures, and left out as many new ones. |
 | [C20](C20-a-new-operators-token.md) | Changing the operator's token failed an owner's running `launch`, and its writes (C20b). |
 | [C20c](C20c-healthy-while-the-token-is-replaced.md) | `status --wait-healthy` failed at random while the operator's token was being replaced. |
 | [C20d](C20d-waits-with-a-token-that-is-refused.md) | With a wrong token and a node gone, `status --wait-healthy` never ended, and `status --wait` failed at random during a change of the token. |

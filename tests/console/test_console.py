@@ -7,6 +7,7 @@ page, and on any breach of its content security policy.
 """
 
 import json
+import subprocess
 import unittest
 
 from browser import ENTER, ESCAPE, RIGHT, Browser, wait_until
@@ -88,6 +89,23 @@ class ConsoleTest(unittest.TestCase):
         self.browser.wait_for(".failures", "ZeroDivisionError")
         self.browser.click(".failures a")
         self.browser.wait_for(".failure", "ZeroDivisionError at depot-0")
+
+    def test_as_many_failures_of_another_batch_replace_those_of_a_forgotten_one(self):
+        browser = self.browser
+
+        def fail_in(batch):
+            self.cluster.launch(JOB, batch, {"bad": ["fail", f"on {batch}"]})
+            subprocess.run(self.cluster.command("results", batch, "--wait"), capture_output=True)
+
+        fail_in("monday")
+        browser.open(self.cluster.link())
+        browser.wait_for(".failures", "on monday")
+        # A hidden tab does not poll, so it never sees a total other than one.
+        browser.evaluate("Object.defineProperty(document, 'hidden', {value: true, configurable: true}) && 0")
+        self.cluster.run("forget", "monday")
+        fail_in("tuesday")
+        browser.evaluate("delete document.hidden && document.dispatchEvent(new Event('visibilitychange'))")
+        self.assertNotIn("monday", browser.wait_for(".failures", "on tuesday"))
 
     def test_the_front_page_shows_progress_plots_places_and_failures(self):
         browser = self.browser

@@ -16,6 +16,8 @@ const OVERVIEW_EVERY_MS = 2000;
 /** These ask every place, so they are asked less often. */
 const BATCHES_EVERY_MS = 5000;
 const WAITS_EVERY_MS = 10_000;
+/** After a loss, a restored failure can replace another, which changes no count. */
+const FAILURES_EVERY_MS = 30_000;
 const FAILING_BATCHES_MAX = 3;
 
 export function overviewPage(_fields, watch) {
@@ -85,18 +87,22 @@ function waitsCard(watch) {
   return element;
 }
 
-/** Gives one batch or all, with some of their failures, which are fetched only if there are more. */
+/** Gives one batch or all, with some of their failures, which are seldom fetched unless a batch's counts change. */
 function watchBatches(watch, batch, draw) {
-  let listed = { total: 0, failures: [], unreachable: [] };
+  let listed = { counts: null, atMs: 0, failures: [], unreachable: [] };
   const ask = async () => {
     const answer = await (batch ? findBatch(batch) : get(["batches"]));
     const batches = byInterest(answer.batches);
     const total = sum(batches, (each) => each.failed + each.failed_children);
-    if (total !== listed.total || listed.unreachable.length > 0) {
-      listed = { total, ...(await fetchFailures(batches)) };
+    const failing = batches.filter((batch) => batch.failed + batch.failed_children > 0);
+    const chosen = failing.slice(0, FAILING_BATCHES_MAX);
+    const counts = JSON.stringify(chosen.map((each) => [each.name, each.failed, each.failed_children]));
+    const isOld = performance.now() - listed.atMs > FAILURES_EVERY_MS;
+    if (counts !== listed.counts || isOld || listed.unreachable.length > 0) {
+      listed = { counts, atMs: performance.now(), ...(await fetchFailures(chosen)) };
     }
     const unreachable = [...new Set([...answer.unreachable, ...listed.unreachable])];
-    return { ...listed, batches, next: answer.next, unreachable };
+    return { failures: listed.failures, total, batches, next: answer.next, unreachable };
   };
   watch({ ask, everyMs: BATCHES_EVERY_MS, gaps: silentPlaces }, ({ data, error }) => {
     if (!error) draw(data);
@@ -105,8 +111,7 @@ function watchBatches(watch, batch, draw) {
 
 async function fetchFailures(batches) {
   const all = { failures: [], unreachable: [] };
-  const failing = batches.filter((batch) => batch.failed + batch.failed_children > 0);
-  for (const { name } of failing.slice(0, FAILING_BATCHES_MAX)) {
+  for (const { name } of batches) {
     const { failures, children, unreachable } = await get(["batches", name, "failures"]);
     all.failures.push(...failures.map((failure) => ({ batch: name, ...failure })), ...children);
     all.unreachable.push(...unreachable);
