@@ -416,6 +416,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [R10c](R10c-a-first-entry-that-its-leader-lacked.md) | A place halted with one bad disk, because its first leader had lost an entry that it had not synced. |
 | [R10d](R10d-newcomer-passed-for-accepted-loss.md) | A voter with a disk from its time as a newcomer passed for one whose loss had been accepted. |
 | [R10e](R10e-a-newcomer-that-heard-late.md) | One bad disk halted a place whose newcomer had heard late of its slot. |
+| [R10f](R10f-cursors-and-sessions-after-an-accepted-loss.md) | After an accepted loss, a reader skipped new outcomes, and a new write was taken for a repeat. |
 | [R11](R11-old-disk-after-refounding.md) | A restored node stalled a metadata group that had been founded again. |
 | [R12](R12-forgotten-handover.md) | A handover that a new metadata group had forgotten got stuck, or lost launch records. |
 | [R13](R13-concurrent-node-adds.md) | Two `node add` commands at once gave a node the other's certificate (also C15). |

@@ -21,7 +21,7 @@ import pytest
 from support import command
 
 from waypoint.client import (
-    Client, Launch, LeaseExpired, PlaceLost, Program, Unavailable, launches, route,
+    Client, Launch, LeaseExpired, PlaceLost, Program, StaleCursor, Unavailable, launches, results, route,
 )  # fmt: skip
 from waypoint.client.directory import checksum
 from waypoint.client.leases import Lease
@@ -378,3 +378,14 @@ def test_strangers_at_both_ports_leave_a_node_some_files(cluster):
             time.sleep(0.05)
             assert len(os.listdir(f"/proc/{pid}/fd")) < limit - 8
         cluster.client.table("depot-0", "inventory").put("k", 1)
+
+
+def test_a_reader_is_told_if_a_home_has_other_outcomes_than_it_has_read(cluster):
+    cluster.client.launch(Program.from_source("def main(): pass"), "b", [Launch("a", "depot-0", [])])
+    reader = results.Reader(cluster.client._nodes, "b", wait=True, deadline=None)
+    # The reader has had another outcome from this position, as it could before an accepted loss.
+    other = {"id": "other", "status": "done", "result": None, "output": [], "failures": []}
+    page = {"home": "depot-0", "from": 0, "era": 0, "finished": False}
+    list(reader._deliver({**page, "outcomes": [{**other, "dead_letters": 0}]}))
+    with pytest.raises(StaleCursor):
+        list(reader.read())

@@ -21,12 +21,19 @@ pub struct Cursors {
 struct Position {
     era: u16,
     from: u64,
+    checksum: u32,
+}
+
+/// Adds outcomes, by their ids, to the checksum of a [`Cursor`].
+pub fn extend_checksum<'a>(checksum: u32, ids: impl Iterator<Item = &'a String>) -> u32 {
+    ids.map(|id| crc32fast::hash(id.as_bytes())).fold(checksum, u32::wrapping_add)
 }
 
 impl Cursors {
     pub fn of(&self, home: &str) -> Cursor {
-        let Position { era, from } = self.positions.get(home).copied().unwrap_or_default();
-        Cursor { home: home.to_owned(), from, era: Some(era) }
+        let Position { era, from, checksum } =
+            self.positions.get(home).copied().unwrap_or_default();
+        Cursor { home: home.to_owned(), from, era: Some(era), checksum: Some(checksum) }
     }
 
     /// Moves past the page, and returns those of its outcomes that are new to the reader.
@@ -42,7 +49,10 @@ impl Cursors {
         mut outcomes: Vec<T>,
         id: fn(&T) -> &String,
     ) -> Vec<T> {
-        self.positions.insert(home.clone(), Position { era, from: from + outcomes.len() as u64 });
+        let position = self.positions.entry(home.clone()).or_default();
+        let earlier = if from == 0 { 0 } else { position.checksum };
+        let checksum = extend_checksum(earlier, outcomes.iter().map(id));
+        *position = Position { era, from: from + outcomes.len() as u64, checksum };
         outcomes.retain(|outcome| {
             let is_new = self.given.insert(self.given.hasher().hash_one(id(outcome)));
             // Only a stand-in can repeat a launch.

@@ -20,7 +20,7 @@ mod trace;
 
 use std::borrow::Borrow;
 
-pub use cursors::Cursors;
+pub use cursors::{Cursors, extend_checksum};
 pub use inspect::{
     Agent, BatchProgress, Batches, FailedChild, FailedLaunch, Failures, Inspection, LaunchStatus,
     SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,

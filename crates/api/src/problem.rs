@@ -75,6 +75,8 @@ codes! {
         "let that `waypoint launch` finish or repeat it, or cancel the batch, and then read the results again";
     Superseded, 409, "A later write of the session has applied.",
         "number a session's writes upwards, and send one at a time";
+    StaleCursor, 409, "A home has gone back to an earlier state, and has lost outcomes that the reader has had.",
+        "read the results again from the start";
     WouldReopen, 409, "No other place knows the names of the closed batches, so the place was not declared lost.",
         "bring the place back, or give up those names too with --force";
     StillServing, 409, "The place still serves, so it was not declared lost.",

@@ -40,7 +40,7 @@ impl Error {
     pub fn is_bad_input(&self) -> bool {
         use Code::{
             HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired,
-            StillRunning, StillServing, Superseded, Unavailable, WouldReopen,
+            StaleCursor, StillRunning, StillServing, Superseded, Unavailable, WouldReopen,
         };
         !matches!(
             self.code(),
@@ -48,6 +48,7 @@ impl Error {
                 StillRunning
                     | SessionExpired
                     | Superseded
+                    | StaleCursor
                     | LeaseExpired
                     | PlaceLost
                     | HoldsRows

@@ -71,3 +71,8 @@ where
 {
     Ok(Vec::<(Name, V)>::deserialize(bytes)?.into_iter().collect())
 }
+
+/// The same for a persistent list.
+pub fn read_list<'de, D: Deserializer<'de>>(bytes: D) -> Result<imbl::Vector<u32>, D::Error> {
+    Ok(Vec::deserialize(bytes)?.into())
+}

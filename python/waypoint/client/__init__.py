@@ -27,6 +27,7 @@ from .errors import (
     PlaceRetired,
     Problem,
     SessionExpired,
+    StaleCursor,
     StillRunning,
     TooLarge,
     Unauthorized,
@@ -42,6 +43,6 @@ __all__ = [
     "Client", "Error", "Failure", "Forbidden", "Forgotten", "Incomplete", "Internal", "Invalid",
     "Launch", "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
     "NoSuchPlace", "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem",
-    "Program", "Row", "SessionExpired", "StillRunning", "Table", "TooLarge", "Unauthorized",
+    "Program", "Row", "SessionExpired", "StaleCursor", "StillRunning", "Table", "TooLarge", "Unauthorized",
     "Unavailable", "WrongCluster",
 ]  # fmt: skip

@@ -100,6 +100,12 @@ class LeaseExpired(Problem):
     code = "lease_expired"
 
 
+class StaleCursor(Problem):
+    """A home has gone back to an earlier state, and has lost outcomes that the reader has had."""
+
+    code = "stale_cursor"
+
+
 class SessionExpired(Problem):
     """Whether the write applied cannot be known."""
 

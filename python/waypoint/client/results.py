@@ -11,6 +11,7 @@ then skips the launches whose outcomes it has given already.
 """
 
 import time
+import zlib
 from array import array
 from collections.abc import Callable, Generator, Iterator
 from contextlib import closing
@@ -114,7 +115,7 @@ class Reader:
     ) -> Generator[Outcome, None, Problem | None]:
         """Makes one request, and returns why any of its homes did not finish."""
         asked = sorted(self._unfinished)[:CURSORS_MAX]
-        start = {"from": 0, "era": 0}
+        start = {"from": 0, "era": 0, "checksum": 0}
         cursors = [{"home": home, **self._cursors.get(home, start)} for home in asked]
         request = Request("POST", self._path, dump({"cursors": cursors, "until": until}))
         route, problem, leave_at = self._route, None, float("inf")
@@ -141,7 +142,13 @@ class Reader:
 
     def _deliver(self, page: dict[str, Any]) -> Iterator[Outcome]:
         outcomes = page["outcomes"]
-        self._cursors[page["home"]] = {"from": page["from"] + len(outcomes), "era": page["era"]}
+        checksum = self._cursors[page["home"]]["checksum"] if page["from"] > 0 else 0
+        checksum += sum(zlib.crc32(each["id"].encode()) for each in outcomes)
+        self._cursors[page["home"]] = {
+            "from": page["from"] + len(outcomes),
+            "era": page["era"],
+            "checksum": checksum % 2**32,
+        }
         if page["era"] > 0:
             self._given.update(self._recently_given)
             del self._recently_given[:]

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use crate::harness::{Cluster, Running, run, text, wait_until, waypoint};
+use crate::harness::{Cluster, Running, launches, run, text, wait_until, waypoint};
 use crate::warnings::has_logged;
 
 fn start_with_a_row(nodes: usize) -> Cluster {
@@ -58,6 +58,34 @@ fn a_place_goes_on_from_its_last_copy_only_when_the_loss_is_accepted() {
     cluster.run(&["place", "accept-loss"], "").fails(1, "hops at depot-0 may be lost");
     cluster.accept_losses_at("depot-0");
     assert_eq!(cluster.stock("depot-0", "bolts"), 40);
+}
+
+#[test]
+fn a_reader_fails_if_outcomes_that_it_has_read_are_lost_and_others_take_their_positions() {
+    const SLEEPER: &str =
+        "from waypoint import sleep\ndef main(number): sleep((number == 0) * 3600)";
+    let mut cluster = start_with_a_row(3);
+    let directory = cluster.directory();
+    cluster.launch(SLEEPER, "b", &launches(1, "depot-0"));
+    // A restart shows that n2 has caught up. It then misses five launches.
+    cluster.kill_nodes([2]);
+    cluster.start_nodes([2]);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    cluster.kill_nodes([2]);
+    cluster.launch(SLEEPER, "b", &launches(6, "depot-0"));
+    let reader = Running::start(&mut cluster.command(&["results", "b", "--wait"]));
+    wait_until("five have been read", || reader.stdout().lines().count() == 5);
+    reader.signal("STOP");
+    cluster.kill_nodes([0, 1]);
+    ["n0", "n1"].into_iter().for_each(|node| fs::remove_dir_all(directory.join(node)).unwrap());
+    cluster.start_nodes(0..3);
+    wait_until_halted(&cluster, "accept-loss depot-0");
+    cluster.accept_losses_at("depot-0");
+    cluster.launch(SLEEPER, "b", &launches(6, "depot-0").replace(":\"a", ":\"later"));
+    cluster.run(&["cancel", "b"], "").succeeds();
+    assert_eq!(cluster.outcomes("b").len(), 7);
+    reader.signal("CONT");
+    reader.finish().fails(1, "no longer has the outcomes");
 }
 
 #[test]

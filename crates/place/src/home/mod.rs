@@ -310,7 +310,8 @@ impl Home {
     pub fn results(&self, batch: &Name, from: u64) -> Results {
         let (may_be_incomplete, era) = (self.may_lack_launches_of(batch), self.era);
         let Some(batch) = self.batches.get(batch) else {
-            return Results { outcomes: Vec::new(), ended: 0, running: 0, may_be_incomplete, era };
+            let outcomes = Vec::new();
+            return Results { outcomes, ended: 0, checksum: 0, running: 0, may_be_incomplete, era };
         };
         let mut bytes = 0;
         let page = batch.outcomes.starting_at(from).take_while(|outcome| {
@@ -321,6 +322,7 @@ impl Home {
         Results {
             outcomes: page.collect(),
             ended: batch.outcomes.len(),
+            checksum: batch.outcomes.checksum(from),
             running: batch.running.len() as u64,
             may_be_incomplete,
             era,

@@ -32,6 +32,9 @@ pub struct Outcomes {
     /// Each with the time of day at which its launch ended.
     #[serde(deserialize_with = "crate::encoding::read_map")]
     positions: imbl::OrdMap<Name, (u64, Timestamp)>,
+    /// For each position, the checksum of the outcomes up to and including it.
+    #[serde(deserialize_with = "crate::encoding::read_list")]
+    checksums: imbl::Vector<u32>,
     bytes: u64,
 }
 
@@ -53,6 +56,12 @@ impl Outcomes {
     /// About what they would come to if none were compressed.
     pub fn size_bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// The sum of the CRC-32s of the ids of the first `count` outcomes, or of all if there are fewer.
+    pub fn checksum(&self, count: u64) -> u32 {
+        let last = count.min(self.len()).checked_sub(1);
+        last.and_then(|last| self.checksums.get(last as usize)).copied().unwrap_or(0)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = &Name> {
@@ -107,6 +116,8 @@ impl Outcomes {
         let bytes = outcome.stored_bytes() as u64;
         self.bytes += outcome.id.len() as u64 + bytes;
         self.open_bytes += bytes;
+        let crc = crc32fast::hash(outcome.id.as_bytes());
+        self.checksums.push_back(self.checksum(u64::MAX).wrapping_add(crc));
         self.positions.insert(outcome.id.clone(), (self.len(), time_of_day));
         self.open.push(Arc::new(outcome));
         let is_full = self.open_bytes >= BLOCK_BYTES_MIN as u64;

@@ -360,7 +360,7 @@ impl State {
             Change::CreateTable(name) => self.tables.catch_up().create(name),
             Change::Publish(document) => self.document = document,
             Change::WriteLease { batch, lease } => self.leases.write(batch, lease),
-            Change::OpenSession => self.sessions.open(self.clock),
+            Change::OpenSession => self.sessions.open(self.clock, self.time_of_day()),
             Change::Remember { once, answers } => self.sessions.remember(once, answers),
         }
     }
@@ -450,7 +450,7 @@ impl State {
         }
     }
 
-    /// The time of day as of the last `Clock` change. It is for display only.
+    /// The time of day as of the last `Clock` change. No wait depends on it.
     pub(crate) fn time_of_day(&self) -> Timestamp {
         Timestamp(self.clock.0.saturating_add_signed(self.wall_offset_micros))
     }

@@ -1,7 +1,8 @@
 //! Client sessions, which make a write apply only once even if the client sends it again.
 //!
 //! The place assigns the session ids and never reuses one. It can therefore tell an expired session
-//! from a new one, and answer that the session has expired instead of applying a write twice.
+//! from a new one, and answer that the session has expired instead of applying a write twice. The ids follow the
+//! time of day, so that this holds even if the place goes on from an old copy of its data.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,7 +27,7 @@ const ANSWERS_BYTES_MAX: u64 = 32 << 20;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sessions {
     all: BTreeMap<SessionId, Session>,
-    opened: u64,
+    newest: u64,
     uses: u64,
     /// When idle sessions were last looked for, and the value of `uses` then.
     last_sweep: (Timestamp, u64),
@@ -72,7 +73,7 @@ impl Sessions {
     }
 
     pub fn newest(&self) -> SessionId {
-        SessionId(self.opened)
+        SessionId(self.newest)
     }
 
     /// Forgets the sessions that have had no use since this one, except for the `kept` newest.
@@ -86,7 +87,7 @@ impl Sessions {
         }
     }
 
-    pub fn open(&mut self, now: Timestamp) {
+    pub fn open(&mut self, now: Timestamp, time_of_day: Timestamp) {
         let (swept_at, uses_then) = self.last_sweep;
         if now.since(swept_at) >= IDLE_TIME_MIN {
             self.expire_unused_since(uses_then, IDLE_SESSIONS_MAX);
@@ -95,7 +96,7 @@ impl Sessions {
         if self.all.len() >= SESSIONS_MAX {
             self.expire_unused_since(u64::MAX, SESSIONS_MAX / 8 * 7);
         }
-        self.opened += 1;
+        self.newest = time_of_day.0.max(self.newest + 1);
         self.remember(Once { session: self.newest(), number: 0 }, Vec::new());
     }
 
@@ -131,17 +132,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_old_copy_does_not_give_out_the_id_of_a_session_that_it_never_knew() {
+        let (mut sessions, mut copy) = (Sessions::default(), Sessions::default());
+        sessions.open(Timestamp(1), Timestamp(1_000));
+        copy.open(Timestamp(1), Timestamp(2_000));
+        let once = Once { session: sessions.newest(), number: 1 };
+        assert!(matches!(copy.recall(once), Recalled::Expired));
+    }
+
+    #[test]
     fn a_flood_of_sessions_displaces_only_those_that_have_long_been_idle() {
         let mut sessions = Sessions::default();
         let is_kept = |sessions: &Sessions| {
             matches!(sessions.recall(Once { session: SessionId(1), number: 1 }), Recalled::New)
         };
         for second in 0..250 {
-            (0..100).for_each(|_| sessions.open(Timestamp(second * 1_000_000)));
+            (0..100).for_each(|_| sessions.open(Timestamp(second * 1_000_000), Timestamp(0)));
             assert!(second >= 120 || is_kept(&sessions));
         }
         assert!(!is_kept(&sessions));
-        (0..SESSIONS_MAX).for_each(|_| sessions.open(Timestamp(250_000_000)));
+        (0..SESSIONS_MAX).for_each(|_| sessions.open(Timestamp(250_000_000), Timestamp(0)));
         assert!(sessions.all.len() <= SESSIONS_MAX);
     }
 }

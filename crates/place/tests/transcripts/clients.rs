@@ -120,7 +120,7 @@ fn a_late_change_of_capacity_does_not_undo_a_newer_one() {
     world.fail_over(A);
     assert_eq!([world.ask(A, repeated), world.ask(A, delayed)], [Reply::Done, Reply::Done]);
 
-    let unopened = Command::SetCapacity { capacity: 4, session: SessionId(99) };
+    let unopened = Command::SetCapacity { capacity: 4, session: SessionId(u64::MAX) };
     assert!(matches!(world.ask(A, unopened), Reply::Rejected(Rejection::Invalid(_))));
     assert_eq!(world.summary(A).capacity, 3);
 }

@@ -6,7 +6,8 @@
 //! the start, one at the end, and an occasional one while the home has no news.
 //!
 //! The exception is a home that is declared lost. Its stand-in begins a new list, in a new *era*,
-//! so a position is valid only in the era in which it was counted.
+//! so a position is valid only in the era in which it was counted. And a home that goes on from an old copy of
+//! its data has the same era, but another list. The cursor's checksum shows that, and the reader then fails.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -61,6 +62,8 @@ struct Reader {
     from: u64,
     /// The era in which `from` was counted, once that is known.
     era: Option<Era>,
+    /// Of the outcomes before `from`, if the client has given one.
+    checksum: Option<u32>,
     /// How many outcomes the home is known to have.
     ended: u64,
     running: u64,
@@ -272,6 +275,7 @@ fn read(
             until,
             from: cursor.from,
             era: cursor.era.map(Era),
+            checksum: cursor.checksum,
             ended: 0,
             running: 0,
             may_be_incomplete: false,
@@ -326,6 +330,10 @@ impl Reader {
     async fn count(&mut self) -> Result<(), Problem> {
         let counts = results_of(self.call.ask(self.home, count_command(&self.batch)).await?)?;
         self.enter_era(counts.era)?;
+        // The count is current. If there is more to read, the next poll makes this check.
+        if counts.ended <= self.from {
+            self.check_cursor(&counts)?;
+        }
         (self.ended, self.running, self.silent_polls) = (counts.ended, counts.running, 0);
         self.may_be_incomplete = counts.may_be_incomplete;
         self.next = match self.until {
@@ -346,10 +354,16 @@ impl Reader {
         if self.enter_era(results.era)? {
             return Ok(Default::default());
         }
+        // An outdated leader may have fewer.
+        if results.ended >= self.from {
+            self.check_cursor(&results)?;
+        }
         let (directory, stored) = (self.call.directory(), results.outcomes);
         let publish = move || stored.iter().map(|it| outcomes::publish(&directory, it)).collect();
         let outcomes: Vec<api::Outcome> = in_proportion(held.bytes, publish).await?;
         self.from += outcomes.len() as u64;
+        let ids = outcomes.iter().map(|outcome| &outcome.id);
+        self.checksum = self.checksum.map(|checksum| api::extend_checksum(checksum, ids));
         self.silent_polls = if outcomes.is_empty() { self.silent_polls + 1 } else { 0 };
         if self.next != Next::Finish {
             self.ended = self.ended.max(results.ended);
@@ -359,6 +373,17 @@ impl Reader {
             }
         }
         Ok((outcomes, held))
+    }
+
+    fn check_cursor(&self, results: &Results) -> Result<(), Problem> {
+        if self.checksum.is_none_or(|it| it == results.checksum && self.from <= results.ended) {
+            return Ok(());
+        }
+        let message = format!(
+            "{} has gone back to an earlier state, and no longer has the outcomes that were read from it",
+            self.call.directory().name(self.home)
+        );
+        Err(Problem::new(api::Code::StaleCursor, message))
     }
 
     /// Restarts from the first outcome if the home was lost after `from` was counted. Returns
@@ -371,6 +396,7 @@ impl Reader {
         }
         if era > known {
             (self.era, self.from, self.ended, self.next) = (Some(era), 0, 0, Next::Count);
+            self.checksum = self.checksum.and(Some(0));
         }
         Ok(era > known)
     }
