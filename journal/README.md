@@ -284,6 +284,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K3e](K3e-a-closed-lease-stops-its-launcher.md) | `results --wait` exited 0 without the launches of a paused launcher that another had been taken to repeat (K3l, a request under way, is open). |
 | [K3f](K3f-a-repeat-with-refused-ids.md) | After two losses and a killed launcher, repeating the launch did not help `results`. |
 | [K3h](K3h-ctrl-c-passed-for-a-failure.md) | After Ctrl-C had stopped a Python launcher, `results --wait` exited 0 with outcomes missing. |
+| [K3i](K3i-a-launcher-that-died-before-its-first-line.md) | If a launcher dies before its first line, any other that finishes passes for its repeat (open). |
 | [K3k](K3k-a-loss-in-the-input-finished-the-lease.md) | In the Python client, a `PlaceLost` from the caller's own input finished the launcher's lease. |
 | [K3m](K3m-a-retirement-dropped-leases.md) | `place retire` dropped the place's leases, so `results --wait` exited 0 with outcomes missing. |
 | [K3n](K3n-leases-at-one-place.md) | All copies of a lease could be at one place, and after its loss `results --wait` exited 0 beside a dead launcher. |

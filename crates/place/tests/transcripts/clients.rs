@@ -327,6 +327,36 @@ fn any_launcher_may_be_a_repeat_of_one_that_died_before_its_first_line() {
     assert!(is_overtaken(None, Some(1)));
 }
 
+/// The state of the lease `dead` after these writes. Only other launchers have sent a line.
+fn state_of_idle_launcher(writes: &[(&str, u64, LeaseState)]) -> LeaseState {
+    let mut world = World::new();
+    for &(id, renewal, state) in writes {
+        let fingerprint = (id != "dead").then_some(1);
+        let lease = Lease { id: id.into(), renewal, state, fingerprint };
+        world.ask(A, Command::WriteLease { batch: "b".into(), lease });
+    }
+    let Reply::Leases(leases) = world.ask(A, Command::ListLeases("b".into())) else { panic!() };
+    leases.iter().find(|it| &*it.id == "dead").unwrap().state
+}
+
+#[test]
+fn a_repeat_counts_although_the_dead_launchers_last_renewal_arrives_after_it_began() {
+    use LeaseState::{Finished, Overtaken, Sending};
+    let late = ("dead", 1, Sending);
+    let writes = [("dead", 0, Sending), ("repeat", 0, Sending), late, ("repeat", 1, Finished)];
+    assert_eq!(state_of_idle_launcher(&writes), Overtaken);
+}
+
+/// The place gets the same writes as above, so a fix must make launchers tell it more.
+#[test]
+#[should_panic = "K3i"]
+fn a_launcher_with_other_input_is_no_repeat_of_one_that_died_before_its_first_line() {
+    use LeaseState::{Finished, Sending};
+    let on_time = ("dead", 1, Sending);
+    let writes = [("dead", 0, Sending), ("other", 0, Sending), on_time, ("other", 1, Finished)];
+    assert_eq!(state_of_idle_launcher(&writes), Sending, "K3i");
+}
+
 #[test]
 fn launchers_that_finish_do_not_displace_one_that_is_paused() {
     use LeaseState::{Abandoned, Finished, Sending};
