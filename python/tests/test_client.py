@@ -1,5 +1,6 @@
 """The client, on a cluster in which nothing fails."""
 
+import contextlib
 import json
 import random
 import re
@@ -119,6 +120,26 @@ def test_forget_is_refused_only_if_no_try_is_in_doubt(cluster, monkeypatch, lost
     monkeypatch.setattr(Nodes, "send", lossy)
     with pytest.raises(raised):
         client.forget("b")
+
+
+def test_launches_go_first_to_the_node_that_has_built_their_program(cluster, monkeypatch):
+    client, send, answered_builds, offers = Client(), Nodes.send, [], []
+
+    @contextlib.contextmanager
+    def noting(nodes, node, request, timeout):
+        if request.path.endswith("/launches"):
+            offers.append(node)
+        with send(nodes, node, request, timeout) as response:
+            yield response
+        if request.path.startswith("/v1/sources"):
+            answered_builds.append(node)
+
+    monkeypatch.setattr(Nodes, "send", noting)
+    monkeypatch.setattr(Nodes, "seems_alive", lambda nodes, node: True)
+    for number in range(10):
+        client.launch(ECHO, "b", [(f"a{number}", "depot-0")])
+        assert offers[0] == answered_builds[0]
+        offers.clear(), answered_builds.clear()
 
 
 def test_a_batch_is_streamed_cancelled_and_forgotten(cluster):

@@ -101,7 +101,9 @@ class Launcher:
         # It guards all that follows, and the lanes.
         lock = threading.RLock()
         self._progress = threading.Condition(lock)
-        self._fresh = _Lane(threading.Condition(lock), Route(nodes, abandoned=self._over))
+        # Any other node would have to build the program again.
+        to_builder = Route(nodes, first=upload.first_node, abandoned=self._over)
+        self._fresh = _Lane(threading.Condition(lock), to_builder)
         self._again = _Lane(threading.Condition(lock), Route(nodes, abandoned=self._over))
         self._window: dict[str, _Pending] = {}
         self._window_bytes = 0

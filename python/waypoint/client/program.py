@@ -235,6 +235,7 @@ class Upload:
             program._fetch(uploaded)
         if not uploaded["has_main"]:
             raise Invalid(f"{program.main} has no `main` for an agent to start in", "define one")
+        self.first_node = node
         # By node, since two releases may build the same source differently.
         self._names: dict[Node, str] = {node: uploaded["program"]}
         self._turns: dict[Node, threading.Lock] = {}

@@ -50,6 +50,7 @@ class Route:
         nodes: Nodes,
         place: str | None = None,
         *,
+        first: Node | None = None,
         abandoned: threading.Event | None = None,
         deadline: float | None = None,
         first_timeout: float = FIRST_TIMEOUT_SECONDS,
@@ -61,7 +62,8 @@ class Route:
         self._deadline = deadline
         self._first_timeout = first_timeout
         self._timeout_max = timeout_max
-        self._first = chance.randrange(len(nodes.map_cache.nodes))
+        members = nodes.map_cache.nodes
+        self._first = members.index(first) if first in members else chance.randrange(len(members))
         self._passed_over = 0
         self.succeed()
 
