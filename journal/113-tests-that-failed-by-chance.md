@@ -12,3 +12,16 @@ CI failed once on code that had passed it. So we ran the tests that use real pro
 **What we left.** Under a load average of 240 to 380 on 32 cores, the harness broke `DoubtResolves` (10.6 to 21 s, where 10 s are allowed), and two tests ran into their time limits while they were still making progress:
 `a_night_of_talkers_round_a_hub_is_right_while_nodes_are_frozen` and `a_step_that_hangs_its_nodes_own_thread_fails_only_its_agent`. At that load the night took 78 to 116 s before this round's fixes,
 and 80 to 114 s after them, on the same eight seeds. We take all of these for lack of CPU, and changed no limit.
+
+## A second search
+
+After CI had failed by chance again, a developer read the tests that were new since the first search, and repeated them under a load average of 80 to 320 on 32 cores.
+The new cases ran 12 to 50 times each, the changed tests of real clusters 20 times, most older cases one to three times, and the Python tests three times.
+
+| test | how often | cause | what changed |
+|---|---|---|---|
+| `clients:lease-outlasts-an-outage-of-all-its-places` | 0 of 12 as it was, and 4 of 4 when its launcher could reach only n2. We reckon up to 2 in 100 on a quiet machine. | The test was wrong. It assumes that the node which the launcher writes through stays up, but a launcher chooses a node at random for each write. If all five or so stored writes go through the two nodes that are killed, the case meets the open bug [K3q](K3q-a-lease-with-one-copy.md). | The launcher can reach only n0. Without the fix of [K3y](K3y-a-lost-renewal-ended-the-repeats.md), the case fails 3 of 3 times. |
+| `clients:python-slow-top-level` | It took 29 and 40 s of its 80 s in CI, and ran out of them under load. | The Python client had one node build a program, and then sent the launches to a node chosen afresh, which had to build it again. | Launches go first to the node that has built the program, so the case takes about 20 s. The test is `test_launches_go_first_to_the_node_that_has_built_their_program`. |
+
+**What we left.** Three cases that need much CPU ran out of time while about 35 tests shared eight cores with other work: `places:large-step-commits` and `places:failover-to-a-smaller-node` once each,
+and `clients:python-slow-top-level` once more after its fix. We take these for lack of CPU too, and changed no limit.
