@@ -150,6 +150,16 @@ def many_read_one_row():
     return shared("share_a_row")
 
 
+def many_read_at_their_home():
+    """20,000 children at another place each read one row of 4 KB at their launch's home. All of them must end."""
+    with Stage(3, 3) as stage:
+        start(stage, "b", "read_from_afar", 20_000, 4000)
+        outcome = outcome_of(stage, "b", 240)
+        require(outcome["status"] == "done", story(outcome))
+        require(stage.dump("manifests") == {("depot-1", "total"): 20_000 * 4000}, "some reads were not counted once")
+        return story(outcome)
+
+
 def large_step_commits():
     """A step that writes many rows, within its budget, must commit or be refused. It may not unseat leaders for ever."""
     with Stage(3, 4) as stage:
@@ -354,6 +364,7 @@ CASES = [
     retire_then_lose,
     many_join_one,
     many_read_one_row,
+    many_read_at_their_home,
     large_step_commits,
     report_has_the_bad_result,
     children_outlive_their_home,

@@ -3,6 +3,9 @@
 //! Any number of agents may join one agent, or read one row through `resource`, and each gets a copy of the
 //! value. So a place makes a copy only while few are on their way to that agent's place, and accepts one
 //! only while few wait there for their agents' steps. See [`Draft::can_answer`].
+//!
+//! The waits form a chain: a read waits for answers to arrive, an answer for steps to use earlier ones, and a
+//! step for its posts to reach its home (`schedule.rs`). So posts must never wait for reads (`state/outbox.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::ProgramHash;
+use waypoint_machine::{ProgramHash, TableOperation};
 
 use super::Event;
 use crate::by_place::ByPlace;
@@ -24,7 +24,8 @@ pub struct Outbox {
     next: ByPlace<Sequence>,
     items: BTreeMap<(PlaceId, Sequence), Item>,
     /// Only for places that have letters or launches on their way. Answers (`true`) are counted apart,
-    /// because they may wait for a step that must itself post before it can finish.
+    /// because they may wait for a step that must itself post before it can finish. Calls that read
+    /// a row may wait for those answers, so they are in neither count. An agent has at most one of them.
     backlog_bytes: BTreeMap<(PlaceId, bool), Ledger>,
     bytes: Ledger,
 }
@@ -42,6 +43,16 @@ impl Item {
     pub fn letter(letter: Letter) -> Item {
         Item::Letter(Box::new(letter))
     }
+
+    /// Whether it is a table call whose answer may be large, so that `leader/answers.rs` may put it off.
+    fn is_read(&self) -> bool {
+        use TableOperation::{Add, Get, Scan};
+        let Item::Letter(letter) = self else { return false };
+        matches!(
+            **letter,
+            Letter::TableCall { operation: Get { .. } | Add { .. } | Scan { .. }, .. }
+        )
+    }
 }
 
 impl Outbox {
@@ -55,6 +66,9 @@ impl Outbox {
             }
         };
         change(&mut self.bytes, owner, bytes);
+        if item.is_read() {
+            return;
+        }
         let backlog = self.backlog_bytes.entry((to, is_answer)).or_default();
         change(backlog, owner, bytes);
         if backlog.total() == 0 {

@@ -8,6 +8,7 @@ mod bounds;
 mod clients;
 mod clocks;
 mod elision;
+mod flow;
 mod handoff;
 mod inspection;
 mod launches;
