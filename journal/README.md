@@ -229,6 +229,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [D3e](D3e-a-second-try-dropped-code.md) | After a write had found the disk full, the log could drop code that its entries still named. |
 | [D3f](D3f-a-consumer-could-not-receive.md) | Once its messages had filled its home, a consumer that printed could never receive again. |
 | [D3g](D3g-a-consumer-that-waits-for-others.md) | A consumer whose messages have filled its home still waits for ever if it needs a child, a server or a hop (open). |
+| [D3h](D3h-a-consumer-beside-its-producer.md) | A consumer whose messages have filled its home's disk waits for ever if it is at the same place as its producer (open). |
 | [D4](D4-log-fills-a-small-disk.md) | The log filled a small disk although the data did not grow. |
 | [D5](D5-oversized-place.md) | A place over 4,000 MiB silently ran on two copies. |
 | [D6](D6-flipped-bit.md) | One flipped bit in one `cluster.json` deleted a place from every node. |

@@ -175,3 +175,25 @@ fn any_amount_of_answers_may_wait_for_a_home_that_is_down() {
     assert!(world.peak_bytes < 290 << 20, "a place reached {}", world.peak_bytes);
     assert!(ending.is_some(), "the other launch waits");
 }
+
+/// This is an open bug, which the README lists among the known issues.
+#[test]
+#[should_panic = "the consumer is stuck"]
+fn a_consumer_beside_its_producer_can_empty_the_mailbox_that_has_filled_its_home() {
+    let source = "
+def consume():
+    sleep(10)
+    for _ in range(8000): receive()
+def main():
+    consumer = spawn(consume)
+    for _ in range(8000):
+        send(consumer, bytes(10_000))
+        sleep(0)
+    consumer.join()
+";
+    let mut world = World::new();
+    world.room = ROOMS[1];
+    world.launch(Limits::default(), source);
+    world.pass(100.0);
+    assert_eq!(world.summary(HOME).launches_running, 0, "the consumer is stuck");
+}
