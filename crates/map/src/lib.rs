@@ -8,6 +8,7 @@ mod arrange;
 mod configuration;
 mod edit;
 mod ids;
+mod lineage;
 mod regions;
 mod slots;
 
@@ -22,6 +23,7 @@ pub use arrange::{Barrier, Report, Survey};
 pub use configuration::{Arrival, Configuration, Stage};
 pub use edit::{Edit, EditError};
 pub use ids::{Incarnation, NodeId, Position};
+pub use lineage::Milestone;
 pub use slots::SlotAssignment;
 
 /// Two processes, whether nodes or clients, talk only if they have the same version. It changes whenever
@@ -74,6 +76,9 @@ pub struct ClusterMap {
     /// in the cluster, and one that returns joins it again.
     #[serde(default)]
     pub down: BTreeSet<NodeId>,
+    /// The latest edits of the nodes, the places or the tokens, oldest first. See `lineage.rs`.
+    #[serde(default)]
+    pub milestones: Vec<Milestone>,
 }
 
 /// A retiring place that is empty, and is handing over to its successor.
@@ -188,6 +193,7 @@ impl ClusterMap {
             added_tables: Vec::new(),
             slot_assignments: BTreeMap::new(),
             down: BTreeSet::new(),
+            milestones: Vec::new(),
         }
     }
 

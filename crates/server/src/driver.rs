@@ -288,6 +288,12 @@ impl Driver {
                 Output::MapConfirmed => drop(self.is_map_confirmed.send_replace(true)),
                 Output::StartFrom(map) => self.start_from(&map),
                 Output::Forked(map) => self.start_afresh(&map),
+                Output::ForeignMap(from) => tracing::warn!(
+                    event = "foreign_map",
+                    "{from} was added in another history of this cluster, so its map is ignored. \
+                     If the cluster has been restored from a backup, stop {from} now, and move \
+                     its data aside"
+                ),
                 Output::SetAside { place, state } => self.set_aside(place, state),
                 Output::Restored => {
                     tracing::error!(

@@ -107,6 +107,8 @@ pub struct Node {
     /// Set while the map is a placeholder.
     awaited_map: Option<AwaitedMap>,
     first_maps: Option<FirstMaps>,
+    /// The nodes whose maps have been refused, so that the host is told only once of each.
+    distrusted: BTreeSet<NodeId>,
     freshness: Freshness,
     gossip: Gossip,
     tasks: Tasks,
@@ -143,6 +145,9 @@ impl Node {
         let given: Arc<ClusterMap> = map.into();
         let seen = stored.blobs.get(&BlobKey::Map).and_then(|bytes| ClusterMap::decode(bytes));
         let (seen, mut writer) = (seen.map(Arc::new), Writer::default());
+        if seen.as_ref().is_some_and(|seen| seen.has_namesake_in(&given, me)) {
+            return Err(StartError::Namesake(me));
+        }
         let map = first_map::choose(seen.as_ref(), &given, me);
         map.node(me).ok_or(StartError::UnknownNode(me))?;
         let removed = stored.blobs.get(&BlobKey::Removed);
@@ -199,6 +204,7 @@ impl Node {
             topology,
             awaited_map: None,
             first_maps: None,
+            distrusted: BTreeSet::new(),
             freshness: Freshness::new(now.moment),
             gossip: Gossip::default(),
             tasks: Tasks::default(),

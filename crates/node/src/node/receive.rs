@@ -19,7 +19,7 @@ impl Node {
             return;
         }
         if self.topology.map.node(from).is_none() {
-            return self.handle_introduction(packet);
+            return self.handle_introduction(from, packet);
         }
         if packet.envelope.is_some_and(|envelope| self.peers.compare_ages(from, &envelope)) {
             return self.outputs.push(Output::Restored);
@@ -253,7 +253,7 @@ impl Node {
             Item::WantMap => self.peers.send(from, Item::Map(self.topology.map.encode())),
             Item::Map(bytes) => {
                 self.note_first_map(from, &bytes);
-                self.handle_map(&bytes);
+                self.handle_offered_map(from, &bytes);
             }
             Item::WantReceipt { group, number } => self.handle_want_receipt(from, group, number),
             Item::Receipt(number) => {

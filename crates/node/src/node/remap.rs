@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waypoint_map::{ClusterMap, Edit, METADATA_GROUP};
+use waypoint_map::{ClusterMap, Edit, METADATA_GROUP, NodeId};
 use waypoint_place::{Command, Document, Moment, PlaceId, Reply};
 
 use super::Node;
@@ -183,7 +183,9 @@ impl Node {
                     return self.begin_edit(edit, client);
                 };
                 match base.edited(&edit) {
-                    Ok(Some(next)) => {
+                    Ok(Some(mut next)) => {
+                        let [a, b, c, d, ..] = self.peers.incarnation().0;
+                        next.note_milestone(&base, u32::from_le_bytes([a, b, c, d]));
                         let document = Document { version: next.version, bytes: next.encode() };
                         return self.start_task(
                             Task::Edit { edit, client },
@@ -206,6 +208,19 @@ impl Node {
     fn handle_document(&mut self, document: &Document) -> bool {
         self.handle_map(&document.bytes);
         !self.topology.map.is_placeholder()
+    }
+
+    /// Handles a map that a peer has sent, which may be from a history that the cluster has abandoned.
+    pub(super) fn handle_offered_map(&mut self, from: NodeId, bytes: &Bytes) {
+        let own = &self.topology.map;
+        let Some(map) = ClusterMap::decode(bytes).filter(|map| map.version > own.version) else {
+            return;
+        };
+        if !own.distrusts(&map, from, self.me) {
+            self.handle_map(bytes);
+        } else if self.distrusted.insert(from) {
+            self.outputs.push(Output::ForeignMap(from));
+        }
     }
 
     /// Adopts the map if it is newer, unless it shows that this node's log must not be used again.

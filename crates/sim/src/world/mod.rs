@@ -48,6 +48,8 @@ pub struct World {
     pub known_issues: BTreeSet<&'static str>,
     /// By version.
     pub maps: BTreeMap<u64, Arc<ClusterMap>>,
+    /// The maps that a restore of the cluster has left behind. A node may still start with one.
+    abandoned_maps: Vec<Arc<ClusterMap>>,
     settings: Settings,
     pace: Pace,
     random: Random,
@@ -127,6 +129,7 @@ impl World {
             elision: Elision::default(),
             newest_map: scenario.map.clone(),
             maps: BTreeMap::new(),
+            abandoned_maps: Vec::new(),
             agreed_losses: Vec::new(),
             known_issues: BTreeSet::new(),
             settings: scenario.settings.clone(),

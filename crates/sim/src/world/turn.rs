@@ -132,6 +132,10 @@ impl World {
                 self.log.count("node: started with no map", 1)
             }
             Output::MapConfirmed => {}
+            Output::ForeignMap(from) => {
+                require!(self.host(from).disk.is_bad, "{node} refuses the true map of {from}");
+                self.log.count("node: refused a map from another history", 1)
+            }
             Output::Map(map) => self.note_map(node, map)?,
             Output::StartFrom(map) => {
                 self.host(node).recorded_version = map.version;

@@ -1,0 +1,119 @@
+//! Every node is restored from a backup, and a machine that was added after the backup still has its disk.
+
+use waypoint_node::{AccessEdit, Owner, SealKey, TokenHash};
+
+use super::*;
+use crate::world::Stop;
+
+async fn grant_token(sim: &Sim, number: u8) -> Result<Arc<ClusterMap>, String> {
+    let owner =
+        Owner { name: format!("owner-{number}").into(), tables: None, ceilings: Limits::default() };
+    let grant = AccessEdit::Grant(TokenHash([number; 32]), owner, SealKey([number; 32]));
+    edit(sim, Edit::Access(grant)).await
+}
+
+/// Backs up n0, n1 and n2, goes on with `abandoned`, and restores the three. It leaves other nodes stopped.
+async fn restore_to_before(sim: &Sim, abandoned: impl Future<Output = Checked>) -> Checked {
+    let (first, map) = ([N0, N1, N2], grant_token(sim, 1).await?);
+    sim.sleep(SECOND).await;
+    first.into_iter().try_for_each(|node| sim.world().stop(node, Stop::Killed))?;
+    let backup = first.map(|node| {
+        let mut world = sim.world();
+        let disk = &world.host(node).disk;
+        (node, disk.durable.clone(), disk.watermark.clone())
+    });
+    first.into_iter().try_for_each(|node| sim.world().start(node))?;
+    abandoned.await?;
+    sim.sleep(SECOND).await;
+    sim.nodes().into_iter().try_for_each(|node| sim.world().stop(node, Stop::Killed))?;
+    sim.world().abandon_maps_after(map);
+    for (node, stored, watermark) in backup {
+        let mut world = sim.world();
+        let disk = &mut world.host(node).disk;
+        (disk.durable, disk.watermark) = (stored, watermark);
+        world.start(node)?;
+    }
+    write(sim, PLACE).await;
+    Ok(())
+}
+
+async fn restore_to_before_n3(sim: &Sim) -> Checked {
+    restore_to_before(sim, grow_by(sim, 1)).await?;
+    sim.world().host(N3).disk.is_bad = true;
+    Ok(())
+}
+
+async fn check_that_n3_changes_nothing(sim: &Sim) -> Checked {
+    sim.sleep(SECOND).await;
+    let (map, before) = (sim.map(), write(sim, PLACE).await);
+    sim.world().start(N3)?;
+    require!(status(sim, N3).map_version > map.version, "the abandoned history is too short");
+    sim.sleep(20 * SECOND).await;
+    for node in [N0, N1, N2] {
+        require!(status(sim, node).map_version == map.version, "{node} has the abandoned map");
+    }
+    require!(write(sim, PLACE).await > before, "a write was lost");
+    grant_token(sim, 3).await.map(drop)
+}
+
+#[test]
+fn a_restored_cluster_that_has_changed_its_map_refuses_that_of_a_later_machine() {
+    run(
+        || cluster(3, 4),
+        async |sim| {
+            restore_to_before_n3(sim).await?;
+            grant_token(sim, 2).await?;
+            check_that_n3_changes_nothing(sim).await
+        },
+    );
+}
+
+/// This is the known issue R15b.
+#[test]
+#[should_panic(expected = "has the abandoned map")]
+fn a_restored_cluster_that_has_not_changed_its_map_refuses_that_of_a_later_machine() {
+    run(
+        || cluster(3, 4),
+        async |sim| {
+            restore_to_before_n3(sim).await?;
+            check_that_n3_changes_nothing(sim).await
+        },
+    );
+}
+
+#[test]
+fn a_node_that_is_added_again_after_a_restore_starts_only_without_its_namesakes_data() {
+    run(
+        || cluster(3, 4),
+        async |sim| {
+            restore_to_before_n3(sim).await?;
+            add_node(sim).await?;
+            let started = sim.world().start(N3);
+            let is_refused = started.is_err_and(|error| error.contains("another history"));
+            require!(is_refused, "n3 has started with the abandoned data");
+            sim.world().host(N3).disk = Default::default();
+            sim.world().start(N3)?;
+            wait_until_arranged(sim).await
+        },
+    );
+}
+
+/// An accepted loss of the metadata group leaves a node in the same position.
+#[test]
+fn a_node_with_an_edit_that_the_metadata_group_has_forgotten_adopts_its_later_maps() {
+    run(
+        || cluster(4, 1),
+        async |sim| {
+            let has_newest = || status(sim, N3).map_version == sim.map().version;
+            let forgotten = async {
+                grant_token(sim, 2).await?;
+                wait_until(sim, "n3 has the edit", has_newest).await
+            };
+            restore_to_before(sim, forgotten).await?;
+            grant_token(sim, 3).await?;
+            let added = add_node(sim).await?;
+            [added, N3].into_iter().try_for_each(|node| sim.world().start(node))?;
+            wait_until(sim, "n3 has the true map", has_newest).await
+        },
+    );
+}
