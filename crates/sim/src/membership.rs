@@ -8,7 +8,7 @@ use futures_util::future::join;
 use waypoint_node::{
     ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeId, Request, Settings, Stored,
 };
-use waypoint_place::{Command, PlaceId, Reply, Standing};
+use waypoint_place::{PlaceId, Standing};
 
 use crate::Detail;
 use crate::check::{Checked, require};
@@ -46,12 +46,9 @@ pub fn run_with(
     assert_eq!(told, Ok(()));
 }
 
-/// Each session has a higher number than the last, unless the place has lost a write.
+/// Returns a higher number each time, unless the place has lost a write.
 pub async fn open_session(client: &mut Client<'_>, place: PlaceId) -> u64 {
-    match client.command(place, Command::OpenSession).await {
-        Reply::Session(session) => session.0,
-        reply => panic!("a session was answered with {reply:?}"),
-    }
+    client.open_and_count_sessions(place).await
 }
 
 fn is_removed(sim: &Sim, node: NodeId) -> bool {

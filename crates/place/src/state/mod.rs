@@ -249,6 +249,11 @@ impl State {
         }
     }
 
+    /// How many sessions the place has, up to and including this one. It is `None` if it lacks this one.
+    pub fn rank_of_session(&self, session: SessionId) -> Option<u64> {
+        self.sessions.rank(session)
+    }
+
     pub fn document(&self) -> &Document {
         &self.document
     }

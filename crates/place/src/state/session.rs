@@ -72,6 +72,11 @@ impl Sessions {
         true
     }
 
+    /// The session's position among those that are kept, counting from 1.
+    pub fn rank(&self, session: SessionId) -> Option<u64> {
+        self.all.contains_key(&session).then(|| self.all.range(..=session).count() as u64)
+    }
+
     pub fn newest(&self) -> SessionId {
         SessionId(self.newest)
     }

@@ -32,6 +32,25 @@ impl<'a> Client<'a> {
         self.command_with_code(place, command, None).await
     }
 
+    /// Opens a session, and returns how many the place then has. The ids follow the clock, so only this
+    /// number shows whether an earlier one was lost.
+    #[cfg(test)]
+    pub async fn open_and_count_sessions(&mut self, place: PlaceId) -> u64 {
+        let session = match self.command(place, Command::OpenSession).await {
+            Reply::Session(session) => session,
+            reply => panic!("a session was answered with {reply:?}"),
+        };
+        loop {
+            let rank = self.sim.world().hosts.iter().find_map(|host| {
+                host.node()?.with_replica(place, |_, state| state.rank_of_session(session))?
+            });
+            match rank {
+                Some(rank) => return rank,
+                None => self.sim.sleep(Duration::from_millis(1)).await,
+            }
+        }
+    }
+
     pub async fn set_capacity(&mut self, place: PlaceId, capacity: u64) {
         if let Reply::Session(session) = self.command(place, Command::OpenSession).await {
             self.command(place, Command::SetCapacity { capacity, session }).await;

@@ -10,8 +10,11 @@ const ROW_BYTES: usize = 100_000;
 /// Writes or deletes a row, and returns whether the place took it.
 async fn set_row(sim: &Sim, key: usize, is_present: bool) -> bool {
     let (key, mut client) = (key.to_string(), Client::new(sim));
-    let once =
-        Some(Once { session: waypoint_place::SessionId(write(sim, PLACE).await), number: 1 });
+    let Reply::Session(session) = Client::new(sim).command(PLACE, Command::OpenSession).await
+    else {
+        panic!("a session is never refused");
+    };
+    let once = Some(Once { session, number: 1 });
     let operations = vec![match is_present {
         true => TableOperation::Put { key, value: format!("{:?}", "x".repeat(ROW_BYTES)) },
         false => TableOperation::Delete { key },
