@@ -53,6 +53,8 @@ pub struct Account {
     /// See [`waypoint_place::Room::memory_beside_mail`].
     pub memory_beside_mail: Option<Headroom>,
     pub disk: Option<Headroom>,
+    /// What the log could write now, with nothing set aside.
+    pub free_disk_mib: Option<u32>,
     /// The log is about to take the space that a checkpoint needs. Until checkpoints have freed some, the
     /// node's places write slowly.
     pub is_disk_cramped: bool,
@@ -79,6 +81,7 @@ impl Account {
         Account {
             memory: memory_beside(0),
             memory_beside_mail: memory_beside(MAIL_COPIES * held.mail_bytes),
+            free_disk_mib: disk.map(|it| u32::try_from(it.free_bytes >> 20).unwrap_or(u32::MAX)),
             is_disk_cramped,
             is_busy: memory_bytes
                 .is_some_and(|all| held.moving_bytes > all / MEMORY_MOVING_FRACTION),

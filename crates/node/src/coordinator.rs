@@ -20,7 +20,7 @@ use waypoint_place::{
 pub enum CoordinatorTask {
     /// Closes a retiring place that is not handing over, or thaws it if it believes that it is.
     Close(PlaceId),
-    /// Checks that the successor is up before a handover begins, because a frozen place answers nobody.
+    /// Checks that the successor is up and has room before a handover begins, because a frozen place answers nobody.
     PingSuccessor {
         place: PlaceId,
         successor: PlaceId,
@@ -48,8 +48,10 @@ pub enum CoordinatorTask {
 pub struct Coordinator {
     pub due: Moment,
     loss_recovery: Progress,
-    /// The retiring places that were ready to hand over when they last answered.
-    ready: BTreeSet<PlaceId>,
+    /// The retiring places that were ready to hand over when they last answered, and how much that would be at most.
+    ready: BTreeMap<PlaceId, u64>,
+    /// The retiring places whose successors had too little room for that, and how much they had.
+    successor_room_bytes: BTreeMap<PlaceId, u64>,
     /// The latest attempt whose handover state is known to have reached the successor.
     handed_over: Option<u64>,
 }
@@ -99,14 +101,17 @@ impl Coordinator {
         for place in retiring(map).filter(|it| map.handover.is_none_or(|other| other.place != *it))
         {
             // An attempt has the number of the version that it was added to, so later ones are spared.
-            let thaw = Command::Thaw { attempt: map.version.saturating_sub(1) };
+            let thaw = Command::Thaw {
+                attempt: map.version.saturating_sub(1),
+                successor_room_bytes: self.successor_room_bytes.get(&place).copied(),
+            };
             tasks.insert(CoordinatorTask::Close(place), (place, thaw));
             if map.handover.is_none()
-                && self.ready.contains(&place)
+                && self.ready.contains_key(&place)
                 && let Ok(successor) = map.successor_for(place)
             {
                 let task = CoordinatorTask::PingSuccessor { place, successor };
-                tasks.insert(task, (successor, Command::Ping));
+                tasks.insert(task, (successor, Command::GetOccupancy));
             }
         }
         tasks
@@ -153,14 +158,25 @@ impl Coordinator {
         match (task, reply) {
             (CoordinatorTask::Close(place), Reply::Occupancy(occupancy)) => {
                 let drops_tables = map.places[place.0 as usize].drops_tables;
-                match occupancy.allows_freezing(drops_tables) {
-                    true => self.ready.insert(place),
-                    false => self.ready.remove(&place),
-                };
+                if occupancy.allows_freezing(drops_tables) {
+                    self.ready.insert(place, occupancy.stored_bytes());
+                } else {
+                    self.ready.remove(&place);
+                    self.successor_room_bytes.remove(&place);
+                }
                 None
             }
-            (CoordinatorTask::PingSuccessor { place, .. }, Reply::Done) => {
-                self.ready.take(&place).map(Edit::BeginHandover)
+            (CoordinatorTask::PingSuccessor { place, successor }, Reply::Occupancy(occupancy))
+                if map.successor_for(place) == Ok(successor) =>
+            {
+                if self.ready.remove(&place)? > occupancy.room_bytes {
+                    self.successor_room_bytes.insert(place, occupancy.room_bytes);
+                    return None;
+                }
+                self.successor_room_bytes.remove(&place);
+                // Under another directory the handover might go to a successor that has not been asked.
+                let edit = Box::new(Edit::BeginHandover(place));
+                Some(Edit::IfUnchanged { directory_version: map.directory_version, edit })
             }
             (CoordinatorTask::Freeze { attempt }, Reply::Done) => {
                 (self.handed_over, self.due) = (Some(attempt), Moment::default());

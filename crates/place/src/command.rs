@@ -41,8 +41,9 @@ pub enum Command {
     /// this stage at a time, and each attempt must have a higher number than the last.
     Freeze { attempt: u64, successor: PlaceId, drops_tables: bool },
     /// `Occupancy`. Like `Close`, and no attempt up to this number will be finished. So the place thaws
-    /// if one of them has frozen it.
-    Thaw { attempt: u64 },
+    /// if one of them has frozen it. `successor_room_bytes` is the successor's last [`Occupancy::room_bytes`], if
+    /// that was too little.
+    Thaw { attempt: u64, successor_room_bytes: Option<u64> },
     /// `Done`, once every launch that the place holds or is about to take over is known at a second
     /// place too.
     DeliverCopies,
@@ -83,7 +84,7 @@ pub enum Command {
     Salvage(Vec<KnownLaunch>),
 
     // The rest go to a home.
-    /// `Done`, once the home, or its stand-in, knows of the loss.
+    /// `Done` or `DoneInPart`, once the home, or its stand-in, knows of the loss.
     SalvageOutcomes(Box<Salvaged>),
     /// `Results`: the outcomes from position `from` on, in the order in which the launches ended.
     /// Without `wait`, the reply is up to date. With `wait`, the reply comes when there are new
@@ -184,7 +185,7 @@ pub enum Reply {
         json: String,
         next: Option<RowCursor>,
     },
-    /// The place has taken what was salvaged, except for the whole states, for which it has no room yet.
+    /// The place has no room yet for the whole states in what was salvaged, or for any of it. It has taken the rest.
     DoneInPart,
     /// The launch is cancelled, but its agents may be at these places, which have yet to hear of that.
     Unheard(Vec<PlaceId>),
@@ -245,8 +246,20 @@ pub struct Occupancy {
     pub rows: u64,
     /// The size of the outcomes and mailboxes that a successor would be sent.
     pub handover_bytes: u64,
+    /// The most that this place's disks could be handed by another place.
+    pub room_bytes: u64,
+    /// It is known only after a `Thaw` that named the successor's room.
+    pub fit: Option<HandoverFit>,
     /// The launches that the first few residents belong to.
     pub launches: Vec<LaunchKey>,
+}
+
+/// How a handover compares with the room that the successor was last known to have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HandoverFit {
+    /// Outcomes are compressed, so this may be far less than [`Occupancy::handover_bytes`].
+    pub stored_bytes: u64,
+    pub room_bytes: u64,
 }
 
 impl Occupancy {
@@ -256,6 +269,11 @@ impl Occupancy {
 
     pub fn is_handover_too_large(&self) -> bool {
         self.handover_bytes > Occupancy::HANDOVER_BYTES_MAX
+    }
+
+    /// What the handover would take of the successor's disks, at most.
+    pub fn stored_bytes(&self) -> u64 {
+        self.fit.map_or(self.handover_bytes, |it| it.stored_bytes)
     }
 
     pub fn allows_freezing(&self, drops_tables: bool) -> bool {

@@ -74,6 +74,7 @@ pub struct Room {
     /// add to them, because they could never be delivered if they had to leave room for their own copies.
     pub memory_beside_mail: Option<Headroom>,
     pub disk: Option<Headroom>,
+    pub free_disk: Option<FreeDisk>,
     /// What each owner and each table may hold at the place, however much the others have taken.
     pub share_bytes: u64,
     /// The size that the place had when the above was worked out. It may have grown since.
@@ -82,6 +83,16 @@ pub struct Room {
     pub is_busy: bool,
     /// Whether a commit needs a disk that is nearly full, so that any record may be the place's last.
     pub has_short_disk: bool,
+}
+
+/// What the disks of a place could write now, with nothing set aside for checkpoints. It limits what the place takes
+/// over from a retired or lost one, which may be more than it would have let its own agents store.
+#[derive(Clone, Copy, Debug)]
+pub struct FreeDisk {
+    /// A majority of the replicas have this much.
+    pub majority_bytes: u64,
+    /// So has every replica, except a follower that is short of disk already.
+    pub least_bytes: u64,
 }
 
 /// How far a place could grow on one node. The unit is large so that every packet can carry this.

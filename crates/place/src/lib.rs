@@ -54,15 +54,15 @@ mod view;
 
 pub use backstop::{Backstop, Fault, unmetered_time};
 pub use command::{
-    ClosedBatches, Command, Document, Lease, LeaseState, LossRecoveryOrder, Occupancy, Once, Phase,
-    Read, Rejection, Reply, Results, RowCursor, Ticket,
+    ClosedBatches, Command, Document, HandoverFit, Lease, LeaseState, LossRecoveryOrder, Occupancy,
+    Once, Phase, Read, Rejection, Reply, Results, RowCursor, Ticket,
 };
 pub use delta::{common_prefix, common_suffix};
 pub use directory::{Directory, Listing, Standing};
 pub use encoding::Malformed;
 pub use hints::{Hint, Hints, Holding, Holdings};
 pub use home::Verdict;
-pub use host::{Boot, Context, Counters, Headroom, MapFreshness, Output, Proposal, Room};
+pub use host::{Boot, Context, Counters, FreeDisk, Headroom, MapFreshness, Output, Proposal, Room};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
 pub use launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use leader::SteadyClock;

@@ -12,8 +12,8 @@
 //!    has any trace. Places that fail together are declared lost one at a time, so this waits until
 //!    loss recovery is over.
 //!
-//! A home may have no room for the whole states of step 2. Loss recovery goes on without those, and the node
-//! keeps the replica, and offers them again now and then, until they fit or their batch is forgotten.
+//! A home may have no room for the whole states of step 2, or even for the outcomes. Loss recovery goes on without those,
+//! and the node keeps the replica, and offers them again now and then, until they fit or their batch is forgotten.
 //!
 //! Meanwhile the replica stays on the disk as it is. To copy a large state would silence the node for
 //! seconds, just when loss recovery must hear from it. But a closed replica keeps the log from being

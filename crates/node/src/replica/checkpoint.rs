@@ -41,7 +41,8 @@ pub struct Checkpoints {
     index: u64,
     bytes: usize,
     programs: BTreeSet<ProgramHash>,
-    /// What the state counted as its size when it was last copied, if that was in this run.
+    /// The most that the state has counted as its size since it was last copied, if that was in this run. What a place
+    /// is about to take over from another is in its checkpoint before it is counted.
     counted_bytes: Option<usize>,
     /// The programs that entries refer to, each with the index of the last entry that may refer to it.
     logged: BTreeMap<ProgramHash, u64>,
@@ -118,6 +119,7 @@ impl Checkpoints {
         }
         if self.copy.is_none() {
             let state_bytes = place.state().size_bytes() as usize;
+            self.counted_bytes = self.counted_bytes.map(|it| it.max(state_bytes));
             let due = self.due(view, state_bytes);
             if view.now < due {
                 return Some(due);

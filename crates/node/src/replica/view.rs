@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use waypoint_machine::{Program, ProgramHash};
 use waypoint_map::{Incarnation, NodeId};
 use waypoint_place::{
-    Backstop, Context, Headroom, Hints, MapFreshness, Moment, PlaceId, Timestamp,
+    Backstop, Context, FreeDisk, Headroom, Hints, MapFreshness, Moment, PlaceId, Timestamp,
 };
 
 use crate::account::Account;
@@ -92,6 +92,17 @@ impl View {
         2 * short >= self.topology.map.members(place).count().max(1)
     }
 
+    /// The free space that a majority of the replicas have, and the same if every disk that limits the place counts.
+    fn free_disk(&self, place: PlaceId) -> Option<FreeDisk> {
+        let bytes = |it: Account| it.free_disk_mib.map_or(u64::MAX, |mib| u64::from(mib) << 20);
+        let all = || self.living_members(place).map(|(_, it)| bytes(it.account));
+        let majority = self.topology.map.members(place).count() / 2 + 1;
+        let is_common = |bytes: &u64| all().filter(|it| it >= bytes).count() >= majority;
+        let majority_bytes = all().filter(is_common).max().or_else(|| all().min())?;
+        let least_bytes = self.disk_accounts(place).map(bytes).fold(majority_bytes, u64::min);
+        (least_bytes < u64::MAX).then_some(FreeDisk { majority_bytes, least_bytes })
+    }
+
     pub fn has_cramped_disk(&self, place: PlaceId) -> bool {
         self.disk_accounts(place).any(|account| account.is_disk_cramped)
     }
@@ -103,6 +114,7 @@ impl View {
             memory: Headroom::least(accounts().filter_map(|it| it.memory)),
             memory_beside_mail: Headroom::least(accounts().filter_map(|it| it.memory_beside_mail)),
             disk: Headroom::least(self.disk_accounts(place).filter_map(|it| it.disk)),
+            free_disk: self.free_disk(place),
             share_bytes: self.pressure.share_bytes,
             counted_bytes,
             is_busy: accounts().any(|it| it.is_busy),

@@ -141,12 +141,16 @@ impl Leader {
         let state = self.draft.state();
         let change = match command {
             Command::Freeze { attempt, successor, drops_tables } => {
-                return self.freeze(at, attempt, successor, drops_tables);
+                return self.freeze(context, at, attempt, successor, drops_tables);
             }
             Command::GetOccupancy => {
-                return own(state, at).map(|()| Reply::Occupancy(self.occupancy()));
+                return own(state, at).map(|()| Reply::Occupancy(self.occupancy(context)));
             }
-            Command::Thaw { attempt } => return own(state, at).map(|()| self.close(attempt)),
+            Command::Thaw { attempt, successor_room_bytes } => {
+                own(state, at)?;
+                self.note_successor_room(successor_room_bytes);
+                return Ok(self.close(context, attempt));
+            }
             Command::LossRecovery(order) => return self.take_loss_recovery(context, order),
             Command::Close
                 if at == state.id
@@ -168,7 +172,7 @@ impl Leader {
                 unreachable!("inspections have a queue of their own")
             }
             Command::Read { .. } => unreachable!("a read has been unwrapped"),
-            Command::Close => return own(state, at).map(|()| self.close(0)),
+            Command::Close => return own(state, at).map(|()| self.close(context, 0)),
             Command::SetCapacity { capacity, session } => {
                 own(state, at)?;
                 return self.set_capacity(capacity, session);
@@ -232,21 +236,7 @@ impl Leader {
                 }
                 Change::Salvage { registrar: at, launches }
             }
-            Command::SalvageOutcomes(mut salvaged) => {
-                if !state.homes.contains_key(&at) || state.loss_recovery.era() < salvaged.era {
-                    return Err(Rejection::Busy);
-                }
-                // Loss recovery waits for the outcomes, and nobody can make room until it is over.
-                let bytes = state.new_state_bytes(at, &salvaged);
-                let lack = self.lack_for(context, owner_of(&salvaged.batch), bytes);
-                let is_partial = lack == Some(Lack::Memory);
-                if is_partial {
-                    salvaged.drop_states();
-                }
-                self.draft.change(Change::Clock(self.clock.now()));
-                self.draft.change(Change::SalvageOutcomes { home: at, salvaged });
-                return Ok(if is_partial { Reply::DoneInPart } else { Reply::Done });
-            }
+            Command::SalvageOutcomes(salvaged) => return self.take_salvaged(context, at, salvaged),
             Command::Results { batch, from, .. } => {
                 return Ok(Reply::Results(state.home_for(at, &batch)?.results(&batch, from)));
             }

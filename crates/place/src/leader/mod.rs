@@ -23,6 +23,7 @@ mod outage;
 mod rest;
 mod retire;
 mod room;
+mod salvage;
 mod scan;
 mod schedule;
 mod transmit;
@@ -82,6 +83,9 @@ pub struct Leader {
     snapshots: scan::Snapshots,
     put_off: PutOff,
     shortage: Shortage,
+    /// With the [`Occupancy::handover_bytes`](crate::Occupancy::handover_bytes) at which it was measured.
+    handover_fit: Option<(u64, crate::command::HandoverFit)>,
+    intake: salvage::Intake,
     blame: Blame,
     admission: Admission,
     /// The owner of the launch that started last.
@@ -150,6 +154,8 @@ impl Leader {
             scanned_offers: BTreeSet::new(),
             put_off: PutOff::default(),
             shortage: Shortage::default(),
+            handover_fit: None,
+            intake: salvage::Intake::default(),
             blame: Blame::default(),
             admission: Admission::default(),
             last_starter: None,

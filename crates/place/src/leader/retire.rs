@@ -4,40 +4,67 @@ use std::collections::BTreeSet;
 
 use super::Leader;
 use super::command::CommandResult;
-use crate::command::{Occupancy, Rejection, Reply};
+use crate::command::{HandoverFit, Occupancy, Rejection, Reply};
+use crate::host::Context;
 use crate::ids::PlaceId;
 use crate::record::{Change, Lifecycle};
 
 const OCCUPANTS_NAMED_MAX: usize = 10;
+/// A handover leaves this much of a disk free, or a quarter of what was free. With less, a node takes no new work.
+const DISK_SPARED_BYTES: u64 = 32 << 20;
+/// A handover of this size needs no more room than any other record.
+const SMALL_HANDOVER_BYTES_MAX: u64 = 1 << 20;
 
 impl Leader {
-    pub(super) fn occupancy(&self) -> Occupancy {
+    pub(super) fn occupancy(&self, context: Context<'_>) -> Occupancy {
         let state = self.draft.state();
         let named = state.residents.iter().take(OCCUPANTS_NAMED_MAX);
         let launches: BTreeSet<_> =
             named.map(|(_, resident)| resident.terms.launch.clone()).collect();
+        let free_bytes = context.room.free_disk.map_or(u64::MAX, |it| it.least_bytes);
+        let room_bytes = free_bytes - DISK_SPARED_BYTES.min(free_bytes / 4);
+        let handover_bytes = state.handover_bytes();
         Occupancy {
             agents: state.residents.agents(),
             servers: state.residents.servers(),
             rows: self.draft.tables().rows(),
-            handover_bytes: state.handover_bytes(),
+            handover_bytes,
+            room_bytes: room_bytes.max(SMALL_HANDOVER_BYTES_MAX),
+            fit: self.fit_of(handover_bytes),
             launches: launches.into_iter().collect(),
         }
     }
 
+    /// What was last measured, unless the homes have changed since.
+    fn fit_of(&self, handover_bytes: u64) -> Option<HandoverFit> {
+        self.handover_fit.filter(|(at_bytes, _)| *at_bytes == handover_bytes).map(|(_, fit)| fit)
+    }
+
+    /// Measures the handover, if the successor may have too little room for it.
+    pub(super) fn note_successor_room(&mut self, room_bytes: Option<u64>) {
+        let state = self.draft.state();
+        self.handover_fit = room_bytes.map(|room_bytes| {
+            let handover_bytes = state.handover_bytes();
+            let known = self.fit_of(handover_bytes).map(|it| it.stored_bytes);
+            let stored_bytes = known.unwrap_or_else(|| state.stored_handover_bytes());
+            (handover_bytes, HandoverFit { stored_bytes, room_bytes })
+        });
+    }
+
     /// Closes the place, and declines every attempt to freeze it up to this number.
-    pub(super) fn close(&mut self, declined: u64) -> Reply {
+    pub(super) fn close(&mut self, context: Context<'_>, declined: u64) -> Reply {
         match self.draft.state().lifecycle {
             Lifecycle::Closed { declined: earlier } if earlier >= declined => {}
             Lifecycle::Frozen { attempt, .. } | Lifecycle::HandedOver { attempt, .. }
                 if attempt > declined => {}
             _ => self.draft.change(Change::Retire(Lifecycle::Closed { declined })),
         }
-        Reply::Occupancy(self.occupancy())
+        Reply::Occupancy(self.occupancy(context))
     }
 
     pub(super) fn freeze(
         &mut self,
+        context: Context<'_>,
         at: PlaceId,
         attempt: u64,
         successor: PlaceId,
@@ -55,7 +82,7 @@ impl Leader {
             | Lifecycle::HandedOver { attempt: earlier, .. }
                 if earlier < attempt =>
             {
-                self.close(earlier);
+                self.close(context, earlier);
                 Err(Rejection::Busy)
             }
             Lifecycle::HandedOver { attempt: own, .. }
@@ -64,10 +91,12 @@ impl Leader {
                 Ok(Reply::Done)
             }
             Lifecycle::HandedOver { .. } | Lifecycle::Frozen { .. } => Err(Rejection::Busy),
-            Lifecycle::Closed { declined } if attempt <= declined => Ok(self.close(attempt)),
+            Lifecycle::Closed { declined } if attempt <= declined => {
+                Ok(self.close(context, attempt))
+            }
             Lifecycle::Open | Lifecycle::Closed { .. } => {
-                if !self.occupancy().allows_freezing(drops_tables) {
-                    return Ok(self.close(attempt));
+                if !self.occupancy(context).allows_freezing(drops_tables) {
+                    return Ok(self.close(context, attempt));
                 }
                 // It would stay frozen for as long as one of those places is down.
                 if !state.outbox.has_leases() {

@@ -1,6 +1,7 @@
 //! Retirement: closing a place so that everything that refers to it keeps working. It has three stages:
 //!
-//! - The place *closes*. It refuses arrivals, and waits until its agents and servers have left.
+//! - The place *closes*. It refuses arrivals, and waits until its agents and servers have left, and until the
+//!   successor's disks have room. It cannot wait for room later, because a frozen place forgets nothing.
 //! - The place is *frozen*. It decides no more offers, so its outbox drains and its state stops
 //!   changing.
 //! - The place *hands over* to a successor a copy of everything that others may still need. The
@@ -30,6 +31,11 @@ impl State {
     /// About what its handover state would come to.
     pub(crate) fn handover_bytes(&self) -> u64 {
         self.homes.values().map(Home::size_bytes).sum()
+    }
+
+    /// The same once it is encoded. This compresses any outcomes that no checkpoint has, so it may take long.
+    pub(crate) fn stored_handover_bytes(&self) -> u64 {
+        postcard::experimental::serialized_size(&self.homes).expect("a home can be encoded") as u64
     }
 
     pub(crate) fn is_ready_to_hand_over(&self) -> bool {

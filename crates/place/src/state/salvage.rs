@@ -17,7 +17,7 @@
 //!
 //! What a replica has and no outcome can show is kept as leftovers (`leftovers.rs`): messages, output and agents
 //! that come too late, and the outcome that was not believed. If the home has no room, it takes only what
-//! `results` shows, and the node sends the command again later.
+//! `results` shows, or nothing at all (`leader/salvage.rs`), and the node sends the command again later.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -307,6 +307,15 @@ impl State {
         commands.collect()
     }
 
+    /// Takes out the outcomes that another replica has sent with the same evidence, and that wait to be judged.
+    pub(crate) fn drop_known_outcomes(&self, at: PlaceId, given: &mut Salvaged) {
+        let Some(home) = self.homes.get(&at) else { return };
+        given.outcomes.retain(|found| {
+            let key = LaunchKey { batch: given.batch.clone(), id: found.outcome.id.clone() };
+            !awaits_judgement(home, &key) || home.salvaged.get(&key) != Some(found)
+        });
+    }
+
     /// The size of the whole states and leftovers of which the home `at` has no copy from another replica.
     pub(crate) fn new_state_bytes(&self, at: PlaceId, given: &Salvaged) -> usize {
         let Some(home) = self.homes.get(&at).filter(|_| !self.forgotten.contains(&given.batch))
@@ -527,9 +536,13 @@ fn outcomes_of(home: &Home, term: u64) -> impl Iterator<Item = (&Name, Found)> {
     ended.chain(home.salvaged.iter().map(|(key, found)| (&key.batch, found.clone())))
 }
 
+fn awaits_judgement(home: &Home, key: &LaunchKey) -> bool {
+    !home.has_record_of(key) || home.launch(key).is_some_and(Launch::is_rebuilt)
+}
+
 /// Keeps an outcome until its launch is judged, or corrects a provisional one with it.
 fn keep_outcome(home: &mut Home, key: LaunchKey, found: Found) {
-    if !home.has_record_of(&key) || home.launch(&key).is_some_and(Launch::is_rebuilt) {
+    if awaits_judgement(home, &key) {
         let kept = home.salvaged.entry(key).or_insert_with(|| found.clone());
         if kept.evidence.yield_to(found.evidence) || completes(&found.outcome, &kept.outcome) {
             kept.outcome = found.outcome;

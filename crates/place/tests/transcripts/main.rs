@@ -19,6 +19,7 @@ mod retirement;
 mod room;
 mod scans;
 mod sharing;
+mod small_successors;
 mod stale_maps;
 mod talk;
 mod world;

@@ -124,7 +124,8 @@ def main():
     assert_eq!(world.ask(HOME, freeze.clone()), Reply::Done);
     assert_eq!(world.row(A, "timeouts"), None, "neither place acts before the map has decided");
 
-    assert!(matches!(world.ask(HOME, Command::Thaw { attempt: 1 }), Reply::Occupancy(_)));
+    let thaw = Command::Thaw { attempt: 1, successor_room_bytes: None };
+    assert!(matches!(world.ask(HOME, thaw), Reply::Occupancy(_)));
     assert!(matches!(world.ask(HOME, freeze), Reply::Occupancy(_)), "a late command is declined");
     assert_eq!(result(&world.finish()), json!(1));
 }

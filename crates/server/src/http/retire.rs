@@ -52,7 +52,9 @@ async fn progress(call: &Call, map: &ClusterMap, place: PlaceId) -> Result<Retir
     if occupancy.allows_freezing(drops_tables)
         && let Ok(successor) = map.successor_for(place)
     {
-        return Ok(Retirement::HandingOver { successor: directory.name(successor).to_owned() });
+        let successor = directory.name(successor);
+        check_room(directory.name(place), &occupancy, successor)?;
+        return Ok(Retirement::HandingOver { successor: successor.to_owned() });
     }
     let Occupancy { agents, servers, rows, launches, .. } = occupancy;
     if agents + servers == 0 && rows > 0 && !drops_tables {
@@ -72,6 +74,18 @@ fn check_handover(name: &str, occupancy: &Occupancy, consequence: &str) -> Resul
         .map(|bytes| bytes.div_ceil(1 << 20));
     let message = format!(
         "{name} holds {held} MiB of results and messages and can hand over {most}, so {consequence}"
+    );
+    Err(Problem::new(Code::HoldsResults, message))
+}
+
+fn check_room(name: &str, occupancy: &Occupancy, successor: &str) -> Result<(), Problem> {
+    let Some(fit) = occupancy.fit.filter(|it| it.stored_bytes > it.room_bytes) else {
+        return Ok(());
+    };
+    let (held, most) = (fit.stored_bytes.div_ceil(1 << 20), fit.room_bytes >> 20);
+    let message = format!(
+        "{name} holds {held} MiB of results and messages and the disks of its successor {successor} have \
+         room for {most}, so it refuses arrivals, but cannot end yet"
     );
     Err(Problem::new(Code::HoldsResults, message))
 }

@@ -105,6 +105,8 @@ enum Input {
     CheckpointsWanted,
     StopWanted,
     Room(Room),
+    #[cfg(test)]
+    DiskSpace(waypoint_node::DiskSpace),
 }
 
 impl EventQueue {
@@ -243,6 +245,13 @@ impl World {
     pub fn set_room(&mut self, node: NodeId, room: Room) {
         self.host(node).disk.room = room;
         self.give(node, Input::Room(room));
+    }
+
+    /// Tells a running node that its disk of a gigabyte has this much free. Writes do not change that.
+    #[cfg(test)]
+    pub fn report_free_disk(&mut self, node: NodeId, free_bytes: u64) {
+        let space = waypoint_node::DiskSpace { free_bytes, usable_bytes: 1 << 30 };
+        self.give(node, Input::DiskSpace(space));
     }
 
     pub fn hang_disk(&mut self, node: NodeId) {

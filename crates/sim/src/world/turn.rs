@@ -99,6 +99,8 @@ impl World {
                 Input::SetAside(place) => node.handle_set_aside(now, place),
                 Input::Cancel(request_id) => node.cancel_request(request_id),
                 Input::Room(room) => node.handle_room(now, room),
+                #[cfg(test)]
+                Input::DiskSpace(space) => node.handle_disk_space(now, space),
                 Input::StopWanted => node.handle_stop_wanted(now),
                 Input::CheckpointsWanted => {
                     node.handle_checkpoints_wanted(host.disk.durable.groups.keys().copied());
