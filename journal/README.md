@@ -322,6 +322,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K7f](K7f-a-pause-was-taken-for-a-wrong-clock.md) | With every clock right, `time.monotonic()` left out the time for which a hop's destination was paused (K7g, two corners, is open). |
 | [K7h](K7h-every-clock-ahead.md) | A sleep ends early if all of a place's nodes restart and all their clocks are then ahead (open). |
 | [K7i](K7i-a-deposed-leaders-clock.md) | A sleep ended early by the clock of a leader that had been deposed. |
+| [K7j](K7j-a-timeout-a-little-early.md) | A timeout could end a fraction of a millisecond early after all nodes had restarted. |
 | [K8](K8-salvage.md) | `declare-lost` deleted the last sound copy of a place, and turned results that had been read into failures. |
 | [K8b](K8b-deposed-leaders-entries.md) | Salvage gave launches results from steps that a deposed leader had never committed. |
 | [K8c](K8c-a-replica-that-returns-late.md) | The outcomes on a replica that was down during `declare-lost` never reached their owner. |

@@ -31,8 +31,9 @@ use crate::step::STEPS_LEAD_MAX_MICROS;
 const CHECK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A smaller change in the difference between the two clocks is not worth a record.
 const UNRECORDED_OFFSET_MAX_MICROS: u64 = 100_000;
-/// Except that an offset which is too small would end a wait early after a restart.
-const EARLINESS_MAX_MICROS: i64 = 2000;
+/// Except that an offset which is too small would end a wait early after a restart. It is then recorded with
+/// this margin, so that a little more drift costs no record.
+const OFFSET_MARGIN_MICROS: i64 = 2000;
 
 /// A lone leader records its clock more rarely the longer it has led, within these bounds.
 const ALONE_INTERVAL_MIN: Duration = Duration::from_millis(500);
@@ -142,8 +143,8 @@ impl Clock {
     pub fn poll_offset(&mut self, state: &State) -> Option<Change> {
         let micros = self.latest_wall.0.wrapping_sub(self.now().0) as i64;
         let has_changed = micros.abs_diff(state.wall_offset_micros) > UNRECORDED_OFFSET_MAX_MICROS;
-        let is_too_small = micros.saturating_sub(state.wall_offset_micros) > EARLINESS_MAX_MICROS
-            && state.next_alarm().is_some();
+        let is_too_small = micros > state.wall_offset_micros && state.next_alarm().is_some();
+        let micros = micros.saturating_add(if is_too_small { OFFSET_MARGIN_MICROS } else { 0 });
         let is_unannounced = std::mem::take(&mut self.is_unannounced);
         (has_changed || is_too_small || is_unannounced).then_some(Change::WallOffset { micros })
     }

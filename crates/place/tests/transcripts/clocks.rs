@@ -1,5 +1,7 @@
 //! Neither an agent nor a wrong time of day may move a place's clock, or change how long a wait lasts.
 
+use std::time::Duration;
+
 use waypoint_place::Limits;
 
 use crate::world::{A, B, HOME, World, result};
@@ -310,6 +312,26 @@ def main():
     world.ask(HOME, waypoint_place::Command::Cancel(crate::world::the_launch()));
     world.pass(1.0);
     assert_eq!(world.summary(A).agents, 0);
+}
+
+#[test]
+fn a_small_drift_of_the_time_of_day_ends_no_timeout_early_after_a_restart() {
+    let source = "
+def main():
+    start = now()
+    try:
+        receive(timeout=1)
+    except TimeoutError:
+        return [now() - start]
+";
+    let mut world = World::new();
+    world.hear_all_clocks();
+    [HOME, A, B].into_iter().for_each(|at| world.set_skew(at, Duration::from_micros(1500)));
+    world.launch(Limits::default(), source);
+    world.pass(0.1);
+    world.fail_over(HOME);
+    let waited = numbers(&mut world)[0];
+    assert!((1.0..1.01).contains(&waited), "{waited}");
 }
 
 #[test]

@@ -432,7 +432,11 @@ impl World {
     }
 
     pub fn set_clock_ahead(&mut self, at: PlaceId, seconds: u64) {
-        self.around.skews[at.0 as usize] = Duration::from_secs(seconds);
+        self.set_skew(at, Duration::from_secs(seconds));
+    }
+
+    pub fn set_skew(&mut self, at: PlaceId, ahead: Duration) {
+        self.around.skews[at.0 as usize] = ahead;
     }
 
     pub fn hear_all_clocks(&mut self) {
