@@ -14,7 +14,10 @@ If they differ, the reader fails with the new code `stale_cursor`. It does not s
 A session's id is now the time of day in microseconds, or one more than the last id if that is higher. So an old copy gives out ids that are new, and a session that it never knew has expired.
 That needs a clock which was not far ahead earlier: if it was, ids are still counted up from where it left them.
 
-**Test.** `a_reader_fails_if_outcomes_that_it_has_read_are_lost_and_others_take_their_positions` in `crates/cli/tests/cluster/disks.rs`, `test_a_reader_is_told_if_a_home_has_other_outcomes_than_it_has_read` in `python/tests/test_faults.py`,
+A tester of the fix found two faults in its first form. The checksum was a sum of CRCs, which is the same for most blocks of numbered ids, so it is now one CRC of all the ids.
+And a change of capacity in a session such as 99, which had never been opened, got 200 and did nothing. A place now remembers its first session's id.
+
+**Test.** `blocks_of_numbered_ids_have_different_checksums` in `crates/api/src/cursors.rs`, `a_reader_fails_if_outcomes_that_it_has_read_are_lost_and_others_take_their_positions` in `crates/cli/tests/cluster/disks.rs`, `test_a_reader_is_told_if_a_home_has_other_outcomes_than_it_has_read` in `python/tests/test_faults.py`,
 and `an_old_copy_does_not_give_out_the_id_of_a_session_that_it_never_knew` in `crates/place/src/state/session.rs`.
 
 **Cost.** Four bytes for each outcome, and a change to the place's format. Sessions' ids have 16 digits, which JSON's numbers still hold exactly.

@@ -330,14 +330,14 @@ def test_a_refusal_is_logged_before_the_input_ends(cluster, caplog):
     command(cluster, "place", "declare-lost", "depot-0", "--force")
 
     def waits_for_an_answer():
-        yield Launch("new", "depot-2", [])
+        yield from (Launch(f"new-{number}", "depot-2", []) for number in range(20))
         deadline = time.monotonic() + 60
-        while "has refused new," not in caplog.text:
+        while not all(f" new-{number}," in caplog.text for number in range(20)):
             if time.monotonic() > deadline:
                 pytest.fail("nothing tells of the refusal")
             time.sleep(0.05)
 
-    with pytest.raises(PlaceLost, match="1 launches were refused"):
+    with pytest.raises(PlaceLost, match="20 launches were refused"):
         cluster.client.launch(program, "b", waits_for_an_answer())
 
 

@@ -26,7 +26,12 @@ struct Position {
 
 /// Adds outcomes, by their ids, to the checksum of a [`Cursor`].
 pub fn extend_checksum<'a>(checksum: u32, ids: impl Iterator<Item = &'a String>) -> u32 {
-    ids.map(|id| crc32fast::hash(id.as_bytes())).fold(checksum, u32::wrapping_add)
+    let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
+    for id in ids {
+        hasher.update(id.as_bytes());
+        hasher.update(b"\n");
+    }
+    hasher.finalize()
 }
 
 impl Cursors {
@@ -59,5 +64,19 @@ impl Cursors {
             is_new || era == 0
         });
         outcomes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_of_numbered_ids_have_different_checksums() {
+        let checksum = |block: u32| {
+            let ids = Vec::from_iter((0..10_000).map(|number| format!("a{block:02}{number:04}")));
+            extend_checksum(0, ids.iter())
+        };
+        assert_eq!((0..100).map(checksum).collect::<HashSet<_>>().len(), 100);
     }
 }

@@ -182,7 +182,7 @@ pub struct Cursor {
     /// The `era` of the pages that `from` counts. Without it, `from` counts those of the current era.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub era: Option<u16>,
-    /// The sum, modulo 2^32, of the CRC-32s of those outcomes' ids. With it, the reader gets `stale_cursor` if the
+    /// The CRC-32 of those outcomes' ids, each followed by a newline. With it, the reader gets `stale_cursor` if the
     /// home has lost any of them, and so may have others at their positions.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checksum: Option<u32>,

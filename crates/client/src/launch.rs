@@ -99,8 +99,6 @@ struct Launcher {
     repeats: HashMap<String, Vec<u64>>,
     /// The ids that were refused because their registrars had been lost.
     refused: Vec<String>,
-    /// How many of those the user has been told of.
-    refusals_announced: usize,
     requests: JoinSet<()>,
     read: u64,
     /// `held` is the size of all launches that have been read but not acknowledged. `parked` is the
@@ -176,7 +174,6 @@ impl Client {
             queues: BTreeMap::new(),
             repeats: HashMap::new(),
             refused: Vec::new(),
-            refusals_announced: 0,
             requests: JoinSet::new(),
             read: 0,
             held: Size::default(),
@@ -214,15 +211,15 @@ impl Launcher {
             if let Some(ending) = ending.take_if(|_| self.held.count == 0) {
                 return self.report_refused().and(ending);
             }
-            if self.held.count == 0 {
-                self.announce_refusals();
-            }
             let has_room = self.has_room();
             tokio::select! {
                 biased;
                 Some(news) = inbox.recv() => {
-                    let mut acknowledged = Vec::new();
+                    let (mut acknowledged, refused_before) = (Vec::new(), self.refused.len());
                     let settled = self.settle(news, &mut acknowledged);
+                    if ending.is_none() {
+                        self.announce_refusals(&self.refused[refused_before..]);
+                    }
                     let _ = outlet.send(Ok(acknowledged)).await;
                     settled?;
                 }
@@ -422,13 +419,11 @@ impl Launcher {
     }
 
     /// Refusals become an error only when the input ends, and its producer may be waiting for an answer.
-    fn announce_refusals(&mut self) {
-        let first = std::mem::replace(&mut self.refusals_announced, self.refused.len());
-        let ids: Vec<&str> = self.refused[first..].iter().map(String::as_str).collect();
+    fn announce_refusals(&self, ids: &[String]) {
         if !ids.is_empty() {
             self.launch_sender.client.force_report(&format!(
                 "more input; the cluster has refused {}, because of a place that was declared lost",
-                name_some(&ids)
+                ids.join(", ")
             ));
         }
     }

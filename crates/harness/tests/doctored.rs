@@ -219,6 +219,24 @@ fn a_reader_beside_a_launcher_must_have_every_outcome_or_say_why_not() {
 }
 
 #[test]
+fn an_id_may_be_refused_only_in_a_batch_that_began_soon_after_two_losses() {
+    let is_honest = |healings| {
+        let mut runs = honest_runs();
+        runs.push((json!({"lose_place": {"place": "extra"}}), exit(0, json!([]))));
+        let (mut history, done) = (history(runs), exit(0, json!([])));
+        let refused = json!({"code": 1, "stdout": [], "stderr": "1 launches were refused"});
+        let overlap = |it| json!({"overlapped": {"batch": "b", "launcher": it, "reader": done}});
+        let events = vec![json!("healed"); healings].into_iter();
+        for (event, at_us) in events.chain([&done, &refused].map(overlap)).zip(u64::MAX / 2..) {
+            history.push(Entry { at_us, event: serde_json::from_value(event).unwrap() });
+        }
+        check(&history).unwrap().violations.is_empty()
+    };
+    assert!(is_honest(1));
+    assert!(!is_honest(2));
+}
+
+#[test]
 fn a_run_that_was_given_up_has_one_violation_which_names_its_oldest_open_call() {
     let mut history = history(honest_runs());
     history.retain(|entry| match entry.event {

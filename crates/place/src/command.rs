@@ -288,7 +288,7 @@ pub struct Results {
     pub outcomes: Vec<Arc<Outcome>>,
     /// How many of the batch's launches have ended at this home, in all.
     pub ended: u64,
-    /// The sum of the CRC-32s of the ids of the outcomes before the position that was asked for.
+    /// The checksum of the ids of the outcomes before the position that was asked for.
     pub checksum: u32,
     pub running: u64,
     /// The home was lost while the batch existed, so some launches may have left no trace.

@@ -77,10 +77,6 @@ class _Lane:
         return not self.queue and self.idle_launch_senders == self.launch_senders
 
 
-def _name_some(ids: list[str]) -> str:
-    return ", ".join(ids[:5]) + (", ..." if ids[5:] else "")
-
-
 class Launcher:
     def __init__(
         self,
@@ -137,7 +133,7 @@ class Launcher:
     def report_refused(self) -> None:
         """Raises if a loss has left any ids in doubt."""
         if self._refused:
-            some = _name_some(self._refused)
+            some = ", ".join(self._refused[:5]) + (", ..." if self._refused[5:] else "")
             raise PlaceLost(
                 f"{len(self._refused)} launches were refused ({some}): their ids were recorded at a "
                 "place that has been declared lost, so the cluster cannot tell whether they have run "
@@ -152,7 +148,7 @@ class Launcher:
             self._refusals_announced += len(ids)
         if ids:
             message = "the cluster has refused %s, because of a place that was declared lost"
-            _log.warning(message, _name_some(ids))
+            _log.warning(message, ", ".join(ids))
 
     def _check(self, number: int, given: LaunchLike) -> _Pending:
         try:

@@ -143,11 +143,11 @@ class Reader:
     def _deliver(self, page: dict[str, Any]) -> Iterator[Outcome]:
         outcomes = page["outcomes"]
         checksum = self._cursors[page["home"]]["checksum"] if page["from"] > 0 else 0
-        checksum += sum(zlib.crc32(each["id"].encode()) for each in outcomes)
+        ids = "".join(each["id"] + "\n" for each in outcomes)
         self._cursors[page["home"]] = {
             "from": page["from"] + len(outcomes),
             "era": page["era"],
-            "checksum": checksum % 2**32,
+            "checksum": zlib.crc32(ids.encode(), checksum),
         }
         if page["era"] > 0:
             self._given.update(self._recently_given)

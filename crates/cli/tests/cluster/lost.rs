@@ -135,15 +135,17 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
         assert_eq!((lines.len(), &ids(&lines)), (accepted.len(), &accepted));
     }
     // A producer may wait for each line's answer before it writes the next.
-    let refused = (COUNT..2 * COUNT).find(|number| !is_accepted(number)).unwrap();
+    let refused = Vec::from_iter((COUNT..2 * COUNT).filter(|number| !is_accepted(number)));
     let mut command = cluster.command(&["launch", "job.py", "--batch", "far"]);
     let mut launcher = Running::start(command.stdin(Stdio::piped()));
     let mut input = launcher.child.stdin.take().unwrap();
-    writeln!(input, "{}", more.lines().nth(refused).unwrap()).unwrap();
-    let notice = format!("has refused a{refused},");
-    wait_until("the launcher tells of the refusal", || launcher.stderr().contains(&notice));
+    let line = |number: &usize| format!("{}\n", more.lines().nth(*number).unwrap());
+    input.write_all(refused.iter().map(line).collect::<String>().as_bytes()).unwrap();
+    let is_named = |number| launcher.stderr().contains(&format!(" a{number},"));
+    wait_until("the launcher names every refused id", || refused.iter().all(is_named));
     drop(input);
-    assert_eq!(launcher.finish().fails(1, "1 launches were refused").stdout, "");
+    let summary = format!("{} launches were refused", refused.len());
+    assert_eq!(launcher.finish().fails(1, &summary).stdout, "");
 
     assert_eq!(ids(&repeat("near", "depot-4").succeeds().lines()), ids(&named));
     assert_eq!(repeat("near", "depot-1").succeeds().lines().len(), COUNT);

@@ -17,12 +17,13 @@ pub struct Changes<'a> {
     retired_us: BTreeMap<&'a str, u64>,
     lost_us: BTreeMap<&'a str, u64>,
     full_disks: Vec<Span>,
+    healed_us: Vec<u64>,
 }
 
 impl<'a> Changes<'a> {
     pub fn read(history: &'a [Entry], places: &'a Places) -> Changes<'a> {
         let [mut retired_us, mut lost_us] = [BTreeMap::new(), BTreeMap::new()];
-        let mut full_disks: Vec<Span> = Vec::new();
+        let (mut full_disks, mut healed_us) = (Vec::<Span>::new(), Vec::new());
         for Entry { at_us, event } in history {
             match event {
                 Event::Asked { request: Request::Command(command), .. } => match command {
@@ -32,13 +33,14 @@ impl<'a> Changes<'a> {
                 },
                 Event::DiskFilled => full_disks.push(Span { from_us: *at_us, to_us: u64::MAX }),
                 Event::Healed => {
+                    healed_us.push(*at_us);
                     let ends = full_disks.iter_mut().map(|span| &mut span.to_us);
                     ends.for_each(|to_us| *to_us = (at_us + ROOM_NOTICED_US).min(*to_us));
                 }
                 _ => {}
             }
         }
-        Changes { places, retired_us, lost_us, full_disks }
+        Changes { places, retired_us, lost_us, full_disks, healed_us }
     }
 
     pub fn has_any_loss(&self, by_us: u64) -> bool {
@@ -48,6 +50,14 @@ impl<'a> Changes<'a> {
     /// Every launch is known at two places, so it takes two losses to hide one.
     pub fn may_hide_launches(&self, by_us: u64) -> bool {
         self.lost_us.values().filter(|at_us| **at_us < by_us).count() > 1
+    }
+
+    /// Only a batch that existed during a loss recovery can be in doubt. That is over by the next episode's healing.
+    pub fn may_refuse_ids(&self, batch: Span) -> bool {
+        let healings_since =
+            |lost_us| self.healed_us.iter().filter(move |it| (lost_us..batch.from_us).contains(it));
+        let is_recent = |at_us: &u64| *at_us < batch.to_us && healings_since(*at_us).count() < 2;
+        self.may_hide_launches(batch.to_us) && self.lost_us.values().any(is_recent)
     }
 
     pub fn may_be_lost(&self, place: &str, by_us: u64) -> bool {

@@ -145,6 +145,7 @@ pub fn check(history: &[Entry]) -> Result<Report> {
 
 fn gather<'a>(history: &'a [Entry], changes: &Changes, report: &mut Report) -> Evidence<'a> {
     let (mut evidence, mut open) = (Evidence::default(), BTreeMap::new());
+    let mut overlapped_us = 0;
     for Entry { at_us, event } in history {
         match event {
             Event::Asked { call, request } => drop(open.insert(call, (*at_us, request))),
@@ -170,7 +171,10 @@ fn gather<'a>(history: &'a [Entry], changes: &Changes, report: &mut Report) -> E
                 );
             }
             Event::Overlapped { batch, launcher, reader } => {
-                overlap::check(batch, launcher, reader, changes.may_hide_launches(*at_us), report);
+                // Each begins when the one before it ends.
+                let from_us = std::mem::replace(&mut overlapped_us, *at_us);
+                let span = Span { from_us, to_us: *at_us };
+                overlap::check(batch, launcher, reader, span, changes, report);
             }
             Event::Skipped(why) => report.skipped.push(why.clone()),
             Event::DiskFilled => report.count("disks_filled", 1),

@@ -58,7 +58,7 @@ impl Outcomes {
         self.bytes
     }
 
-    /// The sum of the CRC-32s of the ids of the first `count` outcomes, or of all if there are fewer.
+    /// The CRC-32 of the ids of the first `count` outcomes, or of all if there are fewer, each with a newline.
     pub fn checksum(&self, count: u64) -> u32 {
         let last = count.min(self.len()).checked_sub(1);
         last.and_then(|last| self.checksums.get(last as usize)).copied().unwrap_or(0)
@@ -116,8 +116,10 @@ impl Outcomes {
         let bytes = outcome.stored_bytes() as u64;
         self.bytes += outcome.id.len() as u64 + bytes;
         self.open_bytes += bytes;
-        let crc = crc32fast::hash(outcome.id.as_bytes());
-        self.checksums.push_back(self.checksum(u64::MAX).wrapping_add(crc));
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum(u64::MAX));
+        hasher.update(outcome.id.as_bytes());
+        hasher.update(b"\n");
+        self.checksums.push_back(hasher.finalize());
         self.positions.insert(outcome.id.clone(), (self.len(), time_of_day));
         self.open.push(Arc::new(outcome));
         let is_full = self.open_bytes >= BLOCK_BYTES_MIN as u64;

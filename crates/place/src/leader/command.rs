@@ -302,7 +302,7 @@ impl Leader {
 
     fn set_capacity(&mut self, capacity: u64, session: SessionId) -> CommandResult {
         let state = self.draft.state();
-        if session.0 == 0 || session > state.sessions.newest() {
+        if !state.sessions.may_have_opened(session) {
             return Err(Rejection::Invalid("there is no such session".to_owned()));
         }
         if session > state.capacity_session {

@@ -27,6 +27,7 @@ const ANSWERS_BYTES_MAX: u64 = 32 << 20;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sessions {
     all: BTreeMap<SessionId, Session>,
+    first: Option<SessionId>,
     newest: u64,
     uses: u64,
     /// When idle sessions were last looked for, and the value of `uses` then.
@@ -81,6 +82,10 @@ impl Sessions {
         SessionId(self.newest)
     }
 
+    pub fn may_have_opened(&self, session: SessionId) -> bool {
+        self.first.is_some_and(|first| (first..=self.newest()).contains(&session))
+    }
+
     /// Forgets the sessions that have had no use since this one, except for the `kept` newest.
     fn expire_unused_since(&mut self, last_use: u64, kept: usize) {
         let mut idlest = Vec::from_iter(self.all.iter().map(|(id, it)| (it.last_use, *id)));
@@ -102,6 +107,7 @@ impl Sessions {
             self.expire_unused_since(u64::MAX, SESSIONS_MAX / 8 * 7);
         }
         self.newest = time_of_day.0.max(self.newest + 1);
+        self.first.get_or_insert(SessionId(self.newest));
         self.remember(Once { session: self.newest(), number: 0 }, Vec::new());
     }
 

@@ -120,7 +120,7 @@ fn a_late_change_of_capacity_does_not_undo_a_newer_one() {
     world.fail_over(A);
     assert_eq!([world.ask(A, repeated), world.ask(A, delayed)], [Reply::Done, Reply::Done]);
 
-    let unopened = Command::SetCapacity { capacity: 4, session: SessionId(u64::MAX) };
+    let unopened = Command::SetCapacity { capacity: 4, session: SessionId(99) };
     assert!(matches!(world.ask(A, unopened), Reply::Rejected(Rejection::Invalid(_))));
     assert_eq!(world.summary(A).capacity, 3);
 }
@@ -395,4 +395,13 @@ fn dumps_keep_only_a_few_old_copies_of_a_large_table() {
     assert_eq!((0..20).filter(|_| is_begun(&mut world)).count(), 10);
     world.pass(11.0);
     assert!(is_begun(&mut world));
+}
+
+#[test]
+fn a_change_of_capacity_in_a_session_before_the_first_is_refused() {
+    let mut world = World::new();
+    world.pass(1.0);
+    let first = open_session(&mut world);
+    let unopened = Command::SetCapacity { capacity: 4, session: SessionId(first.0 - 1) };
+    assert!(matches!(world.ask(A, unopened), Reply::Rejected(Rejection::Invalid(_))));
 }
