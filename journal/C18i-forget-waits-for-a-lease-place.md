@@ -9,7 +9,7 @@ A number counts as new only if no place has shown it before, so a place that cat
 
 **The tests** are the case `clients:forget-spares-a-launcher-whose-lease-places-are-down`, and those of `SeenRenewals` in the same file as the fix.
 
-**What it cost.** A `forget` that waits for a silent launcher reads the leases twice as often. By our reading there are two more costs, both only while a lease place is down, when `forget` used to wait:
+**What it cost.** A `forget` that waits for a silent launcher reads the leases a little more often ([C18j](C18j-forget-polled-a-full-disk.md)). By our reading there are two more costs, both only while a lease place is down, when `forget` used to wait:
 
 - It may be refused for a dead launcher, if that one's last write reaches a place just then, and only the place that is down had it before. Repeat the command.
 - The cost of C18h's fix now covers lease places too. If an interrupted `forget` has freed outcomes only at homes that are down, and a launcher then begins, a repeat is refused as if nothing had been freed.

@@ -204,6 +204,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C18g](C18g-a-refusal-after-forget-had-begun.md) | `forget` was refused for a launcher, after an earlier try had freed outcomes. |
 | [C18h](C18h-a-refusal-that-waited.md) | With a place down, `forget` beside a live launcher waited, and later freed the batch. |
 | [C18i](C18i-forget-waits-for-a-lease-place.md) | `forget` beside a live launcher waited if a lease place was down, and later freed the batch. |
+| [C18j](C18j-forget-polled-a-full-disk.md) | A `forget` that waited for one lease place used up the room on the full disks of another. |
 | [C19](C19-revocation-never-confirmed.md) | After a node was removed, no revocation was ever confirmed. |
 | [C19b](C19b-incomplete-answers-succeeded.md) | `batches`, `stuck`, `inspect` and `token revoke` exited 0 with an incomplete answer. |
 | [C19c](C19c-a-woken-leader-showed-the-past.md) | After a pause, a node answered `batches`, `stuck` and `inspect` from the past. |

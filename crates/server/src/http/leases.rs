@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use axum::extract::Path;
 use futures_util::StreamExt;
-use futures_util::stream::{self, FuturesUnordered};
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -39,7 +39,7 @@ const REPEATED_LEASES_MAX: usize = 4096;
 /// A search for a live launcher that has taken this long also watches each place by itself. It does not
 /// begin so, because a place may lag a moment behind one that has the end of the lease.
 const WATCH_EACH_AFTER: Duration = Duration::from_millis(500);
-const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// By batch and id: the newest write of each lease that the gateway is still making.
 #[derive(Clone, Default)]
@@ -164,26 +164,27 @@ impl BatchLeases {
         }
     }
 
-    /// Waits for as long as none is.
+    /// Waits for as long as none is, and some place may have an open lease.
     async fn is_renewed_at_any_place(&self) -> bool {
-        sleep(WATCH_EACH_AFTER).await;
-        let poll = |place| async move {
-            let reply = self.call.ask(place, Command::ListLeases(self.batch.clone())).await;
-            (place, reply)
+        let poll = |place, pause| async move {
+            sleep(pause).await;
+            (place, self.call.ask(place, Command::ListLeases(self.batch.clone())).await)
         };
-        let polls = |place| {
-            let later = stream::repeat(WATCH_INTERVAL).then(sleep);
-            Box::pin(stream::iter([()]).chain(later).then(move |()| poll(place)))
-        };
-        let places = self.call.directory().lease_places(&self.batch);
-        let mut replies = stream::select_all(places.into_iter().map(polls));
+        let places = self.call.directory().lease_places(&self.batch).into_iter();
+        let mut polls: FuturesUnordered<_> = places.map(|it| poll(it, WATCH_EACH_AFTER)).collect();
         let mut seen = SeenRenewals::default();
-        while let Some((place, reply)) = replies.next().await {
-            if let Ok(Reply::Leases(leases)) = reply
-                && seen.finds_a_new_one(place, leases)
-            {
-                return true;
+        while let Some((place, reply)) = polls.next().await {
+            if let Ok(Reply::Leases(leases)) = reply {
+                let has_open_lease = leases.iter().any(|it| publish(it.clone()).is_open());
+                if seen.finds_a_new_one(place, leases) {
+                    return true;
+                }
+                // Each read commits a record, for which a full disk has little room.
+                if !has_open_lease {
+                    continue;
+                }
             }
+            polls.push(poll(place, WATCH_INTERVAL));
         }
         false
     }
