@@ -10,3 +10,6 @@ Both binaries said "protocol 9, data format 10". Neither had been released.
 **The tests** are the pinned formats in `crates/formats/pinned`, which hold these numbers. The tester's script was run again by hand.
 
 **What it cost.** Nothing converts older data.
+
+**It happened again.** The fixes of [R10f](R10f-cursors-and-sessions-after-an-accepted-loss.md) and P1m changed what nodes store, and how they apply letters, under the same numbers. Two testers of those fixes found it:
+an upgraded node could not start, and after a restart of all nodes an agent lost one message and got another twice. The numbers are now protocol 11, data format 12 and place format 10, so such an upgrade is refused.

@@ -30,7 +30,7 @@ const RELEASE_FILE: &str = "release";
 const LOG_DIRECTORY: &str = "log";
 
 /// The version of the layout and of the log's contents.
-pub const FORMAT: u32 = 11;
+pub const FORMAT: u32 = 12;
 
 /// A process that was killed a moment ago holds its lock until the kernel has freed its memory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
