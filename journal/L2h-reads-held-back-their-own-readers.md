@@ -14,3 +14,12 @@ The other calls never wait for answers, and a `put` may be large, so they count 
 **Tests.** The two tests `many_agents_can_read_a_large_row_...` in `crates/place/tests/transcripts/flow.rs`, and the case `places:many-read-at-their-home`.
 
 **Cost.** Reads that wait at a launch's home no longer slow its other steps, just as reads at any other place never did.
+
+## L2k, which is open
+
+A tester of the fix found what that costs. On hosts of 1 GB, a parent that spawned 99,000 children of 8 KB, each of which read a large row at the home, used to finish. It now fails with `BudgetExceeded`, because
+the children pile up. It always did so if the table was at any other place. We kept the fix, because the old bug needed a fifth of the children, on any host, and never ended.
+
+The reads could hold only those steps that have no large answer to use. We did not build that. Such a step may be the one that would free the room which a reader's step needs, and the circle would then be back.
+Holding only steps that spawn avoids that, but a long step is held before anyone knows what it does.
+The test, which is expected to fail, is `a_parent_spawns_no_faster_than_its_children_can_read_at_their_home`.

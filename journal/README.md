@@ -361,8 +361,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [L2d](L2d-a-letter-left-no-room-for-itself.md) | A large message or result could never be delivered, because its own copies were charged against its destination. |
 | [L2e](L2e-a-letter-in-its-own-way.md) | A launch that returned a large result from another place never ended, and was never stopped (the rest, L2f, is open). |
 | [L2g](L2g-a-letter-stopped-for-a-neighbour.md) | The fix of L2e stopped a launch whose result only waited for another owner's agents to end. |
-| [L2h](L2h-reads-held-back-their-own-readers.md) | Many agents that read a row at their launch's home waited for ever, with no fault. |
-| [L2i](L2i-answers-behind-a-dead-home.md) | While one launch's home was down, the owner's other launches got no large answers at a healthy place (the rest, L2j, is open). |
+| [L2h](L2h-reads-held-back-their-own-readers.md) | Many agents that read a row at their launch's home waited for ever, with no fault. The fix causes L2k, which is open. |
+| [L2i](L2i-answers-behind-a-dead-home.md) | While one launch's home is down, the owner's other launches get no large answers at a healthy place. A fix was undone, and this is open. |
 | [L3](L3-retire-then-lose.md) | `place retire` and `place declare-lost` waited for each other for ever. |
 | [L4](L4-large-step.md) | A step that wrote many rows never committed, and unseated one leader after another. |
 | [L5](L5-children-of-a-lost-home.md) | When a launch's home was lost, its children at healthy places were stopped with no report. |

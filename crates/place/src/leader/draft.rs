@@ -17,7 +17,6 @@ use crate::command::{Reply, Ticket};
 use crate::host::Context;
 use crate::host::{Counters, Proposal};
 use crate::ids::{Moment, PlaceId};
-use crate::ledger::Ledger;
 use crate::message::Message;
 use crate::record::{Change, ResidentDelta};
 use crate::state::{Event, State};
@@ -95,8 +94,6 @@ pub struct Draft {
     pub step_bytes_max: usize,
     /// See [`Draft::can_answer`].
     pub roomy_bytes_max: u64,
-    /// The large answers whose steps are held for a home that takes no letters, up to a limit.
-    pub stalled_answers: Ledger,
     pub rests: Rests,
 }
 
@@ -115,7 +112,6 @@ impl Draft {
             step_bytes: BTreeMap::new(),
             step_bytes_max: usize::MAX,
             roomy_bytes_max: u64::MAX,
-            stalled_answers: Ledger::default(),
             rests: Rests::default(),
         }
     }
@@ -179,15 +175,11 @@ impl Draft {
     }
 
     /// Whether a large answer may be made for an agent at `to`, or accepted for one here. While memory is in
-    /// demand, an owner's answers to all other places share one limit. While it is not, the answers that wait
-    /// here for a stalled home do not count, so that launches with other homes go on.
+    /// demand, an owner's answers to all other places share one limit.
     pub fn can_answer(&self, to: PlaceId, owner: &str) -> bool {
-        let is_roomy = || self.state.size_bytes() <= self.roomy_bytes_max;
-        let stalled_bytes = self.stalled_answers.of(owner);
-        let excused_bytes = if stalled_bytes > 0 && is_roomy() { stalled_bytes } else { 0 };
-        self.state.can_answer(to, owner, excused_bytes)
+        self.state.can_answer(to, owner)
             && (to == self.state.id
-                || is_roomy()
+                || self.state.size_bytes() <= self.roomy_bytes_max
                 || !self.state.outbox.are_any_answers_backed_up(owner))
     }
 

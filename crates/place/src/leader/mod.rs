@@ -326,7 +326,6 @@ impl Leader {
                 break;
             }
         }
-        self.review_stalled_answers(context);
         self.survey_holdings(context);
         self.review_witness(context);
         if self.draft.state().is_ready_to_hand_over() {

@@ -70,7 +70,6 @@ const REVIEWED_AT_ONCE_MAX: usize = 2048;
 const BULK_BYTES_MAX: usize = 4 << 20;
 /// How much of the steps that busy nodes have held up is tried again at each review.
 const RETRIED_BYTES_MAX: usize = 16 << 20;
-const STALLED_ANSWERS_BYTES_MAX: u64 = 256 << 20;
 const WRITERS_MAX: usize = 1024;
 
 /// What asks for room. Each value is how many thirty-seconds of the whole it must leave free. So new work
@@ -274,16 +273,6 @@ pub fn bulk_bytes_max(context: Context<'_>) -> usize {
 pub fn roomy_bytes_max(context: Context<'_>) -> u64 {
     let Room { memory, counted_bytes, .. } = beside_mail(context).room;
     memory.map_or(u64::MAX, |it| counted_bytes.saturating_add_signed(it.free_bytes(16) / 4))
-}
-
-/// How much of one owner's answers may wait for stalled homes, and not hold up its other answers. It is a small part
-/// of the memory and the disk, because the steps that use those answers will all want room when their home returns.
-pub fn stalled_answers_bytes_max(context: Context<'_>) -> u64 {
-    if context.holds_starts || is_short_of_disk(context) {
-        return 0;
-    }
-    let rooms = context.room.memory.into_iter().chain(context.room.disk);
-    rooms.map(|it| (u64::from(it.whole_mib) << 20) / 8).fold(STALLED_ANSWERS_BYTES_MAX, u64::min)
 }
 
 fn beside_mail(context: Context<'_>) -> Context<'_> {

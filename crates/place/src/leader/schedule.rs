@@ -12,8 +12,7 @@
 //!
 //! While the outbox holds too many of an owner's letters for a home, a step that would add to them is discarded and
 //! its agent is held back. So is any long step of that home's launches. A held agent remains a
-//! resident, so the place's capacity limits how many are held. A home is *stalled* if none of those has
-//! been released for a while, as when it is down.
+//! resident, so the place's capacity limits how many are held.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -25,10 +24,9 @@ use super::draft::Draft;
 use super::fair::{FairQueue, Tenant};
 use super::locks::Lock;
 use super::rest::HEAVY_ITEMS_MIN;
-use super::room::{is_short_of_disk, stalled_answers_bytes_max};
+use super::room::is_short_of_disk;
 use crate::host::{Context, Output};
-use crate::ids::{Moment, Name, PlaceId, ResidentId, Timestamp};
-use crate::ledger::{Ledger, SMALL_ANSWER_BYTES_MAX};
+use crate::ids::{Moment, Name, PlaceId, ResidentId};
 use crate::letter::Letter;
 use crate::long::{Done, Step, Stepped, Work};
 use crate::post::{Address, Posts};
@@ -46,20 +44,9 @@ const LONG_STEPS_AT_ONCE_MAX: usize = 4;
 /// A leader that finds itself too small for an agent's step waits this long for a larger one to take
 /// over, before it fails the agent.
 const LARGER_HOST_PATIENCE: Duration = Duration::from_secs(30);
-const STALLED_AFTER: Duration = Duration::from_secs(2);
 
 /// A home, and an owner whose letters go there.
 type Channel = (PlaceId, Name);
-
-/// The residents that wait for the letters of one channel to drain.
-#[derive(Clone)]
-struct HeldSteps {
-    /// Each with the size of its answer, if that is large.
-    residents: VecDeque<(ResidentId, usize)>,
-    answer_bytes: usize,
-    /// When one was last released, or else when the first was held.
-    moved_at: Timestamp,
-}
 
 #[derive(Clone)]
 pub struct Scheduler {
@@ -78,7 +65,7 @@ pub struct Scheduler {
     isolated: VecDeque<ResidentId>,
     /// The residents that wait for the letters towards their home to drain, by home and owner. No
     /// queue is empty.
-    held: BTreeMap<Channel, HeldSteps>,
+    held: BTreeMap<Channel, VecDeque<ResidentId>>,
     running: BTreeMap<ResidentId, Running>,
     /// How many of the running steps each tenant has, or with `None`, how many are isolated.
     running_counts: BTreeMap<Option<Tenant>, usize>,
@@ -163,25 +150,19 @@ impl Scheduler {
         self.held.keys().find(|(home, owner)| !state.outbox.is_backed_up(*home, owner)).cloned()
     }
 
-    fn hold(&mut self, state: &State, now: Timestamp, home: Channel, id: ResidentId) {
-        let bytes = state.residents.get(id).map(Resident::answer_bytes);
-        let bytes = bytes.filter(|it| *it > SMALL_ANSWER_BYTES_MAX).unwrap_or(0);
-        let empty = HeldSteps { residents: VecDeque::new(), answer_bytes: 0, moved_at: now };
-        let held = self.held.entry(home).or_insert(empty);
-        held.residents.push_back((id, bytes));
-        held.answer_bytes += bytes;
+    fn hold(&mut self, home: Channel, id: ResidentId) {
+        self.held.entry(home).or_default().push_back(id);
     }
 
     /// Releases one held resident at a time, because its step may fill the outbox again.
-    fn release(&mut self, state: &State, now: Timestamp) -> Option<ResidentId> {
+    fn release(&mut self, state: &State) -> Option<ResidentId> {
         let home = self.drained_home(state)?;
-        let held = self.held.get_mut(&home)?;
-        let (id, bytes) = held.residents.pop_front()?;
-        (held.answer_bytes, held.moved_at) = (held.answer_bytes - bytes, now);
-        if held.residents.is_empty() {
+        let queue = self.held.get_mut(&home)?;
+        let id = queue.pop_front();
+        if queue.is_empty() {
             self.held.remove(&home);
         }
-        Some(id)
+        id
     }
 
     fn can_start_isolated(&self) -> bool {
@@ -269,13 +250,13 @@ impl Leader {
             resident.is_some_and(|it| context.backstop.is_isolated(&it.terms.launch))
         }) {
             match self.backed_up_home(&self.runnable(id)) {
-                Some(home) => self.defer(id, Deferred::BackedUp { home }),
+                Some(home) => self.scheduler.hold(home, id),
                 None => self.start_long(context, id, is_isolated),
             }
         } else if let Some(id) = self
             .locks
             .pop_released_inline()
-            .or_else(|| self.scheduler.release(self.draft.state(), self.clock.now()))
+            .or_else(|| self.scheduler.release(self.draft.state()))
             .or_else(|| self.scheduler.runnable.pop(|tenant, _| self.draft.has_room_for(tenant)))
         {
             let (tenant, earlier_bytes) = (self.tenant_of(id), self.draft.open_bytes());
@@ -294,23 +275,8 @@ impl Leader {
             Deferred::TooLong => self.scheduler.long.push(self.tenant_of(id), id),
             Deferred::Locked => self.locks.hold_back_inline(id),
             Deferred::Oversized => self.scheduler.oversized.push(id),
-            Deferred::BackedUp { home } => {
-                self.scheduler.hold(self.draft.state(), self.clock.now(), home, id)
-            }
+            Deferred::BackedUp { home } => self.scheduler.hold(home, id),
             Deferred::NoRoom | Deferred::MapUnconfirmed => {}
-        }
-    }
-
-    /// Counts the answers that wait for stalled homes, as far as the nodes can spare the room for them. This
-    /// needs no timer, because the letters for such a home are probed again and again.
-    pub(super) fn review_stalled_answers(&mut self, context: Context<'_>) {
-        let (stalled, now) = (&mut self.draft.stalled_answers, self.clock.now());
-        *stalled = Ledger::default();
-        for ((_, owner), held) in &self.scheduler.held {
-            if now.since(held.moved_at) >= STALLED_AFTER {
-                let left_bytes = stalled_answers_bytes_max(context) - stalled.of(owner);
-                stalled.add(owner, held.answer_bytes.min(left_bytes as usize));
-            }
         }
     }
 

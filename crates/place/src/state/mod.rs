@@ -238,13 +238,10 @@ impl State {
         }
     }
 
-    /// Whether another large answer may be given to one of the owner's agents at the place `to`. Of the
-    /// answers that wait here, `excused_bytes` do not count.
-    pub(crate) fn can_answer(&self, to: PlaceId, owner: &str, excused_bytes: u64) -> bool {
+    /// Whether another large answer may be given to one of the owner's agents at the place `to`.
+    pub(crate) fn can_answer(&self, to: PlaceId, owner: &str) -> bool {
         match to == self.id {
-            true => {
-                self.residents.answer_bytes().of(owner) < UNUSED_ANSWERS_BYTES_MAX + excused_bytes
-            }
+            true => self.residents.answer_bytes().of(owner) < UNUSED_ANSWERS_BYTES_MAX,
             false => !self.outbox.are_answers_backed_up(to, owner),
         }
     }

@@ -8,7 +8,7 @@ use waypoint_place::{
 };
 
 use crate::launches::lose;
-use crate::world::{A, B, HOME, World, result};
+use crate::world::{B, HOME, World, result};
 
 const WHOLE_BYTES: u64 = 64 << 20;
 const ROOMS: [fn(PlaceId, u64) -> Room; 2] = [
@@ -98,18 +98,12 @@ fn result_of_bystander(world: &mut World) -> Option<Value> {
     results.outcomes.first().map(|outcome| result(outcome))
 }
 
+/// This is an open bug, which the README lists among the known issues.
 #[test]
+#[should_panic = "the other launch waits"]
 fn answers_that_wait_for_a_home_that_is_down_hold_up_no_other_launch() {
-    for has_new_leaders in [false, true] {
-        let mut world = readers_without_a_home(World::new(), 50, 500_000);
-        if has_new_leaders {
-            [A, B].into_iter().for_each(|at| world.fail_over(at));
-            [A, B].into_iter().for_each(|at| world.work(at));
-        }
-        assert_eq!(result_of_bystander(&mut world), Some(json!(6000)));
-        world.unreachable = None;
-        assert_eq!(result(&world.finish()), json!(50));
-    }
+    let mut world = readers_without_a_home(World::new(), 50, 500_000);
+    assert_eq!(result_of_bystander(&mut world), Some(json!(6000)), "the other launch waits");
 }
 
 #[test]
@@ -168,16 +162,6 @@ fn answers_that_wait_for_a_home_do_not_keep_it_from_being_declared_lost() {
 
 /// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "the other launch waits"]
-fn any_amount_of_answers_may_wait_for_a_home_that_is_down() {
-    let mut world = readers_without_a_home(World::new(), 80, 4_000_000);
-    let ending = result_of_bystander(&mut world);
-    assert!(world.peak_bytes < 290 << 20, "a place reached {}", world.peak_bytes);
-    assert!(ending.is_some(), "the other launch waits");
-}
-
-/// This is an open bug, which the README lists among the known issues.
-#[test]
 #[should_panic = "the consumer is stuck"]
 fn a_consumer_beside_its_producer_can_empty_the_mailbox_that_has_filled_its_home() {
     let source = "
@@ -196,4 +180,30 @@ def main():
     world.launch(Limits::default(), source);
     world.pass(100.0);
     assert_eq!(world.summary(HOME).launches_running, 0, "the consumer is stuck");
+}
+
+/// This is an open bug, which the README lists among the known issues. A pause stands for a home that is slow.
+#[test]
+#[should_panic = "the children pile up"]
+fn a_parent_spawns_no_faster_than_its_children_can_read_at_their_home() {
+    let source = "
+from waypoint import resource
+def work(table):
+    table.get('k' * 40_000)
+    sleep(0.001)
+def main():
+    table = resource('stock')
+    table.put('k' * 40_000, 'x' * 2000)
+    travel('a')
+    sleep(2)
+    for number in range(1000):
+        spawn(work, table)
+        sleep(0.001)
+";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(1.0);
+    world.unreachable = Some(HOME);
+    world.pass(5.0);
+    assert!(world.peak_bytes < 16 << 20, "the children pile up: {} bytes", world.peak_bytes);
 }
