@@ -192,6 +192,7 @@ def work(table):
     table.get('k' * 40_000)
     sleep(0.001)
 def main():
+    travel('home')
     table = resource('stock')
     table.put('k' * 40_000, 'x' * 2000)
     travel('a')
