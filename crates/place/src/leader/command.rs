@@ -101,6 +101,14 @@ impl Leader {
                 };
                 result
             }
+            Command::SalvageOutcomes(salvaged) if !self.draft.state().lifecycle.is_frozen() => {
+                let Some(result) = self.take_salvaged(context, at, salvaged).transpose() else {
+                    // The offer comes again and again, and the disks have no room for a record each time.
+                    let reply = Reply::DoneInPart;
+                    return self.outputs.push_back(Output::Reply { ticket, reply });
+                };
+                result
+            }
             command => self.perform(context, at, command),
         };
         self.reply(ticket, result, bytes_max);
@@ -221,7 +229,9 @@ impl Leader {
                 own(state, at)?;
                 return self.use_table(context, name, &operations, once);
             }
-            Command::Launch(_) => unreachable!("a launch comes this way only at a frozen place"),
+            Command::Launch(_) | Command::SalvageOutcomes(_) => {
+                unreachable!("these come this way only at a frozen place")
+            }
             Command::Locate(launch) => {
                 let registrar = state.home_for(at, &launch.batch)?;
                 let claim = registrar.claims.get(&launch);
@@ -236,7 +246,6 @@ impl Leader {
                 }
                 Change::Salvage { registrar: at, launches }
             }
-            Command::SalvageOutcomes(salvaged) => return self.take_salvaged(context, at, salvaged),
             Command::Results { batch, from, .. } => {
                 return Ok(Reply::Results(state.home_for(at, &batch)?.results(&batch, from)));
             }

@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use super::Leader;
-use super::command::CommandResult;
 use super::room::Lack;
 use crate::command::{Rejection, Reply, Salvaged};
 use crate::host::Context;
@@ -59,18 +58,19 @@ impl Intake {
 }
 
 impl Leader {
+    /// Returns `None` if there is no room for any of it.
     pub(super) fn take_salvaged(
         &mut self,
         context: Context<'_>,
         at: PlaceId,
         mut salvaged: Box<Salvaged>,
-    ) -> CommandResult {
+    ) -> Result<Option<Reply>, Rejection> {
         let state = self.draft.state();
         if !state.homes.contains_key(&at) || state.loss_recovery.era() < salvaged.era {
             return Err(Rejection::Busy);
         }
         if state.forgotten.contains(&salvaged.batch) {
-            return Ok(Reply::Done);
+            return Ok(Some(Reply::Done));
         }
         state.drop_known_outcomes(at, &mut salvaged);
         let bytes = state.new_state_bytes(at, &salvaged);
@@ -83,10 +83,10 @@ impl Leader {
             salvaged.drop_states();
         }
         if !self.intake.admit(context, salvaged.size_bytes() as u64)? {
-            return Ok(Reply::DoneInPart);
+            return Ok(None);
         }
         self.draft.change(Change::Clock(self.clock.now()));
         self.draft.change(Change::SalvageOutcomes { home: at, salvaged });
-        Ok(if is_partial { Reply::DoneInPart } else { Reply::Done })
+        Ok(Some(if is_partial { Reply::DoneInPart } else { Reply::Done }))
     }
 }

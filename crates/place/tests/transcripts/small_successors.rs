@@ -98,6 +98,20 @@ fn a_stand_in_takes_the_outcomes_that_fit_and_the_rest_once_it_has_room() {
 }
 
 #[test]
+fn offers_of_outcomes_that_do_not_fit_take_no_room_themselves() {
+    let mut world = with_results(&[6_000_000]);
+    let replica = world.state(A).clone();
+    world.room = free_disk::<20>;
+    lose_beside(&mut world, &replica);
+    world.pass(30.0);
+    let stored_bytes = world.stored_bytes();
+    for (to, command) in replica.salvage_outcomes(world.directory(), 1, |_| true) {
+        assert_eq!(world.ask(to, command), Reply::DoneInPart);
+    }
+    assert_eq!(world.stored_bytes(), stored_bytes);
+}
+
+#[test]
 fn a_report_is_taken_although_its_whole_state_does_not_fit() {
     let mut world = World::new();
     launch(&mut world, A, "a", "def main(cargo):\n    cargo = 'x' * 6_000_000\n    1 / 0\n");
