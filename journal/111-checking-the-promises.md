@@ -261,3 +261,34 @@ The night of 500,000 agents took 283, 290 and 290 s at 4e7c8ef3, against 225, 22
 
 Of the 33 cases that had been added to `tests/cases` by 38d381c5, 11 were expected failures. The other 22 each failed at 8d0f41d or, if they cannot run there or their bugs came later, at 1468e66.
 Some open bugs did not exist at 8d0f41d, where their cases hold: K2c, Y1d, Y9e, Y9f, Y10c and Y18d.
+
+## The checks at 7b5fcaf7 and 40f499b1
+
+Two more people who wrote none of the code ran these, with new seeds. The first ran before the last fixes, on a machine whose load average was 110 to 340, and wrote cases for the promises that the
+extension leaves out. The second ran after those fixes, at a load average of up to about 130.
+
+| commit | what ran | runs | with no violation | faults and changes | launches |
+|---|---|--:|--:|--:|--:|
+| 7b5fcaf7 | The saved check, unchanged | 27 | 27 | 809 | 41,200 |
+| 7b5fcaf7 | The extension, with repeats of seeds that were late | 48 | 33 | 1,814 | 75,696 |
+| 7b5fcaf7 | The cases for the other promises, with repeats | 31 | 27 | 460 | 91,630 |
+| 40f499b1 | The saved check, unchanged | 27 | 27 | 1,008 | 66,140 |
+| 40f499b1 | The extension's own 27 profiles, and its control | 28 | 24 | 1,934 | 57,939 |
+| 40f499b1 | A choice of the cases | 15 | 14 | 224 | 58,133 |
+
+The staged known issues broke their promises at both commits. R4b lost confirmed writes, K8c changed outcomes, and K2 and K2c stalled a batch. No other run lost confirmed data or gave an agent a wrong answer.
+The saved judge caught all 41 falsified histories both times. The extended one caught 55 of 56 in the first check, and all 56 in the second.
+
+The first check found no new bug. These were its other failures:
+
+- In eight runs, batches had not ended 75 s after the last fault. The machine was very likely the cause: every core was full, and a sync took 80 ms at the median.
+  All seven seeds passed with two cores each and their data in memory. A seed does not fix the timing, so that is no proof.
+- In three runs, `forget` of an unknown batch exited 1 after an unanswered try, where the judge wants 2. That exit is documented.
+- Two cases looked too early, and Chromium did not start in a third.
+- A log reached 303 MiB, where the checker had computed a bound of 286. Three other runs reached 289 to 291. We did not trace it.
+
+The second check found one new bug. **40f499b1 calls a sound `cluster.json` of 7b5fcaf7 damaged,** and the other way round, where it should name both formats.
+[R15](R15-a-map-from-an-abandoned-history.md)'s fix added a field under the file's checksum, and the file's format number was not raised. The case for promise 83 stopped there, so it did not reach the refusal of other protocols and data formats. The number has since been raised.
+
+The first check covered all 95 promises, some only in part, and neither the full scale nor the unit under systemd. At 40f499b1, the cases for promises 42, 49, 84 and 94 were not repeated.
+The extension's runs and the cases at that commit kept their data in memory.

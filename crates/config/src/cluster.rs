@@ -13,7 +13,7 @@ use waypoint_map::{ClusterMap, NodeEntry, NodeId};
 use crate::files::{self, Layout, PUBLIC, SECRET_DIRECTORY};
 use crate::{Error, InitOptions, Token, address, credentials};
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 /// A random number that `init` draws. It distinguishes this cluster's peers and data from any
 /// other's.

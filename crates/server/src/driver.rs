@@ -145,7 +145,7 @@ impl Driver {
         tracing::error!(
             event = "forked",
             "this node's data dates from when it was a place's only replica, and the cluster has \
-             grown since. Anything that it has confirmed from that data is not in the cluster. It \
+             grown since, or from a history that a restore has abandoned. Anything that it has confirmed from that data is not in the cluster. It \
              restarts itself, sets its log aside, and catches up from the other replicas"
         );
         self.start_from(map);

@@ -12,7 +12,7 @@ from typing import Any
 
 from .errors import NoCluster
 
-FORMAT = 3
+FORMAT = 4
 
 
 def checksum(description: dict[str, Any]) -> int:

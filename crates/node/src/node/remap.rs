@@ -231,7 +231,7 @@ impl Node {
             return;
         };
         self.drain_replicas();
-        if self.is_forked_from(&map) {
+        if self.is_forked_from(&map) || self.topology.map.has_namesake_in(&map, self.me) {
             self.outputs.push(Output::Forked(Arc::new(map)));
         } else if self.leave_placeholder_for(&map) {
             self.replace_map(Arc::new(map), bytes);

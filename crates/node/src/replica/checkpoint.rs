@@ -34,6 +34,8 @@ const REPACKED_BYTES_MAX: usize = 2 << 20;
 /// While the disk is short of room, a checkpoint is taken as soon as it would free this much.
 const SHRINKAGE_BYTES_MIN: usize = 256 << 10;
 const SPACE_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// While outcomes are being salvaged, more arrive as a checkpoint of them is written.
+const ROOM_PER_UNJUDGED_BYTE: u64 = 3;
 
 #[derive(Default)]
 pub struct Checkpoints {
@@ -125,7 +127,9 @@ impl Checkpoints {
                 return Some(due);
             }
             // The log would only postpone a checkpoint that does not fit, and hold it in memory.
-            if view.pressure.disk_free_bytes.is_some_and(|free| free < state_bytes as u64) {
+            let needed_bytes =
+                || state_bytes as u64 + ROOM_PER_UNJUDGED_BYTE * place.state().unjudged_bytes();
+            if view.pressure.disk_free_bytes.is_some_and(|free| free < needed_bytes()) {
                 return Some(view.now + SPACE_RECHECK_INTERVAL);
             }
             // A node that is short of disk needs its log shortened now.

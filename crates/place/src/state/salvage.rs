@@ -307,6 +307,12 @@ impl State {
         commands.collect()
     }
 
+    /// The size of the salvaged outcomes that wait to be judged. `size_bytes` leaves them out.
+    pub fn unjudged_bytes(&self) -> u64 {
+        let found = self.homes.values().flat_map(|home| home.salvaged.values());
+        found.map(|it| it.outcome.size_bytes() as u64).sum()
+    }
+
     /// Takes out the outcomes that another replica has sent with the same evidence, and that wait to be judged.
     pub(crate) fn drop_known_outcomes(&self, at: PlaceId, given: &mut Salvaged) {
         let Some(home) = self.homes.get(&at) else { return };

@@ -5,11 +5,14 @@ use waypoint_node::{AccessEdit, Owner, SealKey, TokenHash};
 use super::*;
 use crate::world::Stop;
 
-async fn grant_token(sim: &Sim, number: u8) -> Result<Arc<ClusterMap>, String> {
+fn grant(number: u8) -> Edit {
     let owner =
         Owner { name: format!("owner-{number}").into(), tables: None, ceilings: Limits::default() };
-    let grant = AccessEdit::Grant(TokenHash([number; 32]), owner, SealKey([number; 32]));
-    edit(sim, Edit::Access(grant)).await
+    Edit::Access(AccessEdit::Grant(TokenHash([number; 32]), owner, SealKey([number; 32])))
+}
+
+async fn grant_token(sim: &Sim, number: u8) -> Result<Arc<ClusterMap>, String> {
+    edit(sim, grant(number)).await
 }
 
 /// Backs up n0, n1 and n2, goes on with `abandoned`, and restores the three. It leaves other nodes stopped.
@@ -93,6 +96,30 @@ fn a_node_that_is_added_again_after_a_restore_starts_only_without_its_namesakes_
             require!(is_refused, "n3 has started with the abandoned data");
             sim.world().host(N3).disk = Default::default();
             sim.world().start(N3)?;
+            wait_until_arranged(sim).await
+        },
+    );
+}
+
+#[test]
+fn a_namesake_that_is_already_running_sets_its_data_aside_when_the_true_map_overtakes_its_own() {
+    run(
+        || cluster(3, 4),
+        async |sim| {
+            restore_to_before_n3(sim).await?;
+            grant_token(sim, 2).await?;
+            sim.sleep(SECOND).await;
+            sim.world().start(N3)?;
+            let abandoned = status(sim, N3);
+            // These go through n0. An edit that n3 made would publish its own map, which is part of R15b.
+            let grants = (0..abandoned.map_version as u8).map(|number| grant(3 + number));
+            for edit in [Edit::AddNode(node_entry(N3.0))].into_iter().chain(grants) {
+                let answer = sim.ask(N0, Request::EditMap(edit), 20 * SECOND).await;
+                require!(matches!(answer, Some(Response::Map(_))), "an edit got {answer:?}");
+            }
+            sim.sleep(20 * SECOND).await;
+            let has_restarted = status(sim, N3).incarnation != abandoned.incarnation;
+            require!(has_restarted, "n3 has joined with the abandoned data");
             wait_until_arranged(sim).await
         },
     );
