@@ -7,6 +7,7 @@ CI failed once on code that had passed it. So we ran the tests that use real pro
 | `launches_that_the_replicas_of_a_lost_place_acknowledge_get_outcomes_later` | 12 of 80 | The test was wrong. A node still held requests for a registrar that was down. Those launches had never been acknowledged or claimed, and were rightly `Refused` when it returned. | It works out which of the two outcomes each launch must get. It then passed 100 of 100 runs. |
 | `writes_apply_once_while_their_node_freezes_and_dies` | 1 of about 70 | [K2c](K2c-a-death-during-an-exclusion.md). The second node was killed within 0.3 s of the first one's waking, before that had been readmitted. No protocol can bear that and K2 as well. | The kill waits until the cluster is healthy. The writers now go on until 500 writes after it, so each fault always meets writes, and a hang fails the test. K2c keeps its own failing tests. |
 | `disks:failed-sync-then-reboot` | once | Its set-up measured a pool's free space and then allocated exactly that, while a node could take a block. | It writes until the pool is full. |
+| `every_promise_is_kept_while_an_operator_changes_the_cluster` | 2 of about 100, and once in CI | [C22](C22-a-refusal-that-nobody-was-told-of.md). A launcher and its script waited for each other after a refusal. | The launcher tells of the refusal, and the script goes on. It then passed over 200 runs, four of which met a refusal. |
 | Seed 7501038 of the simulator | once in 600 seeds | See [K8g](K8g-wiped-before-salvage.md). | |
 
 **What we left.** Under a load average of 240 to 380 on 32 cores, the harness broke `DoubtResolves` (10.6 to 21 s, where 10 s are allowed), and two tests ran into their time limits while they were still making progress:

@@ -1,6 +1,6 @@
 //! Every node is restored from a backup, and a machine that was added after the backup still has its disk.
 
-use waypoint_node::{AccessEdit, Owner, SealKey, TokenHash};
+use waypoint_node::{AccessEdit, Owner, Request, Response, SealKey, TokenHash};
 
 use super::*;
 use crate::world::Stop;
