@@ -16,68 +16,47 @@
 //! This crate has no IO, clock, thread or source of randomness. Inputs are the `handle_*` methods of
 //! [`Place`], and outputs are its `poll_*` methods.
 
-mod backstop;
-mod by_place;
-mod cancellation;
+mod agent;
 mod command;
-mod delta;
-mod directory;
-mod encoding;
-mod footprint;
-mod hints;
+mod common;
+mod handoff;
 mod home;
 mod host;
 mod ids;
 mod inspect;
-mod launch;
 mod leader;
-mod leases;
-mod ledger;
-mod leftovers;
-mod letter;
-mod long;
-mod message;
 mod place;
-mod place_summary;
-mod post;
 mod record;
-mod report;
-mod resident;
-mod rows;
 mod state;
 mod step;
-mod stored;
-mod tables;
-mod trace;
-mod trail;
-mod view;
+mod store;
 
-pub use backstop::{Backstop, Fault, unmetered_time};
+pub use agent::hints::{Hint, Hints, Holding, Holdings};
+pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
+pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};
+pub use agent::report::{Outcome, Report};
+pub use agent::trace::{Entry, Happening, Note, Trace, Tracing};
+pub use agent::trail::Trail;
+pub use command::view::{
+    AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Seen, Tally, Undelivered, View,
+    WaitGroup, Waited,
+};
 pub use command::{
     ClosedBatches, Command, Document, HandoverFit, Lease, LeaseState, LossRecoveryOrder, Occupancy,
     Once, Phase, Read, Rejection, Reply, Results, RowCursor, Ticket,
 };
-pub use delta::{common_prefix, common_suffix};
-pub use directory::{Directory, Listing, Standing};
-pub use encoding::Malformed;
-pub use hints::{Hint, Hints, Holding, Holdings};
+pub use common::backstop::{Backstop, Fault, unmetered_time};
+pub use common::delta::{common_prefix, common_suffix};
+pub use common::directory::{Directory, Listing, Standing};
+pub use common::encoding::Malformed;
+pub use common::ledger::Usage;
+pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
+pub use host::long::{Step, Stepped};
 pub use host::{Boot, Context, Counters, FreeDisk, Headroom, MapFreshness, Output, Proposal, Room};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
-pub use launch::{KnownLaunch, Limits, NewLaunch, Terms};
+pub use inspect::place_summary::{OldestDoubt, PlaceSummary};
 pub use leader::SteadyClock;
-pub use ledger::Usage;
-pub use leftovers::{Leftover, LeftoverKind, Leftovers};
-pub use long::{Step, Stepped};
-pub use message::{Advice, Body, Cargo, CargoKind, Message};
 pub use place::Place;
-pub use place_summary::{OldestDoubt, PlaceSummary};
-pub use report::{Outcome, Report};
+pub use record::stored::Elided;
 pub use state::{State, Summary};
-pub use stored::Elided;
-pub use trace::{Entry, Happening, Note, Trace, Tracing};
-pub use trail::Trail;
-pub use view::{
-    AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Seen, Tally, Undelivered, View,
-    WaitGroup, Waited,
-};

@@ -3,18 +3,18 @@
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
 
+use crate::agent::hints::Hints;
 use crate::command::{Command, Ticket};
-use crate::encoding::Malformed;
-use crate::hints::Hints;
+use crate::common::encoding::Malformed;
+use crate::handoff::message::Message;
+use crate::host::long::Stepped;
 use crate::host::{Context, Counters, Output, Proposal};
 use crate::ids::{Moment, PlaceId};
+use crate::inspect::place_summary::PlaceSummary;
 use crate::leader::{Leader, SteadyClock};
-use crate::long::Stepped;
-use crate::message::Message;
-use crate::place_summary::PlaceSummary;
+use crate::record::stored;
+use crate::record::stored::Elided;
 use crate::state::{State, Summary};
-use crate::stored;
-use crate::stored::Elided;
 
 /// About as much as the queues of a link hold.
 const MAIL_BYTES_MAX: u64 = 64 << 20;

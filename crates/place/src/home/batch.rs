@@ -9,11 +9,11 @@ use waypoint_machine::{ProgramHash, SavedState};
 
 use super::launch::Launch;
 use super::outcomes::Outcomes;
+use crate::agent::leftovers::{Leftovers, Origin};
+use crate::agent::report::{Outcome, Report};
+use crate::command::view::{Failed, Tally, View};
 use crate::command::{Evidence, SalvagedLeftovers};
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
-use crate::leftovers::{Leftovers, Origin};
-use crate::report::{Outcome, Report};
-use crate::view::{Failed, Tally, View};
 
 const FAILURES_LISTED_MAX: usize = 32;
 /// This limit keeps one launch with many children from filling the list.

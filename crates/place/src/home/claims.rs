@@ -21,9 +21,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::agent::launch::KnownLaunch;
+use crate::common::ledger::Ledger;
 use crate::ids::{LaunchKey, Name, PlaceId, owner_of};
-use crate::launch::KnownLaunch;
-use crate::ledger::Ledger;
 
 /// The ids that are taken at one registrar, by batch. They are kept until the batch is forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub struct Claims(BTreeMap<Name, BatchClaims>, Ledger);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct BatchClaims(
-    #[serde(deserialize_with = "crate::encoding::read_map")] imbl::OrdMap<Name, Claim>,
+    #[serde(deserialize_with = "crate::common::encoding::read_map")] imbl::OrdMap<Name, Claim>,
 );
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

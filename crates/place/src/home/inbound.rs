@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::RefusalReason;
 
-use crate::by_place::ByPlace;
+use crate::common::by_place::ByPlace;
 use crate::ids::{PlaceId, Sequence};
 
 /// A destination's decision on an offer.

@@ -16,16 +16,16 @@ use waypoint_machine::{Encoding, ProgramHash};
 
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
-use crate::cancellation::Cancellation;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::launch::{Limits, NewLaunch};
+use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
+use crate::agent::post::{Address, End, Post, Posts};
+use crate::agent::report::{Outcome, Report};
+use crate::agent::resident::Wakeup;
+use crate::agent::trace::{Happening, Note, Trace};
+use crate::command::view::Failed;
 use crate::command::{LettersPrinted, Printed};
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
-use crate::launch::{Limits, NewLaunch};
-use crate::leftovers::{Leftover, LeftoverKind, Leftovers};
-use crate::post::{Address, End, Post, Posts};
-use crate::report::{Outcome, Report};
-use crate::resident::Wakeup;
-use crate::trace::{Happening, Note, Trace};
-use crate::view::Failed;
 
 const OUTPUT_BYTES_MAX: usize = 64 << 20;
 /// The budget of children applies to each agent, so it cannot stop a deep tree of agents. The launch as

@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use super::Remains;
 use super::launch::{Effects, Launch};
 use super::mailbox::LEFTOVERS_BYTES_MAX;
-use crate::cancellation::Cancellation;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::leftovers::LeftoverKind;
+use crate::agent::post::{Address, End, LiveAgents, Post};
+use crate::agent::report::Report;
+use crate::agent::resident::Wakeup;
 use crate::ids::{AgentId, PlaceId};
-use crate::leftovers::LeftoverKind;
-use crate::post::{Address, End, LiveAgents, Post};
-use crate::report::Report;
-use crate::resident::Wakeup;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossCheck {

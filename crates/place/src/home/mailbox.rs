@@ -11,13 +11,13 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Problem};
 
 use super::launch::{Effects, Launch};
-use crate::cancellation::Cancellation;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
+use crate::agent::post::{Address, Awaited, End};
+use crate::agent::resident::{Wakeup, answer_bytes};
+use crate::command::view::{Cause, Seen, Waited};
+use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
 use crate::ids::{AgentId, PlaceId, Timestamp};
-use crate::ledger::SMALL_ANSWER_BYTES_MAX;
-use crate::leftovers::{Leftover, LeftoverKind, Leftovers};
-use crate::post::{Address, Awaited, End};
-use crate::resident::{Wakeup, answer_bytes};
-use crate::view::{Cause, Seen, Waited};
 
 /// A receiver is given up to this much at once, to save a round trip for each message.
 const HANDED_MESSAGES_MAX: usize = 32;

@@ -5,6 +5,7 @@ mod batch;
 mod claims;
 mod inbound;
 mod launch;
+pub mod leases;
 mod loss_check;
 mod mailbox;
 mod outcomes;
@@ -20,14 +21,14 @@ pub use self::claims::Claim;
 use self::claims::Claims;
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{CHILD_BYTES, Effects, Launch};
+use crate::agent::launch::KnownLaunch;
+use crate::agent::report::outcome_bytes;
+use crate::agent::report::{Outcome, Report};
+use crate::agent::trace::Trace;
+use crate::command::view::{Tally, View};
 use crate::command::{Found, Printed, Rejection, Reply, Results, SalvagedLeftovers};
+use crate::common::ledger::Ledger;
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp, owner_of};
-use crate::launch::KnownLaunch;
-use crate::ledger::Ledger;
-use crate::report::outcome_bytes;
-use crate::report::{Outcome, Report};
-use crate::trace::Trace;
-use crate::view::{Tally, View};
 
 /// One reply holds outcomes up to about this size, and always at least one.
 const RESULTS_BYTES_MAX: usize = 1 << 20;

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::agent::report::{Outcome, Report, outcome_bytes};
 use crate::ids::{Name, Timestamp};
-use crate::report::{Outcome, Report, outcome_bytes};
 
 /// A block is full once it reaches this size. Larger blocks compress hardly any better.
 const BLOCK_BYTES_MIN: usize = 64 << 10;
@@ -30,10 +30,10 @@ pub struct Outcomes {
     open: Vec<Arc<Outcome>>,
     open_bytes: u64,
     /// Each with the time of day at which its launch ended.
-    #[serde(deserialize_with = "crate::encoding::read_map")]
+    #[serde(deserialize_with = "crate::common::encoding::read_map")]
     positions: imbl::OrdMap<Name, (u64, Timestamp)>,
     /// For each position, the checksum of the outcomes up to and including it.
-    #[serde(deserialize_with = "crate::encoding::read_list")]
+    #[serde(deserialize_with = "crate::common::encoding::read_list")]
     checksums: imbl::Vector<u32>,
     bytes: u64,
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use waypoint_machine::{Budget, Extent, Machine, Program};
 
-use crate::backstop::unmetered_time;
+use crate::command::view::{AgentDump, View};
+use crate::common::backstop::unmetered_time;
 use crate::ids::LaunchKey;
-use crate::view::{AgentDump, View};
 
 const DUMPS_MAX: usize = 8;
 /// No more images are added to a dump once they reach this total.

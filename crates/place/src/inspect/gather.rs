@@ -9,16 +9,16 @@ use waypoint_machine::{Program, ProgramHash, SavedState};
 
 use super::PendingDump;
 use super::walk::Stop;
+use crate::agent::leftovers::Leftovers;
+use crate::agent::report::Report;
+use crate::agent::resident::{Form, Resident};
 use crate::command::Rejection;
-use crate::home::Home;
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Sequence, Timestamp};
-use crate::leftovers::Leftovers;
-use crate::report::Report;
-use crate::resident::{Form, Resident};
-use crate::state::State;
-use crate::view::{
+use crate::command::view::{
     Bookmark, Cause, Example, Failed, InspectQuery, Seen, Undelivered, View, WaitGroup, Waited,
 };
+use crate::home::Home;
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Sequence, Timestamp};
+use crate::state::State;
 
 /// The most items that one query visits, which takes a millisecond or two.
 const STOPS_MAX: usize = 8192;

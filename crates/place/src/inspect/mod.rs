@@ -2,6 +2,7 @@
 
 mod dump;
 mod gather;
+pub mod place_summary;
 mod walk;
 
 pub(crate) use self::dump::PendingDump;

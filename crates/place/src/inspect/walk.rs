@@ -4,12 +4,12 @@
 use std::time::Duration;
 
 use super::Inspector;
+use crate::agent::post::{Post, Posts};
+use crate::agent::resident::{Resident, Wait};
+use crate::command::view::{Bookmark, Cause, Example, Seen, Undelivered, Waited};
+use crate::handoff::letter::Letter;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Sequence};
-use crate::letter::Letter;
-use crate::post::{Post, Posts};
-use crate::resident::{Resident, Wait};
 use crate::state::{Item, Queued};
-use crate::view::{Bookmark, Cause, Example, Seen, Undelivered, Waited};
 
 /// An agent that retries after a refusal is shown as refused, unless it has been running or in doubt
 /// for this long.

@@ -16,9 +16,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::handoff::message::Advice;
 use crate::host::Context;
 use crate::ids::{Moment, PlaceId};
-use crate::message::Advice;
 use crate::state::State;
 
 /// Below this load there is no gap. A node with more is *saturated*: it has enough to keep it busy.

@@ -11,15 +11,15 @@ use std::time::Duration;
 use super::Leader;
 use super::draft::Draft;
 use super::leases::copy_leases;
-use crate::cancellation::{Cancellation, Target};
+use crate::agent::cancellation::{Cancellation, Target};
+use crate::agent::hints::{HINTS_MAX, Hint, Hints};
+use crate::agent::resident::Wait;
 use crate::command::ClosedBatches;
-use crate::hints::{HINTS_MAX, Hint, Hints};
+use crate::handoff::letter::Letter;
 use crate::host::{Context, Output};
 use crate::ids::Moment;
 use crate::ids::PlaceId;
-use crate::letter::Letter;
 use crate::record::Change;
-use crate::resident::Wait;
 
 /// A burst of failures shares one hint to each node.
 const HINT_INTERVAL: Duration = Duration::from_millis(100);

@@ -13,17 +13,17 @@ use waypoint_machine::TableOperation;
 
 use super::draft::Draft;
 use super::{Leader, QUEUED_BYTES_MAX};
-use crate::cancellation::Cancellation;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::post::Address;
+use crate::agent::resident::Wakeup;
+use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
+use crate::handoff::letter::Letter;
+use crate::handoff::message::{Body, Cargo, Message};
 use crate::host::Context;
 use crate::ids::{Name, PlaceId, Sequence};
-use crate::ledger::SMALL_ANSWER_BYTES_MAX;
-use crate::letter::Letter;
-use crate::message::{Body, Cargo, Message};
-use crate::post::Address;
 use crate::record::Change;
-use crate::resident::Wakeup;
 use crate::state::State;
-use crate::tables::is_write;
+use crate::store::tables::is_write;
 
 /// The offers that would make or bring a large answer, and wait for their turn.
 #[derive(Clone, Default)]

@@ -7,11 +7,11 @@ use super::admission::is_crowded;
 use super::draft::Held;
 use super::room::Lack;
 use super::{Input, Leader};
+use crate::handoff::letter::Letter;
+use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::home::{Inbound, Known, Verdict};
 use crate::host::{Context, Output};
 use crate::ids::{Era, PlaceId, Sequence};
-use crate::letter::Letter;
-use crate::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
 

@@ -16,11 +16,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Leader;
-use crate::cancellation::{Cancellation, Target};
-use crate::hints::{Holding, Holdings};
+use crate::agent::cancellation::{Cancellation, Target};
+use crate::agent::hints::{Holding, Holdings};
+use crate::agent::resident::Wait;
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name};
-use crate::resident::Wait;
 
 /// A launch that still waits for room is refused again well within this time.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(10);

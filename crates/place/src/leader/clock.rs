@@ -20,10 +20,10 @@
 
 use std::time::Duration;
 
+use crate::agent::resident::Clocks;
 use crate::host::Context;
 use crate::ids::{Moment, Timestamp};
 use crate::record::Change;
-use crate::resident::Clocks;
 use crate::state::State;
 use crate::step::STEPS_LEAD_MAX_MICROS;
 

@@ -9,12 +9,12 @@ use super::draft::Held;
 use super::leases::copy_leases;
 use super::room::{self, Lack, Priority};
 use crate::command::{Command, LossRecoveryOrder, Once, Phase, Read, Rejection, Reply, Ticket};
+use crate::handoff::letter::Letter;
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId, owner_of};
-use crate::letter::Letter;
 use crate::record::{Change, Lifecycle};
 use crate::state::{Recalled, State};
-use crate::tables::{Transaction, answer_bytes, is_write, too_many_answers};
+use crate::store::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
 /// A long poll gets its reply after this long, even if there is nothing new.
 const WATCH_TIME: Duration = Duration::from_secs(1);

@@ -12,10 +12,10 @@
 use super::arrive::inbound;
 use super::{Input, Leader};
 use crate::command::{Rejection, Reply};
+use crate::handoff::message::{Body, Message};
 use crate::home::Known;
 use crate::host::Output;
 use crate::ids::{Era, Sequence};
-use crate::message::{Body, Message};
 use crate::state::State;
 
 /// Whether the message depends on something that this place once committed and no longer has.

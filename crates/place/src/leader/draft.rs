@@ -14,14 +14,14 @@ use waypoint_machine::ProgramHash;
 use super::fair::Tenant;
 use super::rest::Rests;
 use crate::command::{Reply, Ticket};
+use crate::handoff::message::Message;
 use crate::host::Context;
 use crate::host::{Counters, Proposal};
 use crate::ids::{Moment, PlaceId};
-use crate::message::Message;
+use crate::record::stored;
 use crate::record::{Change, ResidentDelta};
 use crate::state::{Event, State};
-use crate::stored;
-use crate::tables::Tables;
+use crate::store::tables::Tables;
 
 /// While this many records are uncommitted, changes collect in the open record. This is group commit:
 /// the busier the place is, the larger its records are.

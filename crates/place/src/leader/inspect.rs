@@ -11,13 +11,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Leader;
+use crate::command::view::{InspectQuery, View};
 use crate::command::{Rejection, Reply, Ticket};
+use crate::host::long::Work;
 use crate::host::{Context, Output};
 use crate::ids::PlaceId;
 use crate::inspect::Inspector;
-use crate::long::Work;
 use crate::state::State;
-use crate::view::{InspectQuery, View};
 
 /// Beyond this limit a query is rejected as busy, and its sender tries again. So is a second one that needs a
 /// worker thread.

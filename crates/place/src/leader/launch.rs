@@ -10,13 +10,13 @@ use super::Leader;
 use super::admission::{SATURATED_PERCENT, weight};
 use super::draft::Held;
 use super::room::{self, Lack, Priority};
+use crate::agent::launch::NewLaunch;
+use crate::agent::resident::Resident;
 use crate::command::{Rejection, Reply, Ticket};
 use crate::home::Verdict;
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, PlaceId};
-use crate::launch::NewLaunch;
 use crate::record::{Change, Lifecycle};
-use crate::resident::Resident;
 use crate::state::State;
 
 /// A home with more launches than this waiting to start takes no more.

@@ -4,9 +4,9 @@
 //! and its lease is all that tells a reader of results that outcomes may be missing.
 
 use super::draft::Draft;
-use crate::directory::Directory;
+use crate::common::directory::Directory;
+use crate::handoff::letter::Letter;
 use crate::ids::PlaceId;
-use crate::letter::Letter;
 use crate::record::Change;
 
 /// Sends the leases that have not ended to the other places that keep them, if those may lack them.

@@ -24,11 +24,11 @@ use waypoint_machine::TableOperation;
 use super::Input;
 use super::fair::Tenant;
 use crate::command::Command;
-use crate::footprint::Footprint;
+use crate::handoff::letter::Letter;
+use crate::handoff::message::{Body, Cargo, Message};
 use crate::ids::{LaunchKey, Moment, Name, ResidentId};
-use crate::letter::Letter;
-use crate::message::{Body, Cargo, Message};
-use crate::tables::Write;
+use crate::store::footprint::Footprint;
+use crate::store::tables::Write;
 
 /// Beyond this, an input that should wait goes ahead, and the step that it disturbs runs again.
 const WAITING_INPUT_BYTES_MAX: usize = 64 << 20;

@@ -9,11 +9,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::directory::Standing;
+use crate::common::directory::Standing;
+use crate::handoff::letter::Letter;
+use crate::handoff::message::Cargo;
 use crate::host::Context;
 use crate::ids::{Moment, Name, PlaceId};
-use crate::letter::Letter;
-use crate::message::Cargo;
 
 /// The silent places, each with its first unanswered probe, and the owners who wait for it.
 #[derive(Clone, Default)]

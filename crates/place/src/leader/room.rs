@@ -41,17 +41,17 @@ use std::time::Duration;
 use waypoint_machine::{RefusalReason, TableOperation};
 
 use super::Leader;
-use crate::cancellation::Cancellation;
-use crate::hints::Holding;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::hints::Holding;
+use crate::agent::post::{Post, Posts};
+use crate::agent::resident::{Resident, Wait, Wakeup};
+use crate::handoff::letter::Letter;
 use crate::home::{CHILD_BYTES, Verdict};
 use crate::host::{Context, Headroom, Room};
 use crate::ids::{AgentId, LaunchKey, Moment, Name, PlaceId, ResidentId};
-use crate::letter::Letter;
-use crate::post::{Post, Posts};
-use crate::resident::{Resident, Wait, Wakeup};
 use crate::state::State;
 use crate::step::Effects;
-use crate::tables::Write;
+use crate::store::tables::Write;
 
 /// A snapshot is one packet of at most 4,000 MiB. The rest is for what is admitted without a check.
 const PLACE_BYTES_MAX: u64 = 3584 << 20;
@@ -378,7 +378,7 @@ impl Leader {
         let new_bytes = (if has_ended { 0 } else { after.size_bytes() })
             + effects.posts.iter().map(Post::size_bytes).sum::<usize>()
             + effects.spawned.iter().map(|it| it.size_bytes() + CHILD_BYTES).sum::<usize>()
-            + call.map_or(0, |call| crate::tables::operation_bytes(&call.operation));
+            + call.map_or(0, |call| crate::store::tables::operation_bytes(&call.operation));
         // An answer that the agent keeps is a new copy, so it counts as growth.
         let old_bytes = before.size_bytes() - before.answer_bytes();
         let is_leaving = effects.spawned.is_empty()

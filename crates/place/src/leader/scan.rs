@@ -17,16 +17,16 @@ use super::Leader;
 use super::command::{CommandResult, answered, own};
 use super::fair::Tenant;
 use super::rest::HEAVY_ANSWER_BYTES_MIN;
+use crate::agent::post::Address;
+use crate::agent::resident::Wakeup;
 use crate::command::{Rejection, Reply, RowCursor, Ticket};
+use crate::handoff::letter::Letter;
+use crate::handoff::message::{Body, Cargo, CargoKind, Message};
 use crate::home::Verdict;
+use crate::host::long::{RemoteScan, Work};
 use crate::ids::{Moment, Name, PlaceId};
-use crate::letter::Letter;
-use crate::long::{RemoteScan, Work};
-use crate::message::{Body, Cargo, CargoKind, Message};
-use crate::post::Address;
 use crate::record::Change;
-use crate::resident::Wakeup;
-use crate::tables::{QUICK_SCAN_BYTES_MAX, Tables, Transaction, answer_bytes, is_write};
+use crate::store::tables::{QUICK_SCAN_BYTES_MAX, Tables, Transaction, answer_bytes, is_write};
 
 /// Further long scans are rejected, and their senders try again.
 const LONG_SCANS_AT_ONCE_MAX: usize = 4;

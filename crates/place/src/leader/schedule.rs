@@ -25,13 +25,13 @@ use super::fair::{FairQueue, Tenant};
 use super::locks::Lock;
 use super::rest::HEAVY_ITEMS_MIN;
 use super::room::is_short_of_disk;
+use crate::agent::post::{Address, Posts};
+use crate::agent::resident::{Resident, Wait, Wakeup};
+use crate::handoff::letter::Letter;
+use crate::host::long::{Done, Step, Stepped, Work};
 use crate::host::{Context, Output};
 use crate::ids::{Moment, Name, PlaceId, ResidentId};
-use crate::letter::Letter;
-use crate::long::{Done, Step, Stepped, Work};
-use crate::post::{Address, Posts};
 use crate::record::Change;
-use crate::resident::{Resident, Wait, Wakeup};
 use crate::state::State;
 use crate::step::{AgentStep, AgentStepped, Effects, TableCall};
 

@@ -17,14 +17,14 @@ use super::admission::{Destinations, PARTS_PER_AGENT, weight};
 use super::clock::SteadyClock;
 use super::outage::Outages;
 use super::window::Windows;
+use crate::agent::resident::{Clocks, Wait};
+use crate::handoff::letter::Letter;
+use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::home::Verdict;
 use crate::host::{Context, Output};
 use crate::ids::{Moment, PlaceId, Sequence};
-use crate::letter::Letter;
-use crate::message::{Advice, Body, Cargo, CargoKind, Message};
-use crate::place_summary::OldestDoubt;
+use crate::inspect::place_summary::OldestDoubt;
 use crate::record::Change;
-use crate::resident::{Clocks, Wait};
 use crate::state::{Item, State};
 
 /// A larger cargo is preceded by a probe, so that a full place can refuse it without receiving it.

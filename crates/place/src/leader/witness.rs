@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use super::Leader;
-use crate::directory::Standing;
+use crate::common::directory::Standing;
 use crate::host::Context;
 use crate::ids::PlaceId;
 use crate::record::Change;

@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::tables::{Tables, Write};
+use crate::store::tables::{Tables, Write};
 
 /// A few hundred small writes, which take a fraction of a millisecond.
 const BACKLOG_BYTES_MAX: usize = 32 << 10;

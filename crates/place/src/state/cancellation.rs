@@ -1,10 +1,10 @@
 //! How cancellations reach the agents at this place, and are announced to other places.
 
 use super::{Event, Item, State};
-use crate::cancellation::{Cancellation, Target};
+use crate::agent::cancellation::{Cancellation, Target};
+use crate::agent::resident::{Resident, Wait};
+use crate::handoff::letter::Letter;
 use crate::ids::{LaunchKey, PlaceId};
-use crate::letter::Letter;
-use crate::resident::{Resident, Wait};
 
 impl State {
     /// Why this machine's innermost agent must stop, if it must.

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::{Event, Item, State};
+use crate::agent::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
+use crate::handoff::letter::Letter;
 use crate::home::{Claim, Verdict};
 use crate::ids::PlaceId;
-use crate::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
-use crate::letter::Letter;
 
 impl State {
     /// Takes the launch's id, and offers the launch to its home.

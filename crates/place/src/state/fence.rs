@@ -8,12 +8,12 @@
 use waypoint_machine::{Answer, Problem};
 
 use super::{Event, Item, State};
-use crate::cancellation::Cancellation;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::post::Post;
+use crate::agent::resident::{Wait, Wakeup};
+use crate::handoff::letter::Letter;
 use crate::home::Verdict;
 use crate::ids::{Era, PlaceId};
-use crate::letter::Letter;
-use crate::post::Post;
-use crate::resident::{Wait, Wakeup};
 
 impl State {
     pub(super) fn fence(&mut self, losses: Vec<(PlaceId, Era)>, events: &mut Vec<Event>) {

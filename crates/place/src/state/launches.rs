@@ -2,16 +2,16 @@
 //! for it to start, and has its outcome kept until the batch is forgotten.
 
 use super::{Event, Item, Lifecycle, State};
-use crate::cancellation::{Cancellation, Target};
+use crate::agent::cancellation::{Cancellation, Target};
+use crate::agent::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
+use crate::agent::post::{Post, Posts};
+use crate::agent::report::Report;
+use crate::agent::resident::{Alarm, Wakeup};
 use crate::command::{ClosedBatches, Rejection};
+use crate::common::ledger::name_bytes;
+use crate::handoff::letter::Letter;
 use crate::home::{Batch, Effects, Home, Launch, Loss};
 use crate::ids::{LaunchKey, Name, PlaceId, Timestamp, owner_of};
-use crate::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
-use crate::ledger::name_bytes;
-use crate::letter::Letter;
-use crate::post::{Post, Posts};
-use crate::report::Report;
-use crate::resident::{Alarm, Wakeup};
 
 /// The message for a launch that the surviving places do not know. It is not reported as `Refused`,
 /// because that would promise that it never began.

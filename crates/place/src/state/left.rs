@@ -12,14 +12,14 @@ use bytes::Bytes;
 use waypoint_machine::{RefusalReason, SavedState};
 
 use super::State;
-use crate::cancellation::Cancellation;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::post::{End, Post, Posts};
+use crate::agent::resident::Resident;
 use crate::command::Rejection;
-use crate::delta::Delta;
+use crate::common::delta::Delta;
+use crate::handoff::letter::Letter;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
-use crate::letter::Letter;
-use crate::post::{End, Post, Posts};
 use crate::record::StateDelta;
-use crate::resident::Resident;
 
 /// A value or a message up to this size is never part of the bulk.
 const SMALL_BYTES_MAX: usize = 16 << 10;

@@ -27,13 +27,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Event, Item, State};
+use crate::agent::launch::KnownLaunch;
+use crate::agent::post::{LiveAgent, LiveAgents};
+use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::command::{LossRecoveryOrder, Phase};
+use crate::handoff::letter::Letter;
 use crate::home::Home;
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Sequence};
-use crate::launch::KnownLaunch;
-use crate::letter::Letter;
-use crate::post::{LiveAgent, LiveAgents};
-use crate::resident::{Resident, Wait, Wakeup};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossRecovery {

@@ -33,19 +33,19 @@ use residents::Residents;
 pub use session::{Recalled, Sessions};
 use witness::Witness;
 
-use crate::cancellation::{Cancellation, Cancellations, Target};
+use crate::agent::cancellation::{Cancellation, Cancellations, Target};
+use crate::agent::launch::KnownLaunch;
+use crate::agent::post::Address;
+use crate::agent::resident::{Alarm, Wakeup};
 use crate::command::Document;
-use crate::encoding;
-use crate::encoding::Malformed;
+use crate::common::encoding;
+use crate::common::encoding::Malformed;
+use crate::common::ledger::{Ledger, Usage};
+use crate::handoff::letter::{HandoverState, Letter};
+use crate::home::leases::Leases;
 use crate::home::{Home, Launch, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
-use crate::launch::KnownLaunch;
-use crate::leases::Leases;
-use crate::ledger::{Ledger, Usage};
-use crate::letter::{HandoverState, Letter};
-use crate::post::Address;
 use crate::record::{Change, Lifecycle};
-use crate::resident::{Alarm, Wakeup};
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
 const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
@@ -190,7 +190,7 @@ impl State {
 
     pub fn apply_record(&mut self, record: &Bytes) -> Result<(), Malformed> {
         let mut events = Vec::new();
-        crate::stored::decode(record, |change| {
+        crate::record::stored::decode(record, |change| {
             self.apply(change, &mut events);
             events.clear();
         })
@@ -420,10 +420,10 @@ impl State {
             Letter::Wakeup { .. } => {}
             Letter::TableCall { reply_to, launch, table, operation } => {
                 let tables = self.tables.catch_up();
-                let mut transaction = crate::tables::Transaction::new(tables);
+                let mut transaction = crate::store::tables::Transaction::new(tables);
                 let answer = match at == self.id {
                     true => transaction.perform(&table, &operation),
-                    false => crate::tables::no_such_table(&table),
+                    false => crate::store::tables::no_such_table(&table),
                 };
                 transaction.into_writes().into_iter().for_each(|write| tables.write(write));
                 self.answer(reply_to, &launch, Wakeup::Answer(answer), events);

@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, TableOperation};
 
 use super::Event;
-use crate::by_place::ByPlace;
+use crate::agent::launch::ClaimedLaunch;
+use crate::agent::post::Posts;
+use crate::common::by_place::ByPlace;
+use crate::common::ledger::Ledger;
+use crate::handoff::letter::Letter;
 use crate::ids::{Era, PlaceId, ResidentId, Sequence};
-use crate::launch::ClaimedLaunch;
-use crate::ledger::Ledger;
-use crate::letter::Letter;
-use crate::post::Posts;
 
 /// The limit on one owner's unsettled letters and launches towards one place. The step that crosses the
 /// limit is still committed in full.

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
+use crate::agent::launch::NewLaunch;
+use crate::common::ledger::Ledger;
 use crate::ids::{LaunchKey, Timestamp};
-use crate::launch::NewLaunch;
-use crate::ledger::Ledger;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Queue {

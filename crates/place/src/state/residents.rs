@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, RefusalReason};
 
 use super::{Event, Item, State};
+use crate::agent::resident::{Alarm, Resident, Wait, Wakeup};
+use crate::common::ledger::{Ledger, SMALL_ANSWER_BYTES_MAX};
 use crate::home::Verdict;
 use crate::ids::ResidentId;
-use crate::ledger::{Ledger, SMALL_ANSWER_BYTES_MAX};
-use crate::resident::{Alarm, Resident, Wait, Wakeup};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Residents {

@@ -15,10 +15,10 @@
 //! it answers in the retired place's name, using the same floors and verdicts.
 
 use super::{Event, Item, State};
-use crate::directory::{Directory, Standing};
+use crate::common::directory::{Directory, Standing};
+use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::Home;
 use crate::ids::{Name, PlaceId, Timestamp};
-use crate::letter::{HandoverState, Letter};
 use crate::record::{Change, Lifecycle};
 
 impl State {

@@ -26,16 +26,16 @@ use bytes::Bytes;
 use waypoint_machine::{Encoding, ProgramHash, SavedState};
 
 use super::{Event, State};
-use crate::cancellation::Cancellation;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::launch::{KnownLaunch, Terms};
+use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers, Origin};
+use crate::agent::post::{End, Post};
+use crate::agent::report::{Outcome, Report};
+use crate::agent::resident::{Form, Resident};
 use crate::command::{Command, Evidence, Found, Printed, Salvaged, SalvagedLeftovers, Trust};
-use crate::directory::{Directory, Standing};
+use crate::common::directory::{Directory, Standing};
 use crate::home::{Home, Launch, Loss, Remains};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp};
-use crate::launch::{KnownLaunch, Terms};
-use crate::leftovers::{Leftover, LeftoverKind, Leftovers, Origin};
-use crate::post::{End, Post};
-use crate::report::{Outcome, Report};
-use crate::resident::{Form, Resident};
 
 /// One command carries outcomes up to about this size, and at least one.
 const PART_BYTES_MAX: usize = 1 << 20;

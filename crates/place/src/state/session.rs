@@ -10,9 +10,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::Answer;
 
+use crate::agent::resident::answer_bytes;
 use crate::command::Once;
 use crate::ids::{SessionId, Timestamp};
-use crate::resident::answer_bytes;
 
 /// This many are kept however long they have been idle.
 const IDLE_SESSIONS_MAX: usize = 2048;

@@ -20,10 +20,10 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use super::{Event, Item, State};
+use crate::agent::launch::{ClaimedLaunch, KnownLaunch};
+use crate::handoff::letter::Letter;
 use crate::home::Verdict;
 use crate::ids::{LaunchKey, Name, PlaceId, Sequence};
-use crate::launch::{ClaimedLaunch, KnownLaunch};
-use crate::letter::Letter;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Witness {

@@ -5,9 +5,9 @@ use std::time::Duration;
 use waypoint_machine::BUDGET_EXCEEDED;
 
 use super::{AgentStep, Effects, Reads};
-use crate::backstop::{Backstop, Fault, unmetered_time};
-use crate::report::Report;
-use crate::resident::Wait;
+use crate::agent::report::Report;
+use crate::agent::resident::Wait;
+use crate::common::backstop::{Backstop, Fault, unmetered_time};
 
 /// Collecting, saving and measuring a heap cost no fuel, and a large allocation is charged only after
 /// it is filled. To cover that work, a step is allowed the time that it would take to decode its memory

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use waypoint_machine::{Answer, Encoding, Failure, Machine, SavedState};
 
 use super::{AgentStep, Dropped, Effects};
-use crate::cancellation::Cancellation;
-use crate::letter::Letter;
-use crate::post::{End, Post};
-use crate::report::Report;
-use crate::resident::{Form, Wait, Wakeup};
+use crate::agent::cancellation::Cancellation;
+use crate::agent::post::{End, Post};
+use crate::agent::report::Report;
+use crate::agent::resident::{Form, Wait, Wakeup};
+use crate::handoff::letter::Letter;
 
 /// Many agents inside one machine can fail in one step, and the state of each may include all the
 /// machine's data. Once their saved states reach this total, only the outermost agent's state is still

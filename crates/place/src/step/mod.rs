@@ -17,15 +17,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use waypoint_machine::{Answer, Program, TableOperation};
 
-use crate::backstop::Fault;
-use crate::cancellation::Cancellation;
-use crate::directory::Directory;
-use crate::footprint::Footprint;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::post::Post;
+use crate::agent::resident::{Resident, Wait, Wakeup};
+use crate::common::backstop::Fault;
+use crate::common::directory::Directory;
+use crate::handoff::letter::Letter;
 use crate::ids::{AgentId, PlaceId, ResidentId, Timestamp};
-use crate::letter::Letter;
-use crate::post::Post;
-use crate::resident::{Resident, Wait, Wakeup};
-use crate::tables::{Tables, Transaction, Write, answer_bytes};
+use crate::store::footprint::Footprint;
+use crate::store::tables::{Tables, Transaction, Write, answer_bytes};
 
 /// If steps start further ahead of the host's clock than this, the clock was put back, and they follow it.
 pub(crate) const STEPS_LEAD_MAX_MICROS: u64 = 100_000;

@@ -4,9 +4,9 @@ use waypoint_machine::{Answer, Extent, Request};
 
 use super::run::{HOP_BYTES_MAX, Run};
 use super::{AgentStep, Dropped};
-use crate::post::Post;
-use crate::resident::{Wait, Wakeup};
-use crate::trace::{Happening, Note, Tracing};
+use crate::agent::post::Post;
+use crate::agent::resident::{Wait, Wakeup};
+use crate::agent::trace::{Happening, Note, Tracing};
 
 const NAME_BYTES_MAX: usize = 256;
 

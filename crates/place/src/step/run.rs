@@ -9,12 +9,12 @@ use waypoint_machine::{
 use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall};
-use crate::directory::Standing;
+use crate::agent::post::{Awaited, End, Post};
+use crate::agent::report::Report;
+use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
+use crate::common::directory::Standing;
 use crate::ids::{AgentId, Timestamp};
-use crate::post::{Awaited, End, Post};
-use crate::report::Report;
-use crate::resident::{Boundary, Form, Resident, Wait, Wakeup};
-use crate::tables::{
+use crate::store::tables::{
     QUICK_SCAN_BYTES_MAX, TABLE_NAME_BYTES_MAX, Transaction, answer_bytes, no_such_table,
     operation_bytes,
 };

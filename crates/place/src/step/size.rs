@@ -11,8 +11,8 @@ use waypoint_machine::{
 
 use super::run::{Run, unusable};
 use super::{AgentStep, Dropped, Effects};
-use crate::report::Report;
-use crate::resident::{Wait, Wakeup};
+use crate::agent::report::Report;
+use crate::agent::resident::{Wait, Wakeup};
 
 /// How many values an inline measurement may visit. That takes about as long as an inline attempt.
 const INLINE_WORK_MAX: usize = 20_000;

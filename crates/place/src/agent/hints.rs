@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cancellation::{Cancellation, Target};
+use crate::agent::cancellation::{Cancellation, Target};
+use crate::agent::resident::Resident;
 use crate::ids::{LaunchKey, Moment, Name, PlaceId};
-use crate::resident::Resident;
 
 const HINT_LIFETIME: Duration = Duration::from_secs(5);
 pub const HINTS_MAX: usize = 4096;

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waypoint_machine::Answer;
 
-use crate::cancellation::Cancellation;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::launch::{NewLaunch, Terms};
+use crate::agent::trail::Trail;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Timestamp};
-use crate::launch::{NewLaunch, Terms};
-use crate::trail::Trail;
 
 /// Two hosts' clocks are taken to agree if they are no further apart than this.
 const SKEW_MAX_MICROS: i64 = 2_000_000;

@@ -19,11 +19,11 @@ use bytes::Bytes;
 use serde::Deserialize;
 use smallvec::SmallVec;
 
-use crate::encoding;
-use crate::encoding::Malformed;
+use crate::agent::resident::Form;
+use crate::common::encoding;
+use crate::common::encoding::Malformed;
 use crate::ids::ResidentId;
 use crate::record::Change;
-use crate::resident::Form;
 
 /// A decoded image can share the record's buffer, but that keeps the whole record in memory. So an
 /// image is copied out unless it is at least one part in this many of the record.

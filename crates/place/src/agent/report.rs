@@ -6,13 +6,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Encoding, Failure, FrameReport, ProgramHash, SavedState};
 
-use crate::cancellation::Cancellation;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::launch::ARGUMENTS_SHOWN_BYTES_MAX;
+use crate::agent::leftovers::Leftovers;
+use crate::agent::resident::Boundary;
+use crate::agent::trace::{Trace, memory_bytes};
+use crate::agent::trail::Trail;
 use crate::ids::{AgentId, Name, PlaceId};
-use crate::launch::ARGUMENTS_SHOWN_BYTES_MAX;
-use crate::leftovers::Leftovers;
-use crate::resident::Boundary;
-use crate::trace::{Trace, memory_bytes};
-use crate::trail::Trail;
 
 /// How a launch ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

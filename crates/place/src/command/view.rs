@@ -14,10 +14,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use waypoint_machine::{FrameReport, MemoryReport, ProgramHash, SavedState};
 
+use crate::agent::report::{Outcome, Report};
+use crate::agent::resident::Boundary;
+use crate::agent::trail::Trail;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
-use crate::report::{Outcome, Report};
-use crate::resident::Boundary;
-use crate::trail::Trail;
 
 /// A read-only query. Each variant's comment begins with the [`View`] that answers it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

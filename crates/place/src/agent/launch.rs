@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Budget, ProgramHash};
 
+use crate::agent::trace::Tracing;
 use crate::ids::{LaunchKey, Name, PlaceId};
-use crate::trace::Tracing;
 
 pub(crate) const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Problem, TableOperation, add_json};
 
 use crate::ids::Name;
-use crate::rows::Rows;
+use crate::store::rows::Rows;
 
 /// The most that one scan may return.
 const SCAN_BYTES_MAX: usize = 512 << 20;
@@ -22,7 +22,7 @@ const ANSWERS_BYTES_MAX: usize = 64 << 20;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tables {
     /// Values are JSON text.
-    #[serde(deserialize_with = "crate::encoding::read_map")]
+    #[serde(deserialize_with = "crate::common::encoding::read_map")]
     tables: OrdMap<Name, Rows>,
     /// Counts the changes to this copy and to the copies that it came from. Replicas need not agree on
     /// it.

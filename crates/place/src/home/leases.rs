@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Lease, LeaseState};
+use crate::common::ledger::{Ledger, name_bytes};
 use crate::ids::{Name, owner_of};
-use crate::ledger::{Ledger, name_bytes};
 
 /// Beyond this many in a [`Pool`], the lease that was written longest ago is dropped.
 const LEASES_PER_POOL_MAX: usize = 1024;

@@ -7,15 +7,15 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, TableOperation};
 
-use crate::cancellation::{Cancellation, Cancellations, Target};
+use crate::agent::cancellation::{Cancellation, Cancellations, Target};
+use crate::agent::launch::KnownLaunch;
+use crate::agent::post::{Address, LiveAgents, Post, Posts};
+use crate::agent::report::Report;
+use crate::agent::resident::{Alarm, Wakeup};
 use crate::command::{ClosedBatches, Lease};
 use crate::home::Home;
+use crate::home::leases::Leases;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
-use crate::launch::KnownLaunch;
-use crate::leases::Leases;
-use crate::post::{Address, LiveAgents, Post, Posts};
-use crate::report::Report;
-use crate::resident::{Alarm, Wakeup};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Letter {
@@ -116,7 +116,7 @@ impl Letter {
         let contents = match self {
             Letter::Posts(letter) => letter.posts.iter().map(Post::size_bytes).sum(),
             Letter::Wakeup { wakeup, .. } => wakeup.size_bytes(),
-            Letter::TableCall { operation, .. } => crate::tables::operation_bytes(operation),
+            Letter::TableCall { operation, .. } => crate::store::tables::operation_bytes(operation),
             Letter::HandoverState(handover_state) => handover_state.size_bytes(),
             Letter::Stranded { report, .. } => report.size_bytes() + report.saved_bytes(),
             Letter::Claims(launches) | Letter::LostRecords(launches) | Letter::Copies(launches) => {

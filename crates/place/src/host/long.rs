@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use waypoint_machine::{Answer, TableOperation};
 
-use crate::backstop::Fault;
+use crate::agent::post::Address;
 use crate::command::Ticket;
+use crate::command::view::View;
+use crate::common::backstop::Fault;
+use crate::handoff::message::Message;
 use crate::ids::{LaunchKey, Name};
 use crate::inspect::PendingDump;
-use crate::message::Message;
-use crate::post::Address;
 use crate::step::{AgentStep, AgentStepped};
-use crate::tables::{Tables, Transaction, too_large};
-use crate::view::View;
+use crate::store::tables::{Tables, Transaction, too_large};
 
 /// The answer to a scan from another place is stored in a record, and travels as one letter.
 const REMOTE_SCAN_BYTES_MAX: usize = 64 << 20;

@@ -1,5 +1,7 @@
 //! What passes between a place and its host, besides messages and commands.
 
+pub mod long;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,13 +10,13 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Program, ProgramHash};
 
-use crate::backstop::Backstop;
+use crate::agent::hints::{Hint, Hints, Holdings};
 use crate::command::{Reply, Ticket};
-use crate::directory::Directory;
-use crate::hints::{Hint, Hints, Holdings};
+use crate::common::backstop::Backstop;
+use crate::common::directory::Directory;
+use crate::handoff::message::Message;
+use crate::host::long::Step;
 use crate::ids::{Moment, Timestamp};
-use crate::long::Step;
-use crate::message::Message;
 
 /// What a leader needs to know of the world around it.
 #[derive(Clone, Copy)]

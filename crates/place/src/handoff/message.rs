@@ -12,11 +12,11 @@
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
+use crate::agent::launch::ClaimedLaunch;
+use crate::agent::resident::Traveller;
+use crate::handoff::letter::Letter;
 use crate::home::Verdict;
 use crate::ids::{PlaceId, Sequence};
-use crate::launch::ClaimedLaunch;
-use crate::letter::Letter;
-use crate::resident::Traveller;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {

@@ -6,21 +6,23 @@
 //! therefore stored only once per visit. If a large agent waits at a place more than once, it is stored
 //! whole the first time, and as a [`ResidentDelta`] after that.
 
+pub mod stored;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Encoding, ProgramHash};
 
-use crate::cancellation::Cancellation;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
+use crate::agent::resident::{Form, Resident, Wait};
 use crate::command::{Document, Lease, LossRecoveryOrder, Once, Salvaged};
-use crate::delta::Delta;
+use crate::common::delta::Delta;
+use crate::handoff::letter::Letter;
 use crate::home::Verdict;
 use crate::ids::{
     AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp,
 };
-use crate::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
-use crate::letter::Letter;
-use crate::resident::{Form, Resident, Wait};
-use crate::tables::Write;
+use crate::store::tables::Write;
 
 /// One change to a place's state. Most changes are small, and each is moved in memory many times, so
 /// large contents are boxed.

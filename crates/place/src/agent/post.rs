@@ -7,12 +7,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
-use crate::cancellation::Cancellation;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::launch::Limits;
+use crate::agent::report::Report;
+use crate::agent::resident::Boundary;
+use crate::agent::trace::Note;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
-use crate::launch::Limits;
-use crate::report::Report;
-use crate::resident::Boundary;
-use crate::trace::Note;
 
 /// Everything that one step has to tell the launch's home. Each item is a *post*.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,8 @@
+//! Small parts that every layer of a place uses, and that use none of them.
+
+pub mod backstop;
+pub mod by_place;
+pub mod delta;
+pub mod directory;
+pub mod encoding;
+pub mod ledger;

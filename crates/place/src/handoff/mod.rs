@@ -1,0 +1,4 @@
+//! What one place hands to another, exactly once.
+
+pub mod letter;
+pub mod message;
