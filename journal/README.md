@@ -8,530 +8,5 @@ The numbers are roughly in order of time, and 08, 17 and 33 are unused.
 
 New readers should start with 13 (the place), 11 (the node), 44 (one record for each hop) and 20 (the simulator).
 
-## The language and its interpreter
-
-| entry | subject | superseded? |
-|---|---|---|
-| [01](01-heap-layout.md) | Heap objects stay in their encoded form until they are used, so saving and restoring are cheap. | |
-| [02](02-images.md) | The image format, garbage collection, and modules that are shipped by hash. | In part by [82](82-module-state.md): an agent may now change top-level values. |
-| [03](03-floats.md) | Which math library gives the same floats on every host, and stays closest to CPython. | |
-| [04](04-interpreter.md) | Making the interpreter fast without defining the language twice. | |
-| [05](05-callbacks.md) | How a built-in function calls back into the program, so that `go` works inside a sort key. | |
-| [06](06-text.md) | Strings are UTF-8 with an index, and use Unicode 14. | |
-| [07](07-compiler.md) | What gets an instruction of its own, and how the compiler is checked. | |
-| [09](09-library-modules.md) | Which parts of each library module are Rust, and which are Python. | |
-| [10](10-conformance.md) | Measuring conformance with CPython's own test suite. | |
-| [36](36-the-cost-of-a-visit.md) | The CPU cost of restoring, running and saving an agent. | |
-| [73](73-keys-that-change.md) | A dict key that changed after it was inserted let a program observe a hop. | Extended in [84](84-custom-hashes.md). |
-| [82](82-module-state.md) | Each agent has its own module state, which is copied on write. | The order of top levels, by [100](100-top-levels-in-one-machine.md). |
-| [83](83-multiple-inheritance-and-metaclasses.md) | Multiple inheritance, metaclasses and `__getattribute__`. | |
-| [84](84-custom-hashes.md) | Dict keys whose class defines `__hash__`. | `id` was added in [105](105-ids-and-buffers.md). |
-| [100](100-top-levels-in-one-machine.md) | Packages: all top levels run in one machine, and its heap is divided among the modules. | |
-| [101](101-the-standard-library.md) | The standard library is CPython's own source, from a dependency. | |
-| [102](102-regular-expressions.md) | Why `re` has a matcher of our own. | |
-| [105](105-ids-and-buffers.md) | Ids that survive a hop, and views of a buffer without reference counts. | |
-| [106](106-the-order-of-sets.md) | Sets of numbers iterate in CPython's order. | |
-| [107](107-decimal.md) | `decimal` is `_pydecimal` with a native fast path. | |
-| [108](108-modules-that-cpython-writes-in-c.md) | `struct`, `zlib`, `hashlib` and other modules that CPython writes in C. | |
-| [109](109-slow-spots-in-the-library.md) | Making `itertools`, `deque`, named tuples and caches faster. | |
-
-## Places, hops and messages
-
-| entry | subject | superseded? |
-|---|---|---|
-| [13](13-place.md) | The leader runs ahead of its commits, and one protocol carries everything between places. | In part by [80](80-launch-homes.md): a launch now waits at the place where it starts. |
-| [44](44-fused-records.md) | One record for each hop was measured against two, and won. | |
-| [23](23-mailboxes.md) | Mailboxes stay at the launch's home instead of moving with their agents. | |
-| [55](55-talk.md) | The home runs the steps of agents that only exchange messages. | By [89](89-letters-to-the-same-place.md). |
-| [89](89-letters-to-the-same-place.md) | An agent at its home needs no letters, and agents are no longer lent. | |
-| [24](24-revisions-and-backlogs.md) | Storing an image as a delta, backpressure on letters, long scans, and how modules name each other. | |
-| [34](34-a-places-structures.md) | A place's data structures, chosen for CPU caches that are always cold. | |
-| [35](35-large-states.md) | Holding millions of rows and results in a place. | |
-| [72](72-a-steady-clock.md) | Waits are timed by a monotonic clock, and `now()` gives the time of day. | |
-
-## Launches, results and failures
-
-| entry | subject | superseded? |
-|---|---|---|
-| [80](80-launch-homes.md) | A launch's record lives where it starts, and its id is claimed at a second place. | |
-| [79](79-leases.md) | Leases let `results --wait` wait for a launcher that is still sending. | |
-| [81](81-cancelling-one-launch.md) | Cancelling one launch without a commit at every place. | |
-| [62](62-paths-and-memory-reports.md) | Failure reports show the agent's path, and which variables held its memory. | |
-| [76](76-the-whole-state-of-a-failed-agent.md) | Keeping the whole state of a failed agent. | |
-| [77](77-waiting-for-a-lost-child.md) | What happens to a parent that waits for a child that was lost. | |
-
-## Replication and storage
-
-| entry | subject | superseded? |
-|---|---|---|
-| [11](11-node.md) | Raft without ticks, recovery from an old or empty disk, flow control and routing. | |
-| [12](12-log.md) | One log for all of a node's replicas, built on `raft-engine`. | **Yes,** by [25](25-segments.md). |
-| [25](25-segments.md) | Our own segmented log. | Tuned in [30](30-log-under-load.md). |
-| [30](30-log-under-load.md) | Why that log was slower under load at first, and the fix. | |
-| [32](32-the-third-copy.md) | The lazy follower: the third replica does not store agents that only pass through. | |
-| [38](38-compression.md) | Compressing images was tried, and not kept. | |
-| [39](39-skipping-what-is-there.md) | Deduplication pays in the log, but not on the network. | Measured again in [95](95-deduplication-again.md). |
-| [95](95-deduplication-again.md) | What the disk can take, and why deduplication stays, with a lower threshold on large nodes. | |
-| [96](96-preparing-batches.md) | Other threads prepare the log's next batches while it syncs. | |
-| [41](41-failover.md) | Failing over within a second under load. | |
-| [69](69-hung-disks.md) | A node whose disk hangs counts as down. | |
-| [87](87-configuration.md) | The few settings that an operator can change, and why the ping interval is not one. | |
-| [70](70-lost-transfers.md) | Finding out that a snapshot was lost, without a timeout. | |
-| [71](71-empty-probes.md) | Raft's probes sent a large entry again and again over a slow link. | |
-
-## Changing the cluster
-
-| entry | subject | superseded? |
-|---|---|---|
-| [26](26-seats.md) | Replicas move between nodes through replica slots, not through Raft's membership changes. | **Yes,** by [97](97-copy-first.md), except for forced removal. |
-| [97](97-copy-first.md) | A replica is copied to a learner first, and gets its slot through a joint configuration that the map names. | |
-| [98](98-replacing-a-node-that-stays-down.md) | Rebuilding the replicas of a node that stays down, without an operator. | |
-| [66](66-removing-a-silent-node.md) | Removing a node safely when it may be dead or only paused. | In part by [97](97-copy-first.md): a barrier has replaced the comparison of logs. |
-| [67](67-a-new-place-with-a-node-down.md) | Adding a place while a node is down. | |
-| [68](68-stale-maps.md) | A node with an old cluster map must not say that a place does not exist. | |
-| [22](22-retirement.md) | Retiring a place, and handing its records to a successor. | |
-| [27](27-losing-a-place.md) | Finding out which agents were lost with a place. | In part by [80](80-launch-homes.md): launches now survive the loss of other places. |
-| [47](47-regions.md) | Regions keep a place's replicas near each other. | |
-| [51](51-upgrades.md) | Rolling upgrades and planned stops. | |
-
-## Networking
-
-| entry | subject | superseded? |
-|---|---|---|
-| [16](16-transport.md) | Connections between nodes. | For large clusters, by [45](45-relays.md). |
-| [45](45-relays.md) | Relays limit the number of connections in a large cluster. | In part by [91](91-one-overlay.md). |
-| [54](54-slow-and-silent-relays.md) | Avoiding slow or frozen relays. | By [91](91-one-overlay.md). |
-| [56](56-detours.md) | Detours around a network that has failed in part. | In part by [91](91-one-overlay.md). |
-| [91](91-one-overlay.md) | One overlay in place of relays and detours. | |
-| [48](48-wide-area.md) | Pacing over a wide area, and with one slow machine. | |
-
-## Load, speed and scale
-
-| entry | subject | superseded? |
-|---|---|---|
-| [15](15-baseline.md) | The first measurements, against which later ones are compared. | |
-| [37](37-the-cost-around-a-place.md) | The CPU cost of the network, the log and the allocator. | The allocator, by [94](94-jemalloc.md). |
-| [110](110-replicas-on-any-thread.md) | A node runs its replicas on any of its threads. Fixing each to one thread was tried and removed. | |
-| [112](112-auditing-the-tests.md) | What became of each test that had been eased to fit a bug. | |
-| [113](113-tests-that-failed-by-chance.md) | Tests that failed only now and then, and why. | |
-| [114](114-how-the-fault-tests-differ.md) | How each fault test differs from what it was before the round of fixes, and which are less strict. | |
-| [90](90-what-a-hop-costs-its-places.md) | Where a hop's CPU goes within the places, and what did not reduce it. | |
-| [40](40-balance.md) | Moving leaders away from busy nodes. | In part by [50](50-separate-machines.md): slow machines now get less work. |
-| [93](93-one-health-tracker.md) | One tracker says whether a node is healthy, slow or overloaded. | |
-| [53](53-leads-and-clocks-that-keep-moving.md) | Slowing down leadership that moves back and forth, and a place's clock that runs ahead. | The part about clocks, by [72](72-a-steady-clock.md). |
-| [42](42-overload.md) | Admission control: under overload, launches wait and running agents do not. | In part by [80](80-launch-homes.md): launches wait where they start. Simplified in [88](88-one-admission-control.md). |
-| [88](88-one-admission-control.md) | One rule for admission: a gap between starts that grows with the load. | |
-| [43](43-cliffs.md) | A search for workloads that are much slower than the usual one. | Its figures for messages, by [55](55-talk.md). |
-| [46](46-six-hundred-processes.md) | Running 600 node processes on one machine. | |
-| [49](49-a-long-night.md) | Memory during and after a long batch. | Its figures for idle nodes, by [52](52-back-to-baseline.md). |
-| [52](52-back-to-baseline.md) | How an idle node gives its memory back. | In part by [94](94-jemalloc.md): the allocator now does the trimming. |
-| [94](94-jemalloc.md) | `jemalloc` replaces our own allocator code. | |
-| [50](50-separate-machines.md) | What separate machines showed that one machine did not. | |
-| [57](57-six-hundred-machines.md) | A run on 600 machines. Longer rounds of work were tried, and not kept. | By [92](92-slowing-down.md). |
-| [92](92-slowing-down.md) | A node that is short of CPU stretches its timeouts, and idle nodes ping less often. | |
-| [64](64-what-the-features-cost.md) | What metrics, paths and logging cost in throughput. | |
-| [65](65-too-little-cpu.md) | Longer timeouts for nodes that are short of CPU were tried, and not kept. | By [92](92-slowing-down.md). |
-| [92](92-slowing-down.md) | A node that is short of CPU stretches its timeouts, and idle nodes ping less often. | |
-
-## Clients, security and operating
-
-| entry | subject | superseded? |
-|---|---|---|
-| [14](14-api.md) | The HTTP API and its client. | In part by [79](79-leases.md) and [80](80-launch-homes.md): waiting for results, and where launches go. |
-| [63](63-openapi.md) | The OpenAPI document is generated from the code. | |
-| [61](61-python.md) | The Python client and the pytest fixture. | |
-| [28](28-owners-and-fuzzing.md) | Owners' tokens, and what fuzzing found. | |
-| [74](74-a-backstop-for-steps.md) | Protecting a node from a step that hangs or crashes it. | |
-| [75](75-charges-and-ceilings.md) | Work that used no fuel, huge allocations, and ceilings on budgets. | |
-| [58](58-looking.md) | Inspecting agents without tracking where they are. | |
-| [59](59-watching.md) | Metrics, their history, and logs. | |
-| [60](60-the-console.md) | The web console. | |
-
-## Testing and readability
-
-| entry | subject | superseded? |
-|---|---|---|
-| [20](20-simulator.md) | The deterministic simulator. | |
-| [31](31-the-long-survey.md) | 100,000 simulator seeds, and real power loss. | |
-| [86](86-seeds-into-scenarios.md) | Named tests instead of the seeds that once failed, and flags instead of ranges of seeds. | |
-| [29](29-models.md) | Model checks of the handoff and of replica recovery. | |
-| [21](21-fault-harness.md) | The fault harness for real processes. | Extended in [78](78-changing-the-cluster-under-faults.md). |
-| [78](78-changing-the-cluster-under-faults.md) | The harness also adds and removes nodes and places. | |
-| [19](19-night.md) | The main benchmark and its checker. | |
-| [18](18-local-clusters.md) | Local clusters that leave no process or file behind. | |
-| [85](85-standard-names.md) | Renaming the code to the field's standard terms. | |
-
-## Bugs
-
-Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost. [The cases](../tests/cases/README.md) use the same numbers.
-[Entry 111](111-checking-the-promises.md) records the checks of the promises under load.
-
-| bug | what happened |
-|---|---|
-| [C2](C2-launch-before-its-lease.md) | `results --wait` exited 0 with outcomes missing when a few idle nodes were dead. |
-| [C2b](C2b-results-over-http-1-0.md) | Over HTTP/1.0, results that broke off looked complete. |
-| [C3](C3-load-over-a-slow-link.md) | `table load` never ended over a slow link. |
-| [C4](C4-slow-bodies.md) | An owner could stop all writes with 21 slow connections, even after its token was revoked. |
-| [C5](C5-small-requests-take-gigabytes.md) | Small requests took gigabytes of a node's memory (also L10). |
-| [C5b](C5b-long-lists.md) | A few requests with long lists of tiny items killed a node. |
-| [C6](C6-strangers.md) | Anybody could shut out every client, or stop a node, with no token (also D12). |
-| [C6b](C6b-strangers-at-both-ports.md) | Under a low limit on files, strangers at both of a node's ports could still take all of them. |
-| [C7](C7-run-forgets-first.md) | `waypoint run` forgot its batch before it had shown the outcome. |
-| [C8](C8-python-leaves-out-files.md) | The Python client left out files that the program imports. |
-| [C8b](C8b-python-misses-the-search-path.md) | From Python, a program that adds a directory to `sys.path` ran without the module that is there. |
-| [C8c](C8c-resource-paths.md) | A package's data file was not found if its path had `.`, `..` or a doubled slash. |
-| [C8d](C8d-odd-files.md) | Some programs still meant one thing under `waypoint launch`, and another under the Python client or CPython. |
-| [C8e](C8e-a-top-level-that-never-ends.md) | With a large budget, a top level that never ended could stop every node from building programs. |
-| [C8g](C8g-large-builds.md) | The Python client was refused for a top level that `waypoint launch` runs. |
-| [C8h](C8h-large-builds-differed-and-took-too-much.md) | A node gave a module that only a function imports the default budget, and let an owner's builds take most of its host. |
-| [C8f](C8f-an-extended-package-path.md) | A module in a directory that a package had added to its `__path__` passed for missing. |
-| [C11](C11-token-in-clear-text.md) | On loopback, the token went in clear text to whoever listened on a node's port. |
-| [C12](C12-data-readable-by-all.md) | Every user of the machine could read a node's data. |
-| [C13](C13-python-retries-for-ever.md) | The Python client retried for ever on a slow top level, and on a body that was too large. |
-| [C14](C14-stranger-at-an-address.md) | A stranger at a dead node's address failed every command. |
-| [C16](C16-sessions-expire-in-a-pause.md) | Pausing one node left a write's fate unknown, if others were writing too. |
-| [C16b](C16b-large-answers-ended-sessions.md) | Sessions with large answers expired within a second (C16c, a repeat of such a write, is open). |
-| [C17](C17-dump-and-load.md) | A table that the cluster had accepted could not be dumped, or its dump could not be loaded (also L11, D11). |
-| [C17b](C17b-dumps-keep-old-rows.md) | Dumps kept up to 64 old copies of a table in a leader's memory. |
-| [C17c](C17c-a-load-that-meets-a-retired-place.md) | A load that met a retired place dropped earlier rows, and named no line. |
-| [C17d](C17d-a-load-after-the-main-thread.md) | `Client.load` on another thread loaded nothing once the main thread had ended. |
-| [C18](C18-refused-forget-frees.md) | A `forget` that was refused as `still_running` could have freed outcomes. |
-| [C18b](C18b-launch-into-a-half-forgotten-batch.md) | A launch could get into a batch whose `forget` had been interrupted, and its outcome could never be read. |
-| [C18c](C18c-checks-from-before-a-pause.md) | A node that woke from a pause forgot a batch, or gave up a place, on the strength of checks that no longer held. |
-| [C18d](C18d-forget-beside-a-paused-launcher.md) | `forget` succeeded beside a launcher that was paused for 4 s. |
-| [C18e](C18e-a-launcher-that-began-during-forget.md) | `forget` succeeded beside a launcher that began while it waited for a place. |
-| [C18f](C18f-a-refusal-after-an-unanswered-forget.md) | `forget` reported a refusal while an earlier try could still take effect. |
-| [C18g](C18g-a-refusal-after-forget-had-begun.md) | `forget` was refused for a launcher, after an earlier try had freed outcomes. |
-| [C18h](C18h-a-refusal-that-waited.md) | With a place down, `forget` beside a live launcher waited, and later freed the batch. |
-| [C18i](C18i-forget-waits-for-a-lease-place.md) | `forget` beside a live launcher waited if a lease place was down, and later freed the batch. |
-| [C18j](C18j-forget-polled-a-full-disk.md) | A `forget` that waited for one lease place used up the room on the full disks of another. |
-| [C19](C19-revocation-never-confirmed.md) | After a node was removed, no revocation was ever confirmed. |
-| [C19b](C19b-incomplete-answers-succeeded.md) | `batches`, `stuck`, `inspect` and `token revoke` exited 0 with an incomplete answer. |
-| [C19c](C19c-a-woken-leader-showed-the-past.md) | After a pause, a node answered `batches`, `stuck` and `inspect` from the past. |
-| [C19d](C19d-a-cut-off-leader-showed-the-past.md) | `batches`, `stuck` and `inspect` showed the past of a leader that had been cut off, and exited 0. |
-| [C19e](C19e-polling-filled-a-disk.md) | Looking at a cluster whose disks were nearly full took it down. |
-| [C19f](C19f-a-short-disk-and-a-deposed-leader.md) | Beside a disk that was nearly full, a deposed leader showed its past (open if a commit needs that disk). |
-| [C19g](C19g-reads-take-the-last-room.md) | On disks that other programs have filled, reads use up the room that `forget` needs (open). |
-| [C19h](C19h-the-console-kept-old-failures.md) | The console went on listing a forgotten batch's failures, and left out as many new ones. |
-| [C20](C20-a-new-operators-token.md) | Changing the operator's token failed an owner's running `launch`, and its writes (C20b). |
-| [C20c](C20c-healthy-while-the-token-is-replaced.md) | `status --wait-healthy` failed at random while the operator's token was being replaced. |
-| [C20d](C20d-waits-with-a-token-that-is-refused.md) | With a wrong token and a node gone, `status --wait-healthy` never ended, and `status --wait` failed at random during a change of the token. |
-| [C20e](C20e-a-minute-from-the-first-refusal.md) | A long wait for health failed when the only node with the new token restarted. |
-| [C21](C21-forked-runs-shared-an-id.md) | In the Python fixture, a forked process got the result of another's run. |
-| [C21b](C21b-the-client-drew-from-its-callers-generator.md) | The Python client drew from its caller's `random`, so repeating a seeded script started more agents. |
-| [C22](C22-a-refusal-that-nobody-was-told-of.md) | `launch` said nothing of a refused id until its input ended, so a producer that waited for an answer hung. |
-| [C23](C23-the-console-changed-results.md) | The console showed a result of `1.0` as `1`, and reordered keys. |
-| [D1](D1-a-failed-sync-and-the-page-cache.md) | After a failed sync the node trusted the page cache, and the next reboot lost its log. |
-| [D2](D2-memory-at-a-start.md) | A node needed several times more memory to start than to run. |
-| [D3](D3-full-of-its-own-data.md) | A cluster that filled its own disks was stuck for good. |
-| [D3b](D3b-garbage-behind-a-checkpoint.md) | On a disk that another program had filled, one large checkpoint kept the log from freeing anything. |
-| [D3c](D3c-a-full-place-seemed-silent.md) | A write to a place whose disks were full was told that the place had not answered. |
-| [D3d](D3d-a-cancel-fills-the-disks.md) | Large agents could fill small disks completely, and a cancel then took their places down. |
-| [D3e](D3e-a-second-try-dropped-code.md) | After a write had found the disk full, the log could drop code that its entries still named. |
-| [D3f](D3f-a-consumer-could-not-receive.md) | Once its messages had filled its home, a consumer that printed could never receive again. |
-| [D3g](D3g-a-consumer-that-waits-for-others.md) | A consumer whose messages have filled its home still waits for ever if it needs a child, a server or a hop (open). |
-| [D3h](D3h-a-consumer-beside-its-producer.md) | A consumer whose messages have filled its home's disk waits for ever if it is at the same place as its producer (open). |
-| [D3m](D3m-a-successor-without-room.md) | A retirement or a loss filled the disks of the successor for good. |
-| [D3n](D3n-outcomes-that-do-not-fit.md) | Outcomes that the stand-in's disks cannot hold read `PlaceLost` (open). |
-| [D3p](D3p-a-handover-and-little-memory.md) | A large handover can abort nodes that have little memory (open). |
-| [D3q](D3q-offers-that-filled-the-disks.md) | The offers of outcomes that did not fit filled the disks of the stand-in by themselves. |
-| [D3r](D3r-a-checkpoint-during-a-salvage.md) | A checkpoint during a salvage took the last room on the disks of the stand-in. |
-| [D4](D4-log-fills-a-small-disk.md) | The log filled a small disk although the data did not grow. |
-| [D5](D5-oversized-place.md) | A place over 4,000 MiB silently ran on two copies. |
-| [D6](D6-flipped-bit.md) | One flipped bit in one `cluster.json` deleted a place from every node. |
-| [D6b](D6b-addresses-before-the-first-start.md) | An address that one machine had edited before the first start entered the map. |
-| [D6c](D6c-a-removal-in-an-edited-file.md) | A `cluster.json` that was edited to show a removal removed that node. |
-| [D6d](D6d-a-description-newer-than-the-cluster.md) | After a restore from a backup, a newer `cluster.json` made `table dump` leave out a place. |
-| [D7](D7-freed-but-short.md) | Deleting freed no disk while anything wrote to the place. |
-| [D10](D10-only-copy-cut-short.md) | The only node started from a log that had lost its end, and said nothing. |
-| [D12b](D12b-the-log-is-out-of-files.md) | A node stopped if its log could not open a file because the process, or the host, had too many open. |
-| [H1](H1-agents-that-keep-spawning.md) | A launch whose agents kept spawning took the cluster down for good. |
-| [H1b](H1b-launches-that-wait-for-each-other.md) | Small launches that each needed a little more room waited for each other for ever. |
-| [H1c](H1c-spread-thinly.md) | A launch that was spread over many places, or a batch of small greedy launches, waited for ever at the limit of memory. |
-| [H1d](H1d-waiting-for-another-batch.md) | The fix of H1c stopped a launch that was only waiting for another batch to end. |
-| [H1e](H1e-tiny-agents.md) | Launches whose agents kept spawning, and held next to nothing, still killed their nodes. |
-| [H1f](H1f-steps-that-ended-after-a-stop.md) | Children that returned large values killed their nodes, again at every start. |
-| [H1g](H1g-an-outage-failed-agents.md) | An outage of one place failed agents with `BudgetExceeded` (the rest, H1h, is open). |
-| [H1i](H1i-a-runaway-during-an-outage.md) | During an outage, a runaway launch holds up its owner's other launches (open). |
-| [H2](H2-messages-and-rows.md) | Unread messages, or rows, grew until the cluster was down for good. |
-| [H2b](H2b-states-that-stay.md) | A failed agent's whole state was dropped when its home had no memory left. |
-| [H2c](H2c-leases-and-names.md) | Leases, sessions and the names of closed batches were in no account of memory. |
-| [H3](H3-shared-versions.md) | Saving the state of one failed agent killed each node that led its place. |
-| [H4](H4-program-versions.md) | Each version of a program held its own copy of every module, and nothing counted them. |
-| [H5](H5-upload-that-prints.md) | An upload of 93 bytes killed the node that built it. |
-| [H6](H6-whole-state-as-text.md) | `inspect --full` on one failed agent killed the nodes that were asked. |
-| [H6b](H6b-many-whole-states.md) | `inspect --full` of a launch with very many failed children did not return. |
-| [H7](H7-spare-capacity.md) | Short strings kept the room of the long ones that they were cut from. |
-| [H7b](H7b-long-names-of-tables.md) | An agent that asked for tables with very long names took gigabytes outside its budget. |
-| [H8](H8-endless-children.md) | One launch of endless loops stopped every other owner's long steps at its place. |
-| [H8b](H8b-a-crowd-of-hops.md) | One owner's crowd of hopping agents kept another owner's hops in doubt for a minute. |
-| [H8c](H8c-a-flood-of-large-steps.md) | A few dozen agents that stored some megabytes at each step killed their nodes, and kept other owners' launches from starting. |
-| [H8d](H8d-spare-threads.md) | The long steps of several tenants together killed a small node. |
-| [H8e](H8e-heavy-records.md) | One owner's steps with many rows, or its large scans from another place, stopped other owners for as long as they went on. |
-| [H8f](H8f-offers-in-turn.md) | One owner's agents that kept spawning and hopping paused another owner for half a minute. |
-| [H8k](H8k-two-steps-on-a-small-host.md) | Two owners' long steps killed a node on a host of 1 GB. |
-| [H9](H9-exclusive-step.md) | A long step that had met a conflict closed its place for as long as it ran. |
-| [H9b](H9b-locks-in-turn.md) | Two owners whose long steps locked one row in turn could keep a writer from it for ever. |
-| [H9c](H9c-locks-that-lapse.md) | A write to a locked row waited for the whole of another owner's long step. |
-| [H9d](H9d-the-last-try.md) | The fix of H9c failed a valid agent because others wrote a row that it had read. |
-| [H10](H10-unpaid-work.md) | Work that cost no fuel restarted nodes, or stalled them. |
-| [H11](H11-moved-view.md) | One view of a dict that had moved hid a failed agent's whole state. |
-| [H12](H12-last-fuel.md) | An error on the last of the fuel was reported as a fault of the machine. |
-| [K1](K1-removal-beside-a-bad-disk.md) | `node remove` without `--force` lost confirmed rows when one disk was bad (also R2). |
-| [K2](K2-excluding-a-silent-replica.md) | One dead node and one restart stalled a place for good, and could stop all repair. |
-| [K2b](K2b-exclusions-that-stalled-a-group.md) | An exclusion could itself stall a group or a move for good. |
-| [K2c](K2c-a-death-during-an-exclusion.md) | A node that dies while another is excluded stalls their places, although the excluded one returns. |
-| [K2d](K2d-excluding-a-crashed-replica-sooner.md) | A restart within two seconds of another node's crash stalled their places. |
-| [K2e](K2e-readmission-waited-for-tcp.md) | A node that died up to two seconds after a cut had ended stalled its places. |
-| [K2f](K2f-force-was-suggested-too-soon.md) | `node remove` suggested `--force` while another node was only restarting. |
-| [K3](K3-paused-launcher.md) | After a launcher was paused for 8 s, `results --wait` exited 0 with outcomes missing (also C9). |
-| [K3b](K3b-paused-launcher-is-overlooked.md) | A paused launcher could still go unnoticed, by a reader or by itself. |
-| [K3c](K3c-a-loss-hid-a-paused-launcher.md) | After two losses, `results --wait` did not say that it had given up on a launcher. |
-| [K3d](K3d-another-launcher-hid-a-paused-one.md) | If another launcher finished, `results --wait` exited 0 without a paused one's later launches. |
-| [K3e](K3e-a-closed-lease-stops-its-launcher.md) | `results --wait` exited 0 without the launches of a paused launcher that another had been taken to repeat (K3l, a request under way, is open). |
-| [K3f](K3f-a-repeat-with-refused-ids.md) | After two losses and a killed launcher, repeating the launch did not help `results`. |
-| [K3h](K3h-ctrl-c-passed-for-a-failure.md) | After Ctrl-C had stopped a Python launcher, `results --wait` exited 0 with outcomes missing. |
-| [K3i](K3i-a-launcher-that-died-before-its-first-line.md) | If a launcher dies before its first line, any other that finishes passes for its repeat (open). |
-| [K3k](K3k-a-loss-in-the-input-finished-the-lease.md) | In the Python client, a `PlaceLost` from the caller's own input finished the launcher's lease. |
-| [K3m](K3m-a-retirement-dropped-leases.md) | `place retire` dropped the place's leases, so `results --wait` exited 0 with outcomes missing. |
-| [K3n](K3n-leases-at-one-place.md) | All copies of a lease could be at one place, and after its loss `results --wait` exited 0 beside a dead launcher. |
-| [K3p](K3p-a-late-renewal-reopened-a-lease.md) | In the Python client, a last renewal could reopen a lease that had finished. |
-| [K3r](K3r-a-finished-launcher-seemed-dead.md) | After many later launchers, one that had finished was taken for one that had died. K3s is open. |
-| [K3q](K3q-a-lease-with-one-copy.md) | A lease that missed two of its places in an outage is lost with the third (open). |
-| [K3t](K3t-frozen-behind-a-lease.md) | A retiring place froze while it owed a lease to a place that was down, and held up other launches. |
-| [K3u](K3u-frozen-behind-a-letter.md) | A retiring place that owes a letter to a place that is down holds up other work. It is open. |
-| [K3v](K3v-finished-leases-slowed-others.md) | One owner's finished leases slowed other owners, and restarts. |
-| [K3w](K3w-a-late-write-undid-a-repeat.md) | A dead launcher's last write arrived late, and undid its repeat. |
-| [K3x](K3x-a-renewal-in-flight.md) | A dead launcher's last renewal can still undo its repeat (open). |
-| [K3y](K3y-a-lost-renewal-ended-the-repeats.md) | A renewal that no place stored ended the repeats of one that was stored. |
-| [K3z](K3z-a-revocation-ended-the-repeats.md) | The revocation of a dead launcher's token ended the repeats of its lease. |
-| [K3o](K3o-a-write-that-was-stored-late.md) | A renewal that one place stored late was not repeated at those that had refused it. |
-| [K4](K4-a-leader-that-commits-nothing.md) | A leader that lost large packets kept its place for ever, and committed nothing. |
-| [K4b](K4b-a-leader-out-of-reach.md) | A leader whose node lost large packets kept its place, if it had nothing large to commit. |
-| [K4c](K4c-the-test-held-up-small-writes.md) | The test for lost large packets stalled small writes that would have got through. |
-| [K4d](K4d-leaders-return-after-a-minute.md) | A leader that has handed over gets its place back only after a minute. This is open. |
-| [K5](K5-recovery-through-the-third-replica.md) | One cut link and two restarts stalled a place whose three nodes were all up. |
-| [K5b](K5b-recovery-by-a-detour.md) | A replica never recovered if its only way to a peer was a detour whose control lane was cut. |
-| [K6](K6-moves-that-make-no-progress.md) | A move over a cut link never ended, and 64 such moves stopped all repair. |
-| [K6b](K6b-moves-beside-cut-links.md) | Cut links could still stall a move, or a group in its joint stage, for good. |
-| [K6c](K6c-two-more-stalled-moves.md) | A move could still stall beside cut links, and `node remove` did not always say what it waited for. |
-| [K6d, K6e](K6d-changes-that-wait-for-a-link.md) | Some changes of members wait until a broken link is mended. These are open. |
-| [K6f](K6f-a-cut-off-replica-keeps-its-slot.md) | A replica that stays cut off from both others is not replaced, if the coordinator still hears its node. |
-| [K7](K7-wrong-clock-after-restart.md) | `sleep(3600)` returned after 6 s if all nodes restarted and one clock was wrong. |
-| [K7b](K7b-a-lone-clock.md) | On a cluster of one node, a sleep still ended early if the clock was wrong after a restart. |
-| [K7c](K7c-monotonic-followed-the-time-of-day.md) | A deadline by `time.monotonic()` ended early if one host's clock was wrong. |
-| [K7d](K7d-monotonic-across-a-hop.md) | `time.monotonic()` jumped ahead across a hop to a host whose clock was ahead. |
-| [K7e](K7e-late-sleeps-on-one-node.md) | On a cluster of one node, every sleep was late by all the time for which the node had been down. |
-| [K7f](K7f-a-pause-was-taken-for-a-wrong-clock.md) | With every clock right, `time.monotonic()` left out the time for which a hop's destination was paused (K7g, two corners, is open). |
-| [K7h](K7h-every-clock-ahead.md) | A sleep ends early if all of a place's nodes restart and all their clocks are then ahead (open). |
-| [K7i](K7i-a-deposed-leaders-clock.md) | A sleep ended early by the clock of a leader that had been deposed. |
-| [K7j](K7j-a-timeout-a-little-early.md) | A timeout could end a fraction of a millisecond early after all nodes had restarted. |
-| [K8](K8-salvage.md) | `declare-lost` deleted the last sound copy of a place, and turned results that had been read into failures. |
-| [K8b](K8b-deposed-leaders-entries.md) | Salvage gave launches results from steps that a deposed leader had never committed. |
-| [K8c](K8c-a-replica-that-returns-late.md) | The outcomes on a replica that was down during `declare-lost` never reached their owner. |
-| [K8d](K8d-a-restarted-leaders-entries.md) | Salvage gave a launch the result of an uncommitted step, if the deposed leader had restarted. |
-| [K8e](K8e-large-salvage.md) | The outcomes on a large surviving replica still turned into `PlaceLost`. |
-| [K8f](K8f-late-images.md) | A late replica's image could replace a newer state. |
-| [K8g](K8g-wiped-before-salvage.md) | The simulator waited for ever for a replica that its own faults had destroyed. |
-| [K8h](K8h-images-of-launches-named-late.md) | A launch that was first named after the loss recovery was reported with only its arguments. |
-| [K8i](K8i-states-left-at-a-lost-place.md) | A state that was left at a lost place was not salvaged. |
-| [K8j](K8j-a-stand-in-that-is-lost-too.md) | A `PlaceLost` report could change to a later ending once the stand-in was lost too. |
-| [K8k](K8k-what-a-running-launch-held.md) | Salvage dropped servers, values and reports that a running launch had at a lost place. |
-| [K8m](K8m-salvage-without-room.md) | A stand-in took salvaged states without checking for room. |
-| [K8n](K8n-a-wrong-clock-and-a-late-replica.md) | A wrong clock can keep a late replica from restoring an outcome (open). |
-| [K9](K9-handover-can-be-called-off.md) | Losing a successor also gave up the retiring place, whose disks were sound. |
-| [K10](K10-witnesses.md) | After one place was lost, launches vanished, `results` failed for ever, and new launches were refused. |
-| [K10b](K10b-fixture-without-a-witness.md) | In the Python fixture, a launch or a cancel hung while every other place was unreachable. |
-| [K10c](K10c-a-place-that-was-alone.md) | `results` exited 1 after one loss, if every open place that was left had been added later. |
-| [K10d](K10d-one-loss-long-after-two.md) | After two losses, a later loss of their stand-in alone put every batch in doubt. |
-| [K10e](K10e-failures-said-to-try-again.md) | After two losses, `batches --failures` said to try again. |
-| [K10f](K10f-only-one-launch-without-a-witness.md) | In the Python fixture, only one launch could start while every other place was unreachable. |
-| [K10g](K10g-a-batch-with-few-traces.md) | After places were lost together, `results` exited 0 although a launch of a small batch was missing. |
-| [K10h](K10h-only-newer-places-were-left.md) | A batch stopped being in doubt when its stand-in was lost, and only newer places were left. |
-| [K11](K11-failed-states.md) | Failed agents' states filled the nodes' memory, and nothing refused. |
-| [K13](K13-colliding-keys.md) | Keys that were chosen to collide made the backstop restart every node. |
-| [K13b](K13b-fuel-and-the-seed.md) | The random seed of a dict's index could change a step's fuel, and with it `now()`. |
-| [K14](K14-new-place-left-out.md) | `places()` and `table dump` left out a new place, and succeeded. |
-| [K14b](K14b-a-new-place-on-two-emptied-disks.md) | A new place halts if two of its nodes were down with emptied disks when it was added. |
-| [K15](K15-nothing-is-sent-again-while-it-moves.md) | Code and forwarded commands were sent many times over a slow link. |
-| [K16](K16-forgotten-name-reopens.md) | A forgotten batch ran again. |
-| [K16b](K16b-two-losses-at-once.md) | Two `declare-lost` commands at once could give up the last places that knew the closed batches' names. |
-| [L1](L1-waiting-launches-never-start.md) | Waiting launches could fill a node's memory allowance, and then none of them ever started. |
-| [L2](L2-copies-of-one-answer.md) | Children that read one large value killed all three replicas. |
-| [L2b](L2b-an-answer-that-waited-for-itself.md) | A scan of over 2 MiB through `resource`, at the table's own place, never ended. |
-| [L2c](L2c-large-rows-between-places.md) | Agents that read or wrote large rows from other places killed their nodes. |
-| [L2d](L2d-a-letter-left-no-room-for-itself.md) | A large message or result could never be delivered, because its own copies were charged against its destination. |
-| [L2e](L2e-a-letter-in-its-own-way.md) | A launch that returned a large result from another place never ended, and was never stopped (the rest, L2f, is open). |
-| [L2g](L2g-a-letter-stopped-for-a-neighbour.md) | The fix of L2e stopped a launch whose result only waited for another owner's agents to end. |
-| [L2h](L2h-reads-held-back-their-own-readers.md) | Many agents that read a row at their launch's home waited for ever, with no fault. The fix causes L2k, which is open. |
-| [L2i](L2i-answers-behind-a-dead-home.md) | While one launch's home is down, the owner's other launches get no large answers at a healthy place. A fix was undone, and this is open. |
-| [L3](L3-retire-then-lose.md) | `place retire` and `place declare-lost` waited for each other for ever. |
-| [L4](L4-large-step.md) | A step that wrote many rows never committed, and unseated one leader after another. |
-| [L5](L5-children-of-a-lost-home.md) | When a launch's home was lost, its children at healthy places were stopped with no report. |
-| [L5b](L5b-late-births.md) | A child that was spawned late in a loss recovery was stopped with no report. |
-| [L6](L6-whole-state.md) | The whole state of a failed agent lacked whatever no named variable showed. |
-| [L6b](L6b-frames-behind-a-handler.md) | A whole state still lacked the frames behind a handler that waits, and the servers of a launch in which only a child failed. |
-| [L6c](L6c-a-server-that-a-failed-child-used.md) | A server that a failed child had only called was closed with no report. |
-| [L6d](L6d-what-only-the-home-held.md) | A failed launch did not report unread messages, or the values of children that were not joined. |
-| [L7](L7-smaller-node.md) | A failover to a node with less memory threw a sleeping agent's state away. |
-| [L7b](L7b-growing-at-a-smaller-node.md) | A short failover to a smaller node still failed an agent that grew there. |
-| [L7c](L7c-a-growing-buffer.md) | A buffer that grows within its budget could take more than a small host has (partly open). |
-| [L7d](L7d-trimmed-buffers.md) | Many trimmed `bytearray`s took more memory than the budget counts. |
-| [L8](L8-dropped-output.md) | A launch was `done` although part of its output had been dropped. |
-| [L8b](L8b-the-last-lines-of-a-lost-child.md) | A `done` launch can lack the last lines that a lost child printed, but now says so (partly open). |
-| [L8c](L8c-the-console-hid-missing-lines.md) | The console did not say that lines may be missing from an output. |
-| [L9](L9-boundaries.md) | An agent could be reported as failed and also go on at its destination (also C10). |
-| [L12](L12-travel-timeout.md) | `travel` gave up at once after a long step. |
-| [L13](L13-moved-context.md) | Raising while handling an exception that had moved used up the memory budget. |
-| [P1](P1-result-after-a-gap.md) | A result that was safe at a healthy place was thrown away, if the agent had printed a line before its home was lost. |
-| [P1b](P1b-output-around-a-loss.md) | Output was dropped if its agent then waited for a lost home, and `run` skipped or tore the output that survived. |
-| [P1c](P1c-values-of-children.md) | What children had returned was thrown away when `main` was lost. |
-| [P1d](P1d-reports-on-values-had-no-limit.md) | The reports on children that had returned were not held to the limit for reports. |
-| [P1e](P1e-a-hole-in-the-output.md) | After a loss, `output` could have a hole in it, and nothing showed where. |
-| [P1f](P1f-a-gap-where-no-line-was-lost.md) | After a home was lost, `output` ended early although every line had survived, and one line could be dropped. |
-| [P1g](P1g-a-hole-before-another-agents-line.md) | After a home was lost, `output` could have one agent's line without the line of another that had caused it. |
-| [P1h](P1h-one-rule-for-restored-output.md) | After a home was lost, `output` could still have a hole, or have two agents' lines sorted by agent. |
-| [P1i](P1i-a-line-read-before-a-loss.md) | A line that a home has read can follow, through a row, from one that is lost afterwards (open). |
-| [P1j](P1j-a-child-before-its-parent.md) | After a home was lost, a child's line came before one that its parent had printed earlier. |
-| [P1k](P1k-siblings-sorted-again.md) | After a home was lost, the lines of two children were sorted by child. |
-| [P1l](P1l-lines-of-several-agents-after-an-outage.md) | After an outage of the home, the lines of several agents may be out of order (open). |
-| [P1m](P1m-letters-that-waited-for-the-same-one.md) | After an outage of the home, the lines of children that were born in one step were sorted by child. |
-| [P2](P2-whole-arguments.md) | When a home was lost, the arguments that were all that was left of a launch were cut to 1,000 bytes. |
-| [P2b](P2b-arguments-after-two-losses.md) | A launch that had ended lost its arguments with its registrar. |
-| [P3](P3-reports-without-state.md) | Some `PlaceLost` reports had no state at all. |
-| [P4](P4-timers-after-a-slowdown.md) | After a few short pauses, a hop stayed in doubt for up to 28 s although every fault had ended. |
-| [R1](R1-tokens-erased.md) | Replacing a machine as the runbook says erased every owner's token (also C1). |
-| [R3](R3-second-history.md) | Nodes that started without their disks began a second history, which overwrote the true one (also D9). |
-| [R3b](R3b-a-watermark-ahead-of-a-sound-disk.md) | A crash could leave a sound disk behind its watermark, and a read-only directory left a node without one. |
-| [R3c](R3c-machines-installed-afresh.md) | Machines that were installed afresh began a place again, or all answered 503 with no way on. |
-| [R3d](R3d-one-founder-halted-for-ever.md) | A replica halted for ever if its disk alone was emptied while its group was being founded. |
-| [R4](R4-first-node.md) | The first node of a cluster that grew from one served alone, corrupted the others, or could not rejoin (also D13). |
-| [R4b](R4b-whole-first-machine-restored.md) | The first machine of a cluster that grew from one confirmed writes alone after it was restored whole. |
-| [R4c](R4c-a-moved-cluster-of-one.md) | A cluster of one halted after its directory was copied, or moved to another disk. |
-| [R4d](R4d-first-machine-installed-afresh.md) | The first machine of a cluster that grew from one answered from nothing for a moment, if it was installed afresh with its first files. |
-| [R4e](R4e-an-alarm-before-the-peers-could-call.md) | A restored first machine logged that its places had halted, before its peers could call. |
-| [R5](R5-lost-region.md) | After a region was lost, the map could never be edited again. |
-| [R5b](R5b-the-last-place-had-no-successor.md) | With two machines of three gone, `place add` and the last `declare-lost` waited for each other. |
-| [R5c](R5c-every-place-had-halted.md) | With every place halted, `place add` and the last `declare-lost` waited for each other. |
-| [R6](R6-healthy-too-soon.md) | `status --wait-healthy` returned while an emptied node held nothing. |
-| [R6b](R6b-ready-too-soon.md) | `/readyz` succeeded at a restarted node while a peer was down, or while a peer was being readmitted. |
-| [R6c](R6c-healthy-beside-a-cut-link.md) | `status --wait-healthy` returned although two replicas of a place could not reach each other. |
-| [R6d](R6d-recovered-before-the-loss-was-forgotten.md) | A node reported that it had recovered while the note of its loss was still on its disk. |
-| [R6e](R6e-a-recovered-disk-turned-bad-again.md) | A disk that had recovered counted as bad again, and one more bad disk then halted its places. |
-| [R7](R7-fetching-many-programs.md) | A replica never caught up if its place's programs took over a minute to fetch. |
-| [R8](R8-revoked-token-works-again.md) | A revoked token worked again (also K12). |
-| [R8b](R8b-confirmed-before-it-was-synced.md) | A revocation was confirmed before the nodes had synced it. |
-| [R9](R9-old-machines.md) | Old machines that started again passed for the cluster. |
-| [R10](R10-two-empty-disks.md) | With two empty disks, a place dropped its last confirmed writes and said nothing. |
-| [R10b](R10b-halts-during-a-move.md) | Bad disks during a move deleted a place's last copy, or left its learner with entries that the place had lost. |
-| [R10c](R10c-a-first-entry-that-its-leader-lacked.md) | A place halted with one bad disk, because its first leader had lost an entry that it had not synced. |
-| [R10d](R10d-newcomer-passed-for-accepted-loss.md) | A voter with a disk from its time as a newcomer passed for one whose loss had been accepted. |
-| [R10e](R10e-a-newcomer-that-heard-late.md) | One bad disk halted a place whose newcomer had heard late of its slot. |
-| [R10f](R10f-cursors-and-sessions-after-an-accepted-loss.md) | After an accepted loss, a reader skipped new outcomes, and a new write was taken for a repeat. |
-| [R11](R11-old-disk-after-refounding.md) | A restored node stalled a metadata group that had been founded again. |
-| [R12](R12-forgotten-handover.md) | A handover that a new metadata group had forgotten got stuck, or lost launch records. |
-| [R13](R13-concurrent-node-adds.md) | Two `node add` commands at once gave a node the other's certificate (also C15). |
-| [R14](R14-restored-with-its-memory.md) | A machine that was restored with its memory voted with its old log. |
-| [R14b](R14b-a-pause-is-no-restore.md) | A node that was paused just as another died stalled their places for good. |
-| [R14c](R14c-answers-from-before-the-restore.md) | A restored replica could recover on answers from before its snapshot. |
-| [R14d](R14d-two-paused-nodes.md) | Two nodes that were paused together wait for a third that died meanwhile (open). |
-| [R15](R15-a-map-from-an-abandoned-history.md) | A machine that was added after a backup replaced the restored cluster's map with its own (partly open, as R15b). |
-| [S1](S1-islands.md) | Nodes that shared places only with each other never caught up on the map. |
-| [S2](S2-a-cut-link-at-the-coordinator.md) | One cut link at the coordinator stopped the repair of a dead node's places. |
-| [S3](S3-the-end-of-a-slowdown.md) | When the coordinator's slowdown ended, it took every node for silent and cancelled every move. |
-| [S3b](S3b-avoidance-outlasts-a-slowdown.md) | A preferred leader got its place back only four minutes after the faults had ended. |
-| [S4](S4-detours-for-large-packets.md) | A hop stayed in doubt for ever if links lost only large packets, although a detour worked. |
-| [X1](X1-cancel-outlives-home.md) | A cancel that exited 0 was forgotten if the launch's home was then lost. |
-| [X1b](X1b-cancel-returned-too-soon.md) | `cancel B ID` exited 0, and the agent then woke at a place that had been down, and went on. |
-| [X1c](X1c-cancel-after-an-interrupted-cancel.md) | After an interrupted `cancel B`, `cancel B ID` exited 0 and did nothing. |
-| [X1d](X1d-a-fence-dropped-cancellations.md) | A cancelled agent could go on while its lost home was being replaced. |
-| [X1e](X1e-a-fence-dropped-the-cancel-of-a-failed-launch.md) | A cancel of a launch that had already failed was dropped with its lost home. |
-| [X2](X2-fuel-clock.md) | With much fuel, `now()` ran hours ahead and then went back. |
-| [X2b](X2b-watching-the-clock.md) | After the fix of X2, a long computation that watched the clock never saw it pass half a second. |
-| [Y1](Y1-late-modules.md) | A module that a function imports ran at the build, whether or not the program reached it (also Y2 and Y3). |
-| [Y1b](Y1b-twins.md) | An agent that had imported a late module with over 16 MiB of data could not hop. |
-| [Y1c](Y1c-late-modules-and-other-agents.md) | Late modules gave wrong answers where they met other agents. |
-| [Y1d](Y1d-twins-of-decimals.md) | Every child copied the decimals of a late module's table. |
-| [Y5](Y5-dataclass-keys.md) | Dataclasses that differed were one key, if a field was a property or a descriptor. |
-| [Y5b](Y5b-custom-keys-beside-built-in-ones.md) | One string key made a dict of dataclasses with descriptors run out of fuel. |
-| [Y5d](Y5d-dataclasses-with-built-in-bases.md) | A hashable dataclass with a built-in base was hashed as that base. |
-| [Y6](Y6-cache-over-a-decorator.md) | A cache around a decorated function skipped the decorator. |
-| [Y7](Y7-lasting-names.md) | After a message, a class, an enum's member or a time zone was another object (also Y4, Y8 and Y16). |
-| [Y7b](Y7b-aliases.md) | An instance of a late module, or one whose sender had changed it, lost its identity in a message. |
-| [Y7c](Y7c-copies-of-aliases.md) | `copy.deepcopy` and `pickle` gave every alias of an instance the contents of the first. |
-| [Y7d](Y7d-the-memo-is-a-dict.md) | The memo that an alias's `__deepcopy__` received was not a dict. |
-| [Y8b](Y8b-changed-zones-and-networks.md) | A message lost an attribute of a top-level network, and the identity of a zone with a cache (also Y4b). |
-| [Y9](Y9-dropped-generators.md) | Leaving a loop early never ran the generator's `finally` or `with`. |
-| [Y9b](Y9b-searches-for-generators.md) | Looking for dropped generators exhausted the fuel of programs that had worked. |
-| [Y9c](Y9c-watching-loose-generators.md) | A generator that was dropped in an unusual way was not closed. |
-| [Y9d](Y9d-costly-watching.md) | Watching many generators used up the fuel of programs that dropped none. |
-| [Y9e](Y9e-holders-of-generators.md) | A dropped generator was closed never or too early, because its holders were not CPython's. |
-| [Y9f](Y9f-more-generators-are-watched.md) | Dropping a generator of the build's, of `contextmanager`, or beyond the first 256 stopped its agent. |
-| [Y9g](Y9g-crowded-generators.md) | Taking one of thousands of open generators out of its container stopped its agent. |
-| [Y9h](Y9h-many-generators-in-ordinary-programs.md) | Programs with hundreds of open generators stopped, or ran out of fuel. |
-| [Y9i](Y9i-large-variables-of-a-catcher.md) | A caught exception took its catcher's large list along on a hop. |
-| [Y9k](Y9k-groupby.md) | Leaving a loop over `itertools.groupby` never closed the generator that it read. |
-| [Y9l](Y9l-ended-slices.md) | An `islice` that had ended kept the rest of its list alive. |
-| [Y10](Y10-callers-context.md) | An inner agent that hopped inside `with localcontext()` left its caller with that precision. |
-| [Y10b](Y10b-lasting-changes.md) | What an inner agent had set for good before it hopped was put back for its caller. |
-| [Y10c](Y10c-the-caller-cannot-know.md) | What the caller of `agent(f)` should see can depend on what `f` finds after its hop (also Y18c and Y18d). |
-| [Y10d](Y10d-precision-restored-by-hand.md) | A precision that an inner agent restored by hand after its hop stayed changed for its caller. |
-| [Y10e](Y10e-stored-setattr.md) | A stream that an inner agent restored through a stored `setattr` stayed redirected for its caller. |
-| [Y10f](Y10f-locks-released-by-hand.md) | A lock that an inner agent released by hand after its hop stayed held for its caller. |
-| [Y10g](Y10g-traps-restored-by-hand.md) | Decimal traps and limits that an inner agent restored after its hop stayed changed for its caller. |
-| [Y10h](Y10h-failures-and-streams.md) | `join` left a wrong guess standing if the inner agent had failed, or if it was about a stream (parts of Y10c, Y18c and Y18d). |
-| [Y10i](Y10i-restored-beside-a-local-context.md) | A decimal setting that an inner agent restored by hand stayed changed for its caller, if it also used `localcontext`. |
-| [Y11](Y11-reserved-key.md) | One odd key made a whole batch's results and a whole table unreadable. |
-| [Y11b](Y11b-reserved-key-with-escapes.md) | Input that spelled the reserved key with an escape was refused. |
-| [Y12](Y12-reflected-operators.md) | `3 * x` and `sum` ignored the reflected methods of a subclass of `float`. |
-| [Y13](Y13-frozen-slots-copied.md) | A frozen dataclass with slots could not be copied or unpickled. |
-| [Y14](Y14-subclasses-of-c-classes.md) | A subclass of `Decimal` changed its value by how it printed. |
-| [Y14c](Y14c-state-of-library-objects.md) | The objects of `itertools` and other C modules showed their state, and `count *= [1]` was accepted (also Y12b). |
-| [Y14d](Y14d-four-small-differences.md) | Four small differences from CPython were silent. |
-| [Y14e](Y14e-immutable-subclasses.md) | An immutable subclass of `Decimal` or `date` raised its own error. |
-| [Y14f](Y14f-numeric-subclasses.md) | `format`, `complex` and `timedelta` called other methods of a numeric subclass than CPython's do. |
-| [Y14g](Y14g-slots-of-c-classes.md) | `Decimal`, `date` and other C classes had a `__slots__`. |
-| [Y15](Y15-clock-at-a-top-level.md) | A top level could catch the refusal of the clock, and carry on with a fallback. |
-| [Y17](Y17-subclasses-as-json.md) | A result or a row ignored what a subclass of `dict` or `list` said that it held. |
-| [Y18](Y18-childrens-chance.md) | Children drew the same "random" numbers. |
-| [Y18b](Y18b-travellers-seeds.md) | Inner agents that hopped drew the same numbers from a seeded generator. |
-| [Y18e](Y18e-join-corrects-the-guess.md) | The caller of `agent(f)` kept a wrong guess even after it had joined `f` (parts of Y10c, Y18c and Y18d). |
-| [Y18g](Y18g-spare-gaussian.md) | Children drew the same number from an unseeded `random.gauss`. |
-| [Y18h](Y18h-harmless-draws.md) | `join` stops a program that draws a seeded number twice, even if its result does not depend on the number. |
-| [Y18i](Y18i-children-of-a-maker-that-is-ahead.md) | Children that seeded from the time drew the same numbers, if their maker had worked and then read the clock. |
-| [Y18k](Y18k-private-generators.md) | After `getstate` or a copy, a private `Random` gives all children the same numbers, as it does after a fork. A change was undone. |
-| [Y19](Y19-datetime-as-in-c.md) | `datetime` differed from CPython's. |
-| [Y19c](Y19c-summer-time.md) | `strftime("%s")` and `time.mktime` were an hour out for a time that is marked as summer time. |
-| [Y20](Y20-the-library-of-3-11.md) | Standard modules came from other releases of Python. |
-| [Y21](Y21-slots-are-descriptors.md) | A slot was not a descriptor. |
-| [Y21c](Y21c-the-slot-for-weak-references.md) | A class of `attrs` with slots could not inherit from another. |
-| [Y22](Y22-questions-about-the-host.md) | Questions about the host got a false answer. |
-| [Y22b](Y22b-hidden-modules.md) | A computed import gave the standard module that one of the program's files hides. |
-| [Y22c](Y22c-versions-and-lines.md) | `metadata.version`, `linecache` and `dateutil` still got false answers about the host. |
-| [Y22d](Y22d-search-paths-in-functions.md) | An import stopped after a function had added a harmless directory to `sys.path`. |
-| [Y22e](Y22e-imports-behind-standard-functions.md) | A standard function failed if another that it calls had an import of its own. |
-| [Y23](Y23-recursion-and-weak-references.md) | `setrecursionlimit` was ignored, and weak references never died. |
-| [Y23b](Y23b-lowered-limits-and-weak-caches.md) | A lowered recursion limit was ignored, and a weak cache was `Unsupported`. |
-| [Y23c](Y23c-weak-references-end.md) | A weak reference went on giving an object that nothing else held. |
-| [Y23d](Y23d-callbacks-on-time.md) | In an installed package, `weakref.finalize` never ran. |
-| [Y23e](Y23e-more-callbacks-on-time.md) | A package's finalizer waited for `gc.collect()` if a top level had made its object, or if that was a generator. |
-| [Y23f](Y23f-callbacks-among-thousands.md) | A package's callback ran late among thousands, for a `WeakMethod`, and at exit. |
-| [Y23g](Y23g-finalizers-in-short-steps-and-at-the-end.md) | A package's finalizer ran late in a short step, and one that ran at the end could fail its agent. |
-| [Y23h](Y23h-a-copy-of-the-result.md) | A finalizer that was left at the end doubled the memory of `main`'s result. |
-| [Y23i](Y23i-the-same-numbers-for-other-formats.md) | Two binaries with the same version numbers could not read each other's programs. |
-| [Y24](Y24-match-in-exec.md) | A `match` that binds a name, in text given to `exec`, panicked the compiler. |
-| [Y25](Y25-smaller-differences.md) | Several smaller things differed from CPython. |
-| [Y25b](Y25b-failed-imports-and-coding-lines.md) | A failed import kept its globals, and a `coding` line was ignored. |
-| [Y25b](Y25b-more-small-differences.md) | More small differences, in dates, slots, dataclasses and subclasses (also Y19b and Y21b). |
-| [Y25c](Y25c-fuel-of-ordered-dicts.md) | Programs that read an `OrderedDict` ran out of fuel. |
-| [Y25d](Y25d-hints-traps-and-views.md) | Five more small differences from CPython (also Y6b and Y20b). |
-| [Y25e](Y25e-views-and-the-order-of-globals.md) | `BufferError` was never raised, and `globals()` could have another order. |
-| [Y25n](Y25n-views-in-tracebacks.md) | A resize missed most views after a long parse. The fix for a view in a traceback was undone, so that part of Y25e is open. |
-| [Y25o](Y25o-views-kept-too-long.md) | An exception kept views that CPython's does not, so a resize raised a false `BufferError`, or a hop was too large. |
-| [Y25p](Y25p-names-of-bytes-io-methods.md) | Seven methods of `BytesIO` were named `method`. |
-| [Y25q](Y25q-views-in-exceptions-undone.md) | An exception that kept views left generators unclosed, and took its caller's objects on a hop. The change was undone. |
-| [Y25f](Y25f-annotations-in-an-enum.md) | An annotation in the body of an enum raised `AttributeError`. |
-| [Y25g](Y25g-defaults-and-views.md) | Replacing the defaults of a dataclass's `__init__`, and `type` of a view of `globals()`, were `Unsupported`. |
-| [Y25h](Y25h-keyword-defaults-in-place.md) | A change in place to the `__kwdefaults__` of a dataclass's `__init__` had no effect. |
-| [Y25k](Y25k-annotations-and-lines.md) | A postponed annotation lost brackets that mattered, and a running frame's line stood still. |
-| [Y25m](Y25m-annotations-of-several-lines.md) | A `ClassVar` whose postponed annotation spanned lines became a field of its dataclass. |
+- [decisions/](decisions/README.md) has one entry for each design decision.
+- [bugs/](bugs/README.md) has one for each bug: how it was found, its cause, and what was tried.

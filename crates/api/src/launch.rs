@@ -29,7 +29,7 @@ pub struct SourceFiles {
     #[serde(default)]
     pub import_paths: Vec<SourceDirectory>,
     // With this, a module in a directory that the program adds to `sys.path` is not missed
-    // (journal/C8b-python-misses-the-search-path.md). The gain was not measured, and such a program
+    // (journal/bugs/C8b-python-misses-the-search-path.md). The gain was not measured, and such a program
     // is built once more. No reason for its being off is recorded. Give it from any client that can
     // answer, as the Python client does.
     /// By `DIRECTORY/MODULE`: whether a directory that the program adds to `sys.path`, and that is not
@@ -102,7 +102,7 @@ pub struct Launches<L = Launch> {
     pub limits: Limits,
     // Tracing shows each hop, refusal and wait, a gain that was not measured. It is off because
     // each step then sends a letter: on the cheapest hop, a node took 188,433 instructions instead
-    // of 84,243 (journal/62-paths-and-memory-reports.md). Turn it on to follow a few launches, and
+    // of 84,243 (journal/decisions/62-paths-and-memory-reports.md). Turn it on to follow a few launches, and
     // not for a night.
     #[serde(default, skip_serializing_if = "Tracing::is_off")]
     pub trace: Tracing,

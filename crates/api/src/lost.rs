@@ -10,8 +10,8 @@ use super::{Code, Page, Problem};
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct DeclareLost {
-    // It gives up a place that still serves (journal/K8-salvage.md), or the last that knows the
-    // closed batches (journal/K16-forgotten-name-reopens.md). Its gain was not measured. It is off
+    // It gives up a place that still serves (journal/bugs/K8-salvage.md), or the last that knows the
+    // closed batches (journal/bugs/K16-forgotten-name-reopens.md). Its gain was not measured. It is off
     // because the first destroys a working place, and the second lets a forgotten batch run again.
     // Use it only when that is acceptable.
     /// Give the place up even if it still serves, or is the last that knows the closed batches.

@@ -14,8 +14,8 @@ pub struct NewPlace {
 pub struct Remove {
     // It gives up a dead node's disk when an ordinary removal would wait or refuse. In the
     // simulator's storms, about half of the removals of a dead node need it
-    // (journal/114-how-the-fault-tests-differ.md). It is off because it can lose confirmed rows
-    // (journal/K1-removal-beside-a-bad-disk.md). Use it only if the node is gone for good, and what
+    // (journal/decisions/114-how-the-fault-tests-differ.md). It is off because it can lose confirmed rows
+    // (journal/bugs/K1-removal-beside-a-bad-disk.md). Use it only if the node is gone for good, and what
     // `would_lose` names may be lost.
     /// Give up the node's disk at once, even if places are left with a bare majority.
     pub force: bool,

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 pub struct Retire {
     // It lets a place retire without first emptying its tables. It is off because their rows are
     // lost. Use it once they have been dumped, or are not wanted. The entry
-    // journal/22-retirement.md covers retirement but not this switch, and its gain was not
+    // journal/decisions/22-retirement.md covers retirement but not this switch, and its gain was not
     // measured.
     pub drop_tables: bool,
 }

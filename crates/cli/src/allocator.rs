@@ -9,9 +9,9 @@
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 // Huge pages are off. On two cores they made a hop take 135 to 141 µs of CPU instead of 162 to 180,
-// in two pairs of short nights on a busy machine (journal/110-replicas-on-any-thread.md). They are
+// in two pairs of short nights on a busy machine (journal/decisions/110-replicas-on-any-thread.md). They are
 // off because on a large machine the gain was within the noise, and with them on while a node was
-// busy, one night left 776 MiB behind instead of 697 (journal/94-jemalloc.md). Try
+// busy, one night left 776 MiB behind instead of 697 (journal/decisions/94-jemalloc.md). Try
 // `_RJEM_MALLOC_CONF=thp:always` on a small machine that is short of CPU and not of memory.
 /// Without a background thread, free memory is returned only while the process allocates, so an
 /// idle node would keep its peak. Transparent huge pages would keep 2 MiB resident for one block.

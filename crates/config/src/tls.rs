@@ -59,7 +59,7 @@ impl Cluster {
         // Peers mostly reconnect after a restart, when no session is left to resume.
         // So resumption is off. It would shorten the handshake of a reconnection, but that gain was
         // not measured, and no journal entry covers it. A whole handshake took 0.64 ms
-        // (journal/16-transport.md). Turn it on only if peers come to reconnect often without
+        // (journal/decisions/16-transport.md). Turn it on only if peers come to reconnect often without
         // restarting.
         server.send_tls13_tickets = 0;
         client.resumption = Resumption::disabled();

@@ -16,7 +16,7 @@ use serde::Deserialize;
 
 // Setting this rewrites the pins, which saves editing them by hand. That gain was not measured. It
 // is off because the tests then accept any change of a format, and one without a new number looks
-// like damage (journal/51-upgrades.md). Set it for one run, after a deliberate change.
+// like damage (journal/decisions/51-upgrades.md). Set it for one run, after a deliberate change.
 const REPIN_VARIABLE: &str = "WAYPOINT_REPIN";
 
 /// A line for each fact that another binary relies on.

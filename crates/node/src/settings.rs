@@ -65,13 +65,13 @@ pub struct Settings {
     // Relays are off in regions of up to 48 nodes. At 128 nodes they needed a fifth of the
     // connections, and at 600 they gave 7,200 hops/s against 4,300. A small region is spared their
     // extra trip, and 19 KiB a hop on the wire against 15. The threshold is a judgement
-    // (journal/45-relays.md). Lower it if nodes are short of connections.
+    // (journal/decisions/45-relays.md). Lower it if nodes are short of connections.
     /// In a region with at most this many nodes, nodes connect to each other directly and use no
     /// relays.
     pub unrelayed_nodes_max: usize,
     // This lets a small simulated cluster exercise relays, as in
-    // journal/54-slow-and-silent-relays.md. The gain in coverage was not measured. It is off
-    // because only tests need it, and a relay adds a one-way trip (journal/45-relays.md). Turn it
+    // journal/decisions/54-slow-and-silent-relays.md. The gain in coverage was not measured. It is off
+    // because only tests need it, and a relay adds a one-way trip (journal/decisions/45-relays.md). Turn it
     // on only there.
     /// Uses relays even for neighbours. This is for the simulator, whose few nodes are nearly all
     /// neighbours.
@@ -117,20 +117,20 @@ pub struct Settings {
     /// node does not even record new launches.
     pub load_bytes_max: usize,
     // With this, the node bounds all that it holds, so that agents cannot get it killed for memory
-    // (journal/H1-agents-that-keep-spawning.md, which has no figure for that gain). It is off here
+    // (journal/bugs/H1-agents-that-keep-spawning.md, which has no figure for that gain). It is off here
     // because only the host knows the figure. `serve` always sets it. Set it in a test of a node
     // that is short of memory.
     /// How much memory the node's host has for it, if that is known. See `account.rs`.
     pub memory_bytes: Option<u64>,
     // With this, a cluster of one counts the time for which its node was down. Without it, a sleep
-    // was 13 s late after an outage of 12 s (journal/K7e-late-sleeps-on-one-node.md). It is off
+    // was 13 s late after an outage of 12 s (journal/bugs/K7e-late-sleeps-on-one-node.md). It is off
     // here because only the host knows its boot. `serve` sets it. Set it in a test of such a
     // restart.
     /// The boot of the node's host, if that is known.
     pub boot: Option<Boot>,
 
     // More threads let one node use a large machine. With one, three nodes on 32 cores made under a
-    // third of what sixteen made (journal/110-replicas-on-any-thread.md). The default is one
+    // third of what sixteen made (journal/decisions/110-replicas-on-any-thread.md). The default is one
     // because a host with one or two cores needs the rest for the log and the network. `for_cores`
     // turns the threads on from three cores up.
     /// How many threads may run replicas at once. With one, the node's own thread runs them all.

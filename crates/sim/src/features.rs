@@ -7,30 +7,30 @@ use crate::scenario::{Scenario, default_settings_with_relays};
 use crate::{faults, workloads};
 
 // Every feature is off, because one that joined the lists from which seeds draw would redraw every
-// seed's scenario (journal/29-models.md, journal/86-seeds-into-scenarios.md). `.ci/run` turns most
+// seed's scenario (journal/decisions/29-models.md, journal/decisions/86-seeds-into-scenarios.md). `.ci/run` turns most
 // of them on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::Parser)]
 #[command(next_help_heading = "Features", about = None, long_about = None)]
 pub struct Features {
     // It gave 32 elections a seed instead of about 12, and overwrote a log's tail in 40% of seeds
-    // instead of 12% (journal/20-simulator.md). It is off to keep plain seeds as they are, and a
+    // instead of 12% (journal/decisions/20-simulator.md). It is off to keep plain seeds as they are, and a
     // seed takes 0.27 s with it against 0.14 s. Use it after a change to replication.
     /// Hundreds of short faults under constant writes, with timeouts barely longer than a round trip.
     #[arg(long, conflicts_with = "timed")]
     pub frenzy: bool,
     // It checks that doubt ends within 10 s of the last fault. Of 1,000 seeds, 252 had a hop in
-    // doubt at that point (journal/29-models.md). It is off to keep plain seeds as they are. Use it
+    // doubt at that point (journal/decisions/29-models.md). It is off to keep plain seeds as they are. Use it
     // after a change to timeouts or retries.
     /// The nodes have their default settings, so recovery from the faults has a time limit.
     #[arg(long)]
     pub timed: bool,
     // It holds relays to that time limit. It showed K4d in 1 of 200 seeds with lasting cuts
-    // (journal/114-how-the-fault-tests-differ.md). It is off to keep plain seeds as they are. Use
+    // (journal/decisions/114-how-the-fault-tests-differ.md). It is off to keep plain seeds as they are. Use
     // it after a change to the overlay.
     /// A timed run uses relays, as a large cluster does. Other runs use them in half of the seeds.
     #[arg(long, requires = "timed")]
     pub relays: bool,
-    // It checks that each place stays in its region, on three hosts (journal/47-regions.md). Its
+    // It checks that each place stays in its region, on three hosts (journal/decisions/47-regions.md). Its
     // gain was not measured. It is off to keep plain seeds as they are. Use it after a change to
     // placement.
     /// The nodes are divided into regions.
@@ -38,101 +38,101 @@ pub struct Features {
     pub regions: bool,
 
     // It found a node that missed the map for ever, in 2 of its first 200 seeds
-    // (journal/22-retirement.md). It is off to keep plain seeds as they are. Use it after a change
+    // (journal/decisions/22-retirement.md). It is off to keep plain seeds as they are. Use it after a change
     // to retirement or to a place's state.
     /// Places retire.
     #[arg(long, conflicts_with = "losses")]
     pub retirements: bool,
     // It checks loss recovery, and caught a planted bug at its 5th seed
-    // (journal/27-losing-a-place.md). It is off to keep plain seeds as they are. Use it after a
+    // (journal/decisions/27-losing-a-place.md). It is off to keep plain seeds as they are. Use it after a
     // change to loss recovery or salvage.
     /// Places are declared lost.
     #[arg(long)]
     pub losses: bool,
     // It caught, at its 9th seed, a resumed hop in doubt that `--losses` alone had missed
-    // (journal/27-losing-a-place.md). It is off to keep plain seeds as they are. Use it after a
+    // (journal/decisions/27-losing-a-place.md). It is off to keep plain seeds as they are. Use it after a
     // change to how such hops end.
     /// A place that is about to be lost withholds its verdicts, instead of its letters.
     #[arg(long, requires = "losses")]
     pub lost_verdicts: bool,
-    // It checks moves of replicas. The entry journal/26-seats.md lists the bugs that its first
+    // It checks moves of replicas. The entry journal/decisions/26-seats.md lists the bugs that its first
     // 7,000 seeds found. It is off to keep plain seeds as they are. Use it after a change to
     // membership.
     /// An operator adds and removes nodes. In some seeds places retire or disks fill up as well.
     #[arg(long)]
     pub member_changes: bool,
     // It caught a planted rule for removals in 17 of 40 seeds
-    // (journal/66-removing-a-silent-node.md). It is off to keep plain seeds as they are, and about
-    // 105 of 400 seeds meet a known issue with it (journal/114-how-the-fault-tests-differ.md). Use
+    // (journal/decisions/66-removing-a-silent-node.md). It is off to keep plain seeds as they are, and about
+    // 105 of 400 seeds meet a known issue with it (journal/decisions/114-how-the-fault-tests-differ.md). Use
     // it after a change to the operator's commands.
     /// Several operators add and remove nodes, and add, retire and lose places, all at once.
     #[arg(long)]
     pub overlapping_commands: bool,
     // It found a replaced node that could never get the map again
-    // (journal/98-replacing-a-node-that-stays-down.md). Its gain has no figure. It is off to keep
+    // (journal/decisions/98-replacing-a-node-that-stays-down.md). Its gain has no figure. It is off to keep
     // plain seeds as they are. Use it after a change to how the coordinator chooses moves.
     /// Nodes that stay down for a few seconds are replaced, and come back with any disk.
     #[arg(long, conflicts_with_all = ["timed", "lasting_cuts"])]
     pub replacements: bool,
-    // It checks the handover at a planned stop (journal/51-upgrades.md), and helped to find
-    // journal/K2b-exclusions-that-stalled-a-group.md. Its gain was not measured. It is off to keep
+    // It checks the handover at a planned stop (journal/decisions/51-upgrades.md), and helped to find
+    // journal/bugs/K2b-exclusions-that-stalled-a-group.md. Its gain was not measured. It is off to keep
     // plain seeds as they are. Use it after a change to transfers of leadership.
     /// Nodes are also stopped on purpose.
     #[arg(long)]
     pub planned_stops: bool,
-    // It checks that inspection (journal/58-looking.md) and tracing
-    // (journal/62-paths-and-memory-reports.md) change no answer. Its gain was not measured. It is
+    // It checks that inspection (journal/decisions/58-looking.md) and tracing
+    // (journal/decisions/62-paths-and-memory-reports.md) change no answer. Its gain was not measured. It is
     // off to keep plain seeds as they are. Use it after a change to either.
     /// Operators inspect the places throughout the run, and some launches are traced.
     #[arg(long)]
     pub inspection: bool,
 
-    // It checks that a full disk loses nothing. In journal/25-segments.md, 150 of 600 seeds filled
+    // It checks that a full disk loses nothing. In journal/decisions/25-segments.md, 150 of 600 seeds filled
     // disks, with no violation. It is off to keep plain seeds as they are. Use it after a change to
     // how a node handles a lack of room.
     /// Disks fill up, in every third seed.
     #[arg(long)]
     pub full_disks: bool,
-    // It checks that places fail over in 5 s, which 625 hangs passed in journal/69-hung-disks.md.
+    // It checks that places fail over in 5 s, which 625 hangs passed in journal/decisions/69-hung-disks.md.
     // It is off to keep plain seeds as they are, and 21 of 400 seeds meet K2c with it
-    // (journal/114-how-the-fault-tests-differ.md). Use it after a change to how failures are
+    // (journal/decisions/114-how-the-fault-tests-differ.md). Use it after a change to how failures are
     // detected.
     /// Disks hang. In some seeds nothing else goes wrong, and places must then fail over in time.
     #[arg(long)]
     pub hung_disks: bool,
     // It checks that a node never takes that file for the committed map
-    // (journal/R1-tokens-erased.md). Its gain was not measured. It is off to keep plain seeds as
+    // (journal/bugs/R1-tokens-erased.md). Its gain was not measured. It is off to keep plain seeds as
     // they are. Use it after a change to how a node starts.
     /// Nodes start from a `cluster.json` of another time.
     #[arg(long)]
     pub other_descriptions: bool,
     // It checks progress while links stay cut. Before there were detours, 25 of 55 seeds got stuck
-    // (journal/56-detours.md). It is off to keep plain seeds as they are. Use it after a change to
+    // (journal/decisions/56-detours.md). It is off to keep plain seeds as they are. Use it after a change to
     // routing, recovery or moves.
     /// Some links fail for good.
     #[arg(long, conflicts_with_all = ["regions", "retirements", "losses"])]
     pub lasting_cuts: bool,
 
-    // It checks references (journal/23-mailboxes.md). No entry covers this flag, and its gain was
+    // It checks references (journal/decisions/23-mailboxes.md). No entry covers this flag, and its gain was
     // not measured. It is off to keep plain seeds as they are. Use it after a change to references.
     /// Adds agents that pass references from one to the next.
     #[arg(long)]
     pub references: bool,
     // Its agents take about 70 steps at their home in a seed, and it caught a planted bug at its
-    // first seed (journal/55-talk.md). It is off to keep plain seeds as they are. Use it after a
+    // first seed (journal/decisions/55-talk.md). It is off to keep plain seeds as they are. Use it after a
     // change to messages.
     /// Adds agents that do little but exchange messages.
     #[arg(long)]
     pub conversations: bool,
     // Its agents take about 290 steps at their home in a seed, and wake each other there
-    // (journal/55-talk.md). It is off to keep plain seeds as they are. Use it after a change to
+    // (journal/decisions/55-talk.md). It is off to keep plain seeds as they are. Use it after a change to
     // messages.
     /// Adds launches in which several agents talk to one.
     #[arg(long)]
     pub tellers: bool,
 
     // It keeps known issues from hiding new bugs or passing for planted ones
-    // (journal/114-how-the-fault-tests-differ.md). Its gain was not measured. No reason for its
+    // (journal/decisions/114-how-the-fault-tests-differ.md). Its gain was not measured. No reason for its
     // being off is recorded, but it would also excuse a known issue that had spread. Use it on
     // seeds that `expected-failures` does not cover.
     /// A run that shows only a known issue does not fail. This is for finding other bugs, and changes nothing else.

@@ -49,7 +49,7 @@ enum Command {
         #[arg(long, default_value_t = 1)]
         agents_per_node: u32,
         // This shows what relays cost: a hop took 11.3 packets at 1,000 nodes with them, and 9.8 at
-        // 16 without (journal/45-relays.md, which has no figure for this flag). No reason for its
+        // 16 without (journal/decisions/45-relays.md, which has no figure for this flag). No reason for its
         // being off is recorded, but real clusters of over 48 nodes use relays. Use it for
         // comparison after a change to the overlay.
         /// Use no relays, however large the cluster.

@@ -69,7 +69,7 @@ fn a_pair_of_a_cluster_with_relays_is_parted() {
     require_of_both_sizes(64, &[NodeId(5), NodeId(9)].map(Trouble::BrokenPair));
 }
 
-// This checks detours at full size, where the slowest hop took 1.1 s (journal/91-one-overlay.md).
+// This checks detours at full size, where the slowest hop took 1.1 s (journal/decisions/91-one-overlay.md).
 // It is off because it is slow. Run it with `--ignored` after a change to the overlay.
 #[test]
 #[ignore = "slow"]

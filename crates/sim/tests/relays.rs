@@ -101,7 +101,7 @@ fn a_relay_that_is_killed_holds_nobody_up_for_long() {
 }
 
 // These check relays at full size. They showed a hop of 2,000 ms past a silent relay, which became
-// 96 ms (journal/54-slow-and-silent-relays.md). They are off because they are slow. Run them with
+// 96 ms (journal/decisions/54-slow-and-silent-relays.md). They are off because they are slow. Run them with
 // `--include-ignored` after a change to the overlay.
 mod six_hundred {
     use super::*;

@@ -163,8 +163,8 @@ class Client:
         return status.status(self._nodes)
 
     # `full` shows what a report cuts off, which is all but the first 400 bytes of each variable. One such report showed
-    # 6 of 29 findings (journal/76-the-whole-state-of-a-failed-agent.md). No reason for its being off is recorded, but
-    # the text can be huge: a state of 250 MB made a gigabyte (journal/H6-whole-state-as-text.md). Use it to recover
+    # 6 of 29 findings (journal/decisions/76-the-whole-state-of-a-failed-agent.md). No reason for its being off is recorded, but
+    # the text can be huge: a state of 250 MB made a gigabyte (journal/bugs/H6-whole-state-as-text.md). Use it to recover
     # what a failed agent held.
     def inspect(self, batch: str, id: str, *, full: bool = False) -> dict[str, Any]:
         """A launch's `agents`: the `place` and `frames` of each, and its `wait`.

@@ -32,9 +32,9 @@ pub struct Inspect {
     #[arg(long)]
     all: bool,
     // It shows what a report cuts off, which is all but the first 400 bytes of each variable. One
-    // such report showed 6 of 29 findings (journal/76-the-whole-state-of-a-failed-agent.md). No
+    // such report showed 6 of 29 findings (journal/decisions/76-the-whole-state-of-a-failed-agent.md). No
     // reason for its being off is recorded, but the text can be huge: a state of 250 MB made a
-    // gigabyte (journal/H6-whole-state-as-text.md). Use it to recover what a failed agent held.
+    // gigabyte (journal/bugs/H6-whole-state-as-text.md). Use it to recover what a failed agent held.
     /// Show the whole last durable state of each agent that has failed, with no variable cut short
     #[arg(long)]
     full: bool,

@@ -52,7 +52,7 @@ pub struct Night {
     #[arg(long, value_name = "S", value_parser = seconds)]
     seconds: Option<Duration>,
     // This frees outcomes as the night goes. Two million of them are 4 GB over the cluster
-    // (journal/49-a-long-night.md). The entry journal/111-checking-the-promises.md expects it to
+    // (journal/decisions/49-a-long-night.md). The entry journal/decisions/111-checking-the-promises.md expects it to
     // avoid a slowdown of 1.3 times in a long night, but did not measure that. No reason for its
     // being off is recorded. Use it for a long night, or on nodes with little memory.
     /// Launch in batches of this many, and forget each once it is collected [default: one batch]
@@ -61,7 +61,7 @@ pub struct Night {
     /// Places to visit [default: 12, or all of a named cluster's]
     #[arg(long, value_name = "M", value_parser = value_parser!(u32).range(2..))]
     places: Option<u32>,
-    // This lets nights run side by side, or avoid a region (journal/49-a-long-night.md). Its gain
+    // This lets nights run side by side, or avoid a region (journal/decisions/49-a-long-night.md). Its gain
     // was not measured. No reason for its being off is recorded. Use it on a cluster that nights
     // share.
     /// Keep to these places and regions, for launches' ids too, so that other nights can run on the rest
@@ -81,32 +81,32 @@ pub struct Night {
     #[arg(value_parser = |text: &str| number_in(text, SKEWS))]
     skew: f64,
     // This shows the limit of one busy place. No reason for its being off is recorded, but it
-    // halves the rate: 0.33 gave 71,000 hops/s against 146,000 (journal/43-cliffs.md). Use it after
+    // halves the rate: 0.33 gave 71,000 hops/s against 146,000 (journal/decisions/43-cliffs.md). Use it after
     // a change to how a place runs its steps.
     /// Send this share of all hops, up to 0.5, to one depot
     #[arg(long, value_name = "FRACTION", value_parser = |text: &str| number_in(text, HUB_SHARES))]
     hub: Option<f64>,
     // This shows what large tables cost. No reason for its being off is recorded, but it slows the
-    // night: a million rows gave 140,000 hops/s against 156,000 (journal/43-cliffs.md). Use it
+    // night: a million rows gave 140,000 hops/s against 156,000 (journal/decisions/43-cliffs.md). Use it
     // after a change to tables or checkpoints.
     /// Give each of the four busiest depots this many rows, and spread the visits evenly over them
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=ROWS_MAX))]
     rows: Option<u32>,
     // This checks and times messages too. No reason for its being off is recorded, but it slows the
-    // night: it first gave 38,000 hops/s against 146,000 (journal/43-cliffs.md), before the gains
-    // of journal/55-talk.md. Use it after a change to messages.
+    // night: it first gave 38,000 hops/s against 146,000 (journal/decisions/43-cliffs.md), before the gains
+    // of journal/decisions/55-talk.md. Use it after a change to messages.
     /// Have each agent exchange a message with a partner on every visit
     #[arg(long)]
     talk: bool,
     // This checks that a new version can be released under load. The entry
-    // journal/49-a-long-night.md describes it, and has no figure for its gain. No reason for its
+    // journal/decisions/49-a-long-night.md describes it, and has no figure for its gain. No reason for its
     // being off is recorded. Use it after a change to how code is shipped.
     /// Midway, upload a new version of the agent, and launch this many with it
     #[arg(long, value_name = "N", conflicts_with = "seconds")]
     #[arg(value_parser = value_parser!(u64).range(1..=AGENTS_MAX))]
     release: Option<u64>,
     // This shows latency at a set load, and overload: a rate of 300,000 exposed a collapse to 1,600
-    // hops/s (journal/42-overload.md). No reason for its being off is recorded. Use it to measure
+    // hops/s (journal/decisions/42-overload.md). No reason for its being off is recorded. Use it to measure
     // latency or failover.
     /// Launch on a schedule, however the cluster is doing [default: as fast as it goes]
     #[arg(long, value_name = "HOPS_PER_S", value_parser = value_parser!(u64).range(1..))]
@@ -116,19 +116,19 @@ pub struct Night {
     #[arg(value_parser = value_parser!(u32).range(1..))]
     in_flight: Option<u32>,
     // This checks and times failover: the longest hop was 45 and 69 ms where the cluster kept its
-    // pace (journal/41-failover.md). No reason for its being off is recorded. Use it after a change
+    // pace (journal/decisions/41-failover.md). No reason for its being off is recorded. Use it after a change
     // to recovery.
     /// Kill a random node this often, and start it again 5 s later
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     crash_every: Option<Duration>,
     // This times failover from a silent node: the longest hop was 753 ms where the cluster kept its
-    // pace (journal/41-failover.md). No reason for its being off is recorded. Use it after a change
+    // pace (journal/decisions/41-failover.md). No reason for its being off is recorded. Use it after a change
     // to how failures are detected.
     /// Freeze a random node this often, and wake it 5 s later
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     freeze_every: Option<Duration>,
     // This checks a restart of the whole cluster. No reason for its being off is recorded, but it
-    // stalls the night, for 8.19 to 8.86 s in journal/15-baseline.md. Use it after a change to the
+    // stalls the night, for 8.19 to 8.86 s in journal/decisions/15-baseline.md. Use it after a change to the
     // log or to how a node starts.
     /// Kill every node at once, this long after the first launch, and start them again 5 s later
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
@@ -140,7 +140,7 @@ pub struct Night {
     #[arg(long)]
     measure_disk: bool,
     // This shows whether nodes give memory and disk back: 90 s after `forget` they held 685 MiB,
-    // against a peak of 2,540 (journal/94-jemalloc.md). No reason for its being off is recorded,
+    // against a peak of 2,540 (journal/decisions/94-jemalloc.md). No reason for its being off is recorded,
     // but it lengthens the run. Use it to look for a leak.
     /// Watch memory and disk for this long after the batch has been forgotten
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]

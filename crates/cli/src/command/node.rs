@@ -43,8 +43,8 @@ pub enum Node {
         node: String,
         // It gives up a dead node's disk when an ordinary removal would wait or refuse. In the
         // simulator's storms, about half of the removals of a dead node need it
-        // (journal/114-how-the-fault-tests-differ.md). It is off because it can lose confirmed rows
-        // (journal/K1-removal-beside-a-bad-disk.md). Use it only if the node is gone for good, and
+        // (journal/decisions/114-how-the-fault-tests-differ.md). It is off because it can lose confirmed rows
+        // (journal/bugs/K1-removal-beside-a-bad-disk.md). Use it only if the node is gone for good, and
         // what the command names may be lost.
         /// Give up its disk at once, even if places are left a replica short or are lost. It first says which would be lost
         #[arg(long)]

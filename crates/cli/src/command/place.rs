@@ -36,7 +36,7 @@ pub enum Place {
         place: String,
         // It lets a place retire without first emptying its tables. It is off because their rows
         // are lost. Use it once they have been dumped, or are not wanted. The entry
-        // journal/22-retirement.md covers retirement but not this switch, and its gain was not
+        // journal/decisions/22-retirement.md covers retirement but not this switch, and its gain was not
         // measured.
         /// Retire it even if its tables hold rows, which are lost
         #[arg(long)]
@@ -52,7 +52,7 @@ pub enum Place {
         #[arg(long)]
         map: bool,
         // It lets a halted place serve again, a gain that was not measured. It is off because the
-        // copy that is left may lack confirmed writes (journal/R10-two-empty-disks.md). Use it only
+        // copy that is left may lack confirmed writes (journal/bugs/R10-two-empty-disks.md). Use it only
         // when the missing disks cannot be brought back.
         /// Accept the loss. This cannot be undone
         #[arg(long)]
@@ -64,8 +64,8 @@ pub enum Place {
     DeclareLost {
         /// The place's name
         place: String,
-        // It gives up a place that still serves (journal/K8-salvage.md), or the last that knows the
-        // closed batches (journal/K16-forgotten-name-reopens.md). Its gain was not measured. It is
+        // It gives up a place that still serves (journal/bugs/K8-salvage.md), or the last that knows the
+        // closed batches (journal/bugs/K16-forgotten-name-reopens.md). Its gain was not measured. It is
         // off because the first destroys a working place, and the second lets a forgotten batch run
         // again. Use it only when that is acceptable.
         /// Give it up even if it still serves

@@ -43,13 +43,13 @@ pub struct Run {
     #[arg(long, value_name = "N", default_value_t = 1)]
     nodes: usize,
     // This turns tracing off. On the cheapest hop, a node then took 84,243 instructions instead of
-    // 188,433 (journal/62-paths-and-memory-reports.md). No reason for its being off is recorded,
+    // 188,433 (journal/decisions/62-paths-and-memory-reports.md). No reason for its being off is recorded,
     // but with it `run` says nothing until the agent prints. Use it to time a program, or for one
     // with very many hops.
     /// Do not show hops, refusals and long waits on standard error
     #[arg(long)]
     no_path: bool,
-    // This shows what makes an agent large (journal/62-paths-and-memory-reports.md). Neither its
+    // This shows what makes an agent large (journal/decisions/62-paths-and-memory-reports.md). Neither its
     // gain nor its own cost was measured, and no reason for its being off is recorded. It measures
     // the agent at every wait. Use it when an agent is refused as `too_large`, or nears its memory
     // budget.

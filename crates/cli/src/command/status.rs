@@ -22,7 +22,7 @@ pub struct Status {
     wait: bool,
     // This makes it safe to stop the next node. After a mere `--wait`, stopping a second node held
     // hops for 2.6 s, as long as it stayed away. It is a flag of its own because scripts rely on
-    // `--wait` during outages (journal/51-upgrades.md). Use it between the nodes of a rolling
+    // `--wait` during outages (journal/decisions/51-upgrades.md). Use it between the nodes of a rolling
     // restart.
     /// First wait until it is safe to stop a node: all are up and recovered, and no replica is moving
     #[arg(long)]

@@ -17,7 +17,7 @@ pub enum Token {
         /// The owner's name: letters, digits, `-` and `_`
         owner: String,
         // This keeps an owner and its agents out of all other tables. Use it when owners must not
-        // see each other's rows. The entry journal/28-owners-and-fuzzing.md covers owners but not
+        // see each other's rows. The entry journal/decisions/28-owners-and-fuzzing.md covers owners but not
         // this limit, so no gain was measured, and no reason for its being off is recorded.
         /// The only tables that the owner and its agents may use
         #[arg(long, value_name = "A,B", value_delimiter = ',', num_args = 0..=1)]

@@ -117,7 +117,7 @@ fn exchange(address: &str, request: &[u8], is_whole: bool) -> String {
 
 fn seed_and_count() -> (u64, u64) {
     // This tries other requests, or more. A run of 150,000 found nothing new
-    // (journal/28-owners-and-fuzzing.md). It is off to keep the test short and repeatable. Set it
+    // (journal/decisions/28-owners-and-fuzzing.md). It is off to keep the test short and repeatable. Set it
     // after a change to the API.
     let Ok(given) = std::env::var("WAYPOINT_FUZZ") else { return (0, REQUESTS) };
     let (seed, count) = given.split_once(',').expect("SEED,REQUESTS");

@@ -112,7 +112,7 @@ fn what_a_caller_holds_goes_to_no_other_place() {
     assert!(meter.cost(json!(["holder", MIB, true])).wire_bytes > 10 * MIB);
 }
 
-// This repeats the figures of journal/23-mailboxes.md, such as about 2 ms for a message. It is off
+// This repeats the figures of journal/decisions/23-mailboxes.md, such as about 2 ms for a message. It is off
 // because it only prints them. Run it with `--ignored` after a change to messages.
 #[test]
 #[ignore = "only prints figures"]

@@ -60,7 +60,7 @@ fn agents_that_mostly_talk_take_each_step_once() {
     wait_until_nothing_is_left(&cluster);
 }
 
-// This repeats a full-size run of journal/23-mailboxes.md. Its gain over a small run was not
+// This repeats a full-size run of journal/decisions/23-mailboxes.md. Its gain over a small run was not
 // measured. It is off for its size. Run it with `--ignored` after a change to references.
 #[test]
 #[ignore = "full size"]
@@ -68,7 +68,7 @@ fn full_size_streams_in_many_launches() {
     streams_keep_their_order(1, 2000, 1, Storm::new(1500));
 }
 
-// This repeats a full-size run of journal/23-mailboxes.md. Its gain over a small run was not
+// This repeats a full-size run of journal/decisions/23-mailboxes.md. Its gain over a small run was not
 // measured. It is off for its size. Run it with `--ignored` after a change to references.
 #[test]
 #[ignore = "full size"]
@@ -112,7 +112,7 @@ fn a_wave_leaves_no_mailbox_and_no_server() {
     (1..=2).for_each(|number| wave(&mut cluster, number, 10, Some(&mut storm)));
 }
 
-// This repeats a full-size run of journal/23-mailboxes.md. Its gain over a small run was not
+// This repeats a full-size run of journal/decisions/23-mailboxes.md. Its gain over a small run was not
 // measured. It is off for its size. Run it with `--ignored` after a change to references.
 #[test]
 #[ignore = "full size"]
@@ -122,7 +122,7 @@ fn full_size_waves_in_a_storm() {
     println!("five waves, {} kills", storm.kills);
 }
 
-// This repeats a full-size run of journal/23-mailboxes.md. Its gain over a small run was not
+// This repeats a full-size run of journal/decisions/23-mailboxes.md. Its gain over a small run was not
 // measured. It is off for its size. Run it with `--ignored` after a change to references.
 /// No node is killed here, because a new process would hide what the old one had leaked.
 #[test]

@@ -182,7 +182,7 @@ impl Drop for Frozen<'_> {
 }
 
 // This checks a disk that really hangs. An idle cluster failed over in 2.9 and 3.0 s
-// (journal/69-hung-disks.md). It is off because it needs root. Run it with `--ignored` after a
+// (journal/decisions/69-hung-disks.md). It is off because it needs root. Run it with `--ignored` after a
 // change to the disk's probe.
 #[test]
 #[ignore = "freezes a file system of its own, which needs root on Linux"]

@@ -40,7 +40,7 @@ pub struct Handoff {
     /// How many uncommitted records a leader may have.
     #[arg(long, default_value_t = 2)]
     pub drafts: usize,
-    // A flaw shows that the model can fail. The entry journal/29-models.md records that all fifteen
+    // A flaw shows that the model can fail. The entry journal/decisions/29-models.md records that all fifteen
     // of that time, in both models, were found. It is off because it breaks the protocol. Use it
     // after a change to the model.
     #[arg(long)]

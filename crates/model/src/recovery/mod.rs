@@ -88,8 +88,8 @@ pub const TWO_SUFFICE: &str = "two replicas that have excluded the third can res
 const NODES_MAX: usize = 5;
 
 // The options are off because each multiplies the states, so a run can be large in only one or two
-// ways (journal/29-models.md). Larger bounds than those recorded did not finish in a few minutes
-// and 5 GB (journal/97-copy-first.md). The counts below are of whole runs, whose other bounds are
+// ways (journal/decisions/29-models.md). Larger bounds than those recorded did not finish in a few minutes
+// and 5 GB (journal/decisions/97-copy-first.md). The counts below are of whole runs, whose other bounds are
 // in the entry.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct RecoveryModel {
@@ -99,12 +99,12 @@ pub struct RecoveryModel {
     #[arg(long, default_value_t = 2)]
     pub terms: u8,
     // A bound lets a search with moves finish: a whole move with one campaign took 85,372,091
-    // states (journal/97-copy-first.md). The saving was not measured. No reason for its being off
+    // states (journal/decisions/97-copy-first.md). The saving was not measured. No reason for its being off
     // is recorded, but it leaves elections out. Set it with `--epochs`.
     /// How many times replicas may campaign, in all.
     #[arg(long)]
     pub campaigns: Option<u8>,
-    // It covers entries from clients, in 8,486,362 states with one write (journal/29-models.md). It
+    // It covers entries from clients, in 8,486,362 states with one write (journal/decisions/29-models.md). It
     // is off to keep the search small. Raise it after a change to how logs are compared.
     /// Entries proposed, besides the one with which each leader begins.
     #[arg(long, default_value_t = 0)]
@@ -115,36 +115,36 @@ pub struct RecoveryModel {
     /// Bad disks, one after another. A node that is presumed dead or removed by force counts as one.
     #[arg(long, default_value_t = 1)]
     pub bad_disks: u8,
-    // It covers restored disks, in 568,854 to 13,772,952 states (journal/29-models.md). It is off
+    // It covers restored disks, in 568,854 to 13,772,952 states (journal/decisions/29-models.md). It is off
     // to keep the search small. Use it after any change to recovery.
     /// Whether a bad disk may be an old copy, as well as empty.
     #[arg(long)]
     pub rollbacks: bool,
-    // It checks that a group halts and does not fork (journal/R3-second-history.md). Its gain was
+    // It checks that a group halts and does not fork (journal/bugs/R3-second-history.md). Its gain was
     // not measured. It is off to keep the search small, and it goes beyond one bad disk. Use it
     // after a change to `find_halt`.
     /// Whether disks may be emptied while others are bad. The group may then halt, and lose entries.
     #[arg(long, conflicts_with_all = ["rollbacks", "epochs"])]
     pub empty_together: bool,
-    // It covers the comparison of histories (journal/R3-second-history.md). Its gain was not
+    // It covers the comparison of histories (journal/bugs/R3-second-history.md). Its gain was not
     // measured. It is off to keep the search small. Use it after a change to `provenance.rs`.
     /// Whether replicas keep the ids of their histories.
     #[arg(long)]
     pub histories: bool,
-    // It checks that a second history never overwrites the first (journal/R3-second-history.md).
+    // It checks that a second history never overwrites the first (journal/bugs/R3-second-history.md).
     // Its gain was not measured. It is off to keep the search small, and it goes beyond one bad
     // disk. Use it after a change to how a group begins.
     /// Whether all replicas may begin the group again, and get their real disks back later.
     #[arg(long, requires = "histories", conflicts_with_all = ["epochs", "bad_disks"])]
     pub second_history: bool,
     // It covers machines that are installed afresh, and finds three planted bugs. One term took
-    // 145,000 states (journal/R3c-machines-installed-afresh.md). It is off to keep the search
+    // 145,000 states (journal/bugs/R3c-machines-installed-afresh.md). It is off to keep the search
     // small. Use it after a change to founders or watermarks.
     /// Whether an emptied disk loses its watermark too.
     #[arg(long, conflicts_with_all = ["epochs", "second_history"])]
     pub afresh: bool,
     // It found a replica that voted twice in one term
-    // (journal/R14c-answers-from-before-the-restore.md). Its gain has no figure. It is off to keep
+    // (journal/bugs/R14c-answers-from-before-the-restore.md). Its gain has no figure. It is off to keep
     // the search small. Use it after a change to how a restore is noticed.
     /// Whether a bad disk may come with the memory of a running replica.
     #[arg(long, conflicts_with = "epochs")]
@@ -153,40 +153,40 @@ pub struct RecoveryModel {
     #[arg(long, default_value_t = 1)]
     pub delayed: usize,
     // It covers moves. A whole one, with an election and a bad disk, took 85,372,091 states
-    // (journal/97-copy-first.md). It is off to keep the search small. Raise it after a change to
+    // (journal/decisions/97-copy-first.md). It is off to keep the search small. Raise it after a change to
     // moves.
     /// How many times the configuration may change. A whole move takes three.
     #[arg(long, default_value_t = 0)]
     pub epochs: u8,
-    // It covers cancelled moves, in 60,106,246 states with four epochs (journal/97-copy-first.md).
+    // It covers cancelled moves, in 60,106,246 states with four epochs (journal/decisions/97-copy-first.md).
     // It is off to keep the search small. Use it with `--epochs`, after a change to moves.
     /// Whether a move may be cancelled.
     #[arg(long)]
     pub setbacks: bool,
     // With it, a random walk found a flaw in the first design after 4.5 million steps
-    // (journal/K2-excluding-a-silent-replica.md). It is off to keep the search small. Raise it
+    // (journal/bugs/K2-excluding-a-silent-replica.md). It is off to keep the search small. Raise it
     // after a change to `exclusion.rs`.
     /// How many proposals to exclude a replica, or to be released, may be sent.
     #[arg(long, default_value_t = 0)]
     pub exclusions: u8,
     // It covers a node that is wrongly presumed dead, in 309,843 states with one crash
-    // (journal/97-copy-first.md). It is off to keep the search small. Use it after a change to
+    // (journal/decisions/97-copy-first.md). It is off to keep the search small. Use it after a change to
     // removals.
     /// Whether a node may be presumed dead.
     #[arg(long)]
     pub deaths: bool,
-    // It covers `node remove --force`, in 415,562 states with one crash (journal/97-copy-first.md).
+    // It covers `node remove --force`, in 415,562 states with one crash (journal/decisions/97-copy-first.md).
     // It is off to keep the search small. Use it after a change to removals.
     /// Whether one node may be removed by force.
     #[arg(long)]
     pub removal: bool,
     // It reaches a refill and a whole move in 1,943,648 states, where `--removal` took 1,853,427
-    // for two stages and no election (journal/97-copy-first.md). No reason for its being off is
+    // for two stages and no election (journal/decisions/97-copy-first.md). No reason for its being off is
     // recorded, but it leaves out removals during a move. Use it to check what follows a removal.
     /// Whether the run begins with that removal, which leaves far fewer states for the moves after it.
     #[arg(long, requires = "epochs")]
     pub removal_first: bool,
-    // A flaw shows that the model can fail. The entry journal/29-models.md records that all fifteen
+    // A flaw shows that the model can fail. The entry journal/decisions/29-models.md records that all fifteen
     // of that time, in both models, were found. It is off because it breaks the protocol. Use it
     // after a change to the model.
     #[arg(long)]

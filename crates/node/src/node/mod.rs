@@ -251,7 +251,7 @@ impl Node {
 
     // The backstop fails an agent whose step hangs or crashes, in place of each leader in turn.
     // That gain has no figure, and it took about 0.07% of a night's profile
-    // (journal/74-a-backstop-for-steps.md). It is off here because the host supplies it. `serve`
+    // (journal/decisions/74-a-backstop-for-steps.md). It is off here because the host supplies it. `serve`
     // always turns it on, and so should any other real host.
     /// Sets the backstop, which a node lacks by default. Call this before the first input.
     pub fn with_backstop(mut self, backstop: &'static dyn Backstop) -> Node {

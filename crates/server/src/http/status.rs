@@ -45,13 +45,13 @@ pub async fn condition(Call { gateway, .. }: Call) -> Answered {
 #[into_params(parameter_in = Query)]
 pub struct MapOptions {
     // This keeps a new place from being left out. No reason for its being off is recorded, but it
-    // waits while the map cannot be confirmed (journal/68-stale-maps.md). Use it before an answer
+    // waits while the map cannot be confirmed (journal/decisions/68-stale-maps.md). Use it before an answer
     // that must cover every place. Its gain was not measured.
     /// Wait until the node has confirmed that its list of places is current.
     #[serde(default)]
     current: bool,
     // This also keeps an added place from being left out, and needs only one place to answer
-    // (journal/K14-new-place-left-out.md). No reason for its being off is recorded, but it waits
+    // (journal/bugs/K14-new-place-left-out.md). No reason for its being off is recorded, but it waits
     // for that answer. Use it to choose where to launch. Its gain was not measured.
     /// Wait only until it lists every place whose addition has been confirmed, which any one place can show.
     #[serde(default)]

@@ -2,7 +2,7 @@
 //!
 //! Objects are numbered, and refer to each other by number. An [`Arena`] is their encodings end to
 //! end, with a table of their lengths, so any one of them can be read, or copied, without looking
-//! at another. `docs/images.md` describes the bytes.
+//! at another. `docs/internals/images.md` describes the bytes.
 
 mod arena;
 mod decode;

@@ -177,7 +177,7 @@ fn damage_is_reported_or_harmless() {
     assert!(notice_damage(0..300) > 30);
 }
 
-// This takes the crashes to the 10,000 seeds of journal/25-segments.md, which found no fault. It is
+// This takes the crashes to the 10,000 seeds of journal/decisions/25-segments.md, which found no fault. It is
 // off because it takes minutes. Run it with `--ignored` after a change to the log.
 #[test]
 #[ignore = "takes minutes"]

@@ -105,7 +105,7 @@ async fn peers_can_be_removed_and_moved() {
     assert_eq!(b.transport.traffic().packets_received, 1);
 }
 
-// This repeats the timings of journal/16-transport.md, such as 1.1 GB/s at 4 KiB. It is off because
+// This repeats the timings of journal/decisions/16-transport.md, such as 1.1 GB/s at 4 KiB. It is off because
 // it only measures, and needs much memory. Run it after a change to the transport.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "a measurement, which needs 5 GiB: run it with --release --ignored --nocapture"]
@@ -137,7 +137,7 @@ async fn measure_packets() {
     println!("a closed peer is noticed in {:?}", start.elapsed());
 }
 
-// This repeats the timings of journal/16-transport.md, such as 0.64 ms for a connection. It is off
+// This repeats the timings of journal/decisions/16-transport.md, such as 0.64 ms for a connection. It is off
 // because it only measures, and needs many files. Run it after a change to TLS.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 #[ignore = "a measurement, which needs 16,000 file descriptors: run it like the one above"]

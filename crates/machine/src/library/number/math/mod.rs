@@ -3,7 +3,7 @@
 //! An agent must get the same answer at every place, so nothing here calls the host's C library for
 //! a result that could be rounded. The common functions are correctly rounded, by `pxfm`, which is
 //! all but always what CPython on Linux gives. The rest come from `libm`, or are [`composed`] of
-//! those, whichever agrees with CPython more often. `journal/03-floats.md` has the measurements.
+//! those, whichever agrees with CPython more often. `journal/decisions/03-floats.md` has the measurements.
 
 mod composed;
 mod gamma;

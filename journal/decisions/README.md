@@ -1,0 +1,154 @@
+# Decisions
+
+## The language and its interpreter
+
+| entry | subject | superseded? |
+|---|---|---|
+| [01](01-heap-layout.md) | Heap objects stay in their encoded form until they are used, so saving and restoring are cheap. | |
+| [02](02-images.md) | The image format, garbage collection, and modules that are shipped by hash. | In part by [82](82-module-state.md): an agent may now change top-level values. |
+| [03](03-floats.md) | Which math library gives the same floats on every host, and stays closest to CPython. | |
+| [04](04-interpreter.md) | Making the interpreter fast without defining the language twice. | |
+| [05](05-callbacks.md) | How a built-in function calls back into the program, so that `go` works inside a sort key. | |
+| [06](06-text.md) | Strings are UTF-8 with an index, and use Unicode 14. | |
+| [07](07-compiler.md) | What gets an instruction of its own, and how the compiler is checked. | |
+| [09](09-library-modules.md) | Which parts of each library module are Rust, and which are Python. | |
+| [10](10-conformance.md) | Measuring conformance with CPython's own test suite. | |
+| [36](36-the-cost-of-a-visit.md) | The CPU cost of restoring, running and saving an agent. | |
+| [73](73-keys-that-change.md) | A dict key that changed after it was inserted let a program observe a hop. | Extended in [84](84-custom-hashes.md). |
+| [82](82-module-state.md) | Each agent has its own module state, which is copied on write. | The order of top levels, by [100](100-top-levels-in-one-machine.md). |
+| [83](83-multiple-inheritance-and-metaclasses.md) | Multiple inheritance, metaclasses and `__getattribute__`. | |
+| [84](84-custom-hashes.md) | Dict keys whose class defines `__hash__`. | `id` was added in [105](105-ids-and-buffers.md). |
+| [100](100-top-levels-in-one-machine.md) | Packages: all top levels run in one machine, and its heap is divided among the modules. | |
+| [101](101-the-standard-library.md) | The standard library is CPython's own source, from a dependency. | |
+| [102](102-regular-expressions.md) | Why `re` has a matcher of our own. | |
+| [105](105-ids-and-buffers.md) | Ids that survive a hop, and views of a buffer without reference counts. | |
+| [106](106-the-order-of-sets.md) | Sets of numbers iterate in CPython's order. | |
+| [107](107-decimal.md) | `decimal` is `_pydecimal` with a native fast path. | |
+| [108](108-modules-that-cpython-writes-in-c.md) | `struct`, `zlib`, `hashlib` and other modules that CPython writes in C. | |
+| [109](109-slow-spots-in-the-library.md) | Making `itertools`, `deque`, named tuples and caches faster. | |
+
+## Places, hops and messages
+
+| entry | subject | superseded? |
+|---|---|---|
+| [13](13-place.md) | The leader runs ahead of its commits, and one protocol carries everything between places. | In part by [80](80-launch-homes.md): a launch now waits at the place where it starts. |
+| [44](44-fused-records.md) | One record for each hop was measured against two, and won. | |
+| [23](23-mailboxes.md) | Mailboxes stay at the launch's home instead of moving with their agents. | |
+| [55](55-talk.md) | The home runs the steps of agents that only exchange messages. | By [89](89-letters-to-the-same-place.md). |
+| [89](89-letters-to-the-same-place.md) | An agent at its home needs no letters, and agents are no longer lent. | |
+| [24](24-revisions-and-backlogs.md) | Storing an image as a delta, backpressure on letters, long scans, and how modules name each other. | |
+| [34](34-a-places-structures.md) | A place's data structures, chosen for CPU caches that are always cold. | |
+| [35](35-large-states.md) | Holding millions of rows and results in a place. | |
+| [72](72-a-steady-clock.md) | Waits are timed by a monotonic clock, and `now()` gives the time of day. | |
+
+## Launches, results and failures
+
+| entry | subject | superseded? |
+|---|---|---|
+| [80](80-launch-homes.md) | A launch's record lives where it starts, and its id is claimed at a second place. | |
+| [79](79-leases.md) | Leases let `results --wait` wait for a launcher that is still sending. | |
+| [81](81-cancelling-one-launch.md) | Cancelling one launch without a commit at every place. | |
+| [62](62-paths-and-memory-reports.md) | Failure reports show the agent's path, and which variables held its memory. | |
+| [76](76-the-whole-state-of-a-failed-agent.md) | Keeping the whole state of a failed agent. | |
+| [77](77-waiting-for-a-lost-child.md) | What happens to a parent that waits for a child that was lost. | |
+
+## Replication and storage
+
+| entry | subject | superseded? |
+|---|---|---|
+| [11](11-node.md) | Raft without ticks, recovery from an old or empty disk, flow control and routing. | |
+| [12](12-log.md) | One log for all of a node's replicas, built on `raft-engine`. | **Yes,** by [25](25-segments.md). |
+| [25](25-segments.md) | Our own segmented log. | Tuned in [30](30-log-under-load.md). |
+| [30](30-log-under-load.md) | Why that log was slower under load at first, and the fix. | |
+| [32](32-the-third-copy.md) | The lazy follower: the third replica does not store agents that only pass through. | |
+| [38](38-compression.md) | Compressing images was tried, and not kept. | |
+| [39](39-skipping-what-is-there.md) | Deduplication pays in the log, but not on the network. | Measured again in [95](95-deduplication-again.md). |
+| [95](95-deduplication-again.md) | What the disk can take, and why deduplication stays, with a lower threshold on large nodes. | |
+| [96](96-preparing-batches.md) | Other threads prepare the log's next batches while it syncs. | |
+| [41](41-failover.md) | Failing over within a second under load. | |
+| [69](69-hung-disks.md) | A node whose disk hangs counts as down. | |
+| [87](87-configuration.md) | The few settings that an operator can change, and why the ping interval is not one. | |
+| [70](70-lost-transfers.md) | Finding out that a snapshot was lost, without a timeout. | |
+| [71](71-empty-probes.md) | Raft's probes sent a large entry again and again over a slow link. | |
+
+## Changing the cluster
+
+| entry | subject | superseded? |
+|---|---|---|
+| [26](26-seats.md) | Replicas move between nodes through replica slots, not through Raft's membership changes. | **Yes,** by [97](97-copy-first.md), except for forced removal. |
+| [97](97-copy-first.md) | A replica is copied to a learner first, and gets its slot through a joint configuration that the map names. | |
+| [98](98-replacing-a-node-that-stays-down.md) | Rebuilding the replicas of a node that stays down, without an operator. | |
+| [66](66-removing-a-silent-node.md) | Removing a node safely when it may be dead or only paused. | In part by [97](97-copy-first.md): a barrier has replaced the comparison of logs. |
+| [67](67-a-new-place-with-a-node-down.md) | Adding a place while a node is down. | |
+| [68](68-stale-maps.md) | A node with an old cluster map must not say that a place does not exist. | |
+| [22](22-retirement.md) | Retiring a place, and handing its records to a successor. | |
+| [27](27-losing-a-place.md) | Finding out which agents were lost with a place. | In part by [80](80-launch-homes.md): launches now survive the loss of other places. |
+| [47](47-regions.md) | Regions keep a place's replicas near each other. | |
+| [51](51-upgrades.md) | Rolling upgrades and planned stops. | |
+
+## Networking
+
+| entry | subject | superseded? |
+|---|---|---|
+| [16](16-transport.md) | Connections between nodes. | For large clusters, by [45](45-relays.md). |
+| [45](45-relays.md) | Relays limit the number of connections in a large cluster. | In part by [91](91-one-overlay.md). |
+| [54](54-slow-and-silent-relays.md) | Avoiding slow or frozen relays. | By [91](91-one-overlay.md). |
+| [56](56-detours.md) | Detours around a network that has failed in part. | In part by [91](91-one-overlay.md). |
+| [91](91-one-overlay.md) | One overlay in place of relays and detours. | |
+| [48](48-wide-area.md) | Pacing over a wide area, and with one slow machine. | |
+
+## Load, speed and scale
+
+| entry | subject | superseded? |
+|---|---|---|
+| [15](15-baseline.md) | The first measurements, against which later ones are compared. | |
+| [37](37-the-cost-around-a-place.md) | The CPU cost of the network, the log and the allocator. | The allocator, by [94](94-jemalloc.md). |
+| [110](110-replicas-on-any-thread.md) | A node runs its replicas on any of its threads. Fixing each to one thread was tried and removed. | |
+| [112](112-auditing-the-tests.md) | What became of each test that had been eased to fit a bug. | |
+| [113](113-tests-that-failed-by-chance.md) | Tests that failed only now and then, and why. | |
+| [114](114-how-the-fault-tests-differ.md) | How each fault test differs from what it was before the round of fixes, and which are less strict. | |
+| [90](90-what-a-hop-costs-its-places.md) | Where a hop's CPU goes within the places, and what did not reduce it. | |
+| [40](40-balance.md) | Moving leaders away from busy nodes. | In part by [50](50-separate-machines.md): slow machines now get less work. |
+| [93](93-one-health-tracker.md) | One tracker says whether a node is healthy, slow or overloaded. | |
+| [53](53-leads-and-clocks-that-keep-moving.md) | Slowing down leadership that moves back and forth, and a place's clock that runs ahead. | The part about clocks, by [72](72-a-steady-clock.md). |
+| [42](42-overload.md) | Admission control: under overload, launches wait and running agents do not. | In part by [80](80-launch-homes.md): launches wait where they start. Simplified in [88](88-one-admission-control.md). |
+| [88](88-one-admission-control.md) | One rule for admission: a gap between starts that grows with the load. | |
+| [43](43-cliffs.md) | A search for workloads that are much slower than the usual one. | Its figures for messages, by [55](55-talk.md). |
+| [46](46-six-hundred-processes.md) | Running 600 node processes on one machine. | |
+| [49](49-a-long-night.md) | Memory during and after a long batch. | Its figures for idle nodes, by [52](52-back-to-baseline.md). |
+| [52](52-back-to-baseline.md) | How an idle node gives its memory back. | In part by [94](94-jemalloc.md): the allocator now does the trimming. |
+| [94](94-jemalloc.md) | `jemalloc` replaces our own allocator code. | |
+| [50](50-separate-machines.md) | What separate machines showed that one machine did not. | |
+| [57](57-six-hundred-machines.md) | A run on 600 machines. Longer rounds of work were tried, and not kept. | By [92](92-slowing-down.md). |
+| [92](92-slowing-down.md) | A node that is short of CPU stretches its timeouts, and idle nodes ping less often. | |
+| [64](64-what-the-features-cost.md) | What metrics, paths and logging cost in throughput. | |
+| [65](65-too-little-cpu.md) | Longer timeouts for nodes that are short of CPU were tried, and not kept. | By [92](92-slowing-down.md). |
+| [92](92-slowing-down.md) | A node that is short of CPU stretches its timeouts, and idle nodes ping less often. | |
+
+## Clients, security and operating
+
+| entry | subject | superseded? |
+|---|---|---|
+| [14](14-api.md) | The HTTP API and its client. | In part by [79](79-leases.md) and [80](80-launch-homes.md): waiting for results, and where launches go. |
+| [63](63-openapi.md) | The OpenAPI document is generated from the code. | |
+| [61](61-python.md) | The Python client and the pytest fixture. | |
+| [28](28-owners-and-fuzzing.md) | Owners' tokens, and what fuzzing found. | |
+| [74](74-a-backstop-for-steps.md) | Protecting a node from a step that hangs or crashes it. | |
+| [75](75-charges-and-ceilings.md) | Work that used no fuel, huge allocations, and ceilings on budgets. | |
+| [58](58-looking.md) | Inspecting agents without tracking where they are. | |
+| [59](59-watching.md) | Metrics, their history, and logs. | |
+| [60](60-the-console.md) | The web console. | |
+
+## Testing and readability
+
+| entry | subject | superseded? |
+|---|---|---|
+| [20](20-simulator.md) | The deterministic simulator. | |
+| [31](31-the-long-survey.md) | 100,000 simulator seeds, and real power loss. | |
+| [86](86-seeds-into-scenarios.md) | Named tests instead of the seeds that once failed, and flags instead of ranges of seeds. | |
+| [29](29-models.md) | Model checks of the handoff and of replica recovery. | |
+| [21](21-fault-harness.md) | The fault harness for real processes. | Extended in [78](78-changing-the-cluster-under-faults.md). |
+| [78](78-changing-the-cluster-under-faults.md) | The harness also adds and removes nodes and places. | |
+| [19](19-night.md) | The main benchmark and its checker. | |
+| [18](18-local-clusters.md) | Local clusters that leave no process or file behind. | |
+| [85](85-standard-names.md) | Renaming the code to the field's standard terms. | |
