@@ -5,6 +5,8 @@
 //! So each crate that has a format lists every struct and variant that can be reached from its roots,
 //! and holds that list against the one in `pinned/`.
 //!
+//! The lists in `released/` are of what a release has stored on users' disks. They never change.
+//!
 //! This sees shapes only. It cannot tell that a field has come to mean something else.
 
 mod trace;
@@ -50,6 +52,20 @@ impl Format {
         let new = self.lines.difference(&pinned).map(|line| format!("+ {line}\n"));
         let changes: String = gone.chain(new).collect();
         assert!(changes.is_empty(), "the format `{name}` has changed:\n{changes}{}", advice());
+    }
+
+    /// Panics unless it has every line of `released/NAME.txt`, and so reads all that the release stored. Enums may have
+    /// gained variants at their ends. Nothing rewrites that file.
+    pub fn assert_reads_released(&self, name: &str) {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("released/{name}.txt"));
+        let text = std::fs::read_to_string(path).expect("the pin can be read");
+        let gone = text.lines().filter(|line| !self.lines.contains(*line));
+        let gone: String = gone.map(|line| format!("- {line}\n")).collect();
+        assert!(
+            gone.is_empty(),
+            "the released format `{name}` can no longer be read:\n{gone}Keep a frozen copy of each \
+             of these types, and convert from it. See crates/place/src/legacy."
+        );
     }
 }
 

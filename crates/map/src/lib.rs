@@ -28,7 +28,7 @@ pub use slots::SlotAssignment;
 
 /// Two processes, whether nodes or clients, talk only if they have the same version. It changes whenever
 /// the map, packets, frames or the code in them do. It is the first byte of an encoded packet.
-pub const PROTOCOL_VERSION: u8 = 11;
+pub const PROTOCOL_VERSION: u8 = 12;
 
 const REPLICAS_MAX: usize = 3;
 /// The offsets in the ring of nodes at which half of the places have their replicas. If replicas were

@@ -3,7 +3,7 @@
 //! A log may hold entries of several times the size of its state. A node that read them all before it
 //! applied any would need far more memory to start than to run.
 
-use waypoint_place::{Place, State};
+use waypoint_place::{Place, VersionedState};
 
 use crate::disk::{Checkpoint, Condensed, Entry, StoredGroup};
 
@@ -75,7 +75,7 @@ impl Condenser {
 fn decode(group: &mut StoredGroup) {
     if group.condensed.is_none()
         && let Some(Checkpoint { index, data, .. }) = &mut group.checkpoint
-        && let Ok(state) = State::decode(data)
+        && let Ok(state) = VersionedState::decode(data)
     {
         group.condensed = Some(Box::new(Condensed {
             checkpoint_index: *index,

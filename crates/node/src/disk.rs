@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ModuleHash, ProgramHash};
 use waypoint_map::{ClusterMap, NodeId, Position};
-use waypoint_place::{Place, PlaceId, State};
+use waypoint_place::{Place, PlaceId, VersionedState};
 
 pub use self::watermark::Watermark;
 use crate::exclusion::Promises;
@@ -139,7 +139,7 @@ pub struct StoredGroup {
 /// A group's state as of its checkpoint's index, and what the disk really holds in place of that.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Condensed {
-    pub state: State,
+    pub state: VersionedState,
     pub checkpoint_index: u64,
     pub checkpoint_bytes: usize,
     pub entry_bytes: usize,
@@ -187,6 +187,15 @@ impl Stored {
         if blob(BlobKey::Removed).is_some_and(|it| postcard::from_bytes::<Vec<NodeId>>(it).is_err())
         {
             return Some("its list of removed nodes cannot be read".to_owned());
+        }
+        for (key, data) in &self.blobs {
+            // The state follows a term.
+            let state = data.get(size_of::<u64>()..).unwrap_or_default();
+            if let BlobKey::Salvage(place) = key
+                && VersionedState::decode(state).is_err()
+            {
+                return Some(format!("what is left of the lost place {} cannot be read", place.0));
+            }
         }
         let is_unreadable =
             |it: &&Entry| !it.data.is_empty() && !Place::can_read(&it.data, &it.programs);

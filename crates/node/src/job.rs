@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use waypoint_machine::{Module, ModuleError, Program, ProgramHash};
 use waypoint_map::NodeId;
-use waypoint_place::{Fault, LaunchKey, State, Step, Stepped};
+use waypoint_place::{Fault, LaunchKey, Step, Stepped, VersionedState};
 
 use crate::disk::GroupId;
 use crate::packet::{Incarnation, Snapshot};
@@ -21,7 +21,7 @@ pub struct JobDone(pub(crate) Done);
 
 pub enum Work {
     Step(GroupId, Box<Step>),
-    Encode { group: GroupId, purpose: Purpose, position: Position, state: Box<State> },
+    Encode { group: GroupId, purpose: Purpose, position: Position, state: Box<VersionedState> },
     Decode { group: GroupId, origin: Origin, snapshot: Snapshot },
     Link { hash: ProgramHash, modules: Vec<Module>, request: Option<RequestId> },
 }
@@ -51,7 +51,7 @@ pub struct Origin {
 pub struct Decoded {
     pub position: Position,
     pub data: Bytes,
-    pub state: State,
+    pub state: VersionedState,
     pub programs: BTreeSet<ProgramHash>,
 }
 
@@ -73,7 +73,7 @@ impl Job {
                 Done::Encoded { group, purpose, snapshot }
             }
             Work::Decode { group, origin, snapshot: Snapshot { position, data, .. } } => {
-                let decoded = State::decode(&data).ok().map(|state| {
+                let decoded = VersionedState::decode(&data).ok().map(|state| {
                     Box::new(Decoded { position, data, programs: state.programs(), state })
                 });
                 Done::Decoded { group, origin, decoded }

@@ -25,6 +25,7 @@ mod host;
 mod ids;
 mod inspect;
 mod leader;
+mod legacy;
 mod place;
 mod record;
 mod state;
@@ -57,6 +58,7 @@ pub use host::{Boot, Context, Counters, FreeDisk, Headroom, MapFreshness, Output
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
 pub use inspect::place_summary::{OldestDoubt, PlaceSummary};
 pub use leader::SteadyClock;
+pub use legacy::VersionedState;
 pub use place::Place;
 pub use record::stored::Elided;
 pub use state::{State, Summary};

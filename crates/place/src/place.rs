@@ -12,9 +12,10 @@ use crate::host::{Context, Counters, Output, Proposal};
 use crate::ids::{Moment, PlaceId};
 use crate::inspect::place_summary::PlaceSummary;
 use crate::leader::{Leader, SteadyClock};
+use crate::legacy::{self, VersionedState};
 use crate::record::stored;
 use crate::record::stored::Elided;
-use crate::state::{State, Summary};
+use crate::state::Summary;
 
 /// About as much as the queues of a link hold.
 const MAIL_BYTES_MAX: u64 = 64 << 20;
@@ -25,24 +26,26 @@ const MAIL_BYTES_MAX: u64 = 64 << 20;
 /// After any input, call [`Place::advance`], then poll for a proposal and for outputs, and then ask for
 /// the next deadline.
 pub struct Place {
-    committed: State,
+    committed: VersionedState,
     leader: Option<Box<Leader>>,
 }
 
 impl Place {
-    pub fn new(state: State) -> Place {
-        Place { committed: state, leader: None }
+    pub fn new(state: impl Into<VersionedState>) -> Place {
+        Place { committed: state.into(), leader: None }
     }
 
     /// The committed state.
-    pub fn state(&self) -> &State {
+    pub fn state(&self) -> &VersionedState {
         &self.committed
     }
 
     /// A copy of the committed state, for a checkpoint. This first applies the backlog of table writes,
     /// which frees the rows that they replace.
-    pub fn copy_state(&mut self) -> State {
-        self.committed.tables.catch_up();
+    pub fn copy_state(&mut self) -> VersionedState {
+        if let Some(committed) = self.committed.current_mut() {
+            committed.tables.catch_up();
+        }
         self.committed.clone()
     }
 
@@ -53,10 +56,11 @@ impl Place {
     /// keeps the allocator from returning that memory to the system. Copies that are made together are
     /// adjacent.
     pub fn repack(&mut self) {
-        self.committed.tables.catch_up().repack();
-        self.committed = self.committed.clone();
+        let Some(committed) = self.committed.current_mut() else { return };
+        committed.tables.catch_up().repack();
+        *committed = committed.clone();
         if let Some(leader) = &mut self.leader {
-            leader.repack(&self.committed);
+            leader.repack(committed);
         }
     }
 
@@ -68,8 +72,8 @@ impl Place {
 
     /// The size of the letters and launches in the outbox, as far as they may all be on their way at once.
     pub fn mail_bytes(&self) -> u64 {
-        let state = self.leader.as_ref().map_or(&self.committed, |leader| leader.speculative());
-        state.outbox.bytes().total().min(MAIL_BYTES_MAX)
+        let state = self.leader.as_ref().map(|it| it.speculative()).or(self.committed.current());
+        state.map_or(0, |state| state.outbox.bytes().total().min(MAIL_BYTES_MAX))
     }
 
     /// The size of the changes that this replica has made as a leader, and that are not committed yet.
@@ -90,7 +94,7 @@ impl Place {
         seed: [u8; 32],
         heard: Option<SteadyClock>,
     ) -> SteadyClock {
-        let leader = Leader::new(&self.committed, context, seed, heard);
+        let leader = Leader::new(self.committed.upgrade(), context, seed, heard);
         self.leader.insert(Box::new(leader)).steady_clock()
     }
 
@@ -107,7 +111,7 @@ impl Place {
         record: &Bytes,
     ) -> Result<Counters, Malformed> {
         if let Some(leader) = &mut self.leader {
-            return Ok(leader.handle_committed(&mut self.committed, context, record));
+            return Ok(leader.handle_committed(self.committed.upgrade(), context, record));
         }
         self.committed.apply_record(record).map(|()| Counters::default())
     }
@@ -116,20 +120,18 @@ impl Place {
     /// fails this check must never reach a log, where it would stop every replica.
     pub fn can_read(record: &[u8], programs: &[ProgramHash]) -> bool {
         let mut has_code = true;
-        let read = stored::decode_without_images(record, |change| {
-            has_code &= change.programs().all(|hash| programs.contains(&hash));
-        });
+        let read = legacy::visit_programs(record, |hash| has_code &= programs.contains(&hash));
         read.is_ok() && has_code
     }
 
     /// A record that has been applied here, without the images of agents that have left since.
     pub fn elide(&self, record: &Bytes) -> Elided {
-        stored::elide(record, |id| self.committed.residents.has_left(id))
+        stored::elide(record, |id| self.committed.has_left(id))
     }
 
     pub fn handle_message(&mut self, context: Context<'_>, message: Message) {
         if let Some(leader) = &mut self.leader {
-            leader.handle_message(&self.committed, context, message);
+            leader.handle_message(self.committed.upgrade(), context, message);
         }
     }
 
@@ -163,7 +165,7 @@ impl Place {
     /// Does what is due, and a bounded amount of the work that waits.
     pub fn advance(&mut self, context: Context<'_>) {
         if let Some(leader) = &mut self.leader {
-            leader.advance(&self.committed, context);
+            leader.advance(self.committed.upgrade(), context);
         }
     }
 
@@ -195,14 +197,15 @@ impl Place {
     /// A summary of the committed state.
     pub fn place_summary(&self, now: Moment) -> PlaceSummary {
         let oldest_doubt = self.leader.as_ref().and_then(|leader| leader.oldest_doubt(now));
-        PlaceSummary::of(&self.committed, oldest_doubt)
+        PlaceSummary::of(&self.committed.to_current(), oldest_doubt)
     }
 
     /// A summary for display only. A leader's summary includes changes that are not committed yet.
     pub fn summary(&self) -> Summary {
-        let state = self.leader.as_ref().map_or(&self.committed, |leader| leader.speculative());
+        let committed = self.committed.to_current();
+        let state = self.leader.as_ref().map_or(&*committed, |leader| leader.speculative());
         // A leader that has been deposed without knowing it may wrongly conclude that it has lost data,
         // so only a committed halt is shown.
-        Summary { is_halted: self.committed.is_halted, ..state.summary() }
+        Summary { is_halted: committed.is_halted, ..state.summary() }
     }
 }

@@ -1,7 +1,7 @@
 //! The directory that holds all of one node's state.
 //!
 //! ```text
-//! identity.json   which node of which cluster this is; written once, before anything else
+//! identity.json   which node of which cluster this is, and its format; written before anything else
 //! release         the binary that last started from this log
 //! origin          shows whether these files are copies; see `watermark.rs`
 //! log/            the shared log
@@ -30,7 +30,9 @@ const RELEASE_FILE: &str = "release";
 const LOG_DIRECTORY: &str = "log";
 
 /// The version of the layout and of the log's contents.
-pub const FORMAT: u32 = 12;
+pub const FORMAT: u32 = 13;
+/// That of the first release. Every format from this one on is opened.
+const FORMAT_MIN: u32 = 12;
 
 /// A process that was killed a moment ago holds its lock until the kernel has freed its memory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -79,6 +81,8 @@ pub struct DataDirectory {
     path: PathBuf,
     locked: File,
     copies: Copies,
+    /// The identity to write in place of an older release's, once all that release's data has been read.
+    upgraded_identity: Option<Identity>,
 }
 
 /// Whether other nodes have replicas of every place on this node. If they do not, a damaged log
@@ -103,13 +107,15 @@ impl DataDirectory {
             return Err(ServeError::DataInUse { path: path.to_owned() });
         }
 
-        let directory = DataDirectory { path: path.to_owned(), locked, copies };
+        let mut directory =
+            DataDirectory { path: path.to_owned(), locked, copies, upgraded_identity: None };
         let found = match fs::read(path.join(IDENTITY_FILE)) {
             Ok(bytes) => Identity::decode(&bytes),
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             Err(error) => return Err(unusable(error)),
         };
         if let Some(found) = found {
+            directory.upgraded_identity = (found.format < FORMAT).then(|| identity.clone());
             directory.check_identity(found, identity)?;
         } else {
             // The log may belong to another node, so it must be moved before this node's identity
@@ -131,6 +137,19 @@ impl DataDirectory {
         self.path.join(LOG_DIRECTORY)
     }
 
+    /// Raises the directory's format, after which an older release refuses it. Call this when all the data has been
+    /// read, and before anything of the new format is written.
+    pub fn finish_upgrade(&self) -> Result<(), ServeError> {
+        let Some(identity) = &self.upgraded_identity else { return Ok(()) };
+        let unusable = |source| ServeError::DataUnusable { path: self.path.clone(), source };
+        self.write_identity(identity).map_err(unusable)?;
+        tracing::info!(
+            event = "data_upgraded",
+            "this node's data now has format {FORMAT}, which earlier releases cannot open"
+        );
+        Ok(())
+    }
+
     /// Records which release is running on this log. The record is only a hint, so it is not
     /// synced, and a failure to write it (on a full disk, for example) is ignored.
     pub fn note_release(&self, release: &str) {
@@ -145,6 +164,11 @@ impl DataDirectory {
     }
 
     fn last_release(&self) -> Option<String> {
+        let earlier = || self.upgraded_identity.as_ref().map(|_| "an earlier release".to_owned());
+        self.noted_release().or_else(earlier)
+    }
+
+    fn noted_release(&self) -> Option<String> {
         let line = fs::read_to_string(self.path.join(RELEASE_FILE)).ok()?;
         let (release, sum) = line.trim_end().rsplit_once(' ')?;
         (sum == checksum(release)).then(|| release.to_owned())
@@ -197,7 +221,7 @@ impl DataDirectory {
         if found.node != expected.node {
             return Err(ServeError::DataOfAnotherNode { path, node: found.node });
         }
-        if found.format != expected.format {
+        if !(FORMAT_MIN..=FORMAT).contains(&found.format) {
             return Err(ServeError::DataOfAnotherVersion { path, format: found.format });
         }
         Ok(())

@@ -77,7 +77,8 @@ fn start_from_log(
             path: data.path().to_owned(),
             watermark: watermark.path().to_owned(),
         }),
-        node => Ok((log, node?)),
+        Err(error) => Err(error.into()),
+        Ok(node) => data.finish_upgrade().map(|()| (log, node)),
     }
 }
 

@@ -508,6 +508,6 @@ impl Node {
     ) -> Option<T> {
         let replica = self.scheduler.lock(place.into())?;
         let (index, state) = replica.applied();
-        Some(read(index, state))
+        Some(read(index, &state.to_current()))
     }
 }

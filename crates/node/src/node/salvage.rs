@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
-use waypoint_place::{Command, Era, Moment, PlaceId, Reply, Standing, State};
+use waypoint_place::{Command, Era, Moment, PlaceId, Reply, Standing, State, VersionedState};
 
 use super::Node;
 use super::remap::Task;
@@ -74,7 +74,8 @@ impl Salvage {
         let decode = |(key, data): (&BlobKey, &Bytes)| {
             let BlobKey::Salvage(place) = *key else { return None };
             let (term, state) = data.split_first_chunk()?;
-            let (term, state) = (u64::from_le_bytes(*term), State::decode(state).ok()?);
+            let (term, state) =
+                (u64::from_le_bytes(*term), VersionedState::decode(state).ok()?.into_current());
             Some((place, Remains { state, term, is_set_aside: false, move_at: None }))
         };
         Salvage { remains: blobs.iter().filter_map(decode).collect(), ..Salvage::default() }
@@ -112,13 +113,13 @@ impl Node {
 
     /// Deletes a replica from the disk, or begins to salvage it. The tail is what `state` does not
     /// include.
-    pub(super) fn drop_group(&mut self, group: GroupId, state: Option<State>, tail: Tail) {
+    pub(super) fn drop_group(&mut self, group: GroupId, state: Option<VersionedState>, tail: Tail) {
         let place = group.place();
         let is_lost = matches!(self.topology.directory.standing(place), Standing::Lost { .. });
         if let Some(state) = state.filter(|_| is_lost) {
-            let state = state
-                .with_records(tail.credible.iter().map(|entry| &entry.data))
-                .with_doubtful_records(tail.doubtful.iter().map(|entry| &entry.data));
+            let sure = state.with_records(tail.credible.iter().map(|entry| &entry.data));
+            let later = sure.clone().with_records(tail.doubtful.iter().map(|entry| &entry.data));
+            let state = sure.into_current().with_doubtful_records(later.into_current());
             let term = tail.credible.last().map_or(u64::MAX, |entry| entry.term);
             let move_at = Some(self.now.moment + MOVE_AFTER);
             self.salvage

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use waypoint_machine::ProgramHash;
 use waypoint_map::Position;
-use waypoint_place::{Moment, Place, State};
+use waypoint_place::{Moment, Place, VersionedState};
 
 use super::interface::{Event, Output, OutputQueue, Permit};
 use super::view::View;
@@ -59,7 +59,7 @@ pub struct Checkpoints {
 /// A copy of the state, which waits until `write_at` before it is written as the next checkpoint.
 struct StateCopy {
     position: Position,
-    state: Box<State>,
+    state: Box<VersionedState>,
     write_at: Moment,
 }
 
@@ -127,8 +127,8 @@ impl Checkpoints {
                 return Some(due);
             }
             // The log would only postpone a checkpoint that does not fit, and hold it in memory.
-            let needed_bytes =
-                || state_bytes as u64 + ROOM_PER_UNJUDGED_BYTE * place.state().unjudged_bytes();
+            let unjudged_bytes = || place.state().current().map_or(0, |it| it.unjudged_bytes());
+            let needed_bytes = || state_bytes as u64 + ROOM_PER_UNJUDGED_BYTE * unjudged_bytes();
             if view.pressure.disk_free_bytes.is_some_and(|free| free < needed_bytes()) {
                 return Some(view.now + SPACE_RECHECK_INTERVAL);
             }

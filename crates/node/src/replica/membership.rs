@@ -2,7 +2,7 @@
 //! `waypoint_map` explains the protocol.
 
 use waypoint_map::{Barrier, ClusterMap};
-use waypoint_place::State;
+use waypoint_place::VersionedState;
 
 use super::Replica;
 use super::followers::Follower;
@@ -93,7 +93,7 @@ impl Replica {
     }
 
     /// The committed state, and the entries after it.
-    pub(crate) fn contents(&self) -> (State, Tail) {
+    pub(crate) fn contents(&self) -> (VersionedState, Tail) {
         (self.place.state().clone(), self.raft.tail())
     }
 }

@@ -39,7 +39,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
 use waypoint_map::{ClusterMap, Incarnation, METADATA_GROUP, NodeId, Position};
-use waypoint_place::{Moment, Place, State};
+use waypoint_place::{Moment, Place, VersionedState};
 
 use self::checkpoint::Checkpoints;
 use self::election::{Election, living_leader};
@@ -120,17 +120,18 @@ impl Replica {
         map: &ClusterMap,
         id: GroupId,
         stored: &StoredGroup,
-    ) -> Result<State, String> {
+    ) -> Result<VersionedState, String> {
         if let Some(condensed) = &stored.condensed {
             return Ok(condensed.state.clone());
         }
         match &stored.checkpoint {
-            Some(checkpoint) => State::decode(&checkpoint.data).map_err(|error| error.to_string()),
+            Some(checkpoint) => {
+                VersionedState::decode(&checkpoint.data).map_err(|error| error.to_string())
+            }
             None => {
-                let state =
-                    State::new(id.place(), map.initial_capacity, &map.first_tables(id.place()));
-                let is_place = id.place() != waypoint_map::METADATA_GROUP;
-                Ok(if is_place { state.in_cluster_of(map.registrars) } else { state })
+                let (place, tables) = (id.place(), map.first_tables(id.place()));
+                let first_places = (place != METADATA_GROUP).then_some(map.registrars);
+                Ok(VersionedState::initial(place, map.initial_capacity, &tables, first_places))
             }
         }
     }
@@ -141,7 +142,7 @@ impl Replica {
         view: &View,
         id: GroupId,
         stored: &StoredGroup,
-        state: State,
+        state: VersionedState,
         lost: Option<Position>,
         seed: [u8; 32],
     ) -> Result<Replica, String> {
@@ -531,7 +532,7 @@ impl Replica {
             .fit_to_lead(view, &self.raft, &self.slots)
             .filter(|node| load == 0 || !view.followers.is_slow(*node))
             .collect();
-        let agents = self.place.state().agents();
+        let agents = self.place.state().current()?.agents();
         Some(Lead { group, load, agents, transferees, preferred_leader, is_tied })
     }
 
@@ -576,7 +577,7 @@ impl Replica {
     }
 
     /// The index of the last entry that has been applied, and the state after it.
-    pub fn applied(&self) -> (u64, &State) {
+    pub fn applied(&self) -> (u64, &VersionedState) {
         (self.raft.applied().index, self.place.state())
     }
 

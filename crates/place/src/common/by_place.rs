@@ -38,7 +38,7 @@ impl<V: Copy + Default + PartialEq> ByPlace<V> {
         &mut self.dense[at]
     }
 
-    fn given(&self) -> Vec<(PlaceId, V)> {
+    pub fn given(&self) -> Vec<(PlaceId, V)> {
         let dense = (0..).map(PlaceId).zip(self.dense.iter().copied());
         let sparse = self.sparse.iter().map(|(place, value)| (*place, *value));
         dense.chain(sparse).filter(|(_, value)| *value != V::default()).collect()

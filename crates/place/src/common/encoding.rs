@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::ids::Name;
 
 /// The first byte of an encoded state or record.
-pub const FORMAT_VERSION: u8 = 10;
+pub const FORMAT_VERSION: u8 = 11;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a place's stored bytes cannot be read: {0}")]
@@ -18,9 +18,9 @@ impl From<postcard::Error> for Malformed {
     }
 }
 
-pub fn encode(value: &impl Serialize, size_hint: usize) -> Vec<u8> {
+pub fn encode(version: u8, value: &impl Serialize, size_hint: usize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(size_hint + 1);
-    bytes.push(FORMAT_VERSION);
+    bytes.push(version);
     postcard::serialize_with_flavor(value, Append(bytes)).expect("writing to a vector cannot fail")
 }
 
@@ -50,14 +50,17 @@ impl postcard::ser_flavors::Flavor for Append {
     }
 }
 
-pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
-    decode_first(bytes).map(|(value, _)| value)
+pub fn decode<'a, T: Deserialize<'a>>(version: u8, bytes: &'a [u8]) -> Result<T, Malformed> {
+    decode_first(version, bytes).map(|(value, _)| value)
 }
 
 /// Decodes a value, and also returns the bytes that follow it.
-pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+pub fn decode_first<'a, T: Deserialize<'a>>(
+    version: u8,
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8]), Malformed> {
     match bytes.split_first() {
-        Some((&FORMAT_VERSION, rest)) => Ok(postcard::take_from_bytes(rest)?),
+        Some((first, rest)) if *first == version => Ok(postcard::take_from_bytes(rest)?),
         _ => Err(Malformed("another version of Waypoint wrote them".to_owned())),
     }
 }

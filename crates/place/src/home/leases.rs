@@ -182,7 +182,7 @@ impl Leases {
     }
 }
 
-fn lease_bytes((batch, id): &(Name, Name)) -> usize {
+pub fn lease_bytes((batch, id): &(Name, Name)) -> usize {
     name_bytes(batch) + name_bytes(id)
 }
 

@@ -53,6 +53,7 @@ use self::schedule::Scheduler;
 use self::transmit::Transmitter;
 use crate::agent::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
+use crate::common::encoding::FORMAT_VERSION;
 use crate::handoff::message::{Body, Cargo, Message};
 use crate::home::Known;
 use crate::host::{Context, Counters, Output, Proposal};
@@ -137,6 +138,9 @@ impl Leader {
         heard: Option<SteadyClock>,
     ) -> Leader {
         let mut draft = Draft::new(committed.clone(), !context.transit.is_zero());
+        if committed.version < FORMAT_VERSION {
+            draft.change(Change::Version(FORMAT_VERSION));
+        }
         // A leader lacks a resident's image only if it also lacks the committed record in which that
         // resident left. So the place has lost committed data.
         if committed.lacks_payload_for(committed) {

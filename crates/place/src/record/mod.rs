@@ -28,6 +28,8 @@ use crate::store::tables::Write;
 /// large contents are boxed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
+    /// The records from this one on are of this version. It stays the first variant in every version.
+    Version(u8),
     /// The place's steady clock has reached this time. All alarms that are due by then fire.
     Clock(Timestamp),
     /// The time of day is now this far ahead of the steady clock.

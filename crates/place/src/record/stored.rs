@@ -57,7 +57,7 @@ pub fn encode(changes: &mut [&mut Change]) -> Bytes {
     let images: SmallVec<[_; 2]> =
         with_images.map(|(id, image)| (id, std::mem::take(image))).collect();
     let contents: Contents = images.iter().map(|(id, image)| (*id, image.len())).collect();
-    let mut record = encoding::encode(&(contents, &*changes), size_bytes);
+    let mut record = encoding::encode(encoding::FORMAT_VERSION, &(contents, &*changes), size_bytes);
     let with_images = changes.iter_mut().filter_map(|change| image_of(change));
     for ((_, slot), (_, image)) in with_images.zip(images) {
         record.extend_from_slice(&image);
@@ -66,8 +66,8 @@ pub fn encode(changes: &mut [&mut Change]) -> Bytes {
     record.into()
 }
 
-fn split(record: &[u8]) -> Result<Parts<'_>, Malformed> {
-    let (contents, rest): (Contents, _) = encoding::decode_first(record)?;
+fn split(version: u8, record: &[u8]) -> Result<Parts<'_>, Malformed> {
+    let (contents, rest): (Contents, _) = encoding::decode_first(version, record)?;
     let length = contents.iter().try_fold(rest.len(), |left, (_, bytes)| left.checked_sub(*bytes));
     let (changes, images) = rest.split_at(length.ok_or_else(mismatch)?);
     Ok(Parts { contents, changes, images })
@@ -96,7 +96,7 @@ fn decode_with(
     keep: impl Fn(&[u8]) -> Bytes,
     mut visit: impl FnMut(Change),
 ) -> Result<(), Malformed> {
-    let Parts { contents, changes, mut images } = split(record)?;
+    let Parts { contents, changes, mut images } = split(encoding::FORMAT_VERSION, record)?;
     let mut changes = postcard::Deserializer::from_bytes(changes);
     let mut contents = contents.iter().copied();
     for _ in 0..usize::deserialize(&mut changes)? {
@@ -111,9 +111,11 @@ fn decode_with(
     contents.next().map_or(Ok(()), |_| Err(mismatch()))
 }
 
-/// Removes the images of residents that have left. Their departures must be committed.
+/// Removes the images of residents that have left. Their departures must be committed. Every version has
+/// had this layout, and the record keeps its own.
 pub fn elide(record: &Bytes, has_left: impl Fn(ResidentId) -> bool) -> Elided {
-    let Ok(Parts { mut contents, changes, mut images }) = split(record) else {
+    let version = record.first().copied().unwrap_or_default();
+    let Ok(Parts { mut contents, changes, mut images }) = split(version, record) else {
         return Elided { record: record.clone(), has_images: false };
     };
     let (all_bytes, mut kept) = (images.len(), Vec::new());
@@ -128,7 +130,7 @@ pub fn elide(record: &Bytes, has_left: impl Fn(ResidentId) -> bool) -> Elided {
     if kept_bytes == all_bytes {
         return Elided { record: record.clone(), has_images: kept_bytes > 0 };
     }
-    let mut elided = encoding::encode(&contents, record.len() - (all_bytes - kept_bytes));
+    let mut elided = encoding::encode(version, &contents, record.len() - (all_bytes - kept_bytes));
     elided.extend_from_slice(changes);
     kept.iter().for_each(|image| elided.extend_from_slice(image));
     Elided { record: elided.into(), has_images: kept_bytes > 0 }

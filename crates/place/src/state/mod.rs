@@ -53,6 +53,8 @@ const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
 /// A copy is cheap enough for every checkpoint: tables, outcomes and images are shared.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct State {
+    /// See [`Change::Version`].
+    pub(crate) version: u8,
     pub(crate) id: PlaceId,
     pub(crate) lifecycle: Lifecycle,
     pub(crate) capacity: u64,
@@ -134,6 +136,7 @@ impl State {
     /// The initial state of a place. Every replica must start from the same arguments.
     pub fn new(id: PlaceId, capacity: u64, tables: &[Name]) -> State {
         let mut state = State {
+            version: encoding::FORMAT_VERSION,
             id,
             lifecycle: Lifecycle::Open,
             capacity,
@@ -172,20 +175,15 @@ impl State {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encoding::encode(self, self.size_bytes().min(u32::MAX.into()) as usize)
+        encoding::encode(
+            encoding::FORMAT_VERSION,
+            self,
+            self.size_bytes().min(u32::MAX.into()) as usize,
+        )
     }
 
     pub fn decode(bytes: &[u8]) -> Result<State, Malformed> {
-        encoding::decode(bytes)
-    }
-
-    /// The state after these records, as far as they can be read.
-    pub fn with_records<'a>(mut self, records: impl Iterator<Item = &'a Bytes>) -> State {
-        // An empty entry only marks the start of a leader's term.
-        let _ = records
-            .filter(|record| !record.is_empty())
-            .try_for_each(|record| self.apply_record(record));
-        self
+        encoding::decode(encoding::FORMAT_VERSION, bytes)
     }
 
     pub fn apply_record(&mut self, record: &Bytes) -> Result<(), Malformed> {
@@ -292,6 +290,7 @@ impl State {
 
     pub(crate) fn apply(&mut self, change: Change, events: &mut Vec<Event>) {
         match change {
+            Change::Version(version) => self.version = version,
             Change::Clock(clock) => self.advance_clock(clock, events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
             Change::UptimeOffset(offset) => self.uptime_offset = offset,

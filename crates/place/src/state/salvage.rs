@@ -99,11 +99,11 @@ impl State {
         })
     }
 
-    /// The state after records that may never have been committed. A launch that ends in one of them is
+    /// The state `later`, whose further records may never have been committed. A launch that ends in one of them is
     /// reported as lost, with what it returned or held then.
-    pub fn with_doubtful_records<'a>(self, records: impl Iterator<Item = &'a Bytes>) -> State {
+    pub fn with_doubtful_records(self, later: State) -> State {
         // These records must not make the replica seem more up to date than another.
-        let mut state = State { clock: self.clock, ..self.clone().with_records(records) };
+        let mut state = State { clock: self.clock, ..later };
         let (kind, message) = Cancellation::HomeLost.describe();
         let lost = Report::bare(kind, message, self.id);
         for (id, home) in &mut state.homes {

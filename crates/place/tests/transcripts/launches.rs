@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde_json::json;
 use waypoint_place::{
     Body, Command, Era, InspectQuery, KnownLaunch, LaunchKey, Lease, LeaseState, Limits,
     LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply, Standing, State,
-    Terms, View,
+    Terms, VersionedState, View,
 };
 
 use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
@@ -848,7 +849,7 @@ fn an_ending_that_may_not_have_been_committed_is_a_report_until_another_replica_
     world.pass(1.0);
     let (earlier, known) = (world.state(A).clone(), world.elided(A).len());
     let real = outcomes(&mut world, A);
-    let unsure = earlier.with_doubtful_records(world.elided(A)[known..].iter());
+    let unsure = with_doubtful_records(earlier, &world.elided(A)[known..]);
     let sure = world.state(A).clone();
     lose(&mut world, &[A]);
     salvage(&mut world, &unsure, 2);
@@ -1347,7 +1348,7 @@ def main(_):
             world.pass(1.0);
         } else if is_in_doubt {
             world.intercept(A, B);
-            replica = replica.with_doubtful_records(world.elided(A)[known..].iter());
+            replica = with_doubtful_records(replica, &world.elided(A)[known..]);
         }
         world.unreachable = Some(A);
         world.pass(3.0);
@@ -1686,4 +1687,9 @@ fn two_losses_put_a_batch_in_doubt_whatever_trace_it_has_left() {
             && launch(&mut world, B, "hidden", COUNT_A_RUN) == Reply::Rejected(Rejection::Lost)
     });
     assert_eq!(puts_in_doubt, [true; 4]);
+}
+
+fn with_doubtful_records(sure: State, records: &[Bytes]) -> State {
+    let later = VersionedState::from(sure.clone()).with_records(records.iter());
+    sure.with_doubtful_records(later.into_current())
 }

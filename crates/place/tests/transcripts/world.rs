@@ -348,7 +348,7 @@ impl World {
     }
 
     pub fn state(&self, at: PlaceId) -> &State {
-        self.places[at.0 as usize].state()
+        self.places[at.0 as usize].state().current().unwrap()
     }
 
     /// Runs the long steps that wait, which must all be this place's.
@@ -534,7 +534,7 @@ impl World {
 
     /// Of the committed state.
     pub fn summary(&self, at: PlaceId) -> Summary {
-        self.places[at.0 as usize].state().summary()
+        self.state(at).summary()
     }
 
     /// Lets a minute pass. By then the launch must have ended, and left nothing behind.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use waypoint_node::{Entry, GroupId, METADATA_GROUP, Node, NodeId, Write};
-use waypoint_place::{PlaceId, State};
+use waypoint_place::{PlaceId, State, VersionedState};
 
 use super::Checked;
 use super::replicas::Replicas;
@@ -74,7 +74,8 @@ impl Elision {
     pub fn check(&mut self, id: NodeId, replicas: &mut Replicas, log: &mut Log) -> Checked {
         for (place, index, data) in self.checkpoints.drain(..) {
             let failure = |error| format!("in a checkpoint of {place:?}: {error}");
-            let state = State::decode(&data).map_err(|error| failure(error.to_string()))?;
+            let state = VersionedState::decode(&data).map_err(|it| failure(it.to_string()))?;
+            let state = state.into_current();
             log.count("payload elision: hollow checkpoint written", u64::from(is_hollow(&state)));
             replicas.check_state(id, place, index, &state).map_err(failure)?;
         }

@@ -28,9 +28,10 @@ fn frame_with_every_kind_of_value() -> Vec<u8> {
 
 #[test]
 fn the_log_is_as_pinned() {
-    (Format::default().with::<Change>().with::<Recipe>())
+    let format = (Format::default().with::<Change>().with::<Recipe>())
         .with_fact("data format", FORMAT)
         .with_fact("a frame", blake3::hash(&frame_with_every_kind_of_value()))
-        .with_fact("a segment", Segment::new(1, 2, 0).name)
-        .assert_pinned("log");
+        .with_fact("a segment", Segment::new(1, 2, 0).name);
+    format.assert_reads_released("log");
+    format.assert_pinned("log");
 }

@@ -1,7 +1,7 @@
 //! A disk that is only a few times as large as what the log must keep.
 
 use waypoint_node::{BlobKey, Entry, GroupId};
-use waypoint_place::{PlaceId, State};
+use waypoint_place::{PlaceId, State, VersionedState};
 
 use super::super::postpone::Postponed;
 use super::*;
@@ -80,7 +80,7 @@ fn a_second_try_after_a_full_disk_still_keeps_the_code_of_a_postponed_checkpoint
 
 #[test]
 fn a_start_applies_committed_entries_as_it_reads_them() {
-    let (group, state) = (GroupId(0), State::new(PlaceId(0), 1, &[]));
+    let (group, state) = (GroupId(0), VersionedState::from(State::new(PlaceId(0), 1, &[])));
     let data = state.encode().into();
     let (disk, mut log) = log_on_a_disk_of(1 << 30);
     log.write_and_sync(&[Write::Checkpoint { group, index: 0, term: 0, data, discards_log: true }])

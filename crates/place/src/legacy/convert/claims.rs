@@ -1,0 +1,139 @@
+//! Launches on their way to their homes, and the claims on their ids.
+
+use super::Convert;
+use crate::agent::launch::{ClaimedLaunch, KnownLaunch, Limits, NewLaunch, Terms};
+use crate::common::ledger::Ledger;
+use crate::home::claims::{Claim, Claims};
+use crate::ids::LaunchKey;
+use crate::legacy::v10;
+use crate::state::witness::{Debt, Witness};
+use crate::state::{Queue, Queued};
+
+impl Convert for v10::agent::launch::Terms {
+    type New = Terms;
+
+    fn convert(self) -> Terms {
+        Terms {
+            launch: self.launch,
+            home: self.home,
+            program: self.program,
+            limits: self.limits.convert(),
+            tables: self.tables,
+            tracing: self.tracing.convert(),
+        }
+    }
+}
+
+impl Convert for v10::agent::launch::Limits {
+    type New = Limits;
+
+    fn convert(self) -> Limits {
+        Limits {
+            fuel: self.fuel,
+            memory_bytes: self.memory_bytes,
+            children: self.children,
+            mailbox: self.mailbox,
+        }
+    }
+}
+
+impl Convert for v10::agent::launch::NewLaunch {
+    type New = NewLaunch;
+
+    fn convert(self) -> NewLaunch {
+        NewLaunch { terms: self.terms.convert(), arguments: self.arguments }
+    }
+}
+
+impl Convert for v10::agent::launch::ClaimedLaunch {
+    type New = ClaimedLaunch;
+
+    fn convert(self) -> ClaimedLaunch {
+        ClaimedLaunch {
+            registrar: self.registrar,
+            launch: self.launch.convert(),
+            is_batch_cancelled: self.is_batch_cancelled,
+        }
+    }
+}
+
+impl Convert for v10::agent::launch::KnownLaunch {
+    type New = KnownLaunch;
+
+    fn convert(self) -> KnownLaunch {
+        KnownLaunch {
+            key: self.key,
+            home: self.home,
+            arguments: self.arguments,
+            is_cancelled: self.is_cancelled,
+            is_batch_in_doubt: self.is_batch_in_doubt,
+        }
+    }
+}
+
+impl Convert for v10::home::claims::Claims {
+    type New = Claims;
+
+    fn convert(self) -> Claims {
+        let mut claims = Claims::default();
+        for (batch, of_batch) in self.0 {
+            for (id, claim) in of_batch.0 {
+                claims.set(&LaunchKey { batch: batch.clone(), id }, claim.convert());
+            }
+        }
+        claims
+    }
+}
+
+impl Convert for v10::home::claims::Claim {
+    type New = Claim;
+
+    fn convert(self) -> Claim {
+        Claim {
+            home: self.home,
+            is_confirmed: self.is_confirmed,
+            arguments: self.arguments,
+            is_cancelled: self.is_cancelled,
+        }
+    }
+}
+
+impl Convert for v10::state::witness::Witness {
+    type New = Witness;
+
+    fn convert(self) -> Witness {
+        Witness { place: self.place, waiting: self.waiting.convert(), debt: self.debt.convert() }
+    }
+}
+
+impl Convert for v10::state::witness::Debt {
+    type New = Debt;
+
+    fn convert(self) -> Debt {
+        match self {
+            Self::None => Debt::None,
+            Self::Unsent => Debt::Unsent,
+            Self::Sent(it) => Debt::Sent(it),
+        }
+    }
+}
+
+impl Convert for v10::state::queue::Queue {
+    type New = Queue;
+
+    fn convert(self) -> Queue {
+        let (waiting, mut bytes) = (self.waiting.convert(), Ledger::default());
+        for Queued { launch, .. } in waiting.values() {
+            bytes.add(launch.terms.launch.owner(), launch.arguments.len());
+        }
+        Queue { waiting, accepted: self.accepted, bytes }
+    }
+}
+
+impl Convert for v10::state::queue::Queued {
+    type New = Queued;
+
+    fn convert(self) -> Queued {
+        Queued { since: self.since, launch: self.launch.convert() }
+    }
+}

@@ -1,0 +1,72 @@
+//! The state as a whole.
+
+use super::Convert;
+use crate::command::Document;
+use crate::common::ledger::{Ledger, name_bytes};
+use crate::ids::owner_of;
+use crate::legacy::v10;
+use crate::record::Lifecycle;
+use crate::state::State;
+
+impl Convert for v10::state::State {
+    type New = State;
+
+    fn convert(self) -> State {
+        let mut state = State {
+            version: v10::VERSION,
+            id: self.id,
+            lifecycle: self.lifecycle.convert(),
+            capacity: self.capacity,
+            capacity_session: self.capacity_session,
+            clock: self.clock,
+            wall_offset_micros: self.wall_offset_micros,
+            uptime_offset: self.uptime_offset,
+            tables: Default::default(),
+            residents: self.residents.convert(),
+            alarms: self.alarms.convert(),
+            outbox: self.outbox.convert(),
+            homes: self.homes.convert(),
+            handovers: self.handovers.convert(),
+            queue: self.queue.convert(),
+            witness: self.witness.convert(),
+            cancellations: self.cancellations.convert(),
+            loss_recovery: self.loss_recovery.convert(),
+            is_halted: self.is_halted,
+            forgotten: self.forgotten,
+            closed_bytes: Ledger::default(),
+            launch_holds: self.launch_holds,
+            is_newcomer: self.is_newcomer,
+            places_told: self.places_told,
+            sessions: self.sessions.convert(),
+            leases: self.leases.convert(),
+            document: self.document.convert(),
+        };
+        *state.tables.catch_up() = self.tables.convert();
+        let cancelled = state.cancellations.cancelled_batches.iter();
+        for batch in cancelled.filter(|it| !state.forgotten.contains(*it)).chain(&state.forgotten) {
+            state.closed_bytes.add(owner_of(batch), name_bytes(batch));
+        }
+        state
+    }
+}
+
+impl Convert for v10::record::Lifecycle {
+    type New = Lifecycle;
+
+    fn convert(self) -> Lifecycle {
+        match self {
+            Self::Open => Lifecycle::Open,
+            Self::Closed { declined } => Lifecycle::Closed { declined },
+            Self::Frozen { successor, attempt } => Lifecycle::Frozen { successor, attempt },
+            Self::HandedOver { successor, attempt } => Lifecycle::HandedOver { successor, attempt },
+        }
+    }
+}
+
+impl Convert for v10::command::Document {
+    type New = Document;
+
+    fn convert(self) -> Document {
+        Document { version: self.version, bytes: self.bytes }
+    }
+}
