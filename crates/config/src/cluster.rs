@@ -8,6 +8,7 @@ use std::path::Path;
 use std::{fmt, str};
 
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use waypoint_map::{ClusterMap, NodeEntry, NodeId};
 
 use crate::files::{self, Layout, PUBLIC, SECRET_DIRECTORY};
@@ -26,7 +27,7 @@ pub struct ClusterId(pub u128);
 struct Description {
     format: u32,
     id: ClusterId,
-    /// See [`Description::compute_checksum`].
+    /// See [`checksum`].
     checksum: u32,
     map: ClusterMap,
 }
@@ -73,6 +74,11 @@ impl Cluster {
         }
         let description: Description =
             serde_json::from_slice(&json).map_err(|error| Error::damaged(&path, error))?;
+        // The checksum covers what was written, which may lack some of this release's fields.
+        if serde_json::from_slice(&json).ok().map(checksum) != Some(description.checksum) {
+            let reason = "its checksum is wrong, and only its addresses may be edited";
+            return Err(Error::damaged(&path, reason));
+        }
         description.check().map_err(|reason| Error::damaged(&path, reason))?;
         Ok(Cluster { layout, description })
     }
@@ -185,19 +191,7 @@ impl Description {
     fn new(id: ClusterId, map: ClusterMap) -> Description {
         let map = ClusterMap { access: Default::default(), ..map };
         let description = Description { format: FORMAT, id, checksum: 0, map };
-        Description { checksum: description.compute_checksum(), ..description }
-    }
-
-    /// The CRC-32 of the id and the map, as compact JSON with sorted keys. It leaves out the hosts and
-    /// addresses, because a machine may need its own way to reach a node. The Python client does the same.
-    fn compute_checksum(&self) -> u32 {
-        let mut map = self.map.clone();
-        for node in &mut map.nodes {
-            (node.host, node.peer_address, node.http_address) = Default::default();
-        }
-        let mut covered = serde_json::json!([self.id, map]);
-        covered.sort_all_objects();
-        crc32fast::hash(covered.to_string().as_bytes())
+        Description { checksum: checksum(json!(description)), ..description }
     }
 
     fn to_json(&self) -> String {
@@ -208,9 +202,6 @@ impl Description {
     /// indexes.
     fn check(&self) -> Result<(), String> {
         let map = &self.map;
-        if self.checksum != self.compute_checksum() {
-            return Err("its checksum is wrong, and only its addresses may be edited".to_owned());
-        }
         if map.nodes.is_empty() || !(1..=map.places.len()).contains(&(map.registrars as usize)) {
             return Err("it lacks nodes or places".to_owned());
         }
@@ -220,6 +211,18 @@ impl Description {
             None => Ok(()),
         }
     }
+}
+
+/// The CRC-32 of the id and the map, as compact JSON with sorted keys. It leaves out the hosts and
+/// addresses, because a machine may need its own way to reach a node. The Python client does the same.
+fn checksum(description: Value) -> u32 {
+    let mut covered = json!([description["id"], description["map"]]);
+    let nodes = covered.pointer_mut("/1/nodes").and_then(Value::as_array_mut);
+    for node in nodes.into_iter().flatten().filter_map(Value::as_object_mut) {
+        node.extend(["host", "peer_address", "http_address"].map(|key| (key.into(), "".into())));
+    }
+    covered.sort_all_objects();
+    crc32fast::hash(covered.to_string().as_bytes())
 }
 
 impl fmt::Display for ClusterId {

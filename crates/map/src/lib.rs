@@ -8,6 +8,7 @@ mod arrange;
 mod configuration;
 mod edit;
 mod ids;
+mod legacy;
 mod lineage;
 mod regions;
 mod slots;
@@ -29,6 +30,10 @@ pub use slots::SlotAssignment;
 /// Two processes, whether nodes or clients, talk only if they have the same version. It changes whenever
 /// the map, packets, frames or the code in them do. It is the first byte of an encoded packet.
 pub const PROTOCOL_VERSION: u8 = 11;
+
+/// An encoded map begins with 0, and then the number of its format. A map of release 0.1.0 begins with
+/// its version, which is never 0.
+const HEADER: [u8; 2] = [0, 1];
 
 const REPLICAS_MAX: usize = 3;
 /// The offsets in the ring of nodes at which half of the places have their replicas. If replicas were
@@ -203,11 +208,16 @@ impl ClusterMap {
     }
 
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("writing to a vector cannot fail").into()
+        postcard::to_extend(self, HEADER.to_vec()).expect("writing to a vector cannot fail").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<ClusterMap> {
-        postcard::from_bytes(bytes).ok().filter(ClusterMap::names_only_what_exists)
+        let map = match bytes.strip_prefix(&HEADER) {
+            Some(rest) => postcard::from_bytes(rest),
+            None if bytes.first() == HEADER.first() => return None,
+            None => postcard::from_bytes::<legacy::ClusterMap>(bytes).map(Into::into),
+        };
+        map.ok().filter(ClusterMap::names_only_what_exists)
     }
 
     fn names_only_what_exists(&self) -> bool {

@@ -1,0 +1,58 @@
+//! The map as release 0.1.0 stored it, on every node's disk and in the metadata group's log.
+//!
+//! These types are frozen. Before changing a type that they borrow from the live map, copy it here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Deserialize;
+use waypoint_place::Name;
+
+use crate::{
+    Grant, Handover, LossRecovery, Milestone, NodeEntry, NodeId, PlaceEntry, SlotAssignment,
+};
+
+#[derive(Deserialize)]
+pub struct ClusterMap {
+    version: u64,
+    directory_version: u64,
+    nodes: Vec<NodeEntry>,
+    places: Vec<PlaceEntry>,
+    homes: u32,
+    initial_capacity: u64,
+    initial_tables: Vec<Name>,
+    access: Access,
+    keepers: Vec<NodeId>,
+    handover: Option<Handover>,
+    census: Option<LossRecovery>,
+    added_tables: Vec<Name>,
+    seatings: BTreeMap<u32, SlotAssignment>,
+    down: BTreeSet<NodeId>,
+    milestones: Vec<Milestone>,
+}
+
+#[derive(Deserialize)]
+struct Access {
+    grants: Vec<Grant>,
+}
+
+impl From<ClusterMap> for crate::ClusterMap {
+    fn from(old: ClusterMap) -> crate::ClusterMap {
+        crate::ClusterMap {
+            version: old.version,
+            directory_version: old.directory_version,
+            nodes: old.nodes,
+            places: old.places,
+            registrars: old.homes,
+            initial_capacity: old.initial_capacity,
+            initial_tables: old.initial_tables,
+            access: crate::Access { grants: old.access.grants },
+            metadata_replicas: old.keepers,
+            handover: old.handover,
+            loss_recovery: old.census,
+            added_tables: old.added_tables,
+            slot_assignments: old.seatings,
+            down: old.down,
+            milestones: old.milestones,
+        }
+    }
+}
