@@ -7,9 +7,9 @@ use crate::scenario::{Scenario, default_settings_with_relays};
 use crate::{faults, workloads};
 
 // Every feature is off, because one that joined the lists from which seeds draw would redraw every
-// seed's scenario (journal/29-models.md, journal/86-seeds-into-scenarios.md). `.ci/run` turns most
+// seed's scenario (journal/29-models.md, journal/86-seeds-into-scenarios.md). `suite` turns most
 // of them on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::Parser)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::Parser, serde::Serialize)]
 #[command(next_help_heading = "Features", about = None, long_about = None)]
 pub struct Features {
     // It gave 32 elections a seed instead of about 12, and overwrote a log's tail in 40% of seeds
@@ -143,8 +143,19 @@ pub struct Features {
 impl Features {
     /// Reads flags as the command does, such as `"--frenzy --losses"`.
     pub fn from_flags(flags: &str) -> Features {
+        Features::try_from_flags(flags).unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    pub(crate) fn try_from_flags(flags: &str) -> Result<Features, clap::Error> {
         let words = std::iter::once("features").chain(flags.split_whitespace());
-        clap::Parser::try_parse_from(words).unwrap_or_else(|error| panic!("{error}"))
+        clap::Parser::try_parse_from(words)
+    }
+
+    /// The flags that choose these features.
+    pub fn flags(self) -> String {
+        let fields = serde_json::json!(self);
+        let chosen = fields.as_object().into_iter().flatten().filter(|(_, is_on)| **is_on == true);
+        Vec::from_iter(chosen.map(|(name, _)| format!("--{}", name.replace('_', "-")))).join(" ")
     }
 
     pub(crate) fn draw_scenario(self, seed: u64, random: &mut Random) -> Scenario {

@@ -23,6 +23,7 @@ mod clocks;
 mod crowd;
 #[cfg(test)]
 mod detours;
+mod expected;
 mod faults;
 mod features;
 mod fuzz;
@@ -54,9 +55,10 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use crowd::{Cost, Costs, Crowd};
+pub use expected::ExpectedFailures;
 pub use features::Features;
 pub use fuzz::{is_stop_at_a_false_record, run_with_forgeries};
-pub use survey::{Survey, survey};
+pub use survey::{Seeds, Survey, survey, survey_all};
 
 /// How often each rare path was reached.
 pub type Paths = BTreeMap<&'static str, u64>;

@@ -2,8 +2,11 @@
 //! reached. A seed that `expected-failures` names must fail, and for the reason that is given there.
 
 use std::collections::BTreeMap;
+use std::error::Error;
+use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
 
+use crate::expected::{ExpectedFailures, without_time};
 use crate::{Detail, Features, Run};
 
 const PASSES: &str = "it passes, although `crates/sim/expected-failures` names it";
@@ -18,50 +21,89 @@ pub struct Survey {
     pub paths: BTreeMap<&'static str, (u64, u64)>,
 }
 
-/// Runs the seeds until they run out or `violations_max` of them have failed.
+/// A range of seeds, with the features that they all have.
+#[derive(Clone)]
+pub struct Seeds {
+    pub range: Range<u64>,
+    pub features: Features,
+}
+
+impl Seeds {
+    /// Reads lines such as `400 1000 --frenzy`, which means 400 seeds from seed 1000.
+    pub fn parse_all(text: &str) -> Result<Vec<Seeds>, String> {
+        parse_lines(text, |line| {
+            let (count, rest) = line.split_once(' ').ok_or("it gives no first seed")?;
+            let (first, flags) = rest.trim().split_once(' ').unwrap_or((rest.trim(), ""));
+            let first: u64 = first.parse()?;
+            let range = first..first.saturating_add(count.parse()?);
+            Ok(Seeds { range, features: Features::try_from_flags(flags)? })
+        })
+    }
+}
+
+/// Parses each line that is neither blank nor a comment.
+pub(crate) fn parse_lines<T, C: FromIterator<T>>(
+    text: &str,
+    parse: impl Fn(&str) -> Result<T, Box<dyn Error>>,
+) -> Result<C, String> {
+    (text.lines().map(str::trim).zip(1..))
+        .filter(|(line, _)| !line.is_empty() && !line.starts_with('#'))
+        .map(|(line, number)| parse(line).map_err(|error| format!("line {number}: {error}")))
+        .collect()
+}
+
+/// Runs one range of seeds for a test, against the repository's `expected-failures`.
 pub fn survey(
     features: Features,
-    seeds: impl Iterator<Item = u64> + Send,
+    range: Range<u64>,
     threads: usize,
     violations_max: usize,
 ) -> Survey {
-    let expected = expected_failures(features);
-    let shared = Mutex::new((seeds, Survey::default()));
+    let text = std::fs::read_to_string(ExpectedFailures::PATH).expect(ExpectedFailures::PATH);
+    let mut expected = ExpectedFailures::parse(&text).expect(ExpectedFailures::PATH);
+    survey_all(&[Seeds { range, features }], &mut expected, threads, violations_max).remove(0)
+}
+
+/// Runs all the seeds from one queue, and revises `expected` by what they did. A range is given up
+/// once `violations_max` of its seeds have failed.
+pub fn survey_all(
+    ranges: &[Seeds],
+    expected: &mut ExpectedFailures,
+    threads: usize,
+    violations_max: usize,
+) -> Vec<Survey> {
+    let listed = expected.clone();
+    let mut surveys: Vec<_> = ranges.iter().map(|_| Survey::default()).collect();
+    let queue: Vec<_> = ranges.iter().map(|seeds| seeds.range.clone()).collect();
+    let shared = Mutex::new((queue, &mut surveys, expected));
     let lock = || shared.lock().unwrap_or_else(PoisonError::into_inner);
     let next_seed = || {
-        let (seeds, survey) = &mut *lock();
-        seeds.next().filter(|_| survey.violations.len() < violations_max)
+        let (queue, surveys, _) = &mut *lock();
+        (0..ranges.len())
+            .filter(|index| surveys[*index].violations.len() < violations_max)
+            .find_map(|index| Some((index, queue[index].next()?)))
     };
     std::thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| {
-                while let Some(seed) = next_seed() {
+                while let Some((index, seed)) = next_seed() {
+                    let features = ranges[index].features;
                     let run = crate::run(features, seed, Detail::Nothing);
-                    lock().1.add(seed, run, expected.get(&seed).copied());
+                    let (_, surveys, expected) = &mut *lock();
+                    expected.revise(features, seed, run.violation.as_deref());
+                    surveys[index].add(seed, run, listed.reason(features, seed));
                 }
             });
         }
     });
-    std::mem::take(&mut lock().1)
-}
-
-/// The seeds that are expected to fail with these features, each with its violation less the time.
-fn expected_failures(features: Features) -> BTreeMap<u64, &'static str> {
-    let lines = include_str!("../expected-failures").lines().filter(|it| !it.starts_with('#'));
-    let read = |line: &'static str| {
-        let (run, reason) = line.split_once(": ").expect("each line has a reason");
-        let (seed, flags) = run.split_once(' ').unwrap_or((run, ""));
-        let seed = seed.parse().expect("each line begins with a seed");
-        (Features::from_flags(flags) == features).then_some((seed, reason))
-    };
-    lines.filter_map(read).collect()
+    surveys
 }
 
 impl Survey {
     fn add(&mut self, seed: u64, run: Run, expected: Option<&str>) {
         self.seeds += 1;
         match (run.violation, expected) {
-            (Some(violation), Some(reason)) if violation.ends_with(&format!(" s, {reason}")) => {
+            (Some(violation), Some(reason)) if without_time(&violation) == reason => {
                 self.expected_failures.insert(seed, violation)
             }
             (Some(violation), _) => self.violations.insert(seed, violation),
