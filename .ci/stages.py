@@ -1,0 +1,124 @@
+"""Runs the stages of CI side by side. A failure stops only the stages that need the failed one."""
+
+import argparse
+import os
+import sys
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+
+from pipeline import CORES, Pipeline, Priority, Stage
+
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
+WORK = TARGET / "ci"
+LOGS = WORK / "logs"
+
+# A build writes gigabytes, which would delay the syncs of real nodes.
+BUILDS = ("build-debug", "build-quick")
+HARNESS_RUNS = {
+    1: "--nodes 6",
+    2: "--nodes 6",
+    3: "--nodes 7 --places 30",
+    4: "--nodes 5 --places 20 --fanouts 2",
+}
+# The other crates whose tests are the first to notice a mistake in each crate.
+TESTED_THROUGH = {
+    "compiler": ["conformance"],
+    "machine": ["conformance"],
+    **{name: ["sim"] for name in ("map", "node", "place")},
+    **{name: ["cli"] for name in ("api", "client", "config", "local", "night", "server")},
+}
+
+# Debian's Python cannot put pip into a new environment, so the pip outside fills it.
+VENV = """
+python3 -m venv --clear --without-pip "$WORK/venv"
+python3 -m pip --python "$WORK/venv/bin/python" install --quiet '.[test]'
+"""
+
+
+def all_stages() -> Iterator[Stage]:
+    yield Stage("tools", '.ci/tools "$WORK/tools"')
+    yield Stage("venv", VENV)
+    yield Stage("format", "cargo fmt --all --check", needs=("tools",))
+    yield Stage("lint-python", '"$WORK/venv/bin/python" -B .ci/lint_python.py', needs=("venv",))
+    yield Stage("patches", "crates/sim/planted/run --check")
+    # With a directory of its own, it need not wait for the debug build.
+    yield clippy('--workspace --target-dir "$WORK/clippy"')
+    yield Stage("build-debug", "cargo test --locked --no-run", priority=Priority.LOW)
+    quick = "cargo build --locked --profile quick -p waypoint -p waypoint-sim"
+    yield Stage("build-quick", quick, priority=Priority.LOW)
+
+    cases = 'WAYPOINT="$BUILT/quick/waypoint" tests/cases/run --logs "$LOGS/cases"'
+    if os.geteuid() != 0:
+        cases = "echo 'WARNING: tests/cases needs root, so it is SKIPPED.'"
+    yield Stage("cases", cases, needs=("tools", "build-quick"), after=BUILDS, cores=CORES / 2)
+    yield on_debug_build("test", cargo_test(""), cores=max(2, CORES / 4))
+    # Real processes under every fault, while an operator changes the cluster.
+    for seed, flags in HARNESS_RUNS.items():
+        run = f'"$BUILT/debug/waypoint-harness" run "$LOGS/harness-{seed}.jsonl" --seconds 240'
+        yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}")
+    yield on_debug_build("python", '"$WORK/venv/bin/pytest"', "venv")
+    yield on_debug_build("console", "python3 -m unittest discover -s tests/console", "tools")
+
+    seeds = '"$BUILT/quick/waypoint-sim" suite'
+    yield Stage("seeds", seeds, needs=("build-quick",), priority=Priority.IDLE)
+    yield Stage("planted", "crates/sim/planted/run", after=BUILDS, priority=Priority.IDLE)
+
+
+def on_debug_build(name: str, script: str, *needs: str, cores: float = 2) -> Stage:
+    """A stage that starts real nodes, which keep their assertions."""
+    return Stage(name, script, needs=("build-debug", *needs), after=BUILDS, cores=cores)
+
+
+def clippy(selection: str) -> Stage:
+    script = f"cargo clippy {selection} --all-targets --locked -- -D warnings"
+    return Stage("clippy", script, needs=("tools",), priority=Priority.IDLE)
+
+
+def cargo_test(selection: str) -> str:
+    runner = """--config 'target."cfg(unix)".runner = ".ci/prioritize"'"""
+    return f"cargo test {selection} --locked --no-fail-fast {runner}"
+
+
+def stages_for_crate(crate: str, stages: dict[str, Stage]) -> list[Stage]:
+    def package(folder: str) -> str:
+        manifest = tomllib.loads(Path("crates", folder, "Cargo.toml").read_text())
+        return f"-p {manifest['package']['name']}"
+
+    tested = " ".join(map(package, [crate, *TESTED_THROUGH.get(crate, [])]))
+    lints = clippy(f'{package(crate)} --target-dir "$WORK/clippy"')
+    return [*with_needs(["format", "patches"], stages), lints, Stage("test", cargo_test(tested))]
+
+
+def with_needs(names: list[str], stages: dict[str, Stage]) -> list[Stage]:
+    wanted = set(names)
+    for stage in reversed(stages.values()):
+        if stage.name in wanted:
+            wanted.update(stage.needs)
+    return [stage for stage in stages.values() if stage.name in wanted]
+
+
+def main() -> int:
+    stages = {stage.name: stage for stage in all_stages()}
+    crates = sorted(path.parent.name for path in Path("crates").glob("*/Cargo.toml"))
+    parser = argparse.ArgumentParser(prog=".ci/run", description=__doc__)
+    only = f"run only these, and what they need: {', '.join(stages)}"
+    parser.add_argument("names", nargs="*", metavar="STAGE", help=only)
+    parser.add_argument("--crate", choices=crates, help="run what a change to this crate needs")
+    options = parser.parse_args()
+    if unknown := set(options.names) - stages.keys():
+        parser.error(f"there is no stage {min(unknown)}. The stages are {', '.join(stages)}.")
+    if options.crate and options.names:
+        parser.error("name either stages or a crate")
+    if options.crate:
+        chosen = stages_for_crate(options.crate, stages)
+    else:
+        chosen = with_needs(options.names or list(stages), stages)
+    os.environ.update(BUILT=str(TARGET), WORK=str(WORK), LOGS=str(LOGS))
+    os.environ["WAYPOINT_BINARY"] = f"{TARGET}/debug/waypoint"
+    os.environ["PATH"] += f":{WORK}/tools/bin"
+    return 0 if Pipeline(chosen, LOGS).run() else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
