@@ -1,0 +1,129 @@
+//! Work that takes too long to do in the place's turn, and that the host runs on a worker thread: an
+//! agent's long step, a read of many rows, or an inspect query on large agents. Each piece of work has
+//! its own copy of the data that it reads, so it sees a consistent view however long it takes.
+
+use std::time::Duration;
+
+use waypoint_machine::{Answer, TableOperation};
+
+use crate::agent::post::Address;
+use crate::command::Ticket;
+use crate::command::view::View;
+use crate::common::backstop::Fault;
+use crate::handoff::message::Message;
+use crate::ids::{LaunchKey, Name};
+use crate::inspect::PendingDump;
+use crate::step::{AgentStep, AgentStepped};
+use crate::store::tables::{Tables, Transaction, too_large};
+
+/// The answer to a scan from another place is stored in a record, and travels as one letter.
+const REMOTE_SCAN_BYTES_MAX: usize = 64 << 20;
+
+const LARGE_STEP_ITEMS_MIN: usize = 20_000;
+const LARGE_STEP_BYTES_MIN: usize = 16 << 20;
+
+/// A piece of long work. The host calls [`Step::run`] on a worker thread.
+pub struct Step {
+    /// Tells one leader's steps from those of an earlier one on the same node.
+    pub(crate) tenure: u64,
+    pub(crate) work: Work,
+}
+
+/// What a [`Step`] did. Give it to [`Place::handle_stepped`](crate::Place::handle_stepped).
+pub struct Stepped {
+    pub(crate) tenure: u64,
+    pub(crate) done: Done,
+}
+
+pub enum Work {
+    Agent(Box<AgentStep>),
+    /// An outside client's transaction, which writes nothing.
+    Read {
+        ticket: Ticket,
+        tables: Tables,
+        name: Name,
+        operations: Vec<TableOperation>,
+        bytes_max: usize,
+    },
+    RemoteScan {
+        call: Box<RemoteScan>,
+        tables: Tables,
+    },
+    Dump {
+        ticket: Ticket,
+        pending_dump: Box<PendingDump>,
+    },
+}
+
+pub enum Done {
+    Agent(Box<AgentStepped>),
+    Read { ticket: Ticket, answers: Option<Vec<Answer>>, bytes_max: usize },
+    RemoteScan { call: Box<RemoteScan>, answer: Answer },
+    Dump { ticket: Ticket, view: Box<View> },
+}
+
+/// A scan through a `resource` handle, whose offer has no verdict yet.
+pub struct RemoteScan {
+    pub offer: Message,
+    pub reply_to: Address,
+    pub owner: Name,
+    pub table: String,
+    pub operation: TableOperation,
+}
+
+impl Stepped {
+    /// Whether recording it may take a good part of a second, or more.
+    pub fn is_large(&self) -> bool {
+        let Done::Agent(stepped) = &self.done else { return false };
+        let Some((effects, _)) = &stepped.result else { return false };
+        let values = effects.writes.iter().filter_map(|write| write.value.as_deref());
+        let posts = effects.posts.iter().map(|post| post.size_bytes());
+        let residents = effects.spawned.iter().chain([&effects.resident]).map(|it| it.size_bytes());
+        effects.writes.len() + effects.posts.len() >= LARGE_STEP_ITEMS_MIN
+            || values.map(str::len).chain(posts).chain(residents).sum::<usize>()
+                >= LARGE_STEP_BYTES_MIN
+    }
+}
+
+impl Step {
+    /// The arguments for [`Backstop::watch`](crate::Backstop::watch), if the work runs or decodes an
+    /// owner's code.
+    pub fn owners_work(&self) -> Option<(&LaunchKey, Duration)> {
+        match &self.work {
+            Work::Agent(step) => Some((&step.resident.terms.launch, step.unmetered_time())),
+            Work::Dump { pending_dump, .. } => pending_dump.owners_work(),
+            Work::Read { .. } | Work::RemoteScan { .. } => None,
+        }
+    }
+
+    /// Removes the work that hung or crashed in isolation: an agent's step will fail its agent, and an
+    /// inspect query will show no frames. The remaining work may fail in isolation too, but after a
+    /// second call none of it needs isolating.
+    pub fn blame(&mut self, fault: Fault) {
+        match &mut self.work {
+            Work::Agent(step) => step.blame(fault),
+            Work::Dump { pending_dump, .. } => pending_dump.drop_images(),
+            Work::Read { .. } | Work::RemoteScan { .. } => {}
+        }
+    }
+
+    pub fn run(self) -> Stepped {
+        let done = match self.work {
+            Work::Agent(step) => Done::Agent(Box::new(step.run())),
+            Work::Read { ticket, tables, name, operations, bytes_max } => {
+                let answers = Transaction::new(&tables).read_all(&name, &operations, bytes_max);
+                Done::Read { ticket, answers, bytes_max }
+            }
+            Work::RemoteScan { call, tables } => {
+                let answer = Transaction::new(&tables)
+                    .perform_within(&call.table, &call.operation, REMOTE_SCAN_BYTES_MAX)
+                    .unwrap_or_else(too_large);
+                Done::RemoteScan { call, answer }
+            }
+            Work::Dump { ticket, pending_dump } => {
+                Done::Dump { ticket, view: Box::new(pending_dump.finish()) }
+            }
+        };
+        Stepped { tenure: self.tenure, done }
+    }
+}
