@@ -21,9 +21,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::agent::launch::KnownLaunch;
+use crate::common::ledger::Ledger;
+use crate::common::sizes;
 use crate::ids::{LaunchKey, Name, PlaceId, owner_of};
-use crate::launch::KnownLaunch;
-use crate::ledger::Ledger;
 
 /// The ids that are taken at one registrar, by batch. They are kept until the batch is forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,7 +32,7 @@ pub struct Claims(BTreeMap<Name, BatchClaims>, Ledger);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct BatchClaims(
-    #[serde(deserialize_with = "crate::encoding::read_map")] imbl::OrdMap<Name, Claim>,
+    #[serde(deserialize_with = "crate::common::encoding::read_map")] imbl::OrdMap<Name, Claim>,
 );
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,7 +48,7 @@ pub struct Claim {
 
 impl Claim {
     fn size_bytes(&self, id: &Name) -> usize {
-        size_of::<(Name, Claim)>() + id.len() + self.arguments.len()
+        sizes::CLAIM + id.len() + self.arguments.len()
     }
 }
 

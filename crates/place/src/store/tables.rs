@@ -1,0 +1,340 @@
+//! A place's tables. They are persistent maps, so a copy is cheap. A step works on its own view of the
+//! tables, so the step can be discarded without undoing anything.
+
+use std::collections::BTreeMap;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{Answer, Problem, TableOperation, add_json};
+
+use crate::common::sizes;
+use crate::ids::Name;
+use crate::store::rows::Rows;
+
+/// The most that one scan may return.
+const SCAN_BYTES_MAX: usize = 512 << 20;
+/// A larger scan takes too long to run inline.
+pub const QUICK_SCAN_BYTES_MAX: usize = 128 << 10;
+/// No table has a longer name.
+pub const TABLE_NAME_BYTES_MAX: usize = 256;
+/// A client's transaction may not go on once its answers have passed this.
+const ANSWERS_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tables {
+    /// Values are JSON text.
+    #[serde(deserialize_with = "crate::common::encoding::read_map")]
+    tables: OrdMap<Name, Rows>,
+    /// Counts the changes to this copy and to the copies that it came from. Replicas need not agree on
+    /// it.
+    #[serde(skip)]
+    version: u64,
+    /// The version at each table's last change.
+    #[serde(skip)]
+    changed_at: OrdMap<Name, u64>,
+}
+
+impl PartialEq for Tables {
+    fn eq(&self, other: &Tables) -> bool {
+        self.tables == other.tables
+    }
+}
+
+/// Sets a row, or with `None` deletes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Write {
+    pub table: Name,
+    pub key: Name,
+    pub value: Option<Name>,
+}
+
+impl Tables {
+    pub fn create(&mut self, name: Name) {
+        self.tables.entry(name.clone()).or_default();
+        self.version += 1;
+        self.changed_at.insert(name, self.version);
+    }
+
+    /// A copy that has only this table.
+    pub fn only(&self, name: &Name) -> Option<Tables> {
+        let tables = OrdMap::unit(name.clone(), self.tables.get(name)?.clone());
+        Some(Tables { tables, ..Tables::default() })
+    }
+
+    pub fn exists(&self, name: &str) -> bool {
+        self.tables.contains_key(name)
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn has_changed_since(&self, table: &str, version: u64) -> bool {
+        self.changed_at.get(table).is_some_and(|changed_at| *changed_at > version)
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.tables.values().map(|rows| rows.len() as u64).sum()
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.tables.values().map(Rows::size_bytes).sum()
+    }
+
+    pub fn size_bytes_of(&self, table: &str) -> u64 {
+        self.tables.get(table).map_or(0, Rows::size_bytes)
+    }
+
+    /// How much larger the table would be if this row were set.
+    pub fn growth_bytes(&self, table: &str, key: &str, value: Option<&str>) -> i64 {
+        self.tables.get(table).map_or(0, |rows| rows.growth_bytes(key, value))
+    }
+
+    pub fn has_large_row(&self, table: &str, key: &str) -> bool {
+        self.tables.get(table).is_some_and(|rows| rows.has_large(key))
+    }
+
+    pub fn try_for_each_row<E>(
+        &self,
+        mut visit: impl FnMut(&str, &str, &str) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.tables.iter().try_for_each(|(table, rows)| {
+            rows.starting_at("").try_for_each(|(key, value)| visit(table, key, value))
+        })
+    }
+
+    /// The rows from `first_key` on that fit in `bytes_max`, but at least one, as a scan gives them. The
+    /// key of the next row comes with them.
+    pub fn page(
+        &self,
+        name: &str,
+        first_key: &str,
+        bytes_max: usize,
+    ) -> Option<(String, Option<String>)> {
+        let mut json = String::from("[");
+        for (key, value) in self.tables.get(name)?.starting_at(first_key) {
+            // A byte of the key can take six when it is escaped.
+            let most_bytes = json.len() + 6 * key.len() + value.len() + r#",["",]]"#.len();
+            if json.len() > 1 && most_bytes > bytes_max {
+                return Some((json + "]", Some(key.to_owned())));
+            }
+            push_row(&mut json, key, value);
+        }
+        Some((json + "]", None))
+    }
+
+    pub fn repack(&mut self) {
+        self.tables =
+            self.tables.iter().map(|(name, rows)| (name.clone(), rows.repacked())).collect();
+    }
+
+    /// Replaces this copy's pages with those of `other`, to save memory. Both must have the same rows.
+    pub fn share_pages_of(&mut self, other: &Tables) {
+        debug_assert!(self == other, "tables that differ would share their pages");
+        self.tables = other.tables.clone();
+    }
+
+    pub fn write(&mut self, Write { table, key, value }: Write) {
+        let Some(rows) = self.tables.get_mut(&table) else { return };
+        rows.set(key, value);
+        self.version += 1;
+        self.changed_at.insert(table, self.version);
+    }
+}
+
+/// A series of operations whose writes are buffered, so that the underlying tables do not change.
+pub struct Transaction<'a> {
+    tables: &'a Tables,
+    /// By table and key.
+    changed: BTreeMap<(Name, Name), Option<Name>>,
+    /// A copy of each changed table that has been scanned, with the changes applied. Merging the
+    /// changes with the table during a scan would instead pass over every deleted row on every scan,
+    /// and no fuel pays for that.
+    scanned: BTreeMap<Name, Rows>,
+    written_bytes: usize,
+}
+
+impl<'a> Transaction<'a> {
+    pub fn new(tables: &'a Tables) -> Transaction<'a> {
+        Transaction { tables, changed: BTreeMap::new(), scanned: BTreeMap::new(), written_bytes: 0 }
+    }
+
+    pub fn written_bytes(&self) -> usize {
+        self.written_bytes
+    }
+
+    pub fn perform(&mut self, name: &str, operation: &TableOperation) -> Answer {
+        self.perform_within(name, operation, SCAN_BYTES_MAX).unwrap_or_else(too_large)
+    }
+
+    /// Performs a client's operations. Returns `None` if their scans would together return more than
+    /// `scan_bytes_max`. A small request can ask for one large row many times, so the transaction also
+    /// fails if another operation follows very large answers.
+    pub fn perform_all(
+        &mut self,
+        name: &str,
+        operations: &[TableOperation],
+        scan_bytes_max: usize,
+    ) -> Option<Vec<Answer>> {
+        let (mut answers, mut bytes, mut scan_bytes) = (Vec::with_capacity(operations.len()), 0, 0);
+        for operation in operations {
+            if bytes > ANSWERS_BYTES_MAX {
+                return Some(vec![too_many_answers()]);
+            }
+            let answer =
+                self.perform_within(name, operation, scan_bytes_max.saturating_sub(scan_bytes))?;
+            bytes += answer_bytes(&answer);
+            if matches!(operation, TableOperation::Scan { .. }) {
+                scan_bytes += answer_bytes(&answer);
+            }
+            answers.push(answer);
+        }
+        Some(answers)
+    }
+
+    /// Like `perform_all`, for a worker thread, which has time for large scans.
+    pub fn read_all(
+        &mut self,
+        name: &str,
+        operations: &[TableOperation],
+        bytes_max: usize,
+    ) -> Option<Vec<Answer>> {
+        let answers = self.perform_all(name, operations, bytes_max.min(SCAN_BYTES_MAX));
+        answers.or_else(|| (bytes_max >= SCAN_BYTES_MAX).then(|| vec![too_large()]))
+    }
+
+    /// Performs one operation. Returns `None` as soon as a scan would return more than
+    /// `scan_bytes_max`.
+    pub fn perform_within(
+        &mut self,
+        name: &str,
+        operation: &TableOperation,
+        scan_bytes_max: usize,
+    ) -> Option<Answer> {
+        let Some((name, rows)) = self.tables.tables.get_key_value(name) else {
+            return Some(no_such_table(name));
+        };
+        Some(match operation {
+            TableOperation::Check => Answer::Done,
+            TableOperation::Get { key } => self
+                .get(name, rows, key)
+                .map_or(Answer::Missing, |value| Answer::Json(value.to_owned())),
+            TableOperation::Put { key, value } => self.set(name, key, Some(value)),
+            TableOperation::Delete { key } => self.set(name, key, None),
+            TableOperation::Add { key, amount } => {
+                match add_json(self.get(name, rows, key).unwrap_or("0"), amount) {
+                    Ok(sum) => {
+                        self.set(name, key, Some(&sum));
+                        Answer::Json(sum)
+                    }
+                    Err((problem, message)) => Answer::Error(problem, message),
+                }
+            }
+            TableOperation::Scan { prefix, after, limit } => {
+                let after = after.as_deref().filter(|after| *after >= prefix.as_str());
+                let found = self
+                    .current_rows(name, rows)
+                    .starting_at(after.unwrap_or(prefix))
+                    .skip_while(|(key, _)| Some(*key) == after)
+                    .take_while(|(key, _)| key.starts_with(prefix));
+                rows_as_json(
+                    found.take(limit.map_or(usize::MAX, |limit| limit as usize)),
+                    scan_bytes_max,
+                )?
+            }
+        })
+    }
+
+    pub fn into_writes(self) -> Vec<Write> {
+        self.changed.into_iter().map(|((table, key), value)| Write { table, key, value }).collect()
+    }
+
+    fn get<'s>(&'s self, name: &Name, rows: &'s Rows, key: &str) -> Option<&'s str> {
+        match self.changed.get(&(name.clone(), key.into())) {
+            Some(value) => value.as_deref(),
+            None => rows.get(key),
+        }
+    }
+
+    fn set(&mut self, name: &Name, key: &str, value: Option<&str>) -> Answer {
+        let size = |value: Option<&str>| size_of::<Write>() + key.len() + value.map_or(0, str::len);
+        if let Some(rows) = self.scanned.get_mut(name) {
+            rows.set(key.into(), value.map(Name::from));
+        }
+        let earlier = self.changed.insert((name.clone(), key.into()), value.map(Name::from));
+        self.written_bytes += size(value);
+        self.written_bytes -= earlier.map_or(0, |earlier| size(earlier.as_deref()));
+        Answer::Done
+    }
+
+    fn current_rows<'s>(&'s mut self, name: &Name, stored: &'s Rows) -> &'s Rows {
+        let later = self.changed.range((name.clone(), Name::default())..);
+        let mut changed = later.take_while(|((table, _), _)| table == name).peekable();
+        if changed.peek().is_none() {
+            return stored;
+        }
+        self.scanned.entry(name.clone()).or_insert_with(|| {
+            let mut rows = stored.clone();
+            changed.for_each(|((_, key), value)| rows.set(key.clone(), value.clone()));
+            rows
+        })
+    }
+}
+
+fn rows_as_json<'a>(
+    rows: impl Iterator<Item = (&'a str, &'a str)>,
+    bytes_max: usize,
+) -> Option<Answer> {
+    let mut json = String::from("[");
+    for (key, value) in rows {
+        if json.len() + key.len() + value.len() > bytes_max {
+            return None;
+        }
+        push_row(&mut json, key, value);
+    }
+    Some(Answer::Json(json + "]"))
+}
+
+fn push_row(json: &mut String, key: &str, value: &str) {
+    let separator = if json.len() > 1 { ",[" } else { "[" };
+    json.extend([separator, &serde_json::Value::from(key).to_string(), ",", value, "]"]);
+}
+
+pub fn too_large() -> Answer {
+    Answer::Error(Problem::ValueError, "the scan is too large: give it a limit".to_owned())
+}
+
+pub fn too_many_answers() -> Answer {
+    let message = "the answers are too large: read less at once, and apart from writing";
+    Answer::Error(Problem::ValueError, message.to_owned())
+}
+
+pub fn answer_bytes(answer: &Answer) -> usize {
+    if let Answer::Json(json) = answer { json.len() } else { 0 }
+}
+
+pub fn no_such_table(name: &str) -> Answer {
+    let name = &name[..name.floor_char_boundary(TABLE_NAME_BYTES_MAX)];
+    Answer::Error(Problem::NoSuchResource, format!("this place has no resource named '{name}'"))
+}
+
+pub fn is_write(operation: &TableOperation) -> bool {
+    matches!(
+        operation,
+        TableOperation::Put { .. } | TableOperation::Add { .. } | TableOperation::Delete { .. }
+    )
+}
+
+pub fn operation_bytes(operation: &TableOperation) -> usize {
+    let contents = match operation {
+        TableOperation::Check => 0,
+        TableOperation::Get { key } | TableOperation::Delete { key } => key.len(),
+        TableOperation::Put { key, value } | TableOperation::Add { key, amount: value } => {
+            key.len() + value.len()
+        }
+        TableOperation::Scan { prefix, after, .. } => {
+            prefix.len() + after.as_ref().map_or(0, String::len)
+        }
+    };
+    sizes::TABLE_OPERATION + contents
+}
