@@ -4,13 +4,19 @@
 //! - `tests/tiers.rs` holds the fast tier to the general path.
 //! - `tests/agents/` runs agents that move, on a host in which nothing fails.
 //! - `tests/pinned.rs` wakes an agent that an earlier binary saved.
+//! - `tests/released.rs` finishes the programs that each release built and saved.
 //! - `tests/hostile/` feeds the compiler and the machine input that is meant to break them.
+
+pub mod release;
+mod world;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use waypoint_compiler::{BuildError, Sources};
 use waypoint_machine::{Answer, Budget, Machine, Output, Program, Stop};
+
+pub use world::{Pause, World};
 
 /// A path from the root of the repository.
 pub fn repository_path(path: &str) -> PathBuf {
@@ -33,7 +39,7 @@ pub fn programs_in(directory: &Path) -> Vec<PathBuf> {
     entries(directory).into_iter().filter(is_program).collect()
 }
 
-fn entries(directory: &Path) -> Vec<PathBuf> {
+pub fn entries(directory: &Path) -> Vec<PathBuf> {
     let listing = directory.read_dir().expect("the directory can be listed");
     let mut paths: Vec<_> = listing.map(|entry| entry.expect("it can be read").path()).collect();
     paths.sort();

@@ -2,14 +2,12 @@
 
 mod module_state;
 mod oracle;
-mod world;
 
 use std::sync::Arc;
 
 use waypoint_compiler::{SentDirectory, Sources};
-use waypoint_conformance::{Mode, programs_in, repository_path};
+use waypoint_conformance::{Mode, World, programs_in, repository_path};
 use waypoint_machine::{Answer, Budget, Ending, Machine, Program, Request, Stop};
-use world::World;
 
 fn link(sources: &Sources) -> Arc<Program> {
     let built = waypoint_compiler::build(sources, Budget::default())

@@ -5,21 +5,26 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waypoint_conformance::Mode;
+use serde::{Deserialize, Serialize};
 use waypoint_machine::{
     Answer, Budget, Ending, Failure, Machine, Output, Problem, Program, RefusalReason, Request,
     Stop, TableOperation, add_json,
 };
 
+use crate::Mode;
+
 const PLACES: [&str; 4] = ["depot-0", "depot-1", "depot-2", "depot-3"];
 const TURNS_MAX: usize = 100_000;
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Waiting {
     place: String,
     image: Bytes,
     on: Wait,
 }
 
+/// The agents of releases are stored with these, so a new variant goes last.
+#[derive(Clone, Serialize, Deserialize)]
 enum Wait {
     Start,
     Answered(Answer),
@@ -44,32 +49,61 @@ pub struct World {
     pub hop_bytes: Vec<usize>,
 }
 
+/// A world between two turns, without its program and its output.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Pause {
+    agents: VecDeque<(Bytes, Waiting)>,
+    mailboxes: BTreeMap<Bytes, VecDeque<(Bytes, Bytes)>>,
+    callers: BTreeMap<Bytes, Bytes>,
+    outcomes: BTreeMap<Bytes, Answer>,
+    tables: BTreeMap<String, BTreeMap<String, String>>,
+    handles: u8,
+}
+
 impl World {
     /// Launches `main`, and runs until nothing more can happen.
     pub fn run(program: Arc<Program>, mode: Mode) -> World {
-        let mut world = World {
-            program,
-            mode,
-            agents: VecDeque::new(),
-            mailboxes: BTreeMap::new(),
-            callers: BTreeMap::new(),
-            outcomes: BTreeMap::new(),
-            tables: BTreeMap::new(),
-            handles: 0,
-            output: String::new(),
-            failures: Vec::new(),
-            hop_bytes: Vec::new(),
-        };
+        let mut world = World::launch(program, mode);
+        world.finish();
+        world
+    }
+
+    /// A world in which `main` is about to start.
+    pub fn launch(program: Arc<Program>, mode: Mode) -> World {
+        let mut world = World::resume(program, mode, Pause::default());
         let handle = world.new_handle();
         let main =
             Machine::launch(world.program.clone(), "[]", &handle, Budget::default()).unwrap();
         world.park(PLACES[0], &main, Wait::Start);
-        for _ in 0..TURNS_MAX {
-            if !world.turn() {
-                return world;
-            }
+        world
+    }
+
+    pub fn resume(program: Arc<Program>, mode: Mode, pause: Pause) -> World {
+        let Pause { agents, mailboxes, callers, outcomes, tables, handles } = pause;
+        let (output, failures, hop_bytes) = Default::default();
+        World {
+            program,
+            mode,
+            agents,
+            mailboxes,
+            callers,
+            outcomes,
+            tables,
+            handles,
+            output,
+            failures,
+            hop_bytes,
         }
-        panic!("the agents never come to rest");
+    }
+
+    pub fn pause(self) -> Pause {
+        let World { agents, mailboxes, callers, outcomes, tables, handles, .. } = self;
+        Pause { agents, mailboxes, callers, outcomes, tables, handles }
+    }
+
+    /// Runs until nothing more can happen, and counts the turns.
+    pub fn finish(&mut self) -> usize {
+        (0..TURNS_MAX).find(|_| !self.turn()).expect("the agents come to rest")
     }
 
     fn new_handle(&mut self) -> Bytes {
@@ -82,7 +116,8 @@ impl World {
         self.agents.push_back((machine.handles().pop().unwrap(), waiting));
     }
 
-    fn turn(&mut self) -> bool {
+    /// Runs one agent to its next wait, and says whether any could run.
+    pub fn turn(&mut self) -> bool {
         let can_run = |(me, waiting): &(Bytes, Waiting)| match &waiting.on {
             Wait::Start | Wait::Answered(_) => true,
             Wait::Message { is_timed } => {
