@@ -7,22 +7,22 @@ use serde::{Deserialize, Serialize};
 use super::Remains;
 use super::launch::{Effects, Launch};
 use super::mailbox::LEFTOVERS_BYTES_MAX;
-use crate::cancellation::Cancellation;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::leftovers::LeftoverKind;
+use crate::agent::post::{Address, End, LiveAgents, Post};
+use crate::agent::report::Report;
+use crate::agent::resident::Wakeup;
 use crate::ids::{AgentId, PlaceId};
-use crate::leftovers::LeftoverKind;
-use crate::post::{Address, End, LiveAgents, Post};
-use crate::report::Report;
-use crate::resident::Wakeup;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossCheck {
-    unseen: BTreeSet<AgentId>,
+    pub(crate) unseen: BTreeSet<AgentId>,
     /// The agents that were seen alive, whether or not the home had heard of them.
-    seen: BTreeSet<AgentId>,
+    pub(crate) seen: BTreeSet<AgentId>,
     /// How many letters each machine that was seen had sent.
-    letters_sent: BTreeMap<AgentId, u64>,
+    pub(crate) letters_sent: BTreeMap<AgentId, u64>,
     /// The newest state that survives of each agent that was in doubt towards a lost place.
-    stranded: BTreeMap<AgentId, Report>,
+    pub(crate) stranded: BTreeMap<AgentId, Report>,
 }
 
 impl Launch {

@@ -2,12 +2,13 @@
 //! ids that are claimed there, and its verdicts. When the place retires, its successor takes this over.
 
 mod batch;
-mod claims;
-mod inbound;
-mod launch;
-mod loss_check;
-mod mailbox;
-mod outcomes;
+pub mod claims;
+pub mod inbound;
+pub mod launch;
+pub mod leases;
+pub mod loss_check;
+pub mod mailbox;
+pub mod outcomes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,14 +21,14 @@ pub use self::claims::Claim;
 use self::claims::Claims;
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{CHILD_BYTES, Effects, Launch};
+use crate::agent::launch::KnownLaunch;
+use crate::agent::report::outcome_bytes;
+use crate::agent::report::{Outcome, Report};
+use crate::agent::trace::Trace;
+use crate::command::view::{Tally, View};
 use crate::command::{Found, Printed, Rejection, Reply, Results, SalvagedLeftovers};
+use crate::common::ledger::Ledger;
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp, owner_of};
-use crate::launch::KnownLaunch;
-use crate::ledger::Ledger;
-use crate::report::outcome_bytes;
-use crate::report::{Outcome, Report};
-use crate::trace::Trace;
-use crate::view::{Tally, View};
 
 /// One reply holds outcomes up to about this size, and always at least one.
 const RESULTS_BYTES_MAX: usize = 1 << 20;

@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
+use crate::agent::launch::NewLaunch;
+use crate::common::ledger::Ledger;
 use crate::ids::{LaunchKey, Timestamp};
-use crate::launch::NewLaunch;
-use crate::ledger::Ledger;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Queue {
     /// By the order in which they were accepted.
-    waiting: BTreeMap<u64, Queued>,
-    accepted: u64,
-    bytes: Ledger,
+    pub(crate) waiting: BTreeMap<u64, Queued>,
+    pub(crate) accepted: u64,
+    pub(crate) bytes: Ledger,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
