@@ -1,0 +1,19 @@
+# 120. CI runs its stages side by side
+
+## The problem
+
+`.ci/run` took 58 minutes on 32 cores, because it did one thing at a time. It built the simulator fifteen times for the planted bugs, and ran ten cases at once,
+although most of them sleep. The simulator's expected failures were compiled in, so each change to the protocol cost two release builds.
+
+## The choices
+
+| question | chosen | not chosen |
+|---|---|---|
+| What schedules the stages? | A short Python program, with priorities and a count of cores for each stage. | `make -k -j` counts every job as one core, and gives no table of times. |
+| What runs the Rust tests? | `cargo test`, as in the README. A runner lowers the priority of the crates that start no real nodes. | `cargo nextest` would overlap the test programs, but the seeds already fill idle cores, and every user would have to install it. |
+| How do planted bugs share a build? | A guard that is read at run time, in a copy of the tree. | Guards in the source, behind a feature, would put fourteen bugs where people read the protocol. |
+| How are the patches applied? | By their text, each to the untouched file. | `patch` had been applying some with fuzz, to lines whose context had changed. Two bugs are at the same line, so each would spoil the other's context. |
+| How many cases run at once? | As many as fit, by costs that the runner measures. | A pattern of names had chosen the large ones, and ran two at a time. |
+| Which Python files are new? | All that a list does not name. | Asking git fails in a shallow clone or an archive. |
+
+None of the options in the last column was built.
