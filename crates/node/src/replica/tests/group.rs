@@ -13,7 +13,7 @@ use expect_test::Expect;
 use waypoint_map::{
     ClusterMap, Configuration, Incarnation, NodeEntry, NodeId, Position, SlotAssignment,
 };
-use waypoint_place::{Command, Moment, PlaceId};
+use waypoint_place::{Command, Moment, PlaceId, State};
 
 use crate::disk::{Entry, Stored, Write};
 use crate::job::{Done, Job};
@@ -97,7 +97,13 @@ impl Group {
         self.host(node).has_crashed = false;
         let (incarnation, seed) = (Incarnation([self.starts; 8]), [self.starts; 32]);
         let stored = self.hosts[&id].disk.groups.get(&PLACE.into()).cloned().unwrap_or_default();
-        let state = Replica::stored_state(&self.map, PLACE.into(), &stored).unwrap();
+        let state = match stored.checkpoint {
+            Some(_) => Replica::stored_state(&self.map, PLACE.into(), &stored).unwrap(),
+            // This has today's version, so that the transcripts need not begin with the record that raises it.
+            None => State::new(PLACE, self.map.initial_capacity, &self.map.first_tables(PLACE))
+                .in_cluster_of(self.map.registrars)
+                .into(),
+        };
         let lost = self.host(node).lost.take();
         let view = View { incarnation, ..self.view(id) };
         self.host(node).process = Some(Process {

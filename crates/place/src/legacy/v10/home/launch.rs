@@ -544,7 +544,7 @@ impl Launch {
         match post {
             Post::Output(text) => self.print(&text, effects),
             Post::Interrupted => {}
-            Post::Note(note) => self.note(*note, address, effects),
+            Post::Note(note) => self.note(*note, address),
             Post::Cancelled => self.cancel(Cancellation::Requested, effects),
             Post::OutOfRoom => self.cancel(Cancellation::OutOfRoom, effects),
             Post::Born { agent, is_server } => self.admit(agent, is_server, effects),
@@ -557,7 +557,7 @@ impl Launch {
             Post::Await { agent, awaited } => self.wait(agent, machine, address, awaited, effects),
             Post::Ended { agent, end, unreceived, mut inbox, answer } => {
                 let note = Note { agent, happening: Happening::Ended, whereabouts: None };
-                self.note(note, address, effects);
+                self.note(note, address);
                 self.dead_letters += unreceived;
                 let kept_bytes = sizes::MEMBER + end.size_bytes();
                 if unreceived > inbox.len() as u64 {
@@ -596,7 +596,7 @@ impl Launch {
         }
     }
 
-    fn note(&mut self, note: Note, address: Address, effects: &mut Effects) {
+    fn note(&mut self, note: Note, address: Address) {
         if let Some(trace) = &mut self.trace {
             trace.file(note, address.place, self.output.len() as u64);
         }
