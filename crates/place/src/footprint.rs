@@ -5,12 +5,12 @@ use std::ops::Bound::{Included, Unbounded};
 
 use waypoint_machine::TableOperation;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Footprint {
     tables: BTreeMap<String, Rows>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Rows {
     keys: BTreeSet<String>,
     /// None of these begins with another. The empty one stands for the whole table.

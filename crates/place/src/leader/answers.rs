@@ -5,7 +5,7 @@
 //! only while few wait there for their agents' steps. See [`Draft::can_answer`].
 //!
 //! The waits form a chain: a read waits for answers to arrive, an answer for steps to use earlier ones, and a
-//! step for its posts to reach its home (`schedule.rs`). So posts must never wait for reads (`state/outbox.rs`).
+//! step for its posts to reach its home (`schedule/gate.rs`). So posts must never wait for reads (`state/outbox.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

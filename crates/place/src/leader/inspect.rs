@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Leader;
+use super::schedule::Blocked;
 use crate::command::{Rejection, Reply, Ticket};
 use crate::host::{Context, Output};
 use crate::ids::PlaceId;
@@ -57,7 +58,7 @@ impl Leader {
             context.room.has_short_disk && context.now >= context.map_freshness.suspect_until;
         let offered_for = |to, sequence| self.transmitter.offered_for(context.now, to, sequence);
         let (programs, now) = (context.programs, self.clock.now());
-        let lacks_room = |id| self.shortage.is_held(id);
+        let lacks_room = |id| matches!(self.blocked.get(id), Some(Blocked::Room(_)));
         let inspector = Inspector {
             state: committed,
             programs,

@@ -23,6 +23,7 @@ use waypoint_machine::TableOperation;
 
 use super::Input;
 use super::fair::Tenant;
+use super::schedule::BlockedSteps;
 use crate::command::Command;
 use crate::footprint::Footprint;
 use crate::ids::{LaunchKey, Moment, Name, ResidentId};
@@ -35,12 +36,22 @@ const WAITING_INPUT_BYTES_MAX: usize = 64 << 20;
 const LAPSE_TIME: Duration = Duration::from_secs(3);
 const OVERTAKINGS_MAX: u8 = 2;
 
+#[derive(Clone)]
 pub struct Lock {
     id: ResidentId,
     tenant: Tenant,
     rows: Footprint,
     lapses_at: Option<Moment>,
     has_lapsed: bool,
+}
+
+/// A step that would write to a locked row.
+#[derive(Clone)]
+pub enum LockWait {
+    /// With the row that stopped it.
+    Inline { table: Name, key: Name },
+    /// With the lock under which it is to run again.
+    Long(Lock),
 }
 
 impl Lock {
@@ -62,12 +73,10 @@ pub struct Locks {
     wanted: VecDeque<Lock>,
     /// How often each step has met a conflict after its lock had lapsed.
     overtaken: BTreeMap<ResidentId, u8>,
-    /// What waits for a lock to be released: long steps, inline steps and inputs.
-    waiting_long: Vec<Lock>,
-    waiting_inline: Vec<ResidentId>,
+    /// The inputs that wait for a lock to be released. The steps that do are among the blocked ones.
     waiting_inputs: Vec<Input>,
     waiting_input_bytes: usize,
-    /// For each of those inline steps and inputs, the table and the key that stopped it.
+    /// For each inline step and input that waits, the table and the key that stopped it.
     awaited_rows: BTreeSet<(Name, Name)>,
     /// What has waited, and is to be tried again.
     released_inline: VecDeque<ResidentId>,
@@ -117,17 +126,17 @@ impl Locks {
         self.held.iter().filter_map(|lock| lock.lapses_at).min()
     }
 
-    pub fn advance(&mut self, now: Moment) {
+    pub fn advance(&mut self, now: Moment, blocked: &mut BlockedSteps) {
         if self.next_deadline().is_some_and(|due| due <= now) {
             for lock in &mut self.held {
                 lock.has_lapsed |= lock.lapses_at.take_if(|due| *due <= now).is_some();
             }
-            self.retry_waiting();
+            self.retry_waiting(blocked);
         }
     }
 
     /// Handles a step whose reads have changed. Returns whether it keeps a lock, and must now be started again.
-    pub fn handle_conflict(&mut self, mut wanted: Lock) -> bool {
+    pub fn handle_conflict(&mut self, mut wanted: Lock, blocked: &mut BlockedSteps) -> bool {
         match self.held.iter_mut().find(|lock| lock.id == wanted.id) {
             Some(lock) if !lock.has_lapsed => {
                 lock.rows.add_tables_of(&wanted.rows);
@@ -138,7 +147,7 @@ impl Locks {
                 wanted.rows.add_tables_of(&lock.rows);
                 let count = self.overtaken.entry(wanted.id).or_default();
                 *count = count.saturating_add(1);
-                self.release(wanted.id);
+                self.release(wanted.id, blocked);
             }
             None => {}
         }
@@ -146,52 +155,54 @@ impl Locks {
         false
     }
 
-    pub fn note_step(&mut self, id: ResidentId) {
+    /// Notes that the resident's step has been recorded.
+    pub fn note_step(&mut self, id: ResidentId, blocked: &mut BlockedSteps) {
         self.overtaken.remove(&id);
+        self.release(id, blocked);
     }
 
     /// Releases the resident's lock, if it holds one.
-    pub fn release(&mut self, id: ResidentId) {
+    pub fn release(&mut self, id: ResidentId, blocked: &mut BlockedSteps) {
         let Some(position) = self.held.iter().position(|lock| lock.id == id) else { return };
         self.held.remove(position);
-        self.retry_waiting();
+        self.retry_waiting(blocked);
     }
 
-    fn retry_waiting(&mut self) {
-        self.waiting_long.drain(..).rev().for_each(|lock| self.wanted.push_front(lock));
-        self.released_inline.extend(self.waiting_inline.drain(..));
+    fn retry_waiting(&mut self, blocked: &mut BlockedSteps) {
+        let later = std::mem::take(&mut self.wanted);
+        for (id, wait) in blocked.take_locked() {
+            match wait {
+                LockWait::Long(lock) => self.wanted.push_back(lock),
+                LockWait::Inline { .. } => self.released_inline.push_back(id),
+            }
+        }
+        self.wanted.extend(later);
         self.released_inputs.extend(self.waiting_inputs.drain(..));
         self.waiting_input_bytes = 0;
         self.awaited_rows.clear();
     }
 
-    /// Whether this resident must wait before it makes these writes.
-    pub fn forbid(&self, id: ResidentId, tenant: Tenant, writes: &[Write]) -> bool {
-        let mut older = self.held.iter().take_while(|lock| lock.id != id);
-        older.any(|lock| writes.iter().any(|it| lock.forbids(Some(tenant), &it.table, &it.key)))
+    /// The first of these writes for which the resident must wait.
+    pub fn first_forbidden<'a>(
+        &self,
+        id: ResidentId,
+        launch: &LaunchKey,
+        writes: &'a [Write],
+    ) -> Option<&'a Write> {
+        self.held.iter().take_while(|lock| lock.id != id).find_map(|older| {
+            let writer = Some(Tenant::of(launch));
+            writes.iter().find(|it| older.forbids(writer, &it.table, &it.key))
+        })
     }
 
-    pub fn hold_back_long(&mut self, lock: Lock) {
-        self.waiting_long.push(lock);
+    pub fn note_wait(&mut self, wait: &LockWait) {
+        if let LockWait::Inline { table, key } = wait {
+            self.awaited_rows.insert((table.clone(), key.clone()));
+        }
     }
 
     fn is_locked(&self, writer: Option<Tenant>, table: &str, key: &str) -> bool {
         self.held.iter().any(|lock| lock.forbids(writer, table, key))
-    }
-
-    /// The same as [`Locks::forbid`] for an inline step, which is then held back.
-    pub fn forbid_inline(&mut self, launch: &LaunchKey, writes: &[Write]) -> bool {
-        if self.held.is_empty() {
-            return false;
-        }
-        let writer = Some(Tenant::of(launch));
-        let locked = writes.iter().find(|it| self.is_locked(writer, &it.table, &it.key));
-        self.awaited_rows.extend(locked.map(|it| (it.table.clone(), it.key.clone())));
-        locked.is_some()
-    }
-
-    pub fn hold_back_inline(&mut self, id: ResidentId) {
-        self.waiting_inline.push(id);
     }
 
     /// Gives the input back, unless it must wait.

@@ -11,7 +11,6 @@ mod arrive;
 mod blame;
 mod clock;
 mod command;
-mod confirm;
 mod data_loss;
 mod draft;
 mod fair;
@@ -42,14 +41,13 @@ use self::blame::Blame;
 use self::clock::Clock;
 pub use self::clock::SteadyClock;
 use self::command::Watcher;
-use self::confirm::Unconfirmed;
 use self::draft::{Draft, Held};
 use self::fair::{FairQueue, Tenant};
 use self::inspect::{Asker, InspectQueue};
 use self::launch::WaitingClients;
 use self::locks::Locks;
 use self::room::Shortage;
-use self::schedule::Scheduler;
+use self::schedule::{BlockedSteps, Scheduler};
 use self::transmit::Transmitter;
 use crate::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
@@ -95,7 +93,7 @@ pub struct Leader {
     /// The long steps whose readings of `now()` have outrun real time, and when it will have caught up. They
     /// count as running until then.
     early_steps: Vec<(Moment, AgentStepped)>,
-    unconfirmed: Unconfirmed,
+    blocked: BlockedSteps,
     waiting_clients: WaitingClients,
     announcer: Announcer,
     transmitter: Transmitter,
@@ -162,7 +160,7 @@ impl Leader {
             scheduler: Scheduler::new(committed, seed),
             locks: Locks::default(),
             early_steps: Vec::new(),
-            unconfirmed: Unconfirmed::default(),
+            blocked: BlockedSteps::default(),
             waiting_clients: WaitingClients::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
@@ -190,6 +188,7 @@ impl Leader {
         self.draft.repack(committed);
         self.queued_offers = self.queued_offers.clone();
         self.scheduler = self.scheduler.clone();
+        self.blocked = self.blocked.clone();
         self.shortage.repack();
         self.waiting_clients = self.waiting_clients.clone();
         self.transmitter = self.transmitter.clone();
@@ -300,15 +299,8 @@ impl Leader {
             self.draft.change(Change::Clock(self.clock.now()));
         }
         self.take_events();
-        let state = self.draft.state();
-        let must_stop =
-            |id| state.residents.get(id).is_some_and(|it| state.cancellation_of(it).is_some());
-        for id in self.unconfirmed.release(context.now, context.map_freshness, must_stop) {
-            self.scheduler.wake(id);
-        }
-        self.review_held_steps(context);
-        self.review_steps(context);
-        self.locks.advance(context.now);
+        self.review_blocked(context);
+        self.review_long_steps(context);
         self.draft.rests.expire(context.now);
         self.draft.step_bytes_max = room::bulk_bytes_max(context);
         self.draft.roomy_bytes_max = room::roomy_bytes_max(context);
@@ -435,7 +427,7 @@ impl Leader {
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
         let has_work = self.inputs.len() > 0
             || self.locks.has_work()
-            || self.scheduler.can_start(&self.draft)
+            || self.has_step_to_run()
             || self.has_answer_to_give();
         let alarm =
             self.clock.next_record(self.draft.state()).map(|due| self.clock.next_deadline(due));
@@ -450,9 +442,8 @@ impl Leader {
         let deadlines = [
             work.filter(|_| self.can_work()),
             self.draft.next_deadline(now),
-            self.unconfirmed.next_deadline(),
-            self.shortage.next_deadline(),
-            self.scheduler.next_deadline(),
+            self.blocked.next_deadline(),
+            self.shortage.next_deadline(&self.blocked),
             self.locks.next_deadline(),
             self.draft.rests.next_deadline(),
             start.filter(|_| self.can_work()),

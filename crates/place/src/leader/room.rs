@@ -41,6 +41,7 @@ use std::time::Duration;
 use waypoint_machine::{RefusalReason, TableOperation};
 
 use super::Leader;
+use super::schedule::BlockedSteps;
 use crate::cancellation::Cancellation;
 use crate::hints::Holding;
 use crate::home::{CHILD_BYTES, Verdict};
@@ -155,9 +156,7 @@ pub enum Obstacle {
 
 #[derive(Clone, Default)]
 pub struct Shortage {
-    /// The residents whose steps did not fit.
-    held: BTreeMap<ResidentId, Obstacle>,
-    /// Where the next review of those begins.
+    /// Where the next review of the steps that did not fit begins.
     reviewed: ResidentId,
     /// The size of each launch's residents, and when it was measured.
     survey: Option<(Moment, BTreeMap<LaunchKey, u64>)>,
@@ -176,16 +175,8 @@ pub struct Shortage {
 }
 
 impl Shortage {
-    pub fn next_deadline(&self) -> Option<Moment> {
-        (!self.held.is_empty()).then_some(self.next_check)
-    }
-
-    pub fn is_held(&self, id: ResidentId) -> bool {
-        self.held.contains_key(&id)
-    }
-
-    pub fn hold(&mut self, id: ResidentId, obstacle: Obstacle) {
-        self.held.insert(id, obstacle);
+    pub fn next_deadline(&self, blocked: &BlockedSteps) -> Option<Moment> {
+        blocked.any_lacks_room().then_some(self.next_check)
     }
 
     pub fn cancellation_of(&self, id: ResidentId) -> Option<Cancellation> {
@@ -484,12 +475,12 @@ impl Leader {
 
     /// Lets some held steps run again, if they now fit or their agents are to stop.
     pub(super) fn review_held_steps(&mut self, context: Context<'_>) {
-        if self.shortage.next_deadline().is_none_or(|due| context.now < due) {
+        if self.shortage.next_deadline(&self.blocked).is_none_or(|due| context.now < due) {
             return;
         }
-        let Shortage { held, reviewed, next_check, .. } = &mut self.shortage;
-        let some = held.range(*reviewed..).take(REVIEWED_AT_ONCE_MAX);
-        let some: Vec<_> = some.map(|(id, step)| (*id, step.clone())).collect();
+        let Shortage { reviewed, next_check, .. } = &mut self.shortage;
+        let some = self.blocked.lacking_room(*reviewed).take(REVIEWED_AT_ONCE_MAX);
+        let some: Vec<_> = some.map(|(id, step)| (id, step.clone())).collect();
         (*reviewed, *next_check) = match some.get(REVIEWED_AT_ONCE_MAX - 1) {
             Some((last, _)) => (*last, context.now + RECHECK_INTERVAL / 10),
             None => (ResidentId(0), context.now + RECHECK_INTERVAL),
@@ -511,7 +502,7 @@ impl Leader {
                     Obstacle::Mail(growth) => self.review_mail(context, id, growth, &mut released),
                 };
             if may_go {
-                self.shortage.held.remove(&id);
+                self.blocked.remove(id);
                 if self.draft.state().residents.get(id).is_some() {
                     self.scheduler.wake(id);
                 }

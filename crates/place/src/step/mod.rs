@@ -77,6 +77,8 @@ pub struct Effects {
     /// be sending posts from another place by now.
     pub stranded: Option<Letter>,
     pub map_use: MapUse,
+    /// The step runs none of the program, and only stops its agent. That needs no room.
+    pub only_stops: bool,
     /// The step fails its agent for lack of memory, on a host that gives it less than its budget.
     pub needs_larger_host: bool,
     /// When the step began, by the place's steady clock.
@@ -162,10 +164,10 @@ impl AgentStep {
         };
         let unread = Reads::default();
         if self.resident.wait == Wait::Over(Wakeup::Stranded) {
-            return Some((self.stranded(), unread));
+            return Some((Effects { only_stops: true, ..self.stranded() }, unread));
         }
         if let Some(cancellation) = cancellation {
-            return Some((self.cancelled(cancellation), unread));
+            return Some((Effects { only_stops: true, ..self.cancelled(cancellation) }, unread));
         }
         if let Some(fault) = self.fault {
             return Some((self.blamed(fault), unread));
@@ -207,6 +209,7 @@ impl AgentStep {
             table_call: None,
             stranded: None,
             map_use: MapUse::None,
+            only_stops: false,
             needs_larger_host: false,
             earliest_end: Timestamp::default(),
             clock: self.clock,

@@ -1,0 +1,79 @@
+//! Turning the effects of a step that has passed the gate into changes.
+
+use crate::host::Context;
+use crate::ids::ResidentId;
+use crate::leader::Leader;
+use crate::leader::room::is_short_of_disk;
+use crate::letter::Letter;
+use crate::post::{Address, Posts};
+use crate::record::Change;
+use crate::resident::Wait;
+use crate::step::{Effects, TableCall};
+
+impl Leader {
+    /// Turns the effects of a finished step into changes, all in the same record.
+    pub(super) fn record_step(&mut self, context: Context<'_>, id: ResidentId, effects: Effects) {
+        let Effects {
+            writes,
+            posts,
+            spawned,
+            mut resident,
+            table_call,
+            stranded,
+            clock,
+            machine,
+            map_use: _,
+            only_stops: _,
+            needs_larger_host: _,
+            earliest_end: _,
+        } = effects;
+        let address = Address { place: self.draft.state().id, resident: id };
+        let earlier = self.draft.state().residents.get(id).map(|earlier| &earlier.wait);
+        assert!(matches!(earlier, None | Some(Wait::Over(_))), "a waiting agent has taken a step");
+        // A sleep counts from the end of its step, which may have run for a long time.
+        if let Wait::Sleep { until } = &mut resident.wait {
+            until.0 = until.0.saturating_add(self.clock.now().0.saturating_sub(clock.0));
+        }
+        self.draft.counters().steps += 1;
+        self.draft.change(Change::Clock(self.clock.now()));
+        let (launch, rows_bytes) = (&resident.terms.launch, self.draft.tables().size_bytes());
+        writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));
+        self.shortage
+            .note_rows(launch, self.draft.tables().size_bytes() as i64 - rows_bytes as i64);
+        let (home, number) = (resident.terms.home, resident.letters_sent);
+        let mut posts = (!posts.is_empty()).then(|| {
+            resident.letters_sent += 1;
+            Posts { launch: resident.terms.launch.clone(), machine, number, address, posts }
+        });
+        if let Some(posts) = &mut posts
+            && is_short_of_disk(context)
+            && let Some(before) = self.draft.state().residents.get(id)
+        {
+            for state in posts.take_stored_states(before) {
+                self.draft.change(Change::KeepState { id, state: Box::new(state) });
+            }
+        }
+        if let Some(TableCall { place, table, operation }) = table_call {
+            let launch = resident.terms.launch.clone();
+            let letter = Letter::TableCall { reply_to: address, launch, table, operation };
+            self.draft.change(Change::Mail { to: place, letter: Box::new(letter) });
+        }
+        if let Some(letter) = stranded {
+            self.draft.change(Change::Mail { to: home, letter: Box::new(letter) });
+        }
+        let has_ended = resident.boundaries.is_empty();
+        self.draft.change(if has_ended {
+            Change::Remove { id }
+        } else {
+            Change::Put { id, resident: Box::new(resident) }
+        });
+        // The posts come after the resident, because a home that is this place answers them at once.
+        if let Some(posts) = posts {
+            self.draft.change(Change::Mail { to: home, letter: Box::new(Letter::Posts(posts)) });
+        }
+        for resident in spawned {
+            let id = self.draft.state().residents.next_id();
+            self.draft.change(Change::Put { id, resident: Box::new(resident) });
+        }
+    }
+}
