@@ -3,12 +3,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::gate::{Discarded, Finished};
+use crate::agent::resident::Resident;
+use crate::host::long::{Done, Step, Stepped, Work};
 use crate::host::{Context, Output};
 use crate::ids::ResidentId;
 use crate::leader::Leader;
-use crate::long::{Done, Step, Stepped, Work};
 use crate::record::Change;
-use crate::resident::Resident;
 use crate::step::{AgentStep, AgentStepped};
 
 /// The fuel for an inline attempt, which lasts about a third of a millisecond.

@@ -17,13 +17,13 @@ use std::time::Duration;
 
 use super::blocked::Blocked;
 use super::confirm::MapWait;
+use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::host::{Context, Output};
 use crate::ids::ResidentId;
 use crate::leader::Leader;
 use crate::leader::fair::Tenant;
 use crate::leader::locks::{Lock, LockWait};
 use crate::leader::rest::HEAVY_ITEMS_MIN;
-use crate::resident::{Resident, Wait, Wakeup};
 use crate::step::{Effects, MapUse, Reads};
 
 /// A leader that finds itself too small for an agent's step waits this long for a larger one to take

@@ -27,9 +27,9 @@ pub use self::blocked::{Blocked, BlockedSteps};
 use super::Leader;
 use super::draft::Draft;
 use super::fair::{FairQueue, Tenant};
+use crate::agent::resident::{Resident, Wait};
 use crate::host::Context;
 use crate::ids::{Moment, ResidentId};
-use crate::resident::{Resident, Wait};
 use crate::state::State;
 use crate::step::MapUse;
 

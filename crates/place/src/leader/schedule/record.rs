@@ -1,13 +1,13 @@
 //! Turning the effects of a step that has passed the gate into changes.
 
+use crate::agent::post::{Address, Posts};
+use crate::agent::resident::Wait;
+use crate::handoff::letter::Letter;
 use crate::host::Context;
 use crate::ids::ResidentId;
 use crate::leader::Leader;
 use crate::leader::room::is_short_of_disk;
-use crate::letter::Letter;
-use crate::post::{Address, Posts};
 use crate::record::Change;
-use crate::resident::Wait;
 use crate::step::{Effects, TableCall};
 
 impl Leader {

@@ -1,0 +1,357 @@
+//! An agent between steps, as a place stores it and as it travels.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use waypoint_machine::Answer;
+
+use crate::agent::cancellation::Cancellation;
+use crate::agent::launch::{NewLaunch, Terms};
+use crate::agent::trail::Trail;
+use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Timestamp};
+
+/// Two hosts' clocks are taken to agree if they are no further apart than this.
+const SKEW_MAX_MICROS: i64 = 2_000_000;
+/// An offer may be under way for this long, as when its destination is paused. If it seems to have taken
+/// longer, one of the two hosts' clocks is taken to be wrong.
+const TRANSIT_MAX_MICROS: i64 = 120_000_000;
+
+/// One machine at a place, with what the runtime knows about the agents in it. A machine usually holds
+/// one agent. It holds more while an agent that was called through `agent(f)` has not left its caller.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Resident {
+    pub terms: Arc<Terms>,
+    /// One boundary for each agent, outermost first. A stored resident always has at least one.
+    pub boundaries: SmallVec<[Boundary; 1]>,
+    /// How many letters this machine has sent to its launch's home.
+    pub letters_sent: u64,
+    /// The machine's last reading of `now()`, plus the time that it has slept since. See
+    /// `step/clock.rs`.
+    pub last_reading: Option<Timestamp>,
+    /// How far the machine's own steady clock is ahead of this place's. Only a hop changes that.
+    pub steady_lead_micros: i64,
+    pub form: Form,
+    pub wait: Wait,
+    /// When the wait began, by the steady clock. It is set when the resident is stored, so that a hop's
+    /// record need not carry it. This field and `refusals` are for display only.
+    pub since: Option<Timestamp>,
+    pub refusals: Option<Box<Refusals>>,
+}
+
+/// A series of consecutive hops that were refused as full, with at most one sleep after each.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Refusals {
+    /// The place that refused the latest hop.
+    pub by: PlaceId,
+    pub count: u64,
+    pub since: Option<Timestamp>,
+    has_slept: bool,
+    backoff: Backoff,
+}
+
+/// Where in its program an agent has slept after its refusals, as a fingerprint of its call stack.
+/// After one sleep, the agent may have given up on the hop. A second sleep at the same call shows a
+/// retry loop, whether that is `travel` or a hand-written one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Backoff {
+    None,
+    Once { calls: u64 },
+    Again { calls: u64 },
+}
+
+impl Refusals {
+    pub fn is_in_a_loop(&self) -> bool {
+        matches!(self.backoff, Backoff::Again { .. })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Boundary {
+    pub agent: AgentId,
+    pub is_server: bool,
+    pub hops: u64,
+    pub trail: Trail,
+    pub children: u64,
+    /// Messages that the mailbox has handed over ahead of need.
+    pub inbox: VecDeque<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Form {
+    /// The agent has not started. It will call `main` with this JSON array.
+    Arguments(Bytes),
+    /// The agent has not started. It will run what `spawn` or `ref` captured.
+    Task(Bytes),
+    Image(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Wait {
+    /// The wait is over, and the machine can take its next step.
+    Over(Wakeup),
+    /// The hop is in doubt. If the agent leaves a caller behind, `traveller` is the image of the part
+    /// that leaves.
+    Hop {
+        to: PlaceId,
+        traveller: Option<Bytes>,
+    },
+    Sleep {
+        until: Timestamp,
+    },
+    /// The machine waits for exactly one letter from its launch's home.
+    Home {
+        home: PlaceId,
+    },
+    /// The machine waits for exactly one letter from the place of a remote table.
+    Table {
+        place: PlaceId,
+    },
+}
+
+/// A wait that ends at a set time.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Alarm {
+    Sleep(ResidentId),
+    Receive { home: PlaceId, launch: LaunchKey, agent: AgentId },
+}
+
+/// How a step begins.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Wakeup {
+    Start,
+    Answer(Answer),
+    /// The first message is received now, and the rest go into the inbox.
+    Messages(Vec<Bytes>),
+    /// This agent, which was the innermost boundary, has left. Its frames are still in the image.
+    Parted(AgentId),
+    Cancelled(Cancellation),
+    /// The agent was in doubt towards a place that has been declared lost, and must never run here
+    /// again.
+    Stranded,
+    /// After `go(here())`, which succeeds without being a hop.
+    Stayed,
+}
+
+/// An agent on its way to a place.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Traveller {
+    pub terms: Arc<Terms>,
+    pub boundary: Boundary,
+    pub letters_sent: u64,
+    pub last_reading: Option<Timestamp>,
+    pub steady_lead_micros: i64,
+    /// The clocks of the place that `steady_lead_micros` refers to, when it made or received the offer.
+    /// An agent that has never read the time needs none.
+    pub clocks: Option<Clocks>,
+    pub form: Form,
+}
+
+/// A place's two clocks at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Clocks {
+    pub steady: Timestamp,
+    pub time_of_day: Timestamp,
+    /// Whether its node has heard of a clock that is ahead of its own.
+    pub is_behind: bool,
+}
+
+impl Clocks {
+    pub fn new(steady: Timestamp, time_of_day: Timestamp, latest_heard: Timestamp) -> Clocks {
+        let is_behind = latest_heard.0.saturating_sub(time_of_day.0) > SKEW_MAX_MICROS as u64;
+        Clocks { steady, time_of_day, is_behind }
+    }
+}
+
+impl Boundary {
+    pub fn new(agent: AgentId, is_server: bool) -> Boundary {
+        Boundary {
+            agent,
+            is_server,
+            hops: 0,
+            trail: Trail::default(),
+            children: 0,
+            inbox: VecDeque::new(),
+        }
+    }
+}
+
+impl Wakeup {
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Wakeup::Messages(all) => all.iter().map(Bytes::len).sum(),
+            Wakeup::Answer(answer) => answer_bytes(answer),
+            _ => 0,
+        }
+    }
+}
+
+pub fn answer_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::Parcel(parcel) => parcel.len(),
+        Answer::Failed(text, parting) => text.len() + parting.len(),
+        Answer::Json(text) | Answer::Error(_, text) => text.len(),
+        _ => 0,
+    }
+}
+
+impl Form {
+    pub fn bytes(&self) -> &Bytes {
+        let (Form::Arguments(bytes) | Form::Task(bytes) | Form::Image(bytes)) = self;
+        bytes
+    }
+
+    pub fn bytes_mut(&mut self) -> &mut Bytes {
+        let (Form::Arguments(bytes) | Form::Task(bytes) | Form::Image(bytes)) = self;
+        bytes
+    }
+}
+
+impl Resident {
+    /// The agent that runs `main`, before its first step.
+    pub fn first_of(NewLaunch { terms, arguments }: NewLaunch) -> Resident {
+        Resident {
+            terms,
+            boundaries: [Boundary::new(AgentId::FIRST, false)].into(),
+            letters_sent: 0,
+            last_reading: None,
+            steady_lead_micros: 0,
+            form: Form::Arguments(arguments),
+            wait: Wait::Over(Wakeup::Start),
+            since: None,
+            refusals: None,
+        }
+    }
+
+    /// The agent that names this machine to the home.
+    pub fn outermost(&self) -> AgentId {
+        self.boundaries.first().map_or(AgentId::FIRST, |boundary| boundary.agent)
+    }
+
+    /// The agent that is running or waiting.
+    pub fn innermost(&self) -> Option<AgentId> {
+        self.boundaries.last().map(|boundary| boundary.agent)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let traveller = match &self.wait {
+            Wait::Hop { traveller: Some(image), .. } => image.len(),
+            _ => 0,
+        };
+        let inboxes = self.boundaries.iter().flat_map(|boundary| &boundary.inbox);
+        let unread = inboxes.map(Bytes::len).sum::<usize>() + self.answer_bytes();
+        size_of::<Resident>() + self.form.bytes().len() + traveller + unread
+    }
+
+    /// The size of the answer with which its next step begins.
+    pub fn answer_bytes(&self) -> usize {
+        if let Wait::Over(wakeup) = &self.wait { wakeup.size_bytes() } else { 0 }
+    }
+
+    /// Notes that the resident has begun a new wait, which may end its series of refusals.
+    pub fn begin_wait(&mut self, clock: Timestamp) {
+        self.since = Some(clock);
+        let Some(refusals) = &mut self.refusals else { return };
+        match self.wait {
+            Wait::Over(Wakeup::Answer(Answer::Done | Answer::Refused(_))) | Wait::Hop { .. } => {}
+            Wait::Sleep { .. } if !refusals.has_slept => refusals.has_slept = true,
+            _ => self.refusals = None,
+        }
+    }
+
+    /// Notes that the resident's hop has been refused as full.
+    pub fn count_refusal(&mut self) {
+        let Wait::Hop { to: by, .. } = self.wait else { return };
+        let first =
+            Refusals { by, count: 0, since: self.since, has_slept: false, backoff: Backoff::None };
+        let refusals = self.refusals.get_or_insert_with(|| Box::new(first));
+        (refusals.by, refusals.has_slept) = (by, false);
+        refusals.count += 1;
+    }
+
+    /// Notes that the resident is about to sleep. A sleep at a different call than before means that
+    /// the agent has left its retry loop.
+    pub fn note_sleep(&mut self, fingerprint_of_calls: impl FnOnce() -> u64) {
+        let Some(refusals) = &mut self.refusals else { return };
+        let now = fingerprint_of_calls();
+        match refusals.backoff {
+            Backoff::None => refusals.backoff = Backoff::Once { calls: now },
+            Backoff::Once { calls } | Backoff::Again { calls } if calls == now => {
+                refusals.backoff = Backoff::Again { calls };
+            }
+            _ => self.refusals = None,
+        }
+    }
+
+    /// Whether the image has been elided, because the resident is known to have left. A real image is
+    /// never empty.
+    pub fn is_hollow(&self) -> bool {
+        matches!(&self.form, Form::Image(image) if image.is_empty())
+    }
+
+    /// Removes the bytes of the images. `traveller` stays `Some`, because a loss recovery needs to know
+    /// that the agent was leaving a caller.
+    pub fn hollow_out(&mut self) {
+        let Form::Image(image) = &mut self.form else { return };
+        *image = Bytes::new();
+        if let Wait::Hop { traveller: Some(image), .. } = &mut self.wait {
+            *image = Bytes::new();
+        }
+    }
+
+    /// The innermost agent in the form in which it travels. Pass its `image` if it leaves a caller
+    /// behind.
+    pub fn traveller(&self, image: Option<&Bytes>) -> Option<Traveller> {
+        Some(Traveller {
+            terms: self.terms.clone(),
+            boundary: self.boundaries.last()?.clone(),
+            letters_sent: if image.is_some() { 0 } else { self.letters_sent },
+            last_reading: self.last_reading,
+            steady_lead_micros: self.steady_lead_micros,
+            clocks: None,
+            form: image.map_or_else(|| self.form.clone(), |image| Form::Image(image.clone())),
+        })
+    }
+}
+
+impl Traveller {
+    /// Whether a caller at the source may be waiting for the verdict on this hop. That is possible only
+    /// on a child's first hop, because after that the child has no caller to leave behind.
+    pub fn may_be_awaited(&self) -> bool {
+        self.boundary.hops == 0 && self.boundary.agent != AgentId::FIRST
+    }
+
+    /// Keeps the agent's steady clock running from the source's to the destination's. Only the time of
+    /// day can show how long the offer was under way, so that counts unless it is implausible.
+    pub fn set_clock_by(&mut self, here: Clocks) {
+        let Some(source) = self.clocks.as_mut().map(|it| std::mem::replace(it, here)) else {
+            return;
+        };
+        let transit = here.time_of_day.0.wrapping_sub(source.time_of_day.0) as i64;
+        let longest = if source.is_behind { SKEW_MAX_MICROS } else { TRANSIT_MAX_MICROS };
+        let transit = if (-SKEW_MAX_MICROS..=longest).contains(&transit) { transit } else { 0 };
+        let gap = source.steady.0.wrapping_sub(here.steady.0) as i64;
+        self.steady_lead_micros = self.steady_lead_micros.wrapping_add(gap).wrapping_add(transit);
+    }
+
+    pub fn arrive(mut self, from: PlaceId) -> Resident {
+        self.boundary.hops = self.boundary.hops.saturating_add(1);
+        self.boundary.trail.leave(from);
+        let Traveller {
+            terms, boundary, letters_sent, last_reading, steady_lead_micros, form, ..
+        } = self;
+        Resident {
+            terms,
+            boundaries: [boundary].into(),
+            letters_sent,
+            last_reading,
+            steady_lead_micros,
+            form,
+            wait: Wait::Over(Wakeup::Answer(Answer::Arrived)),
+            since: None,
+            refusals: None,
+        }
+    }
+}
