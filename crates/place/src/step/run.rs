@@ -209,10 +209,11 @@ impl Run<'_> {
     }
 
     /// Handles an agent's failure. An error in the program ends the agent like a return, and the step's
-    /// effects are kept. Any other failure, such as an exceeded budget, discards the step.
+    /// effects are kept. Any other failure runs no `finally`, so it discards the step. If the agent was
+    /// made in this step, that undoes its birth, and so the failure is its caller's.
     fn fail(&mut self, failure: Failure) -> Result<Next, Dropped> {
         let mut failure = self.with_memory_if_to_blame(failure)?;
-        if !failure.is_exception && failure.kind != "Unsupported" {
+        if !failure.is_exception {
             return Err(Dropped::Failed(Box::new(failure)));
         }
         if self.is_inline && self.saved_bytes > INLINE_SAVED_BYTES_MAX {

@@ -21,5 +21,6 @@ mod scans;
 mod sharing;
 mod small_successors;
 mod stale_maps;
+mod stops;
 mod talk;
 mod world;
