@@ -32,6 +32,11 @@ impl Ports {
             .ok_or(Error::NoPorts { nodes })
     }
 
+    /// Claims the block that has this port, if it is free.
+    pub fn claim_block_of(port: u16) -> Option<Ports> {
+        Ports::claim_at(usize::from(port).checked_sub(FIRST_PORT)? / PORTS_PER_BLOCK, 1)
+    }
+
     fn claim_at(first_block: usize, blocks: usize) -> Option<Ports> {
         let first = u16::try_from(FIRST_PORT + first_block * PORTS_PER_BLOCK).ok()?;
         let mut ports = (first..).take(blocks * PORTS_PER_BLOCK);

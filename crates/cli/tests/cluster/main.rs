@@ -26,6 +26,7 @@ mod paths;
 mod references;
 mod regions;
 mod release;
+mod released;
 mod reports;
 mod restarts;
 mod retire;

@@ -1,0 +1,201 @@
+//! Starts this binary on clusters that a release left when it was killed. See `tests/released/`.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use waypoint_local::Ports;
+
+use crate::harness::{Cluster, poll, run, text, wait_until};
+
+/// Another test may hold the ports for all of its run.
+const PORT_TIMEOUTS_MAX: usize = 10;
+
+struct Saved {
+    cluster: Cluster,
+    /// What was sent to the release, and what must come of it.
+    facts: Value,
+    _ports: Ports,
+}
+
+fn read_json(path: &Path) -> Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+/// Whether `found` has every field of `expected`, at any depth.
+fn matches(found: &Value, expected: &Value) -> bool {
+    match expected.as_object() {
+        Some(fields) => fields.iter().all(|(name, value)| matches(&found[name], value)),
+        None => found == expected,
+    }
+}
+
+impl Saved {
+    /// Unpacks a cluster, and waits for the ports that its stored map names. No node is started.
+    fn unpack(scene: &str, nodes: usize) -> Saved {
+        let cluster = Cluster::stopped(nodes, 1);
+        let directory = cluster.directory();
+        fs::remove_dir_all(&directory).and_then(|()| fs::create_dir(&directory)).unwrap();
+        let archive = format!("../../tests/released/f37bc3b1/{scene}.tar.xz");
+        let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(archive);
+        run(Command::new("tar").arg("-xmf").arg(archive).arg("-C").arg(&directory), "").succeeds();
+let description = waypoint_config::Cluster::open(&directory).unwrap();
+let address: SocketAddr = description.map().nodes[0].peer_address.parse().unwrap();
+let _ports = (0..PORT_TIMEOUTS_MAX).find_map(|_| poll(|| Ports::claim_block_of(address.port())));
+let _ports = _ports.unwrap_or_else(|| panic!("something holds a port near {address}"));
+        cluster.write("agents.py", &fs::read_to_string(directory.join("agents.py")).unwrap());
+        Saved { cluster, facts: read_json(&directory.join("facts.json")), _ports }
+    }
+
+    fn fact(&self, name: &str) -> &str {
+        self.facts[name].as_str().unwrap()
+    }
+
+    fn format_of(&self, node: usize) -> Value {
+        read_json(&self.cluster.directory().join(format!("n{node}/identity.json")))["format"].take()
+    }
+
+    /// Lets all the work end, and checks every answer, both before and after a restart.
+    fn finish(mut self) {
+        self.cluster.start_nodes(0..self.cluster.nodes.node_count());
+        self.cluster.wait_until_serving();
+        self.cluster.run(&["results", "unfinished", "--wait"], "").fails(1, "launch");
+        self.cluster.run(&["cancel", "idle"], "").succeeds();
+        // That command was interrupted, so it must be repeated.
+        if self.facts["batches"].get("cancelling").is_some() {
+            self.cluster.run(&["cancel", "cancelling"], "").succeeds();
+        }
+        for batch in ["unfinished", "ended", "waiting", "moving"] {
+            let input = self.facts["batches"][batch]["input"].as_str().unwrap();
+            self.cluster.run(&["launch", "agents.py", "--batch", batch], input).succeeds();
+        }
+        self.cluster.set_capacity("depot-5", 10);
+        self.cluster.open_gate("depot-0", "open");
+        for place in self.facts["retired"].as_array().into_iter().flatten() {
+            self.cluster.run(&["place", "retire", place.as_str().unwrap()], "").succeeds();
+        }
+        self.check();
+        self.cluster.cut_power();
+        self.cluster.wait_until_serving();
+        self.check();
+        for batch in self.facts["batches"].as_object().unwrap().keys() {
+            self.cluster.run(&["forget", batch], "").succeeds();
+        }
+        self.cluster.run(&["status", "--wait-healthy"], "").succeeds();
+        for node in 0..self.cluster.nodes.node_count() {
+            assert!(!self.cluster.directory().join(format!("n{node}/damaged-1")).exists());
+        }
+    }
+
+    fn check(&self) {
+        self.check_outcomes();
+        self.check_rows();
+        let run = |arguments: &[&str], input| self.cluster.run(arguments, input);
+        let whole = run(&["inspect", "ended", "fail-3-3", "--full", "--json"], "").succeeds();
+        assert!(whole.stdout.contains(&("f".repeat(1000) + "end")), "{whole:?}");
+        let own = run(&["results", "own", "--token", self.fact("token")], "").succeeds();
+        assert_eq!(own.lines().len(), 1);
+        run(&["batches", "--token", self.fact("revoked_token")], "").fails(2, "token");
+        let again = run(&["launch", "agents.py", "--batch", "forgotten"], self.fact("forgotten"));
+        assert!(again.status != Some(0) && again.stderr.contains("forgotten"), "{again:?}");
+    }
+
+    fn check_outcomes(&self) {
+        for (batch, facts) in self.facts["batches"].as_object().unwrap() {
+            let mut expected = facts["outcomes"].as_object().unwrap().clone();
+            for outcome in self.cluster.outcomes(batch) {
+                let expected = expected.remove(outcome["id"].as_str().unwrap()).unwrap();
+                assert!(matches(&outcome, &expected), "in {batch}, {outcome} is not {expected}");
+            }
+            assert!(expected.is_empty(), "{batch} lacks {expected:?}");
+        }
+    }
+
+    fn check_rows(&self) {
+        let dump = |table| self.cluster.run(&["table", "dump", table], "").succeeds().lines();
+        let mut prices = dump("prices");
+        prices.sort_by_key(|row| row["key"].to_string());
+        assert_eq!(json!(prices), self.facts["prices"]);
+        let visits = dump("inventory").into_iter().filter(|row| row["key"] == "visits");
+        let visits: u64 = visits.map(|row| row["value"].as_u64().unwrap()).sum();
+        assert_eq!(visits, self.facts["visits"]);
+        // The release has applied this write, and its session remembers that.
+        let reply = self.post("places/depot-1/tables/inventory", &self.facts["write"].to_string());
+        assert!(reply.contains(r#""answers":[{"value":5}]"#), "{reply}");
+        assert_eq!(self.cluster.stock("depot-1", "once"), 5);
+    }
+
+    fn post(&self, path: &str, body: &str) -> String {
+        let cluster = waypoint_config::Cluster::open(&self.cluster.directory()).unwrap();
+        let mut socket = TcpStream::connect(&cluster.map().nodes[0].http_address).unwrap();
+        let (token, length) = (cluster.token().unwrap(), body.len());
+        let head = format!("Authorization: Bearer {}\r\nContent-Length: {length}", token.expose());
+        let request = format!("POST /v1/{path} HTTP/1.0\r\n{head}\r\n\r\n{body}");
+        let mut reply = String::new();
+        socket.write_all(request.as_bytes()).unwrap();
+        socket.read_to_string(&mut reply).unwrap();
+        reply
+    }
+}
+
+#[test]
+fn hops_in_doubt_go_on_from_logs_without_checkpoints() {
+    Saved::unpack("logs", 5).finish();
+}
+
+#[test]
+fn work_goes_on_from_checkpoints_that_one_node_lacks() {
+    Saved::unpack("checkpoints", 5).finish();
+}
+
+#[test]
+fn a_single_node_goes_on() {
+    Saved::unpack("alone", 1).finish();
+}
+
+#[test]
+fn retirements_go_on() {
+    Saved::unpack("retiring", 5).finish();
+}
+
+#[test]
+fn a_loss_recovery_goes_on() {
+    Saved::unpack("losing", 5).finish();
+}
+
+#[test]
+fn nodes_may_be_killed_at_any_point_of_an_upgrade() {
+    let mut saved = Saved::unpack("checkpoints", 5);
+    for milliseconds in [0, 10, 20, 40, 70, 100, 150, 200, 300, 450, 700, 1000] {
+        saved.cluster.cut_power();
+        std::thread::sleep(Duration::from_millis(milliseconds));
+    }
+    saved.finish();
+}
+
+#[test]
+fn a_node_may_lose_its_disk_in_an_upgrade() {
+    let saved = Saved::unpack("retiring", 5);
+    saved.cluster.empty_disks([1]);
+    saved.finish();
+}
+
+#[test]
+fn a_full_disk_leaves_the_old_format_until_it_has_room() {
+    let mut saved = Saved::unpack("alone", 1);
+    let directory = saved.cluster.directory();
+    let draft = directory.join("n0/identity.json.new");
+    std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
+    let refusal = saved.cluster.run(&["serve", text(&directory), "n0"], "");
+    assert!(refusal.status != Some(0) && refusal.stderr.contains("No space"), "{refusal:?}");
+    assert_eq!(saved.format_of(0), 12);
+
+    fs::remove_file(draft).unwrap();
+    saved.cluster.start_nodes([0]);
+    wait_until("the format is raised", || saved.format_of(0) != 12);
+    saved.finish();
+}

@@ -1,0 +1,126 @@
+"""The agents of the saved clusters. Most stop at a gate, which only the test opens."""
+
+from waypoint import AgentFailed, agent, here, me, now, rebind, receive, ref, resource, send, sleep, spawn, travel
+
+stock = rebind("inventory")
+
+
+def gate():
+    travel("depot-0")
+    stock.add("at the gate", 1)
+    while not stock.get("open"):
+        sleep(1)
+    return "through"
+
+
+def quick(number):
+    print("line", number)
+    return number * number
+
+
+def fail(number):
+    findings = "f" * 1000 + "end"
+    raise ValueError(f"order {number} has {len(findings)} faults")
+
+
+def walk(number):
+    for hop in range(20):
+        travel(f"depot-{(number + hop) % 5}")
+        stock.add("visits", 1)
+        if hop % 5 == 0:
+            print("hop", hop)
+    return here()
+
+
+def call(number):
+    travel(f"depot-{number % 5}")
+    table = resource("inventory")
+    travel(f"depot-{(number + 1) % 5}")
+    return [table.add(f"calls of {number}", 1) for _ in range(10)]
+
+
+def nap(number):
+    began = now()
+    sleep(5)
+    return now() - began >= 5
+
+
+def time_out(number):
+    try:
+        return receive(timeout=5)
+    except TimeoutError:
+        return None
+
+
+def post(to):
+    travel("depot-2")
+    for index in range(3):
+        send(to, index)
+    return "sent"
+
+
+def mail(number):
+    child = spawn(post, me())
+    print("before")
+    gate()
+    print("after")
+    return [receive(), receive(), receive(), child.join()]
+
+
+def post_later(to):
+    gate()
+    post(to)
+
+
+def listen(number):
+    spawn(post_later, me())
+    return [receive(), receive(), receive()]
+
+
+def join(number):
+    failing, waiting = spawn(fail, number), spawn(gate)
+    value = waiting.join()
+    try:
+        failing.join()
+    except AgentFailed:
+        return value
+
+
+def serve(number):
+    items = ref([])
+    items.append(number)
+    gate()
+    items.append("later")
+    return [items.pop(), items.pop()]
+
+
+def nest(number):
+    return agent(gate).join()
+
+
+def carry(number):
+    load = list(range(3000))
+    gate()
+    return sum(load)
+
+
+def knock(number):
+    travel("depot-5")
+    return here()
+
+
+def idle(number):
+    travel(f"depot-{number}")
+    receive()
+
+
+def stay(number):
+    travel(f"depot-{number}")
+    return spawn(gate).join()
+
+
+KINDS = [quick, fail, walk, call, nap, time_out, mail, listen, join, serve, nest, carry, knock, idle, stay]
+
+
+def main(kind, number):
+    return {each.__name__: each for each in KINDS}[kind](number)

@@ -1,0 +1,250 @@
+"""Saves killed clusters of a release: `save.py BINARY FOLDER [SCENE...]`. See README.md."""
+
+import itertools
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+HERE = Path(__file__).parent
+# The stored map names the ports. Each scene has one of the blocks that `crates/local/src/ports.rs` hands out.
+FIRST_PORT = 13760
+PORTS_PER_BLOCK = 32
+GATED = ["mail", "listen", "join", "serve", "nest", "carry"]
+
+
+def done(result, output=()):
+    return {"status": "done", "result": result, "output": list(output)}
+
+
+def failed(kind):
+    return {"status": "failed", "error": {"type": kind}}
+
+
+def outcome_of(kind, number):
+    """What the source in agents.py says."""
+    return {
+        "quick": done(number * number, [f"line {number}"]),
+        "fail": failed("ValueError"),
+        "walk": done(f"depot-{(number + 19) % 5}", [f"hop {hop}" for hop in range(0, 20, 5)]),
+        "call": done(list(range(1, 11))),
+        "nap": done(True),
+        "time_out": done(None),
+        "mail": done([0, 1, 2, "sent"], ["before", "after"]),
+        "listen": done([0, 1, 2]),
+        "join": done("through"),
+        "serve": done(["later", number]),
+        "nest": done("through"),
+        "carry": done(sum(range(3000))),
+        "knock": done("depot-5"),
+        "idle": failed("Cancelled"),
+        "stay": done("through"),
+    }[kind]
+
+
+def lines(rows):
+    return "".join(json.dumps(row) + "\n" for row in rows)
+
+
+class Cluster:
+    def __init__(self, binary, root, nodes):
+        self.binary, self.root, self.children = binary, root, []
+        self.living = [f"n{index}" for index in range(nodes)]
+        self.facts = {"batches": {}, "visits": 0}
+        self.gated = 0
+
+    def start(self, port):
+        shape = ["--nodes", str(len(self.living)), "--places", "9", "--base-port", str(port)]
+        self.run("cluster", "up", self.root, *shape)
+        self.run("status", "--wait-healthy")
+        shutil.copy(HERE / "agents.py", self.root)
+
+    def spawn(self, *arguments):
+        command = [self.binary, "--cluster", self.root, *arguments]
+        pipe = subprocess.PIPE
+        self.children.append(subprocess.Popen(command, cwd=HERE, stdin=pipe, stdout=pipe, text=True))
+        return self.children[-1]
+
+    def run(self, *arguments, text=""):
+        child = self.spawn(*arguments)
+        output, _ = child.communicate(text, timeout=60)
+        assert child.returncode == 0, arguments
+        return output
+
+    def post(self, path, body):
+        nodes = json.loads((self.root / "cluster.json").read_text())["map"]["nodes"]
+        address = next(node["http_address"] for node in nodes if node["name"] in self.living)
+        token = (self.root / "credentials/operator.token").read_text().strip()
+        headers = {"Authorization": f"Bearer {token}"}
+        request = urllib.request.Request(f"http://{address}/v1/{path}", json.dumps(body).encode(), headers)
+        return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request))
+
+    def plan(self, batch, agents):
+        """Notes what each (kind, number, home) must come to, and returns the input that launches them."""
+        rows = [{"id": f"{k}-{n}-{home}", "place": f"depot-{home}", "args": [k, n]} for k, n, home in agents]
+        outcomes = {row["id"]: outcome_of(*row["args"]) for row in rows}
+        self.facts["batches"][batch] = {"input": lines(rows), "outcomes": outcomes}
+        self.facts["visits"] += 20 * sum(kind == "walk" for kind, _, _ in agents)
+        self.gated += sum(kind in [*GATED, "stay"] for kind, _, _ in agents)
+        return lines(rows)
+
+    def launch(self, batch, agents, *options):
+        name = batch.split("/")[-1]
+        self.run("launch", "agents.py", "--batch", name, *options, text=self.plan(batch, agents))
+
+    def await_the_gate(self):
+        read = {"operations": [{"get": {"key": "at the gate"}}]}
+        while self.post("places/depot-0/tables/inventory", read)["answers"] != [{"value": self.gated}]:
+            time.sleep(0.05)
+
+    def kill(self, nodes):
+        for node in list(nodes):
+            os.kill(int((self.root / f"{node}.pid").read_text().split()[0]), signal.SIGKILL)
+            self.living.remove(node)
+
+    def pair_that_stops_a_place(self):
+        """Two nodes without which one of the walkers' places stops, while the gate and the map go on."""
+        status = json.loads(self.run("status", "--json"))
+        groups = [set(place["replicas"]) for place in status["places"]]
+        keepers = {f"n{node}" for node in json.loads((self.root / "cluster.json").read_text())["map"]["keepers"]}
+        for pair in map(set, itertools.combinations(self.living, 2)):
+            if not pair <= groups[0] and not pair <= keepers and any(pair <= group for group in groups[1:5]):
+                return pair
+        raise AssertionError("no pair will do")
+
+
+def settle(cluster):
+    """Work that has ended, or that waits for the test."""
+    cluster.launch("ended", [(kind, number, number % 5) for kind in ["quick", "fail"] for number in range(10)])
+    cluster.launch("waiting", [(kind, home, home) for kind in GATED for home in range(1, 5)])
+    cluster.run("place", "set", "depot-5", "--capacity", "0")
+    cluster.launch("refused", [("knock", 0, 1), ("quick", 7, 5)])
+    cluster.launch("idle", [("idle", 2, 3)])
+    cluster.launch("cancelled", [("idle", number, 1) for number in range(3)])
+    cluster.run("cancel", "cancelled")
+    cluster.launch("forgotten", [("quick", 1, 1)])
+    cluster.run("results", "forgotten", "--wait")
+    cluster.run("forget", "forgotten")
+    cluster.facts["forgotten"] = cluster.facts["batches"].pop("forgotten")["input"]
+
+    cluster.facts["token"] = cluster.run("token", "create", "ann").strip()
+    cluster.facts["revoked_token"] = cluster.run("token", "create", "bob").strip()
+    cluster.run("token", "revoke", "bob")
+    cluster.launch("@ann/own", [("mail", 0, 3)], "--token", cluster.facts["token"])
+
+    session = cluster.post("places/depot-1/sessions", {})["session"]
+    write = {"operations": [{"add": {"key": "once", "amount": 5}}], "once": {"session": session, "number": 1}}
+    cluster.post("places/depot-1/tables/inventory", write)
+    cluster.facts["write"] = write
+    cluster.run("table", "create", "prices")
+    rows = [{"place": f"depot-{n % 5}", "key": f"sku-{n:03}", "value": {"note": "é" * n}} for n in range(200)]
+    cluster.run("table", "load", "prices", text=lines(rows))
+    cluster.facts["prices"] = rows
+
+    launcher = cluster.spawn("launch", "agents.py", "--batch", "unfinished")
+    text = cluster.plan("unfinished", [("quick", number, number) for number in range(4)])
+    launcher.stdin.write(text.splitlines(keepends=True)[0])
+    launcher.stdin.flush()
+    launcher.stdout.readline()
+    cluster.await_the_gate()
+
+
+def stir(cluster):
+    """Work that is still on its way when the nodes are killed."""
+    timers = [(kind, 0, home) for kind in ["nap", "time_out"] for home in range(5)]
+    movers = [(kind, number, number % 5) for kind in ["walk", "call"] for number in range(25)]
+    cluster.launch("moving", timers + movers)
+
+
+def checkpoint(cluster):
+    """Makes every place log enough for a checkpoint, in a way that compresses well."""
+    for value in ["x" * 750_000] * 3 + [None]:
+        rows = [{"place": f"depot-{place}", "key": "filler", "value": value} for place in range(6)]
+        cluster.run("table", "load", "manifests", text=lines(rows))
+    time.sleep(1)
+
+
+def logs(cluster):
+    settle(cluster)
+    cluster.launch("cancelling", [("idle", number, (number + 2) % 5) for number in range(5)])
+    pair = cluster.pair_that_stops_a_place()
+    stir(cluster)
+    cluster.kill(pair)
+    cluster.spawn("cancel", "cancelling")
+    time.sleep(1)
+
+
+def checkpoints(cluster):
+    settle(cluster)
+    cluster.kill(["n4"])
+    checkpoint(cluster)
+    cluster.launch("later", [(kind, 9, 2) for kind in GATED])
+    stir(cluster)
+
+
+def alone(cluster):
+    settle(cluster)
+    checkpoint(cluster)
+    stir(cluster)
+
+
+def retiring(cluster):
+    settle(cluster)
+    homed = [(kind, 0, home) for kind in ["quick", "fail", "mail", "carry"] for home in [6, 7]]
+    cluster.launch("homed", [*homed, ("stay", 8, 1)])
+    cluster.await_the_gate()
+    cluster.run("place", "retire", "depot-6")
+    assert cluster.post("places/depot-8/retire", {})["stage"] == "occupied"
+    stir(cluster)
+    while (stage := cluster.post("places/depot-7/retire", {})["stage"]) == "occupied":
+        pass
+    assert stage == "handing_over", stage
+    cluster.facts["retired"] = ["depot-6", "depot-7", "depot-8"]
+
+
+def losing(cluster):
+    settle(cluster)
+    homed = [(kind, 0, home) for kind in ["quick", "fail", "carry"] for home in [6, 7]]
+    cluster.launch("homed", [*homed, ("idle", 6, 1), ("idle", 7, 1), ("idle", 7, 7)])
+    outcomes = cluster.facts["batches"]["homed"]["outcomes"]
+    outcomes.update({name: failed("PlaceLost") for name in outcomes if name.startswith("idle")})
+    cluster.await_the_gate()
+    time.sleep(0.5)
+    cluster.run("place", "declare-lost", "depot-6", "--force")
+    pair = cluster.pair_that_stops_a_place()
+    stir(cluster)
+    cluster.kill(pair)
+    cluster.run("place", "declare-lost", "depot-7", "--force")
+
+
+SCENES = [logs, checkpoints, alone, retiring, losing]
+
+
+def save(binary, folder, scene):
+    with tempfile.TemporaryDirectory() as temporary:
+        root = Path(temporary) / "cluster"
+        cluster = Cluster(binary, root, 1 if scene is alone else 5)
+        cluster.start(FIRST_PORT + PORTS_PER_BLOCK * SCENES.index(scene))
+        try:
+            scene(cluster)
+        finally:
+            cluster.kill(cluster.living)
+            for child in cluster.children:
+                child.kill()
+        time.sleep(0.5)
+        (root / "facts.json").write_text(json.dumps(cluster.facts))
+        archive = folder / f"{scene.__name__}.tar.xz"
+        options = ["--sparse", "--sort=name", "--exclude=*.pid", "--exclude=*.log", "-I", "xz -9e"]
+        subprocess.run(["tar", *options, "-cf", archive, "-C", root, "."], check=True)
+
+
+if __name__ == "__main__":
+    for each in SCENES:
+        if each.__name__ in sys.argv[3:] or not sys.argv[3:]:
+            save(Path(sys.argv[1]).absolute(), Path(sys.argv[2]).absolute(), each)
