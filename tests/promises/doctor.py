@@ -1,0 +1,218 @@
+"""Shows that the judge can fail: tells one falsehood for each promise, and requires that promise to be found broken."""
+
+import contextlib
+
+import judge
+from verdict import PROMISES
+
+
+def first(items, what):
+    for item in items:
+        return item
+    raise LookupError(f"the history has no {what}; a longer run will have")
+
+
+class Falsehoods:
+    """Each method yields a promise, and the (container, key, value) changes that break it."""
+
+    def __init__(self, events):
+        self.events, self.end = events, events["journal"][-1]["ended"]
+        self.journals = {done["place"]: done for done in events["journal"]}
+
+    def find(self, kind, wanted=lambda plan, outcome: outcome["status"] == "done"):
+        """A reading, an outcome in it, and the report of its main agent."""
+        plans = {
+            launch["id"]: launch["args"][1]
+            for wave in self.events["wave"]
+            for launch in wave["launches"]
+        }
+        return first(
+            (
+                (reading, outcome, outcome.get("result", {}).get(outcome["id"]))
+                for reading in self.events["results"]
+                for outcome in reading["out"]
+                if outcome["id"] in plans and plans[outcome["id"]]["kind"] == kind
+                if outcome["id"] in outcome.get("result", [outcome["id"]])
+                and wanted(plans[outcome["id"]], outcome)
+            ),
+            f"suitable {kind}",
+        )
+
+    def adding(self, role, /, **event):
+        return [
+            (
+                self.events,
+                role,
+                self.events[role] + [{"event": role, "role": role, "t": self.end, **event}],
+            )
+        ]
+
+    def with_rows(self, place, changes):
+        return [
+            (
+                self.journals[place],
+                "out",
+                list((dict(self.journals[place]["out"]) | changes).items()),
+            )
+        ]
+
+    def is_plain(self, _plan, outcome):
+        trail = (
+            outcome["result"][outcome["id"]]["trail"][:3]
+            if outcome["status"] == "done"
+            else [[0, 0]]
+        )
+        return (
+            all(entry[0] in self.journals and entry[1] == "t" for entry in trail)
+            and trail[0][0] != trail[1][0]
+        )
+
+    def about_launches(self):
+        reading, outcome, report = self.find("solo", self.is_plain)
+        trail, (place, _, ticket, _, left, at) = report["trail"], report["trail"][0]
+        rows = dict(self.journals[place]["out"])
+        extra = {"ticket": rows["ticket"] + 1, f"t{rows['ticket'] + 1}": rows[f"t{ticket}"]}
+        yield "meaning", [(report, "trail", trail[:-1])]
+        yield "one copy", self.with_rows(place, extra)
+        yield "durable", self.with_rows(place, {f"t{ticket}": None})
+        yield (
+            "one outcome",
+            self.adding("results", **reading | {"out": [outcome | {"dead_letters": 9}]}),
+        )
+        yield (
+            "never lost",
+            self.adding("results", **reading | {"began": self.end, "ended": self.end, "out": []}),
+        )
+        yield "streaming", [(reading, "began", 0), (reading, "out", [])]
+        yield "effects once", [(report, "trail", trail[:1] + trail[:-1])]
+        yield (
+            "program order",
+            [(report, "trail", trail[:2] + [[place, "t", 0, 0, at, at]] + trail[3:])],
+        )
+        yield (
+            "refusal",
+            [(report, "trail", [[place, "refused", "retired", place, left, at]] + trail[1:])],
+        )
+        yield (
+            "known",
+            [(report, "trail", [["depot-0", "refused", "unknown", place, left, at]] + trail[1:])],
+        )
+        yield "time", [(report, "trail", [trail[0][:5] + [left - 100]] + trail[1:])]
+        yield "code", [(report, "release", "another")]
+        yield "first wins", [(outcome, "result", {"impostor": report})]
+        yield "gone", self.adding("place", place=trail[1][0], stage="closed", t=0)
+        yield "loss", [(outcome, "failures", [{"error": {"type": "PlaceLost"}}])]
+        yield "commands", [(reading, "status", 1)]
+
+    def about_agents(self):
+        def is_done(wanted):
+            return lambda plan, outcome: outcome["status"] == "done" and wanted(plan)
+
+        yield "state", [(self.find("solo", is_done(lambda plan: plan["blocks"]))[2], "weight", 1)]
+        yield (
+            "library",
+            [(self.find("solo", is_done(lambda plan: plan.get("keepsake")))[2], "keepsake", "")],
+        )
+        yield "binding", [(self.find("nest")[2], "copied", 99)]
+        outcome = self.find("solo", is_done(lambda plan: plan["loud"]))[1]
+        yield "output", [(outcome, "output", outcome["output"] + outcome["output"][-1:])]
+        outcome = self.find(
+            "solo", lambda _, outcome: outcome.get("error", {}).get("type") == "ValueError"
+        )[1]
+        yield "report", [(outcome["state"]["frames"][-1]["variables"], "progress", "1")]
+        _, outcome, report = self.find("team")
+        heard, ledger = sorted(report["heard"]), outcome["result"][f"{outcome['id']}.ledger"]
+        yield "messages", [(report, "heard", [heard[1], heard[0]] + heard[2:])]
+        yield "messages", [(report, "heard", heard + heard[-1:])]
+        yield "messages", [(self.find("talk")[2], "word", "0")]
+        yield "calls", [(ledger, "calls", ledger["calls"] + ledger["calls"][-1:])]
+        cancel = first(
+            (done for done in self.events["cancel"] if len(done["ids"]) > 1), "cancelled batch"
+        )
+        yield "cancel", [(cancel, "ids", []), *self.all_done(cancel["batch"])]
+        yield "closed", self.adding("reopen", batch="w0", is_forgotten=True, out=[{"id": "a"}])
+
+    def all_done(self, batch):
+        wave = first((wave for wave in self.events["wave"] if wave["batch"] == batch), "wave")
+        names = {launch["id"] for launch in wave["launches"]}
+        lines = [
+            line
+            for reading in self.events["results"]
+            for line in reading["out"]
+            if line["id"] in names
+        ]
+        changes = [(line, "result", {line["id"]: None}) for line in lines]
+        return changes + [
+            (line, key, value)
+            for line in lines
+            for key, value in (("status", "done"), ("failures", []))
+        ]
+
+    def about_clients(self):
+        read = [asked for asked in self.events["read"] if asked["status"] == 200][-1]
+        answers = read["out"][0]
+        yield "current", [(answers, "answers", [{"value": 1}, {}, {"value": [["a/0", 1]]}])]
+        yield "atomic", [(answers, "answers", answers["answers"][:2] + [{"value": []}])]
+        write = first(
+            (each for each in self.events["write"] if each["place"] in self.journals), "write"
+        )
+        yield "write once", self.with_rows(write["place"], {write["marker"]: 2})
+        dump = self.events["dump"][-1]
+        yield "dumps", [(dump, "out", dump["out"][1:])]
+        asked = {
+            "node": "n0",
+            "owner": "eve",
+            "path": "",
+            "began": self.end,
+            "ended": self.end,
+            "code": None,
+        }
+        revoke = self.adding(
+            "revoke", owner="eve", args=[], began=1, ended=1, status=0, err="", out=[]
+        )
+        faults = [event for event in self.events["fault"] if "n0" not in event["about"]]
+        yield "owners", self.adding("token", **asked, status=200, is_allowed=False)
+        accepted = revoke + self.adding("token", **asked, status=200, is_allowed=True)
+        yield "revoked", accepted + [(self.events, "fault", faults)]
+        yield "old disk", accepted + self.adding("fault", kind="wipe", about=["n0"], t=2)
+
+    def about_the_cluster(self):
+        yield "progress", self.adding("progress", what="settled", holds=False, text="")
+        yield "tolerates", self.adding("progress", what="tolerated", holds=False, text="")
+        yield "heals", [(self.events["heal"][0]["out"][0]["places"][0], "replicas", ["n0", "n1"])]
+        yield (
+            "nothing left",
+            [(self.events["last status"][0]["out"][0]["places"][0], "mailboxes", 1)],
+        )
+        yield "no crash", self.adding("exited", node="n0", status=1, text="")
+        yield "status", [(self.events["status"][0], "began", 0)]
+        yield "code", [(self.events["release"][0], "fetches", 1000)]
+
+
+@contextlib.contextmanager
+def changed(changes):
+    saved = [(container, dict(container)) for container, _, _ in changes]
+    for container, key, value in changes:
+        container[key] = value
+    yield
+    for container, contents in saved:
+        container.clear()
+        container.update(contents)
+
+
+def falsify(events):
+    """Returns how many falsehoods were told, and the promises whose falsehoods passed or were never told."""
+    events["flood"] = []  # They would only make this slow.
+    before, falsehoods, told, missed = judge.judge(events).violations, Falsehoods(events), [], []
+    for group in (
+        falsehoods.about_launches,
+        falsehoods.about_agents,
+        falsehoods.about_clients,
+        falsehoods.about_the_cluster,
+    ):
+        for promise, changes in group():
+            with changed(changes):
+                found = judge.judge(events).violations.get(promise, ())
+            told.append(promise)
+            missed += [promise] * (set(found) <= set(before.get(promise, ())))
+    return len(told), missed + [promise for promise in PROMISES if promise not in told]

@@ -1,0 +1,120 @@
+"""Holds a history against the promises. It reads nothing else, and knows nothing of how the runtime works.
+
+Times are those of one machine's clock. They only say that one thing had ended before another began.
+"""
+
+import bisect
+import collections
+
+import judge_cluster
+from judge_launches import Launches
+from judge_tickets import Tickets
+from verdict import Verdict
+
+NEVER = float("inf")
+HARMLESS = ("place ", "node ", "table ")  # Faults whose kinds begin so are the operator's commands.
+
+
+class Timeline:
+    """When each place was added, closed, lost or full."""
+
+    def __init__(self, events):
+        self._stages = collections.defaultdict(dict)
+        for index in range(events["run"][0]["places"]):
+            self._stages[f"depot-{index}"] = {"adding": 0, "added": 0}
+        for event in events["place"]:
+            self._stages[event["place"]].setdefault(event["stage"], event["t"])
+        self.lost = {place for place, stages in self._stages.items() if "losing" in stages}
+        self.has_wrong_clocks = events["run"][0].get("wrong_clocks", False)
+        storms = sorted(event["t"] for event in events["episode"] + events["fault"]) + [NEVER]
+        self._calms = [
+            (event["t"], storms[bisect.bisect(storms, event["t"])]) for event in events["calm"]
+        ]
+        self._wholes = [0] + [
+            event["t"] for event in events["progress"] if event["what"] == "whole"
+        ]
+        self._faults = [
+            event for event in events["fault"] if not event["kind"].startswith(HARMLESS)
+        ]
+        self._squeezes, pending = collections.defaultdict(list), {}
+        for done in events["capacity"]:
+            if done["capacity"] < 1000:
+                pending[done["place"]] = squeeze = {
+                    "set": done,
+                    "unset": {"began": NEVER, "ended": NEVER},
+                }
+                self._squeezes[done["place"]].append(squeeze)
+            else:
+                pending.pop(done["place"])["unset"] = done
+
+    def when(self, place, stage):
+        return self._stages.get(place, {}).get(stage, NEVER)
+
+    def may_be_gone(self, place, time):
+        return min(self.when(place, "closing"), self.when(place, "losing")) < time
+
+    def homes(self, places):
+        """A place that retires hands its launches to another, and clients are not told which."""
+        return places | (
+            self.lost if any(self.when(place, "closing") < NEVER for place in places) else set()
+        )
+
+    def losses_during(self, began, ended):
+        return {
+            place
+            for place in self.lost
+            if self.when(place, "losing") < ended and self.when(place, "lost") > began
+        }
+
+    def calm_s(self, began, ended):
+        """The longest stretch between these times in which no fault held."""
+        return max([min(ended, last) - max(began, first) for first, last in self._calms], default=0)
+
+    def had_fault(self, began, ended, but=()):
+        """Whether there was one between `ended` and the last time before `began` that the cluster was whole."""
+        since = self._wholes[bisect.bisect(self._wholes, began) - 1]
+        return any(
+            since < fault["t"] < ended and not (but and fault["about"] == but)
+            for fault in self._faults
+        )
+
+    def newest_open(self, began, ended):
+        """The highest number of a depot that was open throughout."""
+        places = [
+            place
+            for place in self._stages
+            if place.startswith("depot") and self.when(place, "added") < began
+        ]
+        return max(int(place[6:]) for place in places if not self.may_be_gone(place, ended))
+
+    def may_be_full(self, place, began, ended):
+        return any(
+            each["set"]["began"] < ended and each["unset"]["ended"] > began
+            for each in self._squeezes[place]
+        )
+
+    def has_no_room(self, place, began, ended):
+        return any(
+            each["set"]["capacity"] == 0
+            and each["set"]["ended"] < began
+            and ended < each["unset"]["began"]
+            for each in self._squeezes[place]
+        )
+
+
+def judge(events):
+    verdict, timeline = Verdict(), Timeline(events)
+    tickets = Tickets(events, verdict, timeline)
+    Launches(events, verdict, timeline, tickets).judge()
+    tickets.judge()
+    judge_cluster.judge(events, verdict, timeline)
+    verdict.totals["runs"] = 1
+    verdict.totals["faults and changes"] = len(events["fault"])
+    verdict.totals["requests"] = sum(
+        event["event"] == "request" for kind in events.values() for event in kind
+    )
+    verdict.totals["commands"] = sum(
+        event["event"] == "command" for kind in events.values() for event in kind
+    )
+    verdict.totals["replacements logged"] = len(events["replaced"])
+    return verdict

@@ -1,0 +1,152 @@
+"""The faults behind known bugs, and behind limits that the documents admit. Each is within the customer's promise."""
+
+import shutil
+import time
+
+import crew
+from episodes import CALM_S, Episodes
+
+PAUSE_S = 20  # Longer than `node remove` waits for a silent node.
+
+
+class KnownLimits(Episodes):
+    def run(self):
+        for name in self.settings["known_limits"]:
+            self.count += 1
+            self.history.write("episode", acts=[name])
+            getattr(self, name)()
+
+    def _replicas(self):
+        """Those of one place, with its leader first."""
+        place = next(place for place in self.whole["places"] if place["name"] == "depot-3")
+        return sorted(place["replicas"], key=lambda node: node != place["leader"])
+
+    def suspended_launch(self):
+        self.settle([crew.start(self.waves.suspended_wave)])
+
+    def revoked_then_restored(self):
+        """A node confirms a revocation, and comes back with an older disk. At first only clients reach it."""
+        args = ["token", "create", "rob", "--tables", "manifests"]
+        token = self.nodes.run("grant", *args, parse=str.split, owner="rob")["out"][0]
+        self.copy_disk()
+        self.heal()
+        self.nodes.insist("revoke", "token", "revoke", "rob", parse=str.splitlines, owner="rob")
+        node, about = (
+            self.old_disk,
+            {"token": token, "owner": "rob", "is_allowed": True, "keep": lambda _: []},
+        )
+
+        def try_token():
+            for path in ["map", "places/depot-0/tables/manifests?limit=1"] * 4:
+                self.nodes.ask("token", node, "GET", path, **about)
+                time.sleep(0.1)
+
+        with self.storm.isolate(node, "drop"):
+            self._roll_back()
+            try_token()
+        try_token()
+        self.heal()
+
+    def added_while_cut_off(self):
+        """A place is added while another's nodes are cut off. Agents there then wake, and ask for `places()`."""
+        home = self._place_beside_the_map()
+        if home is None:
+            return
+        routes = [[[home["name"], nap, "t", 0], ["newest", 0, "t", 0]] for nap in range(4, 40, 2)]
+        reader = self.waves.solo_wave("wakers", routes)
+        outside = [node for node in self.nodes.nodes if node not in home["replicas"]]
+        links = [(node, other) for node in home["replicas"] for other in outside]
+        with self.storm.cut("split", links + [link[::-1] for link in links], "drop"):
+            time.sleep(3)
+            adding = crew.start(self.add_place)
+            crew.finish([adding], 30)
+            time.sleep(4)
+        self.expect("acts", crew.finish([adding], CALM_S), "`place add` did not return")
+        self.heal()
+        self.settle([reader])
+
+    def _place_beside_the_map(self):
+        """One whose nodes the metadata group can do without."""
+        keepers = set(self.metadata_group(self.nodes.nodes[0])[0])
+        return next(
+            (place for place in self.whole["places"] if len(keepers & set(place["replicas"])) < 2),
+            None,
+        )
+
+    def restart_with_a_wrong_clock(self):
+        """Every node restarts while agents sleep, and one comes back with its clock a day ahead."""
+        # Each is a batch of its own, because only the end of a reading shows how long a sleep took.
+        readers = [
+            self.waves.solo_wave(f"s{place[6:]}", [[[place, 25, "t", 0]]])
+            for place in self.places.lasting
+        ]
+        time.sleep(2)
+        with self.storm.kill_all(None):
+            self.nodes.note("set clock", "n0", "86400")
+            self.nodes.set_clock("n0", 86_400)
+        self.heal()
+        self.settle(readers)
+
+    def dead_and_restart(self):
+        dead, other, _ = self._replicas()
+        self.lasting.tolerate(
+            "death of one node, with a restart of another", self.storm.kill(dead), [other]
+        )
+
+    def large_packets_lost(self):
+        self.lasting.tolerate(
+            "loss of one node's large packets", self.storm.mute(self._replicas()[0], "large")
+        )
+
+    def cut_and_restarts(self):
+        pair = self._replicas()[:2]
+        cut = self.storm.cut("sever", [pair, pair[::-1]], "drop")
+        self.lasting.tolerate("cut of one link, with a restart of each end", cut, pair)
+
+    def old_disk_and_removal(self):
+        """One node comes back with an old disk, while another is paused and is removed without `--force`."""
+        paused, old, behind = self._replicas()
+        self.copy_disk(old)
+        self.heal()
+        self.nodes.kill(behind)
+        time.sleep(3)
+        with self.storm.pause(paused):
+            self._roll_back()
+            self.nodes.restart(behind)
+            time.sleep(2)
+            removal = crew.start(self.remove_node, False, paused)
+            crew.finish([removal], PAUSE_S)
+        self.expect("acts", crew.finish([removal], CALM_S), "`node remove` did not return")
+        self.heal()
+
+    def machine_replaced(self):
+        """As the documents say: an empty disk, and the latest `cluster.json`, here after a node has been removed."""
+        self.remove_node()
+        self.heal()
+        node = self.nodes.nodes[-1]
+        with self.nodes._lock:
+            self.nodes.refresh_map(node)
+            self.wipe(node)
+        self.heal()
+
+    def first_node_restored(self):
+        """A cluster grows from one node, whose whole machine then goes back to a snapshot from before that."""
+        first = self.nodes.nodes[0]
+        own, old = self.nodes.folder / f"{first}.config", self.nodes.folder / "snapshot"
+        shutil.copytree(own, old)
+        self.copy_disk(first)
+        for _ in range(2):
+            self.add_node()
+            self.heal()
+        if len(self.nodes.nodes) < 3:
+            return  # It has refused to grow, so its one disk may not go bad.
+        time.sleep(3)
+        with self.storm.isolate(first, "drop"):
+            with self.nodes._lock:
+                self.nodes.kill(first)
+                self.nodes.may_refuse.add(first)
+                shutil.rmtree(own)
+                old.rename(own)
+                self._roll_back()
+            time.sleep(4)
+        self.heal()

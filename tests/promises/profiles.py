@@ -1,0 +1,180 @@
+"""The shapes of run. `acts` and `faults`, if given, limit what `episodes.py` and `storm.py` choose from."""
+
+DISKS = ["wipe", "wipe_strangers", "roll_back", "tempt", "kill_all_and_wipe"]
+REMOVALS = ["remove_node", "remove_two_nodes", "remove_dead_node", "remove_by_force"]
+NODES = ["add_node", *REMOVALS, "outlast", "outlast_and_wipe", "rolling_restart"]
+PLACES = ["add_place", "retire", "retire_gently", "squeeze", "create_table"]
+LOSSES = ["lose_place", "lose_cut_off_place"]
+
+BASE = {
+    # The cluster.
+    "nodes": 5,
+    "places": 12,
+    "regions": 0,
+    "cores": [
+        1,
+        2,
+        4,
+    ],  # Each node draws one. With more than 2, a busy node runs its replicas on a pool of threads.
+    "tls": False,
+    "replace_after_s": 3,
+    # For a fix that makes a first start explicit (R3, R4). A node that has lost its disk never gets these.
+    "first_start_flags": [],  # For `serve`, when the cluster's first nodes start for the first time.
+    "first_start_command": [],  # The arguments of a command to run just after that.
+    "lone_start_flags": [],  # For `serve`, while the cluster has one node.
+    # The faults.
+    "seconds": 75,
+    "storms_s": [3, 5, 8],
+    "fault_gap_s": 0.7,
+    "outages_s": [0, 0.1, 0.4, 0.7, 0.8, 1.2, 1.5, 2.5, 4],
+    "acts": DISKS
+    + NODES
+    + PLACES,  # Without lost places, every launch has to get its right result.
+    "always": [],  # Acts that every episode has, besides those that it draws.
+    "disk_share": 0.7,  # Of episodes, those with an act that costs a disk.
+    "tolerated_share": 0.15,  # Of episodes, those of `lasting.py`.
+    "killed_share": 0.3,  # Of the operator's commands, those that are killed within 0.3 s, and given again.
+    "wrong_clocks": False,
+    "known_limits": [],  # Episodes of `limits.py`, in place of random ones.
+    # The load.
+    "lasting_places": 2 / 3,
+    "roaming_share": 0.5,
+    "wave_size": 24,
+    "wave_gap_s": 0.4,
+    "waves_max": 10,
+    "large_share": 0.02,
+    "long_share": 0.03,
+    "flood_size": 600,
+    "floods_max": 0,
+    "tellers": 6,
+    "grants_share": 0.5,  # Of runs, those in which tokens are granted and revoked all the time.
+    "row_bytes": 2000,
+}
+BRISK = {
+    "places": 18,
+    "lasting_places": 1 / 3,
+    "roaming_share": 0.9,
+    "tolerated_share": 0,
+    "storms_s": [2, 4],
+}
+BRISK |= {"outages_s": [0, 0, 0.2, 0.8, 1.5]}
+KNOWN = {"replace_after_s": 600, "waves_max": 6, "seconds": 20, "killed_share": 0}
+
+PROFILES = {
+    # A control: the whole load, and no fault but the last kill of every node.
+    "calm": {"faults": [], "acts": [], "tolerated_share": 0, "seconds": 30, "floods_max": 1},
+    # The faults behind known bugs. Those that can wreck a cluster have one of their own.
+    "known-restart": KNOWN | {"known_limits": ["dead_and_restart"], "replace_after_s": 10},
+    "known-links": KNOWN | {"known_limits": ["large_packets_lost", "cut_and_restarts"]},
+    "known-answers": KNOWN | {"known_limits": ["suspended_launch", "revoked_then_restored"]},
+    "known-places": KNOWN | {"known_limits": ["added_while_cut_off"], "nodes": 7},
+    "known-clock": KNOWN | {"known_limits": ["restart_with_a_wrong_clock"], "wrong_clocks": True},
+    "known-tokens": KNOWN | {"known_limits": ["machine_replaced"], "grants_share": 0},
+    "known-removal": KNOWN | {"known_limits": ["old_disk_and_removal"]},
+    "known-first-node": KNOWN | {"known_limits": ["first_node_restored"], "nodes": 1},
+    # Outages that outlast the timeouts of leases, removals, requests and the cache of code.
+    "long": {
+        "nodes": 6,
+        "outages_s": [0.5, 1, 3, 9, 12, 12, 20, 35, 65],
+        "fault_gap_s": 1.2,
+        "replace_after_s": 10,
+    },
+    # Faults that hold until a batch has ended.
+    "lasting": {"nodes": 8, "tolerated_share": 0.9},
+    # Three busy nodes with many threads each.
+    "threads": {
+        "nodes": 3,
+        "places": 30,
+        "cores": [8, 16],
+        "floods_max": 3,
+        "acts": DISKS + PLACES,
+    },
+    # Busy nodes with many threads, while the map changes under them.
+    "threads-churn": {"nodes": 4, "places": 24, "cores": [4, 12], "floods_max": 2},
+    # The default shape, over TLS.
+    "churn": {"tls": True},
+    # A fault every quarter of a second, each so short that the cluster keeps working between them.
+    "rapid": {
+        "outages_s": [0, 0, 0, 0.05, 0.2, 0.8, 1.3],
+        "fault_gap_s": 0.25,
+        "tolerated_share": 0,
+    }
+    | {"waves_max": 6, "cores": [2, 6], "replace_after_s": 1},
+    # Hardly any load, so that no later traffic can make up for a message that was lost.
+    "quiet": {
+        "nodes": 6,
+        "places": 18,
+        "waves_max": 2,
+        "wave_size": 4,
+        "wave_gap_s": 0.1,
+        "tellers": 0,
+    }
+    | {
+        "grants_share": 0,
+        "storms_s": [1, 2, 4],
+        "fault_gap_s": 0.4,
+        "outages_s": [0, 0, 0.2, 0.8, 1.5, 3],
+    },
+    # An old or empty disk in every episode, while the only replica with all the data is away.
+    "disks": {
+        "acts": ["tempt"],
+        "disk_share": 1,
+        "tolerated_share": 0,
+        "replace_after_s": 600,
+        "waves_max": 5,
+    },
+    # A full place in every episode, and short faults that lose its refusals.
+    "full": BRISK | {"places": 9, "always": ["squeeze"], "acts": DISKS, "fault_gap_s": 0.4},
+    # Nodes come and go in every episode.
+    "members": {
+        "nodes": 7,
+        "places": 14,
+        "replace_after_s": 2,
+        "always": ["add_node"],
+        "acts": ["wipe", *NODES],
+    }
+    | {
+        "waves_max": 6,
+        "fault_gap_s": 0.4,
+        "tolerated_share": 0.05,
+        "storms_s": [3, 5],
+        "row_bytes": 40_000,
+    },
+    # A cluster that begins with one node, and grows.
+    "growing": {"nodes": 1, "places": 6, "always": ["add_node"]},
+    # Many nodes and few places, so that most pairs of nodes share none.
+    "wide": {"nodes": 11, "cores": [1, 1, 3], "fault_gap_s": 0.4, "tolerated_share": 0.3},
+    "regions": {"nodes": 10, "regions": 3, "cores": [1, 1, 3], "fault_gap_s": 0.5, "tls": True},
+    # Enough nodes for small messages to go through relays.
+    "relays": {
+        "nodes": 52,
+        "places": 52,
+        "cores": [1],
+        "fault_gap_s": 0.3,
+        "waves_max": 6,
+        "tolerated_share": 0.3,
+    },
+    # Homes hand their launches and mailboxes on, again and again.
+    "retirements": BRISK
+    | {"always": ["retire", "retire", "add_place", "add_place"], "acts": DISKS + PLACES},
+    # Places are declared lost, among everything else.
+    "losses": BRISK
+    | {"nodes": 7, "always": ["lose_place", "add_place"], "acts": BASE["acts"] + LOSSES},
+    # Each node's time of day jumps, by up to 30 years.
+    "clocks": {"wrong_clocks": True, "tls": True},
+    # Large agents, large rows and many long steps.
+    "heavy": {
+        "nodes": 4,
+        "places": 6,
+        "cores": [2, 8],
+        "large_share": 0.3,
+        "long_share": 0.2,
+        "row_bytes": 100_000,
+    }
+    | {"wave_size": 10, "waves_max": 6, "fault_gap_s": 1},
+}
+
+
+def settings_for(profile, **changes):
+    given = {key: value for key, value in changes.items() if value is not None}
+    return BASE | PROFILES[profile] | {"profile": profile} | given

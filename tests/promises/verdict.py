@@ -1,0 +1,85 @@
+"""The promises that the judge checks, under their numbers in promises.md, and what it has found about each."""
+
+import collections
+
+PROMISES = {
+    "meaning": (1, "A run means what its source says, and no fault fails an agent"),
+    "state": (2, "A hop carries the agent's state intact, up to 4 MB"),
+    "library": (3, "Library objects and module state give CPython's answers across hops"),
+    "binding": (4, "Only the innermost boundary moves, and each value follows its binding rule"),
+    "one copy": (5, "At most one copy runs past a hop, so no effect is unaccounted for"),
+    "durable": (6, "What was confirmed or seen stays, through every fault"),
+    "never lost": (7, "An acknowledged launch gets an outcome"),
+    "one outcome": (8, "A launch has one outcome, which never changes"),
+    "report": (9, "A failure report has the last durable state"),
+    "effects once": (10, "Each effect applies exactly once"),
+    "program order": (11, "Effects apply in program order"),
+    "messages": (12, "Messages arrive once and in order, and dead letters are counted"),
+    "calls": (13, "A call on a reference runs once and gets its own reply"),
+    "refusal": (14, "A refusal has a cause, and the agent goes on at the source"),
+    "progress": (15, "Once the faults end, doubt resolves and all work ends"),
+    "code": (16, "Code is fetched once for each node, and an agent keeps its version"),
+    "nothing left": (17, "Ended launches leave nothing behind"),
+    "first wins": (18, "The first launch of an id wins"),
+    "atomic": (19, "Steps and transactions are atomic and isolated"),
+    "current": (20, "Reads are current"),
+    "write once": (21, "A retried write applies once and gets the same answers"),
+    "output": (22, "Output is read in order, each line once"),
+    "time": (23, "now() is the host's time and never goes back, and a sleep is never short"),
+    "cancel": (24, "A cancelled launch ends"),
+    "closed": (25, "Nothing runs under a cancelled or forgotten name"),
+    "dumps": (26, "A dump has every confirmed row of every open place"),
+    "known": (27, "An added place or table is known everywhere"),
+    "gone": (28, "A retired or full place takes no agent"),
+    "loss": (29, "A lost place harms only launches that used it, and each is reported"),
+    "commands": (30, "Commands retry through faults, and their exit status is true"),
+    "streaming": (31, "results --wait waits for a launch that is still sending"),
+    "no crash": (32, "No node crashes, halts or blames an agent, and SIGTERM stops it"),
+    "tolerates": (33, "While a fault lasts, every place that has two sound replicas serves"),
+    "heals": (34, "The cluster becomes whole again, with three replicas on distinct hosts"),
+    "status": (35, "status answers within 5 s"),
+    "owners": (36, "An owner keeps to its own batches and tables, and a valid token works"),
+    "revoked": (37, "A node that has confirmed a revocation refuses the token"),
+    "old disk": (38, "A node with an old or empty disk catches up before it answers"),
+}
+
+
+class Verdict:
+    def __init__(self):
+        self.judged = collections.Counter()
+        self.violations = collections.defaultdict(list)
+        self.totals = collections.Counter()
+
+    def check(self, promise, holds, text):
+        """One observation. `text` may be a function, so that it costs nothing while the promise holds."""
+        self.judged[promise] += 1
+        if not holds:
+            self.violations[promise].append(text() if callable(text) else text)
+        return holds
+
+    def summary(self):
+        return {"judged": self.judged, "violations": self.violations, "totals": self.totals}
+
+    def add(self, summary, name):
+        self.judged.update(summary["judged"])
+        self.totals.update(summary["totals"])
+        for promise, texts in summary["violations"].items():
+            self.violations[promise] += [f"{name}: {text}" for text in texts]
+
+    def show(self):
+        for promise, (number, title) in PROMISES.items():
+            texts = self.violations.get(promise, [])
+            state = (
+                f"BROKEN {len(texts)} times"
+                if texts
+                else "holds"
+                if self.judged[promise]
+                else "not exercised"
+            )
+            print(f"{number:3} {title:76} {self.judged[promise]:10,} judged  {state}")
+            for text in texts[:4]:
+                print(f"        {text[:500]}")
+        print(
+            ", ".join(f"{count:,} {name}" for name, count in sorted(self.totals.items())),
+            flush=True,
+        )
