@@ -47,7 +47,8 @@ def read_costs(path: Path) -> dict[str, Cost]:
 def write_costs(path: Path, costs: dict[str, Cost]) -> None:
     lines = [HEADING]
     for case, (seconds, needs) in sorted(costs.items()):
-        if seconds > USUAL.seconds or not USUAL.needs.suffice_for([needs]):
+        spread = needs._replace(cores=needs.cores * seconds / USUAL.seconds)
+        if seconds > USUAL.seconds or not USUAL.needs.suffice_for([spread]):
             figures = (f"{max(pair):.1f}" for pair in zip(needs, USUAL.needs, strict=True))
             lines.append(f"{case} {seconds:.0f} {' '.join(figures)}\n")
     path.write_text("".join(lines))
