@@ -52,14 +52,19 @@ def all_stages() -> Iterator[Stage]:
     if os.geteuid() != 0:
         cases = "echo 'WARNING: tests/cases needs root, so it is SKIPPED.'"
     yield Stage("cases", cases, needs=("tools", "build-quick"), after=BUILDS, cores=CORES / 2)
-    yield on_debug_build("test", cargo_test(""), cores=max(2, CORES / 4))
+    test_nodes = f"RUST_TEST_THREADS={max(2, CORES // 3)} {cargo_test('nodes')}"
+    yield on_debug_build("test-nodes", test_nodes, cores=max(2, CORES / 4))
+    yield on_debug_build("python", '"$WORK/venv/bin/pytest"', "venv")
     # Real processes under every fault, while an operator changes the cluster.
     for seed, flags in HARNESS_RUNS.items():
         run = f'"$BUILT/debug/waypoint-harness" run "$LOGS/harness-{seed}.jsonl" --seconds 240'
-        yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}")
-    yield on_debug_build("python", '"$WORK/venv/bin/pytest"', "venv")
+        yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}", cores=1.5)
     yield on_debug_build("console", "python3 -m unittest discover -s tests/console", "tools")
 
+    for share in ("sim", "rest"):
+        yield Stage(
+            f"test-{share}", cargo_test(share), needs=("build-debug",), priority=Priority.LOW
+        )
     seeds = '"$BUILT/quick/waypoint-sim" suite'
     yield Stage("seeds", seeds, needs=("build-quick",), priority=Priority.IDLE)
     yield Stage("planted", "crates/sim/planted/run", after=BUILDS, priority=Priority.IDLE)
@@ -75,9 +80,9 @@ def clippy(selection: str) -> Stage:
     return Stage("clippy", script, needs=("tools",), priority=Priority.IDLE)
 
 
-def cargo_test(selection: str) -> str:
-    runner = """--config 'target."cfg(unix)".runner = ".ci/prioritize"'"""
-    return f"cargo test {selection} --locked --no-fail-fast {runner}"
+def cargo_test(share: str) -> str:
+    runner = """--config 'target."cfg(unix)".runner = ".ci/if-in-share"'"""
+    return f"SHARE={share} cargo test --locked --no-fail-fast {runner}"
 
 
 def stages_for_crate(crate: str, stages: dict[str, Stage]) -> list[Stage]:
@@ -87,7 +92,8 @@ def stages_for_crate(crate: str, stages: dict[str, Stage]) -> list[Stage]:
 
     tested = " ".join(map(package, [crate, *TESTED_THROUGH.get(crate, [])]))
     lints = clippy(f'{package(crate)} --target-dir "$WORK/clippy"')
-    return [*with_needs(["format", "patches"], stages), lints, Stage("test", cargo_test(tested))]
+    tests = Stage("test", f"cargo test {tested} --locked --no-fail-fast")
+    return [*with_needs(["format", "patches"], stages), lints, tests]
 
 
 def with_needs(names: list[str], stages: dict[str, Stage]) -> list[Stage]:
