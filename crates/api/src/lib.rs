@@ -1,6 +1,7 @@
 //! What goes over HTTP, as `docs/api.md` describes it. The server and the client share these types
 //! and their checks, so the client can refuse bad input before it sends any.
 
+mod backup;
 mod cursors;
 mod inspect;
 mod json;
@@ -20,6 +21,7 @@ mod trace;
 
 use std::borrow::Borrow;
 
+pub use backup::{BackupCut, Loaded, PieceHead};
 pub use cursors::{Cursors, extend_checksum};
 pub use inspect::{
     Agent, BatchProgress, Batches, FailedChild, FailedLaunch, Failures, Inspection, LaunchStatus,

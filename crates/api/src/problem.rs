@@ -93,6 +93,8 @@ codes! {
         "repeat the original launch, which runs nothing twice and gives every lost launch an outcome";
     PlaceRetired, 410, "The place has retired or is lost, and its tables are gone.",
         "`waypoint status` lists the places that remain";
+    BackupGone, 410, "The backup has ended, or this replica no longer has its copy for it.",
+        "read another replica, or begin a new backup";
     TooLarge, 413, "A body, a value or a list is over its limit. Nothing was done.",
         "send less at a time";
     WrongCluster, 421, "The request names a cluster that is not this node's.",

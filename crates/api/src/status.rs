@@ -16,6 +16,9 @@ pub struct Status {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub map_halt: Option<String>,
     pub totals: Totals,
+    /// The cluster was restored from a backup, and runs no agent until `waypoint cluster resume`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub paused: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

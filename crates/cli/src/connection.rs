@@ -67,7 +67,15 @@ pub async fn connect(directory: &Path) -> Result<Client, Error> {
 pub async fn connect_as(directory: &Path, token: Option<Token>) -> Result<Client, Error> {
     // It may have several connections to each of hundreds of nodes.
     waypoint_server::raise_open_file_limit();
-    Ok(Client::connect_as(directory, token).await?.on_waiting(output::note))
+    let is_operator = token.is_none();
+    let client = Client::connect_as(directory, token).await?.on_waiting(output::note);
+    let cluster = waypoint_config::Cluster::open(directory)?;
+    if is_operator && let Some(backup) = cluster.backup_to_load()? {
+        let bar = crate::progress::Bar::new("restoring");
+        client.load(&backup, &|it| bar.show_places(it)).await?;
+        cluster.discard_backup();
+    }
+    Ok(client)
 }
 
 pub fn block_on<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {

@@ -13,6 +13,7 @@ mod input;
 mod narrator;
 mod output;
 mod program;
+mod progress;
 mod report;
 mod table;
 

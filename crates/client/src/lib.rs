@@ -12,6 +12,7 @@
 //!
 //! The other modules implement the calls themselves.
 
+mod backup;
 mod batch;
 mod console;
 mod due_queue;
@@ -26,6 +27,7 @@ mod members;
 mod nodes;
 mod program;
 mod request;
+mod restore;
 mod results;
 mod retire;
 mod route;
@@ -37,6 +39,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use api::Problem;
+pub use backup::Copied;
 pub use error::{Error, Result};
 pub use launch::Acknowledged;
 pub use lease::HeldLease;

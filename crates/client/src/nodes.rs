@@ -106,6 +106,10 @@ impl Nodes {
         })
     }
 
+    pub fn cluster(&self) -> &str {
+        &self.cluster
+    }
+
     /// Nodes and places keep their ids, so one from an older map cache is good in a newer one.
     pub fn map_cache(&self) -> Arc<MapCache> {
         self.map_cache.read().clone()

@@ -94,6 +94,13 @@ impl Response {
         decode(&self.buffer)
     }
 
+    /// Decodes the first line, and also returns all the bytes after it.
+    pub async fn line_and_bytes<T: DeserializeOwned>(mut self) -> Result<(T, Bytes), RetryReason> {
+        while self.read_more().await? {}
+        let end = memchr::memchr(b'\n', &self.buffer).ok_or_else(RetryReason::cut_short)?;
+        Ok((decode(&self.buffer.split_to(end + 1))?, self.buffer.freeze()))
+    }
+
     /// Decodes the complete lines that have arrived. Waits for at least one, unless the response
     /// has ended.
     pub async fn lines<T: DeserializeOwned>(&mut self) -> Result<Vec<T>, RetryReason> {

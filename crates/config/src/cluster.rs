@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use waypoint_map::{ClusterMap, NodeEntry, NodeId};
 
 use crate::files::{self, Layout, PUBLIC, SECRET_DIRECTORY};
-use crate::{Error, InitOptions, Token, address, credentials};
+use crate::{Backup, Error, InitOptions, Token, address, credentials};
 
 const FORMAT: u32 = 4;
 
@@ -47,15 +47,36 @@ pub struct Cluster {
 impl Cluster {
     /// The directory must be new or empty.
     pub fn init(dir: &Path, options: &InitOptions) -> Result<Cluster, Error> {
-        let map = options.to_map()?;
+        Cluster::create(dir, options.to_map()?, None)
+    }
+
+    /// Like `init`, with the backup's places and capacities in place of those in the options. The
+    /// directory keeps a copy of the backup until the nodes have loaded it.
+    pub fn restore(dir: &Path, options: &InitOptions, backup: &Backup) -> Result<Cluster, Error> {
+        let map = backup.map().restored_on(options.to_nodes()?);
+        Cluster::create(dir, map.map_err(|it| Error::BadOptions(it.to_string()))?, Some(backup))
+    }
+
+    /// The backup that the nodes have yet to load, if there is one.
+    pub fn backup_to_load(&self) -> Result<Option<Backup>, Error> {
+        let path = self.layout.restore();
+        path.exists().then(|| Backup::open(&path)).transpose()
+    }
+
+    pub fn discard_backup(&self) {
+        let _ = fs::remove_dir_all(self.layout.restore());
+    }
+
+    fn create(dir: &Path, map: ClusterMap, backup: Option<&Backup>) -> Result<Cluster, Error> {
         let id = ClusterId(credentials::random_bits()?);
         let layout = Layout { root: dir.to_owned() };
         let cluster = Cluster { layout, description: Description::new(id, map) };
         cluster.claim_directory()?;
-        cluster.write().inspect_err(|_| {
+        cluster.write(backup).inspect_err(|_| {
             // Leaves the directory empty, so that `init` can be tried again.
             let _ = fs::remove_file(cluster.layout.description());
             let _ = fs::remove_dir_all(cluster.layout.credentials());
+            cluster.discard_backup();
         })?;
         Ok(cluster)
     }
@@ -167,10 +188,7 @@ impl Cluster {
         if Cluster::exists(dir) {
             return Err(Error::AlreadyInitialised(dir.to_owned()));
         }
-        fs::create_dir_all(dir).map_err(|cause| Error::io("create", dir, cause))?;
-        let entries = fs::read_dir(dir).map_err(|cause| Error::io("list", dir, cause))?;
-        // The root of a fresh file system counts as empty.
-        if entries.flatten().any(|entry| entry.file_name() != "lost+found") {
+        if !files::is_new_or_empty(dir)? {
             return Err(Error::NotEmpty(dir.to_owned()));
         }
         let path = self.layout.credentials();
@@ -179,7 +197,8 @@ impl Cluster {
     }
 
     /// `cluster.json` comes last, so a directory that has it is complete.
-    fn write(&self) -> Result<(), Error> {
+    fn write(&self, backup: Option<&Backup>) -> Result<(), Error> {
+        backup.map_or(Ok(()), |backup| backup.copy_to(&self.layout.restore()))?;
         credentials::write(&self.layout, self.id(), self.map())?;
         files::create(&self.layout.description(), PUBLIC, &self.description.to_json())?;
         files::sync_directory(self.dir())

@@ -32,6 +32,14 @@ pub enum Error {
     /// The map has no node of this name.
     #[error("this cluster has no node named {name:?}; its nodes are n0 to n{last}")]
     UnknownNode { name: String, last: usize },
+    #[error("{0} is not empty; name a new or empty directory for the backup")]
+    BackupExists(PathBuf),
+    #[error("{0} is missing, so this is no backup, or one that was never finished; use another")]
+    NoBackup(PathBuf),
+    #[error("the backup's file {path} is damaged: {reason}; use another copy, or another backup")]
+    DamagedBackup { path: PathBuf, reason: String },
+    #[error("{0} was written by a later release; use that one")]
+    LaterBackup(PathBuf),
     /// The operating system refused.
     #[error("cannot {action} {path}: {cause}")]
     Io { action: &'static str, path: PathBuf, cause: io::Error },

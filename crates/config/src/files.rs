@@ -39,6 +39,10 @@ impl Layout {
         self.credentials().join(format!("{node}.pem"))
     }
 
+    pub(crate) fn restore(&self) -> PathBuf {
+        self.root.join("restore")
+    }
+
     pub(crate) fn token(&self) -> PathBuf {
         self.credentials().join("operator.token")
     }
@@ -57,6 +61,13 @@ pub(crate) fn create(path: &Path, mode: u32, text: &str) -> Result<(), Error> {
         file.sync_all()
     };
     write().map_err(|cause| Error::io("write", path, cause))
+}
+
+/// Makes the directory if there is none. The root of a fresh file system counts as empty.
+pub(crate) fn is_new_or_empty(dir: &Path) -> Result<bool, Error> {
+    fs::create_dir_all(dir).map_err(|cause| Error::io("create", dir, cause))?;
+    let entries = fs::read_dir(dir).map_err(|cause| Error::io("list", dir, cause))?;
+    Ok(entries.flatten().all(|entry| entry.file_name() == "lost+found"))
 }
 
 /// Takes an exclusive lock, waiting for any other holder. The lock lasts until the file is dropped.

@@ -6,6 +6,7 @@
 //! DIR/credentials/ca.key             secret: signs the nodes' certificates
 //! DIR/credentials/n0.pem, n1.pem, …  secret: each node's certificate and key
 //! DIR/credentials/operator.token     secret: the bearer token of the HTTP API
+//! DIR/restore/                       a backup, until a restored cluster has loaded it
 //! DIR/waypoint.toml                  optional: the operator's settings, which the server reads
 //! DIR/n0.started, …                  each node's watermark, which the server keeps
 //! DIR/n0/, DIR/n0.pid, …             each node's data, by default; not this crate's concern
@@ -16,6 +17,7 @@
 //! its own, needs only `cluster.json` and `ca.pem`.
 
 mod address;
+mod backup;
 mod cluster;
 mod credentials;
 mod error;
@@ -26,6 +28,7 @@ mod tls;
 mod token;
 
 pub use address::is_loopback;
+pub use backup::{Backup, BackupFile, BackupWriter, FileWriter, Part};
 pub use cluster::{Cluster, ClusterId};
 pub use error::Error;
 pub use members::check_node;

@@ -36,6 +36,12 @@ impl InitOptions {
     }
 
     pub(crate) fn to_map(&self) -> Result<ClusterMap, Error> {
+        let map = ClusterMap::new(self.to_nodes()?, self.places, self.capacity);
+        map.check_regions().map_err(|error| Error::BadOptions(error.to_string()))?;
+        Ok(map)
+    }
+
+    pub(crate) fn to_nodes(&self) -> Result<Vec<NodeEntry>, Error> {
         self.check().map_err(Error::BadOptions)?;
         let hosts = self.normalised_hosts()?;
         // No two nodes share a port even on different hosts, which may be one machine's aliases.
@@ -49,9 +55,7 @@ impl InitOptions {
             membership: Membership::Member,
             region: region.clone(),
         });
-        let map = ClusterMap::new(nodes.collect(), self.places, self.capacity);
-        map.check_regions().map_err(|error| Error::BadOptions(error.to_string()))?;
-        Ok(map)
+        Ok(nodes.collect())
     }
 
     fn check(&self) -> Result<(), String> {

@@ -54,7 +54,7 @@ pub enum Edit {
     /// A second place knows of every launch at this one. See [`PlaceEntry::owes_copies`].
     CopiesDelivered(PlaceId),
 
-    // Only the coordinator makes the remaining edits.
+    // Only the coordinator makes these.
     Arrange(Survey),
     BeginHandover(PlaceId),
     AbandonHandover {
@@ -66,6 +66,8 @@ pub enum Edit {
     FinishLossRecovery {
         era: Era,
     },
+
+    Backup(super::BackupEdit),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -108,6 +110,8 @@ pub enum EditError {
     HostInTwoRegions { host: String },
     #[error("the place exists in another region, and cannot be moved")]
     PlaceElsewhere,
+    #[error("{0} is under way, and must end first")]
+    UnderWay(&'static str),
 }
 
 impl Edit {
@@ -160,6 +164,7 @@ impl ClusterMap {
             }
             Edit::AddTable(ref name) => next.add_table(name),
             Edit::CopiesDelivered(place) => next.entry_mut(place)?.owes_copies = false,
+            Edit::Backup(edit) => next.edit_backup(edit)?,
             Edit::Arrange(ref survey) => next.arrange(survey),
             Edit::BeginHandover(place) => next.begin_handover(place)?,
             Edit::AbandonHandover { attempt } if is_current(attempt) => next.handover = None,
@@ -169,7 +174,10 @@ impl ClusterMap {
             }
             Edit::Nothing | Edit::AbandonHandover { .. } | Edit::FinishHandover { .. } => {}
         }
-        if !next.listings().eq(self.listings()) || next.access != self.access {
+        if !next.listings().eq(self.listings())
+            || next.access != self.access
+            || (next.backup, next.restoration) != (self.backup, self.restoration)
+        {
             next.directory_version = self.version + 1;
         }
         if next == *self {

@@ -53,6 +53,8 @@ impl From<ClusterMap> for crate::ClusterMap {
             slot_assignments: old.seatings,
             down: old.down,
             milestones: old.milestones,
+            backup: None,
+            restoration: None,
         }
     }
 }

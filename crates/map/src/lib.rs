@@ -5,6 +5,7 @@
 
 mod access;
 mod arrange;
+mod backup;
 mod configuration;
 mod edit;
 mod ids;
@@ -17,10 +18,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Standing};
+use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Restoration, Standing};
 
 pub use access::{Access, AccessEdit, AccessError, Grant, Owner, SealKey, TokenHash};
 pub use arrange::{Barrier, Report, Survey};
+pub use backup::{Backup, BackupEdit};
 pub use configuration::{Arrival, Configuration, Stage};
 pub use edit::{Edit, EditError};
 pub use ids::{Incarnation, NodeId, Position};
@@ -48,7 +50,8 @@ pub const METADATA_GROUP: PlaceId = PlaceId(u32::MAX);
 pub struct ClusterMap {
     pub version: u64,
     /// The last version that changed what agents and clients can observe: which places exist, their
-    /// standing, or the tokens. It is 0 if none has. No node acts on a packet before it has that version.
+    /// standing, the tokens, or a backup or restore. It is 0 if none has.
+    /// No node acts on a packet before it has that version.
     #[serde(default)]
     pub directory_version: u64,
     /// By [`NodeId`].
@@ -84,6 +87,10 @@ pub struct ClusterMap {
     /// The latest edits of the nodes, the places or the tokens, oldest first. See `lineage.rs`.
     #[serde(default)]
     pub milestones: Vec<Milestone>,
+    #[serde(default)]
+    pub backup: Option<Backup>,
+    #[serde(default)]
+    pub restoration: Option<Restoration>,
 }
 
 /// A retiring place that is empty, and is handing over to its successor.
@@ -199,6 +206,8 @@ impl ClusterMap {
             slot_assignments: BTreeMap::new(),
             down: BTreeSet::new(),
             milestones: Vec::new(),
+            backup: None,
+            restoration: None,
         }
     }
 
@@ -302,7 +311,10 @@ impl ClusterMap {
     }
 
     pub fn directory(&self) -> Directory {
-        Directory::new(self.listings().cloned().collect(), self.registrars)
+        let mut directory = Directory::new(self.listings().cloned().collect(), self.registrars);
+        directory.backup = self.backup.map(|backup| backup.order);
+        directory.restoration = self.restoration;
+        directory
     }
 
     pub fn node(&self, id: NodeId) -> Option<&NodeEntry> {
@@ -349,10 +361,14 @@ impl ClusterMap {
 /// each belongs to its node's region. Its other replicas come from a ring of that region's nodes.
 fn deal_in_region(nodes: &[NodeEntry], place: usize) -> Vec<NodeId> {
     let (lap, first) = (place / nodes.len(), place % nodes.len());
-    let ring: Vec<usize> =
-        (0..nodes.len()).filter(|node| nodes[*node].region == nodes[first].region).collect();
+    let region = &nodes[first].region;
+    let count = |nodes: &[NodeEntry]| nodes.iter().filter(|node| node.region == *region).count();
+    deal_in_ring(nodes, region, lap * count(nodes) + count(&nodes[..first]))
+}
+
+fn deal_in_ring(nodes: &[NodeEntry], region: &Option<String>, place_in_ring: usize) -> Vec<NodeId> {
+    let ring: Vec<usize> = (0..nodes.len()).filter(|node| nodes[*node].region == *region).collect();
     let entries: Vec<&NodeEntry> = ring.iter().map(|node| &nodes[*node]).collect();
-    let place_in_ring = lap * ring.len() + ring.partition_point(|node| *node < first);
     deal_replicas(&entries, place_in_ring).iter().map(|it| NodeId(ring[*it] as u32)).collect()
 }
 

@@ -136,7 +136,7 @@ impl ClusterMap {
             let SlotAssignment { epoch, arrival, first_runs, .. } = self.slot_assignment(place);
             let slot = self.replicas(place).iter().position(|replica| *replica == node);
             match place {
-                METADATA_GROUP => self.version > 1,
+                METADATA_GROUP => self.version > 1 && !self.is_loading(),
                 _ if place.0 < self.registrars => epoch > 0 && arrival.is_none(),
                 _ => slot.is_some_and(|slot| first_runs[slot].is_some()),
             }

@@ -11,9 +11,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use waypoint_map::{ClusterMap, Edit, Handover};
+use waypoint_map::{BackupEdit, ClusterMap, Edit, Handover, METADATA_GROUP};
 use waypoint_place::{
-    Command, Era, LossRecoveryOrder, Moment, Name, Phase, PlaceId, Reply, Standing,
+    BackupCommand, Command, Era, LossRecoveryOrder, Moment, Name, Phase, PlaceId, Reply, Standing,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +42,8 @@ pub enum CoordinatorTask {
         phase: Phase,
         place: PlaceId,
     },
+    /// Ends the backup with this id if its client falls silent.
+    AwaitSilence(u32),
 }
 
 #[derive(Default)]
@@ -69,6 +71,7 @@ struct Progress {
 impl Coordinator {
     pub fn has_work(map: &ClusterMap) -> bool {
         map.loss_recovery.is_some()
+            || map.backup.is_some()
             || retiring(map).chain(map.places_with_copies_due()).next().is_some()
     }
 
@@ -92,6 +95,10 @@ impl Coordinator {
                 tasks.insert(CoordinatorTask::Freeze { attempt }, (place, freeze));
             }
             None => {}
+        }
+        if let Some(backup) = map.backup {
+            let command = Command::Backup(BackupCommand::AwaitSilence(backup.order.number));
+            tasks.insert(CoordinatorTask::AwaitSilence(backup.id), (METADATA_GROUP, command));
         }
         for place in map.places_with_copies_due() {
             let directory_version = map.directory_version;
@@ -156,6 +163,9 @@ impl Coordinator {
         reply: Reply,
     ) -> Option<Edit> {
         match (task, reply) {
+            (CoordinatorTask::AwaitSilence(id), Reply::Done) => {
+                Some(Edit::Backup(BackupEdit::End(id)))
+            }
             (CoordinatorTask::Close(place), Reply::Occupancy(occupancy)) => {
                 let drops_tables = map.places[place.0 as usize].drops_tables;
                 if occupancy.allows_freezing(drops_tables) {

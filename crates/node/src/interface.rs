@@ -106,6 +106,9 @@ pub enum Request {
     /// Answered by `NodeMetrics`, with history from the step `since`, or by `Unreachable`. The node may
     /// be this one.
     NodeMetrics { node: NodeId, since: u64 },
+    /// Sends [`BackupCommand::Read`](waypoint_place::BackupCommand::Read) to that node's replica. Answered by
+    /// `Reply` or `Unreachable`.
+    ReadBackup { node: NodeId, place: PlaceId, number: u64, offset: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq)]

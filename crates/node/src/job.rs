@@ -37,6 +37,7 @@ pub enum Done {
 pub enum Purpose {
     Checkpoint,
     Snapshot { to: NodeId },
+    Backup { encoding: u64 },
 }
 
 /// The leader that sent a snapshot.

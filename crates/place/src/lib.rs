@@ -41,13 +41,14 @@ pub use command::view::{
     AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Seen, Tally, Undelivered, View,
     WaitGroup, Waited,
 };
+pub use command::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
 pub use command::{
     ClosedBatches, Command, Document, HandoverFit, Lease, LeaseState, LossRecoveryOrder, Occupancy,
     Once, Phase, Read, Rejection, Reply, Results, RowCursor, Ticket,
 };
 pub use common::backstop::{Backstop, Fault, unmetered_time};
 pub use common::delta::{common_prefix, common_suffix};
-pub use common::directory::{Directory, Listing, Standing};
+pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standing};
 pub use common::encoding::Malformed;
 pub use common::ledger::Usage;
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};

@@ -77,6 +77,11 @@ impl Place {
         self.leader.as_ref().map_or(0, |leader| leader.uncommitted_bytes())
     }
 
+    /// Whether this replica leads, and began to while its cluster was loading a backup.
+    pub fn is_loading(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.is_loading())
+    }
+
     pub fn is_leading(&self) -> bool {
         self.leader.is_some()
     }

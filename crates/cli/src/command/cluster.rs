@@ -9,7 +9,8 @@ use waypoint_config::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions};
 use waypoint_local::Detached;
 use waypoint_map::{ClusterMap, Membership};
 
-use crate::connection;
+use super::backup::open_and_verify;
+use crate::connection::{self, ClusterOption};
 use crate::error::Error;
 use crate::output::{count, note};
 
@@ -30,17 +31,39 @@ pub enum Cluster {
         #[arg(value_name = "DIR")]
         directory: PathBuf,
     },
+    /// Like `init`, but the new cluster has a backup's places and contents
+    ///
+    /// It has a new id and new credentials. Start its nodes as usual. Its agents wait for `cluster resume`.
+    Restore {
+        #[command(flatten)]
+        machines: Machines,
+        /// The directory that `waypoint backup` wrote
+        #[arg(long, value_name = "DEST")]
+        from: PathBuf,
+    },
+    /// Let the agents of a restored cluster run. Stop the original cluster first
+    ///
+    /// Whatever they did after the backup happens again.
+    Resume,
 }
 
 #[derive(clap::Args)]
 pub struct Layout {
+    #[command(flatten)]
+    machines: Machines,
+    #[arg(long, value_name = "M", help = defaulted("How many places: depot-0, …", DEFAULT_PLACES))]
+    places: Option<u32>,
+    #[arg(long, value_name = "C", help = defaulted("Agents that fill a place", DEFAULT_CAPACITY))]
+    capacity: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub struct Machines {
     /// The cluster's directory
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     #[arg(long, value_name = "N", help = defaulted("How many nodes: n0, n1, …", DEFAULT_NODES))]
     nodes: Option<u32>,
-    #[arg(long, value_name = "M", help = defaulted("How many places: depot-0, …", DEFAULT_PLACES))]
-    places: Option<u32>,
     /// The machines over which the nodes are dealt out in turn [default: loopback]
     ///
     /// Write each as REGION=HOST to keep every place's replicas in one region.
@@ -48,8 +71,6 @@ pub struct Layout {
     hosts: Vec<String>,
     #[arg(long, value_name = "P", help = defaulted("The lowest port to use", DEFAULT_BASE_PORT))]
     base_port: Option<u16>,
-    #[arg(long, value_name = "C", help = defaulted("Agents that fill a place", DEFAULT_CAPACITY))]
-    capacity: Option<u64>,
 }
 
 /// clap's own defaults would hide from `up` whether a flag was given.
@@ -58,42 +79,66 @@ fn defaulted(help: &str, default: impl std::fmt::Display) -> String {
 }
 
 impl Cluster {
-    pub fn run(self) -> Result<(), Error> {
+    pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         match self {
             Cluster::Init(layout) => layout.init().map(drop),
             Cluster::Up(layout) => up(&layout.open_or_init()?),
             Cluster::Down { directory } => down(&waypoint_config::Cluster::open(&directory)?),
+            Cluster::Restore { machines, from } => machines.restore(&from),
+            Cluster::Resume => named.with_client(async |client| Ok(client.resume().await?)),
         }
+    }
+}
+
+impl Machines {
+    fn options(&self) -> InitOptions {
+        InitOptions {
+            hosts: self.hosts.clone(),
+            base_port: self.base_port.unwrap_or(DEFAULT_BASE_PORT),
+            ..InitOptions::new(self.nodes.unwrap_or(DEFAULT_NODES), DEFAULT_PLACES)
+        }
+    }
+
+    fn restore(self, from: &Path) -> Result<(), Error> {
+        let backup = open_and_verify(from)?;
+        let cluster = waypoint_config::Cluster::restore(&self.directory, &self.options(), &backup)?;
+        note(&format!(
+            "made a cluster of {} in {}, from the backup of {}. Start its nodes, and once the \
+             original has stopped, run `waypoint cluster resume`",
+            size(cluster.map()),
+            self.directory.display(),
+            backup.began_at()
+        ));
+        Ok(())
     }
 }
 
 impl Layout {
     fn init(self) -> Result<waypoint_config::Cluster, Error> {
         let options = InitOptions {
-            nodes: self.nodes.unwrap_or(DEFAULT_NODES),
             places: self.places.unwrap_or(DEFAULT_PLACES),
-            hosts: self.hosts,
-            base_port: self.base_port.unwrap_or(DEFAULT_BASE_PORT),
             capacity: self.capacity.unwrap_or(DEFAULT_CAPACITY),
+            ..self.machines.options()
         };
-        let cluster = waypoint_config::Cluster::init(&self.directory, &options)?;
-        note(&format!("made a cluster of {} in {}", size(cluster.map()), self.directory.display()));
+        let cluster = waypoint_config::Cluster::init(&self.machines.directory, &options)?;
+        note(&format!("made a cluster of {} in {}", size(cluster.map()), cluster.dir().display()));
         Ok(cluster)
     }
 
     /// The command that made a cluster can be repeated to start it again.
     fn open_or_init(self) -> Result<waypoint_config::Cluster, Error> {
-        if !waypoint_config::Cluster::exists(&self.directory) {
+        let Machines { directory, nodes, hosts, base_port } = &self.machines;
+        if !waypoint_config::Cluster::exists(directory) {
             return self.init();
         }
-        let cluster = waypoint_config::Cluster::open(&self.directory)?;
-        let (directory, map) = (self.directory.display(), cluster.map());
+        let cluster = waypoint_config::Cluster::open(directory)?;
+        let (directory, map) = (directory.display(), cluster.map());
         let differs = |flag: Option<u32>, actual| flag.is_some_and(|flag| flag as usize != actual);
-        if differs(self.nodes, map.nodes.len()) || differs(self.places, map.places.len()) {
+        if differs(*nodes, map.nodes.len()) || differs(self.places, map.places.len()) {
             let remedy = "leave out --nodes and --places, or name a new directory";
             return Err(Error::Input(format!("{directory} already has {}: {remedy}", size(map))));
         }
-        if !self.hosts.is_empty() || self.base_port.is_some() || self.capacity.is_some() {
+        if !hosts.is_empty() || base_port.is_some() || self.capacity.is_some() {
             note(&format!("{directory} keeps the hosts, ports and capacities that it has"));
         }
         Ok(cluster)

@@ -1,5 +1,6 @@
 //! One file for each command.
 
+mod backup;
 mod batches;
 mod cancel;
 mod check;
@@ -46,9 +47,11 @@ pub enum Command {
     /// Create, load and dump the places' tables
     #[command(subcommand)]
     Table(table::Table),
-    /// Make a cluster, and start and stop its nodes on this machine
+    /// Make or restore a cluster, and start and stop its nodes on this machine
     #[command(subcommand)]
     Cluster(cluster::Cluster),
+    /// Copy a running cluster into a directory, or check such a backup
+    Backup(backup::Backup),
     /// Run one node in the foreground
     Serve(serve::Serve),
     /// Show the nodes, and what each place holds
@@ -85,7 +88,8 @@ impl Command {
             Command::Cancel(cancel) => cancel.run(named),
             Command::Forget(forget) => forget.run(named),
             Command::Table(table) => table.run(named),
-            Command::Cluster(cluster) => cluster.run(),
+            Command::Cluster(cluster) => cluster.run(named),
+            Command::Backup(backup) => backup.run(named),
             Command::Serve(serve) => serve.run(),
             Command::Status(status) => status.run(named),
             Command::Console => console::run(named),

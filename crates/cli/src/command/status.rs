@@ -60,6 +60,10 @@ impl Status {
 
 fn describe(mut status: api::Status, rows_max: usize) -> String {
     let mut summary = summary(&status) + &versions(&status.nodes) + &stalls(&status, rows_max);
+    if status.paused {
+        summary +=
+            "PAUSED: the cluster was restored, and runs no agent until `waypoint cluster resume`\n";
+    }
     let halts = status.places.iter().filter_map(|it| Some((it.name.as_str(), it.halt.as_ref()?)));
     let map_halt = status.map_halt.iter().map(|halt| ("the cluster map", halt));
     for (name, halt) in map_halt.chain(halts).take(rows_max) {

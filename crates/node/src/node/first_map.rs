@@ -73,7 +73,8 @@ pub(super) fn choose(
     hint: &Arc<ClusterMap>,
     me: NodeId,
 ) -> Arc<ClusterMap> {
-    let real = stored.or(Some(hint).filter(|hint| hint.version == FIRST_VERSION));
+    let real =
+        stored.or(Some(hint).filter(|hint| hint.version == FIRST_VERSION || hint.is_loading()));
     real.filter(|map| is_usable(map, hint, me)).cloned().unwrap_or_else(|| {
         Arc::new(ClusterMap { version: 0, directory_version: 0, ..ClusterMap::clone(hint) })
     })

@@ -27,7 +27,9 @@ use std::time::Duration;
 
 use waypoint_machine::ProgramHash;
 use waypoint_map::{ClusterMap, Edit, NodeId};
-use waypoint_place::{Backstop, Command, Hints, Moment, PlaceId, Rejection, Reply, State};
+use waypoint_place::{
+    Backstop, BackupCommand, Command, Hints, Moment, PlaceId, Rejection, Reply, State,
+};
 
 use self::disk_ids::DiskIds;
 use self::early::EarlyPackets;
@@ -403,6 +405,10 @@ impl Node {
             Request::AcceptLoss { node, incarnation, place } => {
                 self.peers.send(node, Item::AcceptLoss { group: place.into(), incarnation });
                 self.outputs.respond(id, Response::Reply(Reply::Done));
+            }
+            Request::ReadBackup { node, place, number, offset } => {
+                let read = Command::Backup(BackupCommand::Read { number, offset });
+                self.ask_node(id, node, RequestBody::Command(place, read));
             }
             Request::Status => self.outputs.respond(id, Response::Status(Box::new(self.status()))),
             Request::PeerStatus(node) => self.ask_node(id, node, RequestBody::Status),

@@ -14,6 +14,7 @@
 //! Each submodule, such as `election`, has its own state. It gets the other parts of the replica that it
 //! needs as arguments.
 
+mod backup;
 mod checkpoint;
 mod election;
 mod followers;
@@ -107,6 +108,7 @@ pub struct Replica {
     is_decoding: bool,
     /// A snapshot that Raft has accepted, until its next `Ready`.
     installing: Option<Box<Decoded>>,
+    export: Option<Box<backup::Export>>,
 }
 
 enum Question {
@@ -189,6 +191,7 @@ impl Replica {
             awaited_program: None,
             is_decoding: false,
             installing: None,
+            export: None,
             slots,
         };
         replica.open_provenance(view, stored, lost, is_first_run);
@@ -200,6 +203,7 @@ impl Replica {
         self.recovery.handle_own_position(self.raft.last_position());
         let recovery = self.ask_peers(view);
         self.give_up_if_stalled(view);
+        self.advance_backup(view);
         let standing = (&self.recovery, &self.exclusion);
         let election = self.election.advance(view, &mut self.raft, &self.slots, standing);
         self.end_tenure_if_deposed(view);
@@ -583,6 +587,7 @@ impl Replica {
     /// The code that the node must keep for this replica's sake.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
         let sent = self.followers.iter().flat_map(|follower| &follower.programs).copied();
-        self.checkpoints.programs().chain(self.place.programs_not_proposed()).chain(sent)
+        let stored = self.checkpoints.programs().chain(self.pinned_programs());
+        stored.chain(self.place.programs_not_proposed()).chain(sent)
     }
 }

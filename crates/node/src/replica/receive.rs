@@ -2,7 +2,7 @@
 
 use waypoint_machine::ProgramHash;
 use waypoint_map::NodeId;
-use waypoint_place::{Command, Message, Place, PlaceId, SteadyClock, Timestamp};
+use waypoint_place::{BackupCommand, Command, Message, Place, PlaceId, SteadyClock, Timestamp};
 
 use super::election::Candidate;
 use super::interface::{Input, Output};
@@ -50,6 +50,15 @@ impl Replica {
             Input::Message { from, term, message } => {
                 self.handle_message(view, from, term, message)
             }
+            Input::Command {
+                from,
+                call,
+                command: Command::Backup(BackupCommand::Read { number, offset }),
+                at,
+            } => {
+                let reply = self.read_backup(view, at, number, offset);
+                self.outputs.push(Output::Send(from, Item::Reply { call, reply }));
+            }
             Input::Command { from, call, at, command } => {
                 self.handle_command(view, from, call, at, command);
             }
@@ -86,6 +95,9 @@ impl Replica {
                 if let Some(follower) = self.followers.iter_mut().find(|it| it.node == to) {
                     follower.handle_snapshot_encoded(&self.raft, &mut self.outputs, snapshot);
                 }
+            }
+            Input::Encoded(Purpose::Backup { encoding }, snapshot) => {
+                self.handle_backup_encoded(view, encoding, snapshot)
             }
             Input::Decoded(origin, decoded) => self.handle_decoded(view, origin, decoded),
 

@@ -49,6 +49,7 @@ pub enum Reply {
     DoneInPart,
     /// The launch is cancelled, but its agents may be at these places, which have yet to hear of that.
     Unheard(Vec<PlaceId>),
+    Backup(super::BackupReply),
 }
 
 impl Reply {

@@ -36,6 +36,22 @@ pub enum Standing {
     },
 }
 
+/// The backup that is under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupOrder {
+    /// Each backup has a higher number than the last.
+    pub number: u64,
+    /// Whether the places are to cut now.
+    pub is_cut: bool,
+}
+
+/// How far a cluster that was made from a backup has got, until its agents may run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Restoration {
+    Loading,
+    Paused,
+}
+
 // The alignment keeps the fields out of the cache line of the `Arc`'s counts, which every step on every
 // thread changes.
 #[derive(Debug)]
@@ -46,6 +62,8 @@ pub struct Directory {
     era: Era,
     by_name: HashMap<String, PlaceId>,
     open_names_json: String,
+    pub backup: Option<BackupOrder>,
+    pub restoration: Option<Restoration>,
 }
 
 impl Directory {
@@ -58,7 +76,8 @@ impl Directory {
         open_names.sort_unstable();
         let open_names_json = serde_json::Value::from(open_names).to_string();
         let era = losses(&listings).map(|(_, era)| era).max().unwrap_or_default();
-        Directory { listings, era, registrars: registrars.max(1), by_name, open_names_json }
+        let (registrars, backup, restoration) = (registrars.max(1), None, None);
+        Directory { listings, era, registrars, by_name, open_names_json, backup, restoration }
     }
 
     pub fn find(&self, name: &str) -> Option<PlaceId> {

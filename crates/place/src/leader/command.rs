@@ -159,6 +159,7 @@ impl Leader {
                 self.note_successor_room(successor_room_bytes);
                 return Ok(self.close(context, attempt));
             }
+            Command::Backup(command) => return self.perform_backup(context, command),
             Command::LossRecovery(order) => return self.take_loss_recovery(context, order),
             Command::Close
                 if at == state.id

@@ -19,7 +19,7 @@ use crate::host::Context;
 use crate::host::{Counters, Proposal};
 use crate::ids::{Moment, PlaceId};
 use crate::record::stored;
-use crate::record::{Change, ResidentDelta};
+use crate::record::{BackupChange, Change, ResidentDelta};
 use crate::state::{Event, State};
 use crate::store::tables::Tables;
 
@@ -235,6 +235,7 @@ impl Draft {
         match &change {
             // This is the one state whose tables are read, so it has no backlog.
             Change::Write(write) => self.state.tables.catch_up().write(write.clone()),
+            &Change::Backup(BackupChange::Reach(number, stage)) => self.state.reach(number, stage),
             change => self.state.apply(change.clone(), &mut self.events),
         }
         if self.open.changes.is_empty() {

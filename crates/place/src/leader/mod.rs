@@ -8,6 +8,7 @@ mod admission;
 mod announce;
 mod answers;
 mod arrive;
+mod backup;
 mod blame;
 mod clock;
 mod command;
@@ -21,6 +22,7 @@ mod leases;
 mod locks;
 mod outage;
 mod rest;
+mod restore;
 mod retire;
 mod room;
 mod salvage;
@@ -102,6 +104,9 @@ pub struct Leader {
     watchers: Vec<Watcher>,
     inspect_queue: InspectQueue,
     outputs: VecDeque<Output>,
+    cutter: backup::Cutter,
+    /// See `restore.rs`.
+    restoration: Option<crate::Restoration>,
 }
 
 enum Input {
@@ -169,6 +174,8 @@ impl Leader {
             watchers: Vec::new(),
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),
+            cutter: backup::Cutter::default(),
+            restoration: restore::restoration_of(committed.id, context),
         }
     }
 
@@ -206,15 +213,17 @@ impl Leader {
     }
 
     pub fn programs_not_proposed(&self) -> impl Iterator<Item = ProgramHash> + '_ {
-        let of_inputs = self.inputs.iter().flat_map(|input| match input {
-            Input::Offer(message) => message.programs().collect::<Vec<_>>(),
-            Input::Command { command, .. } => command.program().into_iter().collect(),
-        });
+        let of_inputs =
+            self.inputs.iter().chain(self.cutter.inputs()).flat_map(|input| match input {
+                Input::Offer(message) => message.programs().collect::<Vec<_>>(),
+                Input::Command { command, .. } => command.program().into_iter().collect(),
+            });
         of_inputs.chain(self.draft.open_programs())
     }
 
     pub fn handle_message(&mut self, committed: &State, context: Context<'_>, message: Message) {
-        if self.is_halted() {
+        self.follow_backup_and_restore(context);
+        if self.is_halted() || self.ignores_until_resumed(&message) {
             return;
         }
         if data_loss::shows_data_loss(self.draft.state(), &message) {
@@ -246,11 +255,22 @@ impl Leader {
     }
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
+        if self.is_loading() && !matches!(command, Command::Backup(_)) {
+            return self.reply(ticket, Err(Rejection::Busy), usize::MAX);
+        }
         let is_glance = matches!(command, Command::Glance(_));
         if let Command::Inspect(query) | Command::Glance(query) = command {
             return self.handle_inspect(Asker { ticket, is_glance }, at, *query);
         }
-        if !self.enqueue(Input::Command { ticket, at, command }) {
+        if let Some(input) = self.unless_cut_may_be_due(Input::Command { ticket, at, command }) {
+            self.queue_command(input);
+        }
+    }
+
+    fn queue_command(&mut self, input: Input) {
+        if let Input::Command { ticket, .. } = input
+            && !self.enqueue(input)
+        {
             self.outputs
                 .push_back(Output::Reply { ticket, reply: Reply::Rejected(Rejection::Busy) });
         }
@@ -273,6 +293,11 @@ impl Leader {
     /// Takes one *turn*: a bounded amount of the work that is waiting. It alternates between deciding an
     /// offer or a command, running a step, and starting a launch, so that none starves the others.
     pub fn advance(&mut self, committed: &State, context: Context<'_>) {
+        if self.is_loading() {
+            while self.can_work() && self.take_input(committed, context) {}
+            return;
+        }
+        self.advance_backup(context);
         self.waiting_clients.advance(context.now, &mut self.outputs);
         if self.is_halted() {
             self.answer_watchers(committed, context.now, false);
@@ -318,8 +343,8 @@ impl Leader {
                 break;
             }
             let did_input = self.take_input(committed, context);
-            let did_step = self.run_next(context);
-            let did_start = self.start_launch(context);
+            let did_step = self.may_run_agents() && self.run_next(context);
+            let did_start = self.may_run_agents() && self.start_launch(context);
             let did_answer = self.give_answer(context);
             self.take_events();
             if !did_input && !did_step && !did_start && !did_answer {
@@ -433,9 +458,12 @@ impl Leader {
     }
 
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
+        if self.is_loading() {
+            return self.deadline_while_loading(now);
+        }
         let has_work = self.inputs.len() > 0
             || self.locks.has_work()
-            || self.scheduler.can_start(&self.draft)
+            || (self.may_run_agents() && self.scheduler.can_start(&self.draft))
             || self.has_answer_to_give();
         let alarm =
             self.clock.next_record(self.draft.state()).map(|due| self.clock.next_deadline(due));
@@ -455,7 +483,8 @@ impl Leader {
             self.scheduler.next_deadline(),
             self.locks.next_deadline(),
             self.draft.rests.next_deadline(),
-            start.filter(|_| self.can_work()),
+            start.filter(|_| self.can_work() && self.may_run_agents()),
+            self.cutter.next_deadline(),
             self.announcer.next_deadline(),
             self.transmitter.next_deadline(now),
             watcher,

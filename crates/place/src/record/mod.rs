@@ -6,7 +6,10 @@
 //! therefore stored only once per visit. If a large agent waits at a place more than once, it is stored
 //! whole the first time, and as a [`ResidentDelta`] after that.
 
+mod backup;
 pub mod stored;
+
+pub use backup::{BackupChange, CutStage};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -165,6 +168,7 @@ pub enum Change {
         once: Once,
         answers: Vec<Answer>,
     },
+    Backup(BackupChange),
 }
 
 impl Change {
@@ -176,6 +180,7 @@ impl Change {
             Change::Launch(claimed) => (Some(claimed.launch.terms.program), None),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => (None, Some(&**letter)),
             Change::SalvageOutcomes { salvaged, .. } => (salvaged.program, None),
+            Change::Backup(BackupChange::Load(load)) => (load.program(), None),
             _ => (None, None),
         };
         program.into_iter().chain(letter.into_iter().flat_map(Letter::programs))
@@ -193,6 +198,7 @@ impl Change {
             Change::Launch(claimed) => claimed.launch.size_bytes(),
             Change::SalvageOutcomes { salvaged, .. } => salvaged.size_bytes(),
             Change::Salvage { launches, .. } => KnownLaunch::size_bytes(launches),
+            Change::Backup(BackupChange::Load(load)) => load.size_bytes(),
             _ => 0,
         };
         32 + contents

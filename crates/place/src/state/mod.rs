@@ -4,6 +4,7 @@
 //! uses.
 
 mod backlog;
+mod backup;
 mod cancellation;
 mod claims;
 mod fence;
@@ -92,6 +93,7 @@ pub struct State {
     pub(crate) sessions: Sessions,
     pub(crate) leases: Leases,
     pub(crate) document: Document,
+    pub(crate) backup: backup::BackupState,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -160,6 +162,7 @@ impl State {
             sessions: Sessions::default(),
             leases: Leases::default(),
             document: Document::default(),
+            backup: Default::default(),
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
         state
@@ -202,12 +205,13 @@ impl State {
         let of_homes = self.homes_held().flat_map(|(_, home)| home.programs());
         let on_their_way = self.queue.programs().chain(self.outbox.programs());
         let on_their_way = on_their_way.chain(self.witness.programs());
-        of_residents.chain(of_homes).chain(on_their_way).collect()
+        of_residents.chain(of_homes).chain(on_their_way).chain(self.backup.programs()).collect()
     }
 
     /// About how much memory the whole state takes.
     pub fn size_bytes(&self) -> u64 {
         let Usage { total_bytes, name_bytes, .. } = self.usage();
+        let total_bytes = total_bytes + self.backup.loading_bytes();
         total_bytes + name_bytes + self.tables.size_bytes() + self.sessions.size_bytes()
     }
 
@@ -357,6 +361,7 @@ impl State {
                 self.end_handover(from, is_taken_over, events)
             }
             Change::Fence(losses) => self.fence(losses, events),
+            Change::Backup(change) => self.apply_backup(change),
             Change::Halt => self.is_halted = true,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {

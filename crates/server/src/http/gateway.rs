@@ -172,9 +172,11 @@ impl Call {
     pub async fn edit_map(&self, edit: Edit) -> Result<Arc<ClusterMap>, Problem> {
         match timeout(self.timeout, self.gateway.node.request(Request::EditMap(edit))).await {
             Ok(Response::Map(map)) => Ok(map),
-            // Neither of these lasts, so the client should try again.
+            // None of these lasts, so the client should try again.
             Ok(Response::EditRefused(
-                error @ (EditError::LossRecoveryUnderWay | EditError::Outdated),
+                error @ (EditError::LossRecoveryUnderWay
+                | EditError::Outdated
+                | EditError::UnderWay(_)),
             )) => Err(Problem::new(Code::Unavailable, error.to_string())),
             Ok(Response::EditRefused(error)) => Err(refusal_of_edit(error)),
             _ => Err(self.no_answer_from_metadata_group()),

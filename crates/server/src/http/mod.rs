@@ -10,6 +10,7 @@
 //! stream of lines, so that a home that is down does not delay the others.
 
 mod allowance;
+mod backups;
 mod batches;
 mod body;
 pub mod budgets;
@@ -35,6 +36,7 @@ mod pauses;
 mod probes;
 mod programs;
 mod recent;
+mod restore;
 mod results;
 mod retire;
 mod status;
@@ -122,5 +124,14 @@ fn routes() -> Vec<Route> {
         routes!(halts::accept_loss),
         routes!(lost::declare),
         routes!(retire::retire),
+        routes!(backups::begin),
+        routes!(backups::renew),
+        routes!(backups::end),
+        routes!(backups::read_place),
+        routes!(backups::read_program),
+        routes!(restore::program),
+        routes!(restore::piece),
+        routes!(restore::finish),
+        routes!(restore::resume),
     ]
 }

@@ -8,13 +8,14 @@ use axum::body::Bytes;
 use axum::extract::Path;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tokio::sync::oneshot;
+use tokio::time::{Duration, Instant, sleep};
 use waypoint_api::{
     Code, Compiled, Problem, SourceDirectory, SourceFiles, Upload, Uploaded, check_name,
 };
 use waypoint_compiler::{BuildError, Built, SentDirectory, Sources};
 use waypoint_machine::{BUDGET_EXCEEDED, Budget, Manifest, Module, Program, ProgramHash};
 use waypoint_node::{Request, Response};
-use waypoint_place::unmetered_time;
+use waypoint_place::{PlaceId, unmetered_time};
 
 use super::body::{Payload, check_count, in_proportion, json, on_a_thread};
 use super::budgets;
@@ -25,6 +26,8 @@ use super::openapi::SourceText;
 use super::uploads::Size;
 use crate::backstop::{OPERATOR, Stop, isolate_within};
 use crate::memory_limit::build_bytes_max;
+
+const CODE_PAUSE: Duration = Duration::from_millis(10);
 
 /// Give this node a compiled program.
 #[utoipa::path(post, path = "/v1/programs", operation_id = "upload_program",
@@ -197,6 +200,27 @@ fn try_in_isolation<T>(
 fn name(call: &Call, program: ProgramHash) -> String {
     let hash = blake3::Hash::from(program.0);
     call.program_seal(&program.0).map_or_else(|| hash.to_string(), |seal| format!("{hash}-{seal}"))
+}
+
+impl Call {
+    /// A program's modules. If this node lacks them, it fetches them from the place's replicas.
+    pub async fn fetch_program(
+        &self,
+        program: ProgramHash,
+        from: PlaceId,
+    ) -> Result<Vec<Bytes>, Problem> {
+        let deadline = Instant::now() + self.timeout;
+        loop {
+            match self.gateway.node.request(Request::GetProgram { program, from }).await {
+                Response::Program(modules) => return Ok(modules),
+                _ if Instant::now() < deadline => sleep(CODE_PAUSE).await,
+                _ => {
+                    let message = format!("{} could not fetch the launch's code", self.gateway.me);
+                    return Err(Problem::new(Code::Unavailable, message));
+                }
+            }
+        }
+    }
 }
 
 pub fn parse_name(call: &Call, text: &str) -> Result<ProgramHash, Problem> {

@@ -77,6 +77,11 @@ pub async fn map(call: Call, options: Query<MapOptions>) -> Answered {
 #[utoipa::path(get, path = "/v1/ready", operation_id = "await_ready",
     tag = "cluster", responses((status = OK, body = Done)))]
 pub async fn ready(call: Call) -> Answered {
+    if call.gateway.node.map().is_loading() {
+        let message = "the places have yet to be given the backup: run `waypoint status --wait` in the \
+                       directory that `cluster restore` made";
+        return Err(Problem::new(Code::Busy, message).into());
+    }
     let mut asked = BTreeSet::new();
     while let Some(mut places) = call.places_not_asked(&mut asked) {
         let directory = call.directory();
@@ -189,6 +194,7 @@ fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Status {
         map_leader: leaders.get(&METADATA_GROUP).map(|(name, _)| (*name).to_owned()),
         map_halt: halt_of(METADATA_GROUP),
         totals: totals(views),
+        paused: map.restoration.is_some(),
         ..Status::list(
             map,
             |it| of_node(it).unwrap_or_default(),

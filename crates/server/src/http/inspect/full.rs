@@ -33,7 +33,6 @@ const EXPANSION_MAX: usize = 8;
 /// What one leftover takes besides its text.
 const ITEM_BYTES: usize = 512;
 const TIME_PER_LEFTOVER: Duration = Duration::from_micros(200);
-const CODE_PAUSE: Duration = Duration::from_millis(10);
 
 /// Reads the whole states of one launch, for one request.
 pub struct Reader<'a> {
@@ -208,19 +207,7 @@ impl<'a> Reader<'a> {
         if let Some(program) = self.program.as_ref().filter(|program| program.hash() == hash) {
             return Ok(program.clone());
         }
-        let deadline = Instant::now() + self.call.timeout;
-        let modules = loop {
-            let request = Request::GetProgram { program: hash, from };
-            match self.call.gateway.node.request(request).await {
-                Response::Program(modules) => break modules,
-                _ if Instant::now() < deadline => sleep(CODE_PAUSE).await,
-                _ => {
-                    let message =
-                        format!("{} could not fetch the launch's code", self.call.gateway.me);
-                    return Err(Problem::new(Code::Unavailable, message));
-                }
-            }
-        };
+        let modules = self.call.fetch_program(hash, from).await?;
         let program = on_a_thread(move || {
             let modules: Result<Vec<_>, _> = modules.into_iter().map(Module::from_bytes).collect();
             let linked = modules.ok().and_then(|modules| Program::link(&modules).ok());

@@ -78,6 +78,16 @@ fn path_parameter(name: &str) -> Value {
         "table" => ("A table's name.", short, "inventory"),
         "key" => ("A row's key. Its slashes need no encoding.", text, "bolts"),
         "file" => ("The file's name, as tracebacks will show it.", short, "count.py"),
+        "program" => (
+            "A program's hash.",
+            text,
+            "af1349b9f5f9a1a6a0404dea36dcc9499bcb25c9adc112b7cc9a93cae41f3262",
+        ),
+        "backup" => (
+            "A backup's id: a random number below 2³², which the client chooses.",
+            json!({"type": "string", "pattern": "^[0-9]{1,10}$"}),
+            "7",
+        ),
         "hash" => (
             "The token's BLAKE3 hash.",
             json!({"type": "string", "pattern": "^[0-9a-fA-F]{64}$"}),

@@ -16,7 +16,7 @@ use std::sync::LazyLock;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use serde_json::{Map as Object, Value, json};
-pub use shapes::{Map, Node, ResultLine, SourceText};
+pub use shapes::{Binary, Map, Node, ResultLine, SourceText};
 
 use super::body::{JSON, JSON_LINES};
 use super::caller::is_for_owners;

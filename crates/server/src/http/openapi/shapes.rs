@@ -19,6 +19,11 @@ pub enum ResultLine {
 #[schema(value_type = String, format = Binary)]
 pub struct SourceText(String);
 
+/// Bytes whose format is the nodes' own business.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub struct Binary(String);
+
 /// The cluster map. Its other fields are the nodes' own business.
 #[derive(ToSchema)]
 pub struct Map {

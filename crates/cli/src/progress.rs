@@ -1,0 +1,43 @@
+//! The progress bar of a backup or a restore. It is drawn on standard error, and only if that is a terminal.
+
+use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
+use waypoint_client::Copied;
+
+use crate::output::note;
+
+/// It appears with the first progress, and is erased when it is dropped.
+pub struct Bar(ProgressBar);
+
+impl Bar {
+    pub fn new(work: &str) -> Bar {
+        let style = ProgressStyle::with_template(&format!("{work} {{wide_bar}} {{msg}}"));
+        let bar = ProgressBar::no_length().with_style(style.expect("the template is valid"));
+        Bar(bar.with_finish(ProgressFinish::AndClear))
+    }
+
+    pub fn show_places(&self, Copied { places, places_total, bytes }: Copied) {
+        let rate = HumanBytes((bytes as f64 / self.0.elapsed().as_secs_f64()) as u64);
+        self.0.set_length(places_total as u64);
+        self.0.set_position(places as u64);
+        let bytes = HumanBytes(bytes);
+        self.0.set_message(format!("{places}/{places_total} places, {bytes}, {rate}/s"));
+    }
+
+    pub fn add_bytes(&self, bytes: u64, total: u64) {
+        self.0.set_length(total);
+        self.0.inc(bytes);
+        self.0.set_message(format!("{} of {}", HumanBytes(self.0.position()), HumanBytes(total)));
+    }
+
+    /// Writes lines above the bar.
+    pub fn notes(&self) -> impl Fn(&str) + Send + Sync + use<> {
+        let bar = self.0.clone();
+        move |line| bar.suspend(|| note(line))
+    }
+}
+
+impl Drop for Bar {
+    fn drop(&mut self) {
+        self.0.finish_and_clear();
+    }
+}

@@ -1,0 +1,142 @@
+//! Reading and checking a backup's directory.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use waypoint_map::{ClusterMap, PROTOCOL_VERSION};
+use waypoint_place::PIECE_BYTES;
+
+use super::manifest::Manifest;
+use super::{BackupWriter, MANIFEST, Part};
+use crate::Error;
+
+/// A backup whose manifest and map are sound. [`Backup::verify`] checks the rest.
+pub struct Backup {
+    root: PathBuf,
+    manifest: Manifest,
+    map: ClusterMap,
+}
+
+pub struct BackupFile {
+    path: PathBuf,
+    file: File,
+    checksums: Vec<String>,
+    pub size_bytes: u64,
+    /// For a place, the programs that it needs.
+    pub programs: Vec<String>,
+}
+
+fn damaged(path: &Path, reason: impl ToString) -> Error {
+    Error::DamagedBackup { path: path.to_owned(), reason: reason.to_string() }
+}
+
+impl Backup {
+    pub fn open(root: &Path) -> Result<Backup, Error> {
+        let path = root.join(MANIFEST);
+        let bytes = fs::read(&path).map_err(|cause| match cause.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => Error::NoBackup(path.clone()),
+            _ => Error::io("read", &path, cause),
+        })?;
+        let manifest = Manifest::decode(&bytes).map_err(|reason| damaged(&path, reason))?;
+        if manifest.protocol > PROTOCOL_VERSION {
+            return Err(Error::LaterBackup(path));
+        }
+        let file = BackupFile::open(root, &manifest, &Part::Map.name())?;
+        let map = ClusterMap::decode(&file.read_all()?);
+        let map = map.ok_or_else(|| damaged(&file.path, "it holds no map"))?;
+        Ok(Backup { root: root.to_owned(), manifest, map })
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    pub fn began_at(&self) -> &str {
+        &self.manifest.began_at
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.manifest.files.values().fold(0, |sum, file| sum.saturating_add(file.bytes))
+    }
+
+    pub fn file(&self, part: Part<'_>) -> Result<BackupFile, Error> {
+        BackupFile::open(&self.root, &self.manifest, &part.name())
+    }
+
+    /// Reads every piece, and reports the size of each to `on_read`.
+    pub fn verify(&self, on_read: impl Fn(u64)) -> Result<(), Error> {
+        for name in self.manifest.files.keys() {
+            let file = BackupFile::open(&self.root, &self.manifest, name)?;
+            for offset in file.offsets() {
+                on_read(file.read_piece(offset)?.0.len() as u64);
+            }
+        }
+        for place in self.map.directory().living() {
+            for program in &self.file(Part::Place(place.0))?.programs {
+                self.file(Part::Program(program))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes a copy in a new directory. On the same file system, the two share their files.
+    pub(crate) fn copy_to(&self, root: &Path) -> Result<(), Error> {
+        let writer = BackupWriter::create(root)?;
+        for name in self.manifest.files.keys() {
+            let (from, to) = (self.root.join(name), root.join(name));
+            let copy = |_| fs::copy(&from, &to).and_then(|_| File::open(&to)?.sync_all());
+            let linked = fs::canonicalize(&from).and_then(|from| fs::hard_link(from, &to));
+            linked.or_else(copy).map_err(|cause| Error::io("write", &to, cause))?;
+        }
+        writer.seal(&self.manifest)
+    }
+}
+
+impl BackupFile {
+    fn open(root: &Path, manifest: &Manifest, name: &str) -> Result<BackupFile, Error> {
+        let path = root.join(name);
+        let listed = manifest.files.get(name);
+        let listed = listed.ok_or_else(|| damaged(&path, "the manifest does not list it"))?;
+        let opened = fs::metadata(&path).and_then(|it| match it.is_file() {
+            true => Ok((it.len(), File::open(&path)?)),
+            false => Err(ErrorKind::NotFound.into()),
+        });
+        let (size_bytes, file) = opened.map_err(|cause| match cause.kind() {
+            ErrorKind::NotFound => damaged(&path, "it is missing"),
+            _ => Error::io("read", &path, cause),
+        })?;
+        if size_bytes != listed.bytes {
+            return Err(damaged(&path, format!("it has {size_bytes} bytes, not {}", listed.bytes)));
+        }
+        let (checksums, programs) = (listed.pieces.clone(), listed.programs.clone());
+        Ok(BackupFile { path, file, checksums, size_bytes, programs })
+    }
+
+    fn offsets(&self) -> impl Iterator<Item = u64> + use<> {
+        (0..self.size_bytes).step_by(PIECE_BYTES)
+    }
+
+    /// The piece that begins at this offset, and its checksum. At the end of the file it is empty.
+    pub fn read_piece(&self, offset: u64) -> Result<(Vec<u8>, String), Error> {
+        let size = self.size_bytes.saturating_sub(offset).min(PIECE_BYTES as u64);
+        let mut piece = vec![0; size as usize];
+        let read = self.file.read_exact_at(&mut piece, offset);
+        read.map_err(|cause| Error::io("read", &self.path, cause))?;
+        let checksum = blake3::hash(&piece).to_string();
+        if size > 0 && self.checksums.get(offset as usize / PIECE_BYTES) != Some(&checksum) {
+            let reason = format!("the piece at byte {offset} has the wrong checksum");
+            return Err(damaged(&self.path, reason));
+        }
+        Ok((piece, checksum))
+    }
+
+    pub fn read_all(&self) -> Result<Vec<u8>, Error> {
+        let mut bytes = Vec::new();
+        for offset in self.offsets() {
+            bytes.extend(self.read_piece(offset)?.0);
+        }
+        Ok(bytes)
+    }
+}

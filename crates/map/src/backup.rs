@@ -1,0 +1,143 @@
+//! What the map says of a backup that is under way, and the first map of a cluster that is restored from one.
+//!
+//! A backup holds the version of the map that orders its cuts. Every earlier edit rests on what places did before
+//! their cuts, and no place acts on a later one before its cut, so that map fits the places' copies.
+
+use serde::{Deserialize, Serialize};
+use waypoint_place::{BackupOrder, Restoration};
+
+use crate::{ClusterMap, EditError, NodeEntry, deal_in_ring};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backup {
+    /// A random number by which the client repeats its requests.
+    pub id: u32,
+    pub order: BackupOrder,
+    /// The version of the map that ordered the cuts, or 0.
+    pub cut_version: u64,
+}
+
+/// The first three name a backup by its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackupEdit {
+    Begin(u32),
+    /// Every place has been prepared.
+    Cut(u32),
+    End(u32),
+    /// Every place of a restored cluster has its state.
+    FinishLoading,
+    Resume,
+}
+
+impl ClusterMap {
+    pub(super) fn edit_backup(&mut self, edit: BackupEdit) -> Result<(), EditError> {
+        match (edit, &mut self.backup) {
+            (BackupEdit::Begin(id), Some(backup)) if backup.id == id => {}
+            (BackupEdit::Begin(_), Some(_)) => return Err(EditError::UnderWay("another backup")),
+            (BackupEdit::Begin(_) | BackupEdit::Resume, _)
+                if self.restoration == Some(Restoration::Loading) =>
+            {
+                return Err(EditError::UnderWay("the restore"));
+            }
+            // What nodes have salvaged from a lost place is in no place's state yet.
+            (BackupEdit::Begin(_), _) if self.loss_recovery.is_some() => {
+                return Err(EditError::LossRecoveryUnderWay);
+            }
+            // The place would probably be gone before its copy had been read.
+            (BackupEdit::Begin(_), _) if self.handover.is_some() => {
+                return Err(EditError::UnderWay("the handover of a retiring place"));
+            }
+            (BackupEdit::Begin(id), backup) => {
+                let order = BackupOrder { number: self.version + 1, is_cut: false };
+                *backup = Some(Backup { id, order, cut_version: 0 });
+            }
+            (BackupEdit::Cut(id), Some(backup)) if backup.id == id && !backup.order.is_cut => {
+                (backup.order.is_cut, backup.cut_version) = (true, self.version + 1)
+            }
+            (BackupEdit::Cut(_), _) => {}
+            (BackupEdit::End(id), backup) => drop(backup.take_if(|it| it.id == id)),
+            (BackupEdit::FinishLoading, _) => {
+                self.restoration = self.restoration.map(|_| Restoration::Paused)
+            }
+            (BackupEdit::Resume, _) => self.restoration = None,
+        }
+        Ok(())
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.restoration == Some(Restoration::Loading)
+    }
+
+    /// The first map of a cluster of these nodes that has this map's places. If the nodes have regions,
+    /// each place stays in its own. The versions go on rising, because places remember some.
+    pub fn restored_on(&self, nodes: Vec<NodeEntry>) -> Result<ClusterMap, EditError> {
+        let mut map = ClusterMap::new(nodes, self.places.len() as u32, self.initial_capacity);
+        let mut dealt = std::collections::BTreeMap::new();
+        for (new, old) in map.places.iter_mut().zip(&self.places) {
+            let (mut replicas, mut region) = (std::mem::take(&mut new.replicas), new.region.take());
+            if old.replicas.is_empty() {
+                (replicas, region) = (Vec::new(), None);
+            } else if let Some(own) = old.region.as_ref().filter(|_| region.is_some()) {
+                region = Some(own.clone());
+                if !map.nodes.iter().any(|node| node.region == region) {
+                    let (region, needed) = (own.clone(), crate::REPLICAS_MAX);
+                    return Err(EditError::TooFewHosts { region, hosts: 0, needed });
+                }
+                let earlier = dealt.entry(own).and_modify(|count| *count += 1).or_insert(0);
+                replicas = deal_in_ring(&map.nodes, &region, *earlier);
+            }
+            *new = crate::PlaceEntry { replicas, region, ..old.clone() };
+        }
+        map.check_regions()?;
+        Ok(ClusterMap {
+            version: self.version + 1,
+            registrars: self.registrars,
+            initial_tables: self.initial_tables.clone(),
+            added_tables: self.added_tables.clone(),
+            restoration: Some(Restoration::Loading),
+            ..map
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waypoint_place::PlaceId;
+
+    use super::*;
+    use crate::Edit;
+
+    fn nodes(regions: &[&str]) -> Vec<NodeEntry> {
+        let entry = |(n, region): (usize, &&str)| NodeEntry {
+            host: format!("h{n}"),
+            region: Some(region.to_string()).filter(|it| !it.is_empty()),
+            ..NodeEntry::default()
+        };
+        regions.iter().enumerate().map(entry).collect()
+    }
+
+    #[test]
+    fn one_backup_runs_at_a_time_and_a_late_edit_does_not_touch_the_next() {
+        let edit = |map: &ClusterMap, edit| map.edited(&Edit::Backup(edit));
+        let map = ClusterMap::new(nodes(&[""]), 1, 1);
+        let map = edit(&map, BackupEdit::Begin(2)).unwrap().unwrap();
+        assert_eq!(edit(&map, BackupEdit::Begin(3)), Err(EditError::UnderWay("another backup")));
+        for late in [BackupEdit::Begin(2), BackupEdit::Cut(1), BackupEdit::End(1)] {
+            assert_eq!(edit(&map, late), Ok(None));
+        }
+        let cut = edit(&map, BackupEdit::Cut(2)).unwrap().unwrap();
+        assert_eq!(cut.directory_version, cut.version);
+    }
+
+    #[test]
+    fn a_restored_place_stays_in_its_region_if_the_new_cluster_has_regions() {
+        let old = ClusterMap::new(nodes(&["eu", "us", "eu", "us", "eu", "us"]), 4, 1);
+        let new = old.restored_on(nodes(&["us", "us", "us", "us", "eu", "eu", "eu"])).unwrap();
+        for place in old.place_ids() {
+            let regions = new.replicas(place).iter().map(|node| new.region_of_node(*node));
+            assert!(regions.eq([old.region_of_place(place); 3]));
+        }
+        assert!(old.restored_on(nodes(&["us"; 3])).is_err());
+        assert_eq!(old.restored_on(nodes(&[""])).unwrap().region_of_place(PlaceId(1)), None);
+    }
+}

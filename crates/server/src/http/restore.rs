@@ -1,0 +1,89 @@
+//! Loading a backup into the places of a restored cluster, and letting its agents run.
+
+use axum::extract::{Path, Query};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use waypoint_api::{Code, Loaded, Problem};
+use waypoint_node::{BackupEdit, Edit};
+use waypoint_place::{BackupCommand, BackupReply, Command, Load, PIECE_BYTES, Reply};
+
+use super::backups::OCTETS;
+use super::body::{Done, Payload, done, in_proportion, json};
+use super::gateway::{Call, unexpected};
+use super::guard::Answered;
+use super::openapi::Binary;
+use super::programs::parse_name;
+
+/// Give a place a program that its state needs, once this node has it.
+#[utoipa::path(put, path = "/v1/restore/places/{place}/programs/{program}",
+    operation_id = "load_program", tag = "backups", responses((status = OK, body = Loaded)))]
+pub async fn program(call: Call, Path((place, program)): Path<(String, String)>) -> Answered {
+    load(&call, &place, Load::Program(parse_name(&call, &program)?)).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Position {
+    /// Where the piece begins. The place ignores it unless that is the offset that it wants.
+    offset: u64,
+    /// The BLAKE3 hash of the piece.
+    checksum: String,
+}
+
+/// Give a place the next piece of its state. An empty piece ends the state.
+#[utoipa::path(put, path = "/v1/restore/places/{place}", operation_id = "load_piece",
+    tag = "backups", params(Position), request_body(content = Binary, content_type = OCTETS),
+    responses((status = OK, body = Loaded)))]
+pub async fn piece(
+    call: Call,
+    Path(place): Path<String>,
+    Query(Position { offset, checksum }): Query<Position>,
+    payload: Payload,
+) -> Answered {
+    let bytes = payload.bytes.clone();
+    let step = in_proportion(bytes.len(), move || match bytes.len() {
+        _ if *blake3::hash(&bytes).to_hex() != checksum => {
+            Err(Problem::new(Code::Invalid, "the piece does not have this checksum"))
+        }
+        0 => Ok(Load::Finish { size_bytes: offset }),
+        1..=PIECE_BYTES => Ok(Load::Piece { offset, bytes }),
+        _ => Err(Problem::new(Code::TooLarge, format!("a piece has {PIECE_BYTES} bytes at most"))),
+    });
+    load(&call, &place, step.await?).await
+}
+
+async fn load(call: &Call, place: &str, step: Load) -> Answered {
+    let command = Command::Backup(BackupCommand::Load(step));
+    match call.ask(call.place(place).await?, command).await? {
+        Reply::Done => Ok(json(&Loaded { next: None })),
+        Reply::Backup(BackupReply::Wants(offset)) => Ok(json(&Loaded { next: Some(offset) })),
+        _ => Err(unexpected().into()),
+    }
+}
+
+/// Let the places serve clients, once each has its whole state.
+#[utoipa::path(post, path = "/v1/restore/finish", operation_id = "finish_loading",
+    tag = "backups", responses((status = OK, body = Done)))]
+pub async fn finish(call: Call) -> Answered {
+    let map = call.edit_map(Edit::Nothing).await?;
+    if map.is_loading() {
+        // No state has this size, so this only asks whether the place is whole.
+        let question = Command::Backup(BackupCommand::Load(Load::Finish { size_bytes: u64::MAX }));
+        for reply in call.ask_each(map.directory().living().collect(), question).await? {
+            if reply? != Reply::Done {
+                return Err(Problem::new(Code::Invalid, "a place lacks some of its state").into());
+            }
+        }
+        call.edit_map(Edit::Backup(BackupEdit::FinishLoading)).await?;
+    }
+    Ok(done())
+}
+
+/// Let the agents of a restored cluster run.
+#[utoipa::path(post, path = "/v1/restore/resume", operation_id = "resume",
+    tag = "backups", responses((status = OK, body = Done)))]
+pub async fn resume(call: Call) -> Answered {
+    call.edit_map(Edit::Backup(BackupEdit::Resume)).await?;
+    Ok(done())
+}
