@@ -39,6 +39,11 @@ fn the_tutorial_does_what_it_shows() {
 }
 
 #[test]
+fn the_guide_to_backups_does_what_it_shows() {
+    follow("docs/guides/backups.md");
+}
+
+#[test]
 fn only_an_ellipsis_forgives_a_difference() {
     assert!(is_like("for 7s, 12 tries", "for …, … tries") && is_like("a", "a…"));
     assert!(!is_like("for 7s, 12 tries!", "for …, … tries") && !is_like("1001", "100"));
@@ -137,7 +142,7 @@ impl Reader {
     fn type_in(&self, command: &str) -> (Option<i32>, String) {
         // The one difference from the page: its ports may be taken. Only a new cluster has a size.
         let on_free_ports = format!(" --base-port {} --nodes ", self.ports.first);
-        let command = match command.contains(" cluster up ") {
+        let command = match command.contains(" cluster up ") || command.contains(" cluster restore ") {
             true => command.replace(" --nodes ", &on_free_ports),
             false => command.to_owned(),
         };
