@@ -72,7 +72,7 @@ pub async fn connect_as(directory: &Path, token: Option<Token>) -> Result<Client
     let cluster = waypoint_config::Cluster::open(directory)?;
     if is_operator && let Some(backup) = cluster.backup_to_load()? {
         let bar = crate::progress::Bar::new("restoring");
-        client.load(&backup, &|it| bar.show_places(it)).await?;
+        client.load_backup(&backup, &|it| bar.show_places(it)).await?;
         cluster.discard_backup();
     }
     Ok(client)

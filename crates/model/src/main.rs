@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use waypoint_model::{check, handoff, recovery};
+use waypoint_model::{check, cut, handoff, recovery};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,6 +20,7 @@ struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Protocol {
+    Cut(cut::Cut),
     Handoff(handoff::Handoff),
     #[command(alias = "rejoin")]
     Recovery(recovery::RecoveryModel),
@@ -37,6 +38,7 @@ enum Protocol {
 fn main() -> ExitCode {
     let (Arguments { protocol, threads }, began) = (Arguments::parse(), Instant::now());
     let report = match protocol {
+        Protocol::Cut(model) => check(model, threads),
         Protocol::Handoff(model) => check(model, threads),
         Protocol::Recovery(model) => check(model, threads),
         Protocol::Walk { walks, from, model } => model.walk(from..from.saturating_add(walks)),

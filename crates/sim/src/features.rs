@@ -86,6 +86,11 @@ pub struct Features {
     /// Operators inspect the places throughout the run, and some launches are traced.
     #[arg(long)]
     pub inspection: bool,
+    // It checks that a backup's copies fit together (journal/decisions/130-backups.md). It is off to keep plain
+    // seeds as they are. Use it after a change to backups or to a place's state.
+    /// An operator takes a backup during the storm, and restores it on other nodes.
+    #[arg(long, conflicts_with_all = ["losses", "overlapping_commands"])]
+    pub backups: bool,
 
     // It checks that a full disk loses nothing. In journal/decisions/25-segments.md, 150 of 600 seeds filled
     // disks, with no violation. It is off to keep plain seeds as they are. Use it after a change to
@@ -165,6 +170,7 @@ impl Features {
         scenario.workloads.extend(self.references.then_some(workloads::REFERENCES));
         scenario.workloads.extend(self.conversations.then(|| workloads::talkative(self.losses)));
         scenario.workloads.extend(self.tellers.then_some(workloads::TELLERS));
+        scenario.takes_a_backup = self.backups;
         scenario.allows_known_issues = self.known_issues;
         if self.timed {
             scenario.keep_default_settings();

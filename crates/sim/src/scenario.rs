@@ -45,6 +45,7 @@ pub struct Scenario {
     pub lasting_cuts_seed: Option<u64>,
     /// Whether operators inspect the places throughout the run, and some launches are traced.
     pub is_watched: bool,
+    pub takes_a_backup: bool,
     pub allows_known_issues: bool,
     /// How many faults may be under way at once.
     pub saboteurs: u64,
@@ -79,6 +80,7 @@ impl Scenario {
             has_losses: false,
             planned_stops_seed: None,
             is_watched: false,
+takes_a_backup: false,
             allows_known_issues: false,
             lasting_cuts_seed: None,
             place_names: place_names(&map),

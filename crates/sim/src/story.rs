@@ -80,6 +80,7 @@ async fn work(sim: &Sim, ledger: &Ledger) -> Checked {
     let batches = clients::run_batches(sim, ledger, &orders);
     let operators = try_join(clients::retire_places(sim), clients::change_members(sim));
     let operators = try_join(operators, clients::inspect_throughout(sim, ledger, &orders));
+    let operators = try_join(operators, clients::back_up_and_restore(sim, ledger, &orders));
     try_join4(owners, table_clients, batches, operators).await.map(drop)
 }
 

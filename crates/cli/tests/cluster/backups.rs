@@ -179,9 +179,8 @@ fn a_restored_cluster_has_the_places_as_they_were_and_none_of_the_credentials() 
     old.run(&launch, &launches(2, "annex")).succeeds();
     old.wait_for_agents_at("annex", "the gate", 2);
     // Two commands take turns.
-    let [backup, _] = scope(|scope| {
-        [(); 2].map(|()| scope.spawn(|| back_up(&old))).map(|it| it.join().unwrap())
-    });
+    let [backup, _] =
+        scope(|scope| [(); 2].map(|()| scope.spawn(|| back_up(&old))).map(|it| it.join().unwrap()));
 
     let mut new = Cluster::restored(1, backup.path());
     new.start_nodes([0]);

@@ -142,10 +142,11 @@ impl Reader {
     fn type_in(&self, command: &str) -> (Option<i32>, String) {
         // The one difference from the page: its ports may be taken. Only a new cluster has a size.
         let on_free_ports = format!(" --base-port {} --nodes ", self.ports.first);
-        let command = match command.contains(" cluster up ") || command.contains(" cluster restore ") {
-            true => command.replace(" --nodes ", &on_free_ports),
-            false => command.to_owned(),
-        };
+        let command =
+            match command.contains(" cluster up ") || command.contains(" cluster restore ") {
+                true => command.replace(" --nodes ", &on_free_ports),
+                false => command.to_owned(),
+            };
         let mut shell = Command::new("/bin/sh");
         shell.arg("-c").arg(format!("exec 2>&1\n{}{command}", self.exports));
         shell.current_dir(&self.directory).env("WAYPOINT_BINARY", BINARY);

@@ -64,11 +64,10 @@ impl Leader {
         }
         let (number, stage) = self.draft.state().backup.reached;
         match context.directory.backup {
-            Some(order) if order.number == number => {
-                if order.is_cut && stage == CutStage::Prepared {
-                    self.reach(number, CutStage::Cut);
-                }
+            Some(order) if order.number == number && order.is_cut && stage == CutStage::Prepared => {
+                self.reach(number, CutStage::Cut)
             }
+            Some(order) if order.number == number => {}
             // The place was added too late to be prepared.
             Some(order) if order.is_cut && order.number > number => {
                 self.reach(order.number, CutStage::Over)

@@ -2,6 +2,7 @@
 //! They talk to nodes only by requests, and record the answers in a [`Ledger`].
 
 mod audit;
+mod backups;
 mod batches;
 mod client;
 mod inspector;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use waypoint_place::{LaunchKey, Name, Outcome, PlaceId};
 
 pub use self::audit::audit;
+pub use self::backups::back_up_and_restore;
 pub use self::batches::run_batches;
 pub use self::client::Client;
 pub use self::inspector::inspect_throughout;
@@ -39,6 +41,7 @@ pub struct Ledger {
     /// The launches whose homes may be lost, each with whether its outcome was read before the loss.
     at_risk: RefCell<BTreeMap<LaunchKey, (PlaceId, bool)>>,
     has_cancelled_batch: Cell<bool>,
+    acknowledged: RefCell<BTreeSet<LaunchKey>>,
     /// For how long the audit waited for idle places to be led by their first replicas.
     pub waited_for_leaders: Cell<Duration>,
     /// The launches whose agents may be lost, each with how many children it has.
@@ -54,6 +57,7 @@ impl Ledger {
             outcomes: RefCell::default(),
             at_risk: RefCell::default(),
             has_cancelled_batch: Cell::new(false),
+            acknowledged: RefCell::default(),
             waited_for_leaders: Cell::default(),
             castaways: RefCell::default(),
             refused: RefCell::default(),

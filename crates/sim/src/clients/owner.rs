@@ -33,11 +33,15 @@ pub struct Order {
     /// The place where the launch starts.
     pub home: PlaceId,
     plan: Plan,
-    due: Duration,
+    pub due: Duration,
     version: u64,
 }
 
 impl Order {
+    pub fn ends_by_itself(&self) -> bool {
+        !matches!(self.plan.ending, Ending::Never)
+    }
+
     fn may_lose_both_places(&self, sim: &Sim) -> bool {
         sim.scenario.may_lose(self.home) && sim.scenario.may_lose(self.registrar)
     }
@@ -112,6 +116,7 @@ pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
         }
         require!(reply == Reply::Done, "the launch was answered with {reply:?}");
         sim.tell(format_args!("{id} is acknowledged"));
+        ledger.acknowledged.borrow_mut().insert(order.key.clone());
         let has_cancelled = Cell::new(false);
         let judge = async {
             let outcome = follow(sim, ledger, order).await?;
@@ -265,7 +270,7 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
     }
 }
 
-fn judge(sim: &Sim, order: &Order, outcome: &Outcome, may_be_cancelled: bool) -> Checked {
+pub fn judge(sim: &Sim, order: &Order, outcome: &Outcome, may_be_cancelled: bool) -> Checked {
     let result = outcome.result.as_ref().map_err(|report| &report.failure.kind);
     sim.tell(format_args!("{} has ended: {result:?}", order.key.id));
     sim.reach(match result {

@@ -40,6 +40,7 @@ impl Convert for v10::state::State {
             sessions: self.sessions.convert(),
             leases: self.leases.convert(),
             document: self.document.convert(),
+            backup: Default::default(),
         };
         *state.tables.catch_up() = self.tables.convert();
         let cancelled = state.cancellations.cancelled_batches.iter();

@@ -10,10 +10,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use waypoint_api::{self as api, Code, Problem, State, owner_of_batch};
 use waypoint_machine::{Encoding, FrameReport, Module, Program, ProgramHash, SavedState};
-use waypoint_node::{Request, Response};
 use waypoint_place::{
     Command, InspectQuery, LaunchKey, LeftoverKind, Leftovers, PlaceId, Reply, View, unmetered_time,
 };
