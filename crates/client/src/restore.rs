@@ -21,7 +21,11 @@ use crate::{Client, Error, Program, Result};
 const PLACES_AT_ONCE: usize = 8;
 
 impl Client {
-    pub async fn load_backup(&self, backup: &Backup, report: &(dyn Fn(Copied) + Sync)) -> Result<()> {
+    pub async fn load_backup(
+        &self,
+        backup: &Backup,
+        report: &(dyn Fn(Copied) + Sync),
+    ) -> Result<()> {
         let places: Vec<PlaceId> = backup.map().directory().living().collect();
         let mut needed_at: HashMap<String, Vec<PlaceId>> = HashMap::new();
         for place in &places {

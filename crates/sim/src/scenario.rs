@@ -80,7 +80,7 @@ impl Scenario {
             has_losses: false,
             planned_stops_seed: None,
             is_watched: false,
-takes_a_backup: false,
+            takes_a_backup: false,
             allows_known_issues: false,
             lasting_cuts_seed: None,
             place_names: place_names(&map),

@@ -64,7 +64,9 @@ impl Leader {
         }
         let (number, stage) = self.draft.state().backup.reached;
         match context.directory.backup {
-            Some(order) if order.number == number && order.is_cut && stage == CutStage::Prepared => {
+            Some(order)
+                if order.number == number && order.is_cut && stage == CutStage::Prepared =>
+            {
                 self.reach(number, CutStage::Cut)
             }
             Some(order) if order.number == number => {}

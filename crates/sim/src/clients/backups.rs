@@ -164,11 +164,19 @@ async fn read_replica(sim: &Sim, node: NodeId, place: PlaceId, number: u64) -> O
     }
 }
 
-async fn read_program(sim: &Sim, node: NodeId, program: ProgramHash, from: PlaceId) -> Option<Release> {
+async fn read_program(
+    sim: &Sim,
+    node: NodeId,
+    program: ProgramHash,
+    from: PlaceId,
+) -> Option<Release> {
     let response = sim.ask(node, Request::GetProgram { program, from }, SECOND).await?;
     let Response::Program(modules) = response else { return None };
     let modules = Vec::from_iter(modules.into_iter().flat_map(Module::from_bytes));
-    Some(Release { manifest: Manifest { modules: modules.iter().map(Module::hash).collect() }, modules })
+    Some(Release {
+        manifest: Manifest { modules: modules.iter().map(Module::hash).collect() },
+        modules,
+    })
 }
 
 async fn load(sim: &Sim, backup: &Backup) -> Checked {
@@ -211,7 +219,9 @@ async fn check_chain(sim: &Sim, restored: &Sim, links: usize) -> Checked {
         let read = Command::Table { name, operations: Vec::new(), once: None };
         match Client::new(restored).command(place, read).await {
             Reply::Rejected(Rejection::NoSuchTable(_)) => missing = missing.or(Some(number)),
-            _ => require!(missing.is_none(), "it has link {number}, but not {missing:?}"),
+            _ => {
+                require!(missing.is_none(), "it has link {number}, but not {missing:?}");
+            }
         }
     }
     if missing > Some(0) {
@@ -220,7 +230,11 @@ async fn check_chain(sim: &Sim, restored: &Sim, links: usize) -> Checked {
     Ok(())
 }
 
-async fn check_launches(sim: &Sim, restored: &Sim, orders: impl Iterator<Item = &Order>) -> Checked {
+async fn check_launches(
+    sim: &Sim,
+    restored: &Sim,
+    orders: impl Iterator<Item = &Order>,
+) -> Checked {
     let statuses = || Vec::from_iter(restored.world().hosts.iter().filter_map(|it| it.status()));
     let mut client = Client::new(restored);
     let directory = restored.map().directory();
