@@ -16,7 +16,7 @@ use crate::types::Type;
 pub const SHORT_STR_BYTES_MAX: usize = 15;
 
 /// The first byte in memory is a tag. A short string fills the other fifteen; everything else has
-/// its payload in the second word.
+/// its payload in the second word. A float has its padding in the second byte.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Pod, Zeroable)]
 #[repr(C)]
 pub struct Value {
@@ -94,6 +94,18 @@ impl Value {
     #[inline]
     pub const fn float(value: f64) -> Value {
         Value::new(tag::FLOAT, value.to_bits())
+    }
+
+    /// A float that JSON spelled as its `repr` and then so many zeros, as in `19.90`. Only storing or
+    /// returning it shows the padding, and arithmetic never reads it.
+    pub const fn padded_float(value: f64, zeros: u8) -> Value {
+        Value { head: (tag::FLOAT as u64 | (zeros as u64) << 8).to_le(), payload: value.to_bits() }
+    }
+
+    /// The zeros of [`Value::padded_float`]. Any other value has none.
+    #[inline]
+    pub fn padding(self) -> u8 {
+        self.as_float().map_or(0, |_| (u64::from_le(self.head) >> 8) as u8)
     }
 
     #[inline]

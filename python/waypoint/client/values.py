@@ -1,11 +1,14 @@
 """Values and names as a node takes them.
 
 A node refuses a whole request for one bad item. So each is checked here as it is read, which lets
-the items before it stand. Values pass exactly: key order, big integers, and `1` against `1.0`.
+the items before it stand. Values pass exactly: key order, big integers, `1` against `1.0`, and
+the digits of a float that was read from the cluster.
 """
 
 import json
+import math
 import re
+from contextlib import suppress
 from itertools import accumulate
 from typing import Any
 from urllib.parse import quote
@@ -19,25 +22,63 @@ ARGUMENTS_DEPTH_MAX = 200
 ROW_DEPTH_MAX = 998
 
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+_PLAIN_KEYS = frozenset([str])
+_SCALARS = frozenset([str, int, float, bool, type(None)])
 _STRING_OR_BRACKET = re.compile(rb'"[^"\\]*(?:\\.[^"\\]*)*"|([][{}])')
 
 _TOKEN = re.compile(rb'"[^"\\]*(?:\\.[^"\\]*)*"|[][{}]|[^][{}",:\s]+')
 
 
+class _SpelledFloat(float):
+    """A float whose text in JSON was not its `repr`, such as `19.90`. It is written as that text."""
+
+    text: str
+
+
+def _parse_float(text: str) -> float:
+    number = float(text)
+    if repr(number) == text or not math.isfinite(number):
+        return number
+    spelled = _SpelledFloat(number)
+    spelled.text = text
+    return spelled
+
+
+_DECODER = json.JSONDecoder(parse_float=_parse_float)
+
+
 def dump(value: object) -> bytes:
     try:
-        try:
-            return _ENCODER.encode(value).encode()
-        except RecursionError:
-            return _dump_deep(value).encode()
+        # This also refuses a cycle, which the search that follows would never leave.
+        with suppress(RecursionError):
+            text = _ENCODER.encode(value)
+            if not _needs_own_writer(value):
+                return text.encode()
+        return _write(value).encode()
     except (TypeError, ValueError, RecursionError) as error:
         raise Invalid(f"a value cannot be JSON ({error})", "correct it") from None
+
+
+def _needs_own_writer(value: object) -> bool:
+    """Whether `json` would drop a float's digits, or might write a key twice, as `7` and `"7"`."""
+    waiting = [value]
+    while waiting:
+        item = waiting.pop()
+        if isinstance(item, dict):
+            if not _PLAIN_KEYS.issuperset(map(type, item)):
+                return True
+            item = list(item.values())
+        if isinstance(item, _SpelledFloat):
+            return True
+        if isinstance(item, list | tuple) and not _SCALARS.issuperset(map(type, item)):
+            waiting += item
+    return False
 
 
 def parse(text: bytes) -> Any:
     """Like `json.loads`, but the depth of the caller's stack does not limit that of the value."""
     try:
-        return json.loads(text)
+        return _DECODER.decode(text.decode())
     except RecursionError:
         return _parse_deep(text)
 
@@ -52,12 +93,12 @@ def _parse_deep(text: bytes) -> Any:
             items = stack.pop()
             stack[-1].append(items if token == b"]" else dict(zip(items[::2], items[1::2])))
         else:
-            stack[-1].append(json.loads(token))
+            stack[-1].append(_DECODER.decode(token.decode()))
     [[value]] = stack
     return value
 
 
-def _dump_deep(value: object) -> str:
+def _write(value: object) -> str:
     parts: list[str] = []
     # Last first: some text, and then perhaps a value with its depth.
     waiting: list[tuple[str, tuple[object, int] | None]] = [("", (value, 0))]
@@ -69,11 +110,11 @@ def _dump_deep(value: object) -> str:
         item, depth = then
         if isinstance(item, dict):
             keys = [_ENCODER.encode({key: 0})[1:-2] for key in item]
-            brackets, entries = "{}", list(zip(keys, item.values()))
+            brackets, entries = "{}", list(dict(zip(keys, item.values())).items())
         elif isinstance(item, list | tuple):
             brackets, entries = "[]", [("", each) for each in item]
         else:
-            parts.append(_ENCODER.encode(item))
+            parts.append(item.text if isinstance(item, _SpelledFloat) else _ENCODER.encode(item))
             continue
         if depth == ROW_DEPTH_MAX:
             raise ValueError(f"it is nested over {ROW_DEPTH_MAX} deep")

@@ -1,5 +1,6 @@
 //! Boundaries, `go` and the binding rules, in the machine alone.
 
+mod json;
 mod module_state;
 mod oracle;
 

@@ -78,6 +78,7 @@ impl Heap {
             Object::Bytes(contents) => bytes.extend(contents),
             Object::ByteArray(array) => bytes.extend(&array.bytes),
             Object::BigInt(number) => bytes.extend(number.to_signed_bytes_le()),
+            Object::SpelledFloat { text, .. } => bytes.extend(text.bytes()),
             Object::Complex(it) => write(&[it.real, it.imag].map(|it| it.to_bits() as i64)),
             Object::Range(it) => write(&[it.start, it.stop, it.step]),
             Object::MemoryView(it) => {

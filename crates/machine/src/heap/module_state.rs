@@ -236,7 +236,7 @@ impl Heap {
     pub fn is_sent_by_value(&self, frozen: Id, changed: &OnceCell<HashSet<Id>>) -> bool {
         use Object::*;
         match self.get_or_tombstone(frozen) {
-            Ok(Complex(_)) => false,
+            Ok(Complex(_) | SpelledFloat { .. }) => false,
             Ok(Str { .. } | Bytes(_) | BigInt(_) | Range(_) | WideRange(_) | Nan { .. }) => false,
             Ok(Function(_) | Class(_) | Property { .. } | StaticMethod(_) | ClassMethod(_)) => {
                 false

@@ -50,6 +50,12 @@ pub enum Object {
     Nan {
         is_negative: bool,
     },
+    /// A finite float with the text that it had in JSON, if that is neither its `repr` nor that of a
+    /// [`Value::padded_float`].
+    SpelledFloat {
+        number: f64,
+        text: Box<str>,
+    },
     Slice {
         start: Value,
         stop: Value,
@@ -239,6 +245,7 @@ impl Object {
             Object::BigInt(number) => number.bits().div_ceil(8) as usize,
             Object::Str { text, .. } => text.len(),
             Object::StrPrefix { bytes, .. } => *bytes,
+            Object::SpelledFloat { text, .. } => text.len(),
             Object::Bytes(bytes) => bytes.len(),
             Object::ByteArray(array) => array.bytes.len(),
             Object::List(items) => items.len() * VALUE_BYTES,
@@ -265,7 +272,7 @@ impl Object {
             Object::Nan { .. } | Object::Complex(_) | Object::ByteArray(_) => {}
             Object::MemoryView(view) => all(&[view.owner]),
             Object::WideRange(bounds) => all(bounds),
-            Object::Str { .. } | Object::Bytes(_) => {}
+            Object::Str { .. } | Object::Bytes(_) | Object::SpelledFloat { .. } => {}
             Object::StrPrefix { buffer, .. } => all(&[Value::object(*buffer)]),
             Object::List(items) => all(items),
             Object::Tuple(items) => all(items),
@@ -315,7 +322,7 @@ impl Object {
             Object::Free | Object::Moved | Object::BigInt(_) | Object::Range(_) => return,
             Object::Nan { .. } | Object::Complex(_) | Object::ByteArray(_) => return,
             Object::Str { .. } | Object::StrPrefix { .. } | Object::Bytes(_) => return,
-            Object::WideRange(_) => return,
+            Object::WideRange(_) | Object::SpelledFloat { .. } => return,
             Object::List(items) => return items.iter_mut().for_each(visit),
             Object::Tuple(items) => return items.iter_mut().for_each(visit),
             Object::Dict(dict) | Object::Set(dict) | Object::FrozenSet(dict) => {

@@ -61,6 +61,7 @@ impl Heap {
             Object::Nan { is_negative } => {
                 View::Float(f64::NAN.copysign(if *is_negative { -1.0 } else { 1.0 }))
             }
+            Object::SpelledFloat { number, .. } => View::Float(*number),
             Object::Str { text, .. } => View::Str(text),
             Object::StrPrefix { buffer, bytes, .. } => match self.get(*buffer)? {
                 Object::Str { text, .. } => View::Str(&text[..*bytes]),

@@ -64,6 +64,10 @@ impl<'a> Decoder<'a> {
             tag::FALSE => Value::FALSE,
             tag::TRUE => Value::TRUE,
             tag::FLOAT => Value::float(f64::from_le_bytes(self.input.array()?)),
+            tag::PADDED_FLOAT => {
+                let zeros = self.input.byte()?;
+                Value::padded_float(f64::from_le_bytes(self.input.array()?), zeros)
+            }
             tag::TYPE => Value::builtin_type(self.input.choice(Type::ALL)?),
             tag::NATIVE => {
                 let native = native_with(u32::from_le_bytes(self.input.array()?));

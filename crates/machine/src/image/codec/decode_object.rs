@@ -11,6 +11,7 @@ use crate::heap::{
     ANCESTORS_MAX, ByteArray, Class, Complex, DUMMY, Dict, DictPart, Exception, Function,
     Generator, GeneratorState, Instance, Iter, Lineage, MemoryView, Object, Position, Range,
 };
+use crate::library::modules::json::finite_float;
 use crate::types::Type;
 use crate::value::{SHORT_STR_BYTES_MAX, Value};
 
@@ -54,6 +55,7 @@ impl<'a> Decoder<'a> {
             kind::RANGE => Object::Range(self.range()?),
             kind::WIDE_RANGE => Object::WideRange([self.value()?, self.value()?, self.value()?]),
             kind::NAN => Object::Nan { is_negative: self.value()? == Value::TRUE },
+            kind::SPELLED_FLOAT => self.spelled_float()?,
             kind::SLICE => {
                 Object::Slice { start: self.value()?, stop: self.value()?, step: self.value()? }
             }
@@ -124,6 +126,13 @@ impl<'a> Decoder<'a> {
             Ok(text) if text.len() > SHORT_STR_BYTES_MAX => Ok(Object::long_str(text.to_owned())),
             _ => Err(fault("a long string is short, or is not UTF-8")),
         }
+    }
+
+    /// A host trusts the JSON that this text goes into.
+    fn spelled_float(&mut self) -> Result<Object> {
+        let text = str::from_utf8(self.contents()).unwrap_or_default();
+        let number = finite_float(text).ok_or_else(|| fault("a float is misspelled"))?;
+        Ok(Object::SpelledFloat { number, text: text.into() })
     }
 
     fn bytes(&mut self) -> Bytes {

@@ -248,7 +248,10 @@ impl<'a> Encoder<'a> {
             Unpacked::Ellipsis => self.output.byte(tag::ELLIPSIS),
             Unpacked::Bool(truth) => self.output.byte(if truth { tag::TRUE } else { tag::FALSE }),
             Unpacked::Float(number) => {
-                self.output.byte(tag::FLOAT);
+                match value.padding() {
+                    0 => self.output.byte(tag::FLOAT),
+                    zeros => self.output.slice(&[tag::PADDED_FLOAT, zeros]),
+                }
                 self.output.slice(&number.to_le_bytes());
             }
             Unpacked::Type(builtin) => self.tagged(tag::TYPE, builtin as u32),

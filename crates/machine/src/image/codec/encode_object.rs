@@ -52,6 +52,7 @@ impl Encoder<'_> {
             Object::Nan { is_negative } => {
                 self.kind(kind::NAN).values(&[Value::bool(*is_negative)])
             }
+            Object::SpelledFloat { text, .. } => self.leaf(kind::SPELLED_FLOAT, text.as_bytes()),
             Object::Slice { start, stop, step } => {
                 self.kind(kind::SLICE).values(&[*start, *stop, *step]);
             }

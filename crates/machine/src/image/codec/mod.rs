@@ -40,6 +40,7 @@ mod tag {
     pub const FROZEN: u8 = 13;
     /// Only in a sequence or a record: objects with consecutive numbers, as the records of a list usually are.
     pub const RUN: u8 = 14;
+    pub const PADDED_FLOAT: u8 = 15;
     /// Plus the string's length.
     pub const SHORT_STR: u8 = 16;
     /// Plus the integer. The tags from here up are all small integers.
@@ -87,6 +88,7 @@ mod kind {
     pub const COMPLEX: u8 = 31;
     /// A set or frozenset whose entries are the slots of CPython's table.
     pub const SLOTTED_SET: u8 = 32;
+    pub const SPELLED_FLOAT: u8 = 33;
 
     // A *flat* list or tuple is short, and holds only immediate data, so it is a leaf too. Its
     // count is added to its kind.

@@ -192,6 +192,7 @@ fn objects() -> Vec<Object> {
             format: b'i',
             is_readonly: true,
         }),
+        Object::SpelledFloat { number: 1000.0, text: "1E3".into() },
         Object::Complex(crate::heap::Complex { real: -0.0, imag: 2.5 }),
         Object::List(scalars()),
         Object::Tuple([a, b].into()),

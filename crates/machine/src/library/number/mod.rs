@@ -22,6 +22,7 @@ pub mod spec;
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
+pub use float_text::float_repr;
 pub use format::{format, format_with, lay_out, repr, sign};
 pub use int::small_binary;
 use num_bigint::BigInt;
@@ -161,7 +162,9 @@ pub fn unary(machine: &mut Machine, op: UnaryOp, operand: Value) -> Result<Optio
     match (op, Number::of(machine.heap.view(&operand)?)) {
         (_, Some(Number::Int(_))) => int::unary(&mut machine.heap, op, operand).map(Some),
         (UnaryOp::Negative, Some(Number::Float(float))) => machine.heap.new_float(-float).map(Some),
-        (UnaryOp::Positive, Some(Number::Float(_))) => Ok(Some(operand)),
+        (UnaryOp::Positive, Some(Number::Float(float))) => {
+            Ok(Some(if float.is_nan() { operand } else { Value::float(float) }))
+        }
         _ => match (op, machine.heap.object(operand)?) {
             (UnaryOp::Positive, Some(Object::Complex(_))) => Ok(Some(operand)),
             (UnaryOp::Negative, Some(&Object::Complex(Complex { real, imag }))) => machine

@@ -168,7 +168,7 @@ class JSONDecoder:
         self.object_pairs_hook = object_pairs_hook
         # As in CPython, changing the attributes later changes nothing.
         self._settings = (bool(strict), object_hook, object_pairs_hook, {
-            "int": self.parse_int, "float": self.parse_float, "constant": self.parse_constant})
+            "int": self.parse_int, "float": parse_float or _float_with_digits, "constant": self.parse_constant})
 
     def decode(self, s):
         value, end = self.raw_decode(s, idx=len(s) - len(s.lstrip(" \t\n\r")))
@@ -188,6 +188,10 @@ class JSONDecoder:
         if problem is not None:
             _reject(problem, s, max(end, start))
         return values[0], end
+
+
+def _float_with_digits(text):
+    return _read(text, None, True, False)[0]
 
 
 def _take_steps(steps, object_hook, pairs_hook, parsers):

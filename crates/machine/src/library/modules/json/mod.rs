@@ -5,6 +5,7 @@
 //! When there are hooks the reader lists the steps that build the value, and `json.py` takes them.
 
 mod check;
+mod digits;
 mod read;
 mod scan;
 mod write;
@@ -14,6 +15,7 @@ use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
+pub use digits::finite_float;
 use read::Reader;
 use scan::{Problem, Scanner};
 use write::{Style, Writer};
@@ -24,7 +26,8 @@ const NESTING_MAX: usize = 1000;
 pub const NATIVES: &[Native] =
     &[Native::function("json.write", write), Native::function("json.read", read)];
 
-/// `json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False)`. May ask.
+/// `json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False)`, except that floats
+/// keep their [`digits`], and that no object has a key twice. May ask.
 pub fn encode(machine: &mut Machine, value: Value) -> Result<String> {
     let plain = match machine.earlier_answer("_json_data") {
         Some(plain) => plain,
@@ -39,7 +42,16 @@ pub fn encode(machine: &mut Machine, value: Value) -> Result<String> {
 
 /// The same, or `None` if it would have to ask.
 pub fn encode_plain(machine: &mut Machine, value: Value) -> Result<Option<String>> {
-    Writer::new(machine, Style::COMPACT, 0).write(value)
+    let mut writer = Writer::new(machine, Style::COMPACT, 0);
+    let (text, may_repeat_keys) = (writer.write(value)?, writer.may_repeat_keys);
+    drop(writer);
+    match text {
+        Some(text) if may_repeat_keys => {
+            let merged = decode(machine, &text)?;
+            Writer::new(machine, Style::COMPACT, 0).write(merged)
+        }
+        text => Ok(text),
+    }
 }
 
 /// What [`encode`] gave, from the string in which the library has kept it. The library comes from the
@@ -78,9 +90,11 @@ fn write(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         allow_nan,
         sort_keys,
         has_default,
+        is_for_host: false,
     };
     let depth = depth.as_int().map_or(0, |depth| depth.clamp(0, NESTING_MAX as i64) as usize);
-    match Writer::new(machine, style, depth).write(value)? {
+    let text = Writer::new(machine, style, depth).write(value)?;
+    match text {
         Some(text) => machine.heap.new_str(text),
         None => Ok(Value::NONE),
     }

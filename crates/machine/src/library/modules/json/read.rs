@@ -9,8 +9,8 @@ use foldhash::HashMap;
 use num_bigint::BigInt;
 use smallvec::SmallVec;
 
-use super::check_nesting;
 use super::scan::{Number, Scanned, Scanner};
+use super::{check_nesting, digits};
 use crate::error::{Result, fault};
 use crate::heap::{Dict, Heap, Object, VALUE_BYTES};
 use crate::library::number::{DECIMAL_DIGITS_MAX, too_many_digits};
@@ -191,7 +191,7 @@ impl<'h, 't> Reader<'h, 't> {
         }
         match kind {
             Number::Int => text.parse().map(Value::int).or_else(|_| self.big_int(text)),
-            _ => text.parse().map(Value::float).map_err(|_| fault("a JSON float was misread")),
+            _ => digits::read(self.heap, text),
         }
     }
 

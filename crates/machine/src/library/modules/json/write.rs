@@ -4,7 +4,7 @@ use std::io::Write;
 
 use smallvec::SmallVec;
 
-use super::{check_nesting, verbatim_length};
+use super::{check_nesting, digits, verbatim_length};
 use crate::error::{Result, fault, type_error, value_error};
 use crate::heap::{Dict, Heap, Object, View};
 use crate::library::modules::collections::unless_overridden;
@@ -29,6 +29,8 @@ pub struct Style<'a> {
     pub sort_keys: bool,
     /// Whether the program may know what to do with a value that JSON lacks.
     pub has_default: bool,
+    /// Whether the text is a row or a result, which the program does not see.
+    pub is_for_host: bool,
 }
 
 impl Style<'static> {
@@ -42,6 +44,7 @@ impl Style<'static> {
         allow_nan: false,
         sort_keys: false,
         has_default: false,
+        is_for_host: true,
     };
 }
 
@@ -54,6 +57,8 @@ pub struct Writer<'a> {
     open: SmallVec<[Open<'a>; 4]>,
     /// UTF-8, which is checked once, at the end, and not for each short string.
     text: Vec<u8>,
+    /// Only in text for the host: whether two keys of a dict may have been written alike.
+    pub may_repeat_keys: bool,
 }
 
 /// A container that has been begun.
@@ -78,11 +83,19 @@ enum Progress {
 impl<'a> Writer<'a> {
     pub fn new(machine: &'a Machine, style: Style<'a>, outer_depth: usize) -> Writer<'a> {
         let text = Vec::with_capacity(128);
-        Writer { machine, heap: &machine.heap, style, outer_depth, open: SmallVec::new(), text }
+        Writer {
+            machine,
+            heap: &machine.heap,
+            style,
+            outer_depth,
+            open: SmallVec::new(),
+            text,
+            may_repeat_keys: false,
+        }
     }
 
     /// `None` if the program must help.
-    pub fn write(mut self, mut value: Value) -> Result<Option<String>> {
+    pub fn write(&mut self, mut value: Value) -> Result<Option<String>> {
         loop {
             self.heap.charge(FUEL_PER_VALUE)?;
             if self.begin(value)? == Progress::NeedsProgram {
@@ -93,7 +106,8 @@ impl<'a> Writer<'a> {
                 None => break,
             }
         }
-        String::from_utf8(self.text).map(Some).map_err(|_| fault("JSON was not UTF-8"))
+        let text = std::mem::take(&mut self.text);
+        String::from_utf8(text).map(Some).map_err(|_| fault("JSON was not UTF-8"))
     }
 
     /// Writes a scalar, or opens a container.
@@ -106,6 +120,9 @@ impl<'a> Writer<'a> {
             View::Str(text) => self.string(text)?,
             View::List(_) | View::Tuple(_) | View::Dict(_) => {
                 return self.open_container(value, plain);
+            }
+            View::Float(number) if self.style.is_for_host && number.is_finite() => {
+                self.put(digits::write(self.heap, plain, number)?)?;
             }
             view if is_literal(view) => self.literal(plain, view)?,
             _ if self.style.has_default => return Ok(Progress::NeedsProgram),
@@ -183,9 +200,23 @@ impl<'a> Writer<'a> {
         Ok(false)
     }
 
+    /// Plain strings differ as text, and so do plain numbers. But `7` and `"7"` are written alike.
+    fn has_mixed_keys(&self, dict: &Dict) -> Result<bool> {
+        let mut literals = 0;
+        for key in dict.keys().filter(|key| !key.is_short_str()) {
+            match self.heap.view(&key)? {
+                View::Str(_) => {}
+                view if is_literal(view) => literals += 1,
+                _ => return Ok(dict.len() > 1),
+            }
+        }
+        Ok((1..dict.len()).contains(&literals))
+    }
+
     /// `None` if the keys are to be sorted, and are neither all strings nor all small integers.
-    fn entries(&self, dict: &'a Dict) -> Result<Option<Rest<'a>>> {
+    fn entries(&mut self, dict: &'a Dict) -> Result<Option<Rest<'a>>> {
         self.heap.charge(dict.entries().len())?;
+        self.may_repeat_keys |= self.style.is_for_host && self.has_mixed_keys(dict)?;
         if !self.style.sort_keys || dict.len() < 2 {
             return Ok(Some(Rest::Entries(dict.entries().iter())));
         }
