@@ -63,6 +63,7 @@ fn oracle_trials() -> Vec<Trial> {
         ("objects", "objects.py"),
         ("dates", "dates.py"),
         ("lifetimes", "lifetimes.py"),
+        ("subclasses", "subclasses.py"),
     ];
     for (name, script) in scripts {
         trials.push(Trial::test(format!("oracle::{name}"), move || {

@@ -249,6 +249,34 @@ impl Heap {
         }
     }
 
+    /// Those of a message's objects that lie inside the unchanged frozen instances which it names. It must only name
+    /// them too, or an iterator would arrive over a copy of the `deque` that arrives beside it.
+    pub fn parts_among(&self, objects: &[Id], instances: &HashSet<Id>) -> Result<HashSet<Id>> {
+        let can_change = |id: &Id| !self.changes_only_its_caches(Value::object(*id));
+        let mut inside = Vec::from_iter(instances.iter().copied().filter(can_change));
+        if inside.is_empty() {
+            return Ok(HashSet::default());
+        }
+        // An instance may be far larger than the message, so the search starts from the parts.
+        let mut waiting =
+            Vec::from_iter(objects.iter().copied().filter(|id| id.region() == Region::Frozen));
+        let (mut seen, mut held) =
+            (HashSet::from_iter(waiting.clone()), HashMap::<Id, Vec<Id>>::default());
+        while let Some(part) = waiting.pop() {
+            for holder in self.program.holders_of(part) {
+                self.charge(1)?;
+                held.entry(holder).or_default().push(part);
+                waiting.extend(seen.insert(holder).then_some(holder));
+            }
+        }
+        let mut parts = HashSet::default();
+        while let Some(holder) = inside.pop() {
+            inside
+                .extend(held.remove(&holder).into_iter().flatten().filter(|id| parts.insert(*id)));
+        }
+        Ok(parts)
+    }
+
     /// The frozen objects that the agent has changed, and the frozen data from which any of them can be reached.
     fn changed_data(&self) -> HashSet<Id> {
         let mut waiting = Vec::from_iter(self.module_state.copies.keys().copied());

@@ -184,8 +184,8 @@ fn take_own(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
             Some(&id)
                 if !taken.contains(&id)
                     && (!named.is_data
-                        || heap.is_as_new_as(id, named.version)
-                        || heap.have_same_contents(copy, id, &mut verdicts)?) =>
+                        || heap.have_same_contents(copy, id, &mut verdicts)?
+                        || heap.is_as_new_as(id, named.version)) =>
             {
                 replacements.insert(copy, id);
                 taken.insert(id);
@@ -199,6 +199,12 @@ fn take_own(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
             _ => {}
         }
     }
+    // The message may also hold a part of such an object, and the two must stay one.
+    let has_arrived =
+        HashSet::from_iter(heap.items(arrived)?.iter().filter_map(|it| it.as_object()));
+    let is_part = |id: &Id| has_arrived.contains(id) && heap.named(*id).is_none();
+    let parts = verdicts.into_iter().filter(|((copy, _), is_alike)| *is_alike && is_part(copy));
+    replacements.extend(BTreeSet::from_iter(parts.map(|(pair, _)| pair)));
     // Replacing each with itself makes the tables that hold it forget how they had indexed it.
     replacements.extend(aliases.iter().map(|(alias, _)| (*alias, *alias)));
     let originals = aliases.iter().map(|(_, own)| Value::object(*own)).collect();
@@ -323,6 +329,7 @@ impl Heap {
             [BigInt(one), BigInt(other)] => one == other,
             [Bytes(one), Bytes(other)] => one == other,
             [ByteArray(one), ByteArray(other)] => one.bytes == other.bytes,
+            [SpelledFloat { text: one, .. }, SpelledFloat { text: other, .. }] => one == other,
             [Complex(one), Complex(other)] => one == other,
             [Range(one), Range(other)] => one == other,
             [DictView { part: one, .. }, DictView { part: other, .. }] => one == other,

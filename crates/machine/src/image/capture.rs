@@ -44,9 +44,18 @@ impl Machine {
     /// A parcel that holds a message, a call or a result. Its receiver has other module state, so it
     /// holds copies of the top-level data that the value reaches.
     pub(crate) fn capture_value(&self, value: Value) -> Result<Captured> {
-        let mut encoder = self.encoder(Magic::Parcel);
-        (encoder.copies_frozen_data, encoder.leaves_frames) = (true, true);
-        encoder.value(value);
+        let trace = |named_parts| {
+            let mut encoder = self.encoder(Magic::Parcel);
+            (encoder.copies_frozen_data, encoder.leaves_frames) = (true, true);
+            encoder.named_parts = named_parts;
+            encoder.value(value);
+            encoder.trace().map(|()| encoder)
+        };
+        let mut encoder = trace(HashSet::default())?;
+        let parts = self.heap.parts_among(encoder.numbering.queue(), &encoder.named_instances)?;
+        if !parts.is_empty() {
+            encoder = trace(parts)?;
+        }
         let reached = self.finish_parcel(&mut encoder, &[])?;
         self.heap.charge(encoder.changed.get().map_or(0, |changed| changed.len()))?;
         self.finish_capture(encoder, reached, &HashSet::default())

@@ -138,7 +138,17 @@ impl Machine {
                 && native.kind != NativeKind::Slot
                 && !(owner == Type::Property && copies())
             {
-                *receiver = self.heap.plain(*receiver)?;
+                let instance = std::mem::replace(receiver, self.heap.plain(*receiver)?);
+                if instance != *receiver && matches!(owner, Type::Str | Type::Bytes) {
+                    let args = Args { name: native.name, positional, keywords };
+                    let result = (native.body)(self, args)?;
+                    return crate::library::text::with_instance(
+                        &mut self.heap,
+                        args,
+                        instance,
+                        result,
+                    );
+                }
             }
         }
         (native.body)(self, Args { name: native.name, positional, keywords })

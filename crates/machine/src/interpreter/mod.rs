@@ -5,6 +5,7 @@
 //! itself, and between any two instructions the whole state is in the machine's fields.
 //! `fast` runs the common cases of the same instructions, to the same effect.
 
+mod arithmetic;
 mod assign;
 mod attribute;
 mod call;
@@ -29,6 +30,7 @@ mod unwind;
 
 use std::sync::Arc;
 
+pub use arithmetic::SEQUENCE_MARK;
 pub use fast::{Fused, fuse, plain_arity};
 pub use generator::Resumption;
 pub use parameters::{missing_arguments, too_many_arguments};

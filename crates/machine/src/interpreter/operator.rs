@@ -1,6 +1,7 @@
 //! Operators on any values: the program's special methods first, then the built-in meaning.
+//! `arithmetic.rs` has the order in which the two operands of `+` and its like are asked.
 
-use super::slots::declines;
+use super::slots::accepts;
 use super::stand_in::is_same_object;
 use crate::bytecode::{BinaryOp, Comparison, UnaryOp};
 use crate::error::{Result, key_error, type_error};
@@ -12,7 +13,7 @@ use crate::value::Value;
 
 pub(super) struct Spelling {
     pub op: BinaryOp,
-    symbol: &'static str,
+    pub symbol: &'static str,
     pub forward: &'static str,
     pub reflected: &'static str,
     pub in_place: &'static str,
@@ -59,10 +60,6 @@ pub(super) fn unary_spelling(op: UnaryOp) -> (&'static str, &'static str) {
     }
 }
 
-fn is_sequence(class: Type) -> bool {
-    matches!(class, Type::List | Type::Tuple | Type::Str | Type::Bytes | Type::ByteArray)
-}
-
 impl Machine {
     /// `bool(value)`. May ask.
     pub(crate) fn truth(&mut self, value: Value) -> Result<bool> {
@@ -96,90 +93,6 @@ impl Machine {
         })
     }
 
-    /// `left + right` and the rest, with reflection and `NotImplemented`. May ask.
-    pub(crate) fn binary(&mut self, op: BinaryOp, left: Value, right: Value) -> Result<Value> {
-        let has_instance = self.heap.may_override(left)? || self.heap.may_override(right)?;
-        let value = match has_instance {
-            true => self.overloaded_binary(op, left, right)?,
-            false => self.plain_binary(op, left, right)?,
-        };
-        if let Some(value) = value {
-            return Ok(value);
-        }
-        if op == BinaryOp::Or && self.can_form_union(left, right)? {
-            return self.ask("_union", &[left, right]);
-        }
-        let (left, right) = (self.heap.type_name(left), self.heap.type_name(right));
-        let symbol = SPELLINGS[op as usize].symbol;
-        Err(type_error(format!("unsupported operand type(s) for {symbol}: '{left}' and '{right}'")))
-    }
-
-    fn can_form_union(&self, left: Value, right: Value) -> Result<bool> {
-        let kinds = (self.heap.builtin_type_of(left)?, self.heap.builtin_type_of(right)?);
-        Ok(matches!(kinds, (Type::Type, Type::Type | Type::None) | (Type::None, Type::Type)))
-    }
-
-    fn overloaded_binary(
-        &mut self,
-        op: BinaryOp,
-        left: Value,
-        right: Value,
-    ) -> Result<Option<Value>> {
-        let Spelling { forward, reflected, .. } = SPELLINGS[op as usize];
-        let (left_class, right_class) = (self.heap.class_of(left)?, self.heap.class_of(right)?);
-        let has_forward = self.heap.special(left, forward)?.is_some();
-        let reflection = self.heap.special(right, reflected)?.filter(|_| left_class != right_class);
-        let overrides = self.heap.is_subclass(right_class, left_class)?
-            && reflection != self.heap.special(left, reflected)?;
-        // Concatenation and repetition are what CPython tries last.
-        let is_sequence = is_sequence(self.heap.builtin_type_of(left)?);
-        let is_sequence_op = is_sequence && matches!(op, BinaryOp::Add | BinaryOp::Multiply);
-        let (plain_left, plain_right) = (self.heap.plain(left)?, self.heap.plain(right)?);
-        // But if the sequence's class has the reflected method, CPython tries them first, and they never decline.
-        let insists =
-            is_sequence_op && !has_forward && self.heap.special(left, reflected)?.is_some();
-        let reflects_first =
-            reflection.is_some() && (overrides || (is_sequence_op && !has_forward && !insists));
-        if reflects_first && let Some(value) = self.try_special(right, reflected, left)? {
-            return Ok(Some(value));
-        }
-        // Like `dict(value)`, this asks a subclass that has its own order for its keys and values.
-        if op == BinaryOp::Or && !has_forward && self.are_dicts_in_own_order(left, right)? {
-            return self.ask("_dict_union_in_own_order", &[left, right]).map(Some);
-        }
-        // `%` formats its right side as it is, by its own `__str__`.
-        let is_formatting = op == BinaryOp::Modulo
-            && matches!(self.heap.view(&plain_left)?, View::Str(_) | View::Bytes(_));
-        let value = match has_forward {
-            true => self.try_special(left, forward, right)?,
-            false if reflection.is_some() && declines(&self.heap, plain_left, plain_right)? => None,
-            false => {
-                self.plain_binary(op, plain_left, if is_formatting { right } else { plain_right })?
-            }
-        };
-        match value {
-            Some(value) => Ok(Some(value)),
-            None if reflection.is_some() && !reflects_first && !insists => {
-                self.try_special(right, reflected, left)
-            }
-            None if reflection.is_none()
-                && has_forward
-                && !is_sequence
-                && left_class != right_class
-                && !declines(&self.heap, plain_right, plain_left)? =>
-            {
-                self.plain_binary(op, plain_left, plain_right)
-            }
-            None => Ok(None),
-        }
-    }
-
-    fn are_dicts_in_own_order(&self, left: Value, right: Value) -> Result<bool> {
-        let is_dict = |value| self.heap.builtin_type_of(value).map(|it| it == Type::Dict);
-        let iterates = |value| self.heap.special(value, "__iter__").map(|it| it.is_some());
-        Ok(is_dict(left)? && is_dict(right)? && (iterates(left)? || iterates(right)?))
-    }
-
     pub(super) fn plain_binary(
         &mut self,
         op: BinaryOp,
@@ -196,49 +109,14 @@ impl Machine {
     }
 
     /// The value of a special method, unless it is missing or gives `NotImplemented`.
-    fn try_special(&mut self, receiver: Value, name: &str, other: Value) -> Result<Option<Value>> {
+    pub(super) fn try_special(
+        &mut self,
+        receiver: Value,
+        name: &str,
+        other: Value,
+    ) -> Result<Option<Value>> {
         let answer = self.ask_special(receiver, name, &[other])?;
         Ok(answer.filter(|answer| *answer != Value::NOT_IMPLEMENTED))
-    }
-
-    pub(super) fn in_place(&mut self, op: BinaryOp, left: Value, right: Value) -> Result<Value> {
-        let Spelling { forward, reflected, in_place, .. } = SPELLINGS[op as usize];
-        let has = |value, name| self.heap.special(value, name).map(|found| found.is_some());
-        // CPython tries the methods for arithmetic before it extends or repeats a list in place.
-        let is_list = matches!(self.heap.builtin_type_of(left)?, Type::List | Type::ByteArray);
-        let repeats = is_list && op == BinaryOp::Multiply;
-        let extends = is_list && op == BinaryOp::Add && !self.heap.may_override(left)?;
-        // A class that a program defines has room for the methods of a sequence, so CPython never repeats the right side.
-        // A sequence of the library's has its method for repeating under the name `_repeat__` too.
-        let is_counted = op == BinaryOp::Multiply
-            && self.heap.may_override(left)?
-            && !is_sequence(self.heap.builtin_type_of(left)?)
-            && (is_sequence(self.heap.builtin_type_of(right)?) || has(right, "_repeat__")?)
-            && self.heap.special(right, reflected)? == self.heap.special(right, "_repeat__")?
-            && self.heap.special(right, forward)? == self.heap.special(right, "_repeat__")?;
-        if is_counted {
-            for name in [in_place, forward] {
-                if let Some(value) = self.try_special(left, name, right)? {
-                    return Ok(value);
-                }
-            }
-            let (left, right) = (self.heap.type_name(left), self.heap.type_name(right));
-            return Err(type_error(format!(
-                "unsupported operand type(s) for *=: '{left}' and '{right}'"
-            )));
-        }
-        let changed = if has(left, in_place)? {
-            self.try_special(left, in_place, right)?
-        } else if repeats && (has(left, forward)? || has(left, reflected)?) {
-            None
-        } else if (repeats || extends)
-            && let Some(value) = self.try_special(right, reflected, left)?
-        {
-            Some(value)
-        } else {
-            self.builtin_in_place(op, left, right)?
-        };
-        changed.map_or_else(|| self.binary(op, left, right), Ok)
     }
 
     pub(super) fn builtin_in_place(
@@ -309,8 +187,27 @@ impl Machine {
         other: Value,
     ) -> Result<Option<Value>> {
         let (left, right) = (self.heap.plain(receiver)?, self.heap.plain(other)?);
+        let right = match self.heap.builtin_type_of(left)? {
+            Type::DictKeys | Type::DictItems
+                if right != other && accepts(&self.heap, left, right)? =>
+            {
+                let symbol = self.heap.new_str(op.symbol())?;
+                return self.ask("_compare_as_sets", &[symbol, left, other]).map(Some);
+            }
+            Type::MemoryView if !matches!(op, Comparison::Equal | Comparison::NotEqual) => {
+                return Ok(None);
+            }
+            // It compares itself with any buffer, such as an `array`.
+            Type::ByteArray if self.heap.may_override(right)? => {
+                match self.heap.copy_of_bytes(right)? {
+                    Some(bytes) => self.heap.new_bytes(bytes)?,
+                    None => right,
+                }
+            }
+            _ => right,
+        };
         if !self.heap.may_override(left)? {
-            let accepts = super::slots::accepts(&self.heap, left, right)?;
+            let accepts = accepts(&self.heap, left, right)?;
             return if accepts { container::compare(self, op, left, right) } else { Ok(None) };
         }
         match op {
@@ -331,7 +228,7 @@ impl Machine {
     pub(crate) fn contains(&mut self, container: Value, item: Value) -> Result<bool> {
         match self.ask_special(container, "__contains__", &[item])? {
             Some(answer) => self.truth(answer),
-            None => container::contains(self, self.heap.plain(container)?, item),
+            None => container::contains(self, container, item),
         }
     }
 

@@ -33,7 +33,7 @@ def _object_reduce(self, protocol=0):
     if isinstance(self, (set, frozenset)):
         return cls, (list(self),), self.__getstate__()
     if isinstance(self, bytearray):
-        return cls, (bytes(self),), self.__getstate__()
+        return cls, (bytes(_plain(self)),), self.__getstate__()
     if cls is range or cls is slice:
         return cls, (self.start, self.stop, self.step)
     if cls is _class_of(len) and self.__module__:

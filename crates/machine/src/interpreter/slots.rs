@@ -4,6 +4,7 @@
 //! namesake has in CPython, which `members` sees to. Taken from a class of data, as `int.__add__`,
 //! it is a copy that insists on an instance of that class.
 
+use super::arithmetic::{Operation, Side};
 use super::operator::{SPELLINGS, unary_spelling};
 use crate::bytecode::{BinaryOp, Comparison, UnaryOp};
 use crate::error::{Result, fault};
@@ -92,13 +93,6 @@ pub(super) fn accepts(heap: &Heap, receiver: Value, other: Value) -> Result<bool
     })
 }
 
-/// Whether the plain `receiver` is a number whose methods give `NotImplemented` for the plain `other`.
-pub(super) fn declines(heap: &Heap, receiver: Value, other: Value) -> Result<bool> {
-    use crate::types::Type::*;
-    let is_number = matches!(heap.builtin_type_of(receiver)?, Int | Bool | Float | Complex);
-    Ok(is_number && !accepts(heap, receiver, other)?)
-}
-
 fn own_name(args: Args<'_>) -> &'static str {
     args.name.rsplit('.').next().unwrap_or(args.name)
 }
@@ -121,30 +115,11 @@ fn operate(machine: &mut Machine, args: Args<'_>, is_reflected: bool) -> Result<
         return machine.delegate("_power_modulo", &[base, exponent, modulus]);
     }
     let [receiver, other] = args.exactly()?;
-    let receiver = machine.heap.plain(receiver)?;
-    let is_text = matches!(
-        machine.heap.builtin_type_of(receiver)?,
-        Type::Str | Type::Bytes | Type::ByteArray
-    );
-    // `%` formats its right side as it is, by its own `__str__`.
-    let is_formatting = op == BinaryOp::Modulo && is_text && !is_reflected;
-    let other = if is_formatting { other } else { machine.heap.plain(other)? };
-    let is_number = matches!(
-        machine.heap.builtin_type_of(receiver)?,
-        Type::Int | Type::Bool | Type::Float | Type::Complex
-    );
-    let needs_own_kind = is_number || (op == BinaryOp::Modulo && is_reflected);
-    if needs_own_kind && !accepts(&machine.heap, receiver, other)? {
-        return Ok(Value::NOT_IMPLEMENTED);
-    }
-    let (left, right) = if is_reflected { (other, receiver) } else { (receiver, other) };
-    match machine.plain_binary(op, left, right)? {
-        Some(value) => Ok(value),
-        None if matches!(op, BinaryOp::Add | BinaryOp::Multiply) && !is_number => {
-            Err(args.error("got an operand of the wrong type"))
-        }
-        None => Ok(Value::NOT_IMPLEMENTED),
-    }
+    let (side, left, right) =
+        if is_reflected { (Side::Right, other, receiver) } else { (Side::Left, receiver, other) };
+    let value =
+        machine.builtin_method_on(Operation { op, left, right, is_in_place: false }, side)?;
+    Ok(value.unwrap_or(Value::NOT_IMPLEMENTED))
 }
 
 fn forward(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

@@ -41,6 +41,10 @@ pub struct Encoder<'a> {
     pub leaves_frames: bool,
     /// Only for a message that reaches a frozen instance: the frozen data that the sender has changed.
     pub changed: OnceCell<HashSet<Id>>,
+    /// Only for a message: the frozen instances that it only names.
+    pub named_instances: HashSet<Id>,
+    /// Only for a message: see [`Heap::parts_among`].
+    pub named_parts: HashSet<Id>,
     /// Only for a message: see [`Heap::versions_of`].
     pub versions: HashMap<Id, u64>,
     /// Only for a whole machine: see [`crate::heap::Watched::dropped`].
@@ -71,6 +75,8 @@ impl<'a> Encoder<'a> {
             copies_frozen_data: false,
             leaves_frames: false,
             changed: OnceCell::new(),
+            named_instances: HashSet::default(),
+            named_parts: HashSet::default(),
             versions: HashMap::default(),
             dropped_generator: None,
             heap,
@@ -264,6 +270,9 @@ impl<'a> Encoder<'a> {
                 self.tagged(tag::MODULE, number);
             }
             Unpacked::Object(id) => {
+                if self.copies_frozen_data && matches!(self.heap.instance(value), Ok(Some(_))) {
+                    self.named_instances.insert(id);
+                }
                 let number = match &mut self.externals {
                     Some(externals) => externals.objects.position(id.to_bits()),
                     None => id.index() as u32,
@@ -346,8 +355,11 @@ impl<'a> Encoder<'a> {
     /// The address of an object that goes into the arena. A frozen one is usually only named.
     #[inline]
     pub(super) fn local_id(&self, value: Value) -> Option<Id> {
-        let is_copied =
-            |id: Id| self.copies_frozen_data && self.heap.is_sent_by_value(id, &self.changed);
+        let is_copied = |id: Id| {
+            self.copies_frozen_data
+                && self.heap.is_sent_by_value(id, &self.changed)
+                && !self.named_parts.contains(&id)
+        };
         let is_others = |id| self.share.is_some_and(|it| belongs_to_other(it, id));
         let is_local =
             |id: Id| if id.region() == Region::Frozen { is_copied(id) } else { !is_others(id) };

@@ -4,6 +4,7 @@ use super::call::Entry;
 use super::{Sprint, require};
 use crate::bytecode::{BinaryOp, Comparison, Op, UnaryOp};
 use crate::heap::{Heap, Object};
+use crate::interpreter::SEQUENCE_MARK;
 use crate::interpreter::callback::QUESTION_SLOTS;
 use crate::interpreter::operator::SPELLINGS;
 use crate::library::modules::{decimal, length_of_deque};
@@ -102,6 +103,9 @@ fn overload(heap: &Heap, op: Op, left: Value, right: Value) -> Option<(Value, Va
     let name = match op {
         Op::Binary(op) => SPELLINGS[op as usize].names[0],
         Op::InPlace(op) => {
+            // A sequence repeats itself in place only once `__mul__` has declined.
+            let mark = const { Value::name(SEQUENCE_MARK) };
+            require(op != BinaryOp::Multiply || heap.lacks(instance.class, mark))?;
             let [forward, in_place] = SPELLINGS[op as usize].names;
             if heap.lacks(instance.class, in_place) { forward } else { in_place }
         }

@@ -168,7 +168,7 @@ pub fn contains(machine: &mut Machine, container: Value, item: Value) -> Result<
     if let Some(answer) = machine.earlier_answer("_is_among") {
         return Ok(answer == Value::TRUE);
     }
-    let container = machine.heap.plain(container)?;
+    let container = super::iterate::plain_container(&machine.heap, container)?;
     let heap = &machine.heap;
     let found = match heap.view(&container)? {
         View::Dict(_) => Some(machine.find_key(container, item)?.is_some()),

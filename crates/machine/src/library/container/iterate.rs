@@ -93,12 +93,20 @@ fn table_iterator(heap: &mut Heap, class: Type, table: Value) -> Result<Option<V
     new_iterator(heap, class, table, Value::count(size), start as i64).map(Some)
 }
 
+/// [`Heap::plain`], except that a subclass of a number stays as it is: only its own methods can give it items.
+pub(super) fn plain_container(heap: &Heap, value: Value) -> Result<Value> {
+    let plain = heap.plain(value)?;
+    let is_number = plain != value
+        && matches!(heap.builtin_type_of(plain)?, Type::Int | Type::Float | Type::Complex);
+    Ok(if is_number { value } else { plain })
+}
+
 /// The plain value that iterating over this one comes down to, unless the program has a say.
 pub fn plain_iterable(heap: &Heap, value: Value) -> Result<Option<Value>> {
     match heap.object(value)? {
         Some(Object::Generator(_)) => Ok(None),
         Some(Object::Instance(_) | Object::Class(_)) => {
-            let plain = heap.plain(value)?;
+            let plain = plain_container(heap, value)?;
             Ok((plain != value && heap.special(value, "__iter__")?.is_none()).then_some(plain))
         }
         _ => Ok(Some(value)),

@@ -50,7 +50,7 @@ pub fn search(heap: &Heap, range: Range, wanted: Value) -> Result<Search> {
     let wanted = match heap.view(&wanted)? {
         View::Int(number) => number,
         View::Bool(truth) => i64::from(truth),
-        View::Float(_) | View::Instance(_) | View::Other(crate::heap::Object::Class(_)) => {
+        View::Float(_) | View::Instance(_) | View::Other(Object::Class(_) | Object::Complex(_)) => {
             return Ok(Search::NeedsProgram);
         }
         _ => return Ok(Search::Missing),

@@ -591,7 +591,8 @@ fn pop(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 fn is_disjoint(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [set, other] = args.exactly()?;
     let heap = &machine.heap;
-    let Some(other) = as_set(heap, other)? else {
+    let has_own_order = heap.special(other, "__iter__")?.is_some();
+    let Some(other) = as_set(heap, other)?.filter(|it| !has_own_order || *it == set) else {
         return machine.delegate("_is_disjoint", &[set, other]);
     };
     if machine.have_custom_keys(set, other)? {

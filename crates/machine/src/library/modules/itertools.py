@@ -134,7 +134,7 @@ class islice(_Iterator):
 
     def __new__(cls, iterable, first, /, *rest):
         self = _new(cls)
-        span = slice(first, *rest)
+        span = slice(*[it if _special(it, "__index__") is None else range(it).stop for it in (first, *rest)])
         for bound in span.start, span.stop, span.step:
             if bound is not None and not (isinstance(bound, int) and 0 <= bound < 2**63):
                 raise ValueError("Indices for islice() must be None or an integer: 0 <= x <= sys.maxsize.")

@@ -43,8 +43,9 @@ fn new_int(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
             let Some(base @ (0 | 2..=36)) = machine.index(base)?.as_int() else {
                 return Err(value_error("int() base must be >= 2 and <= 36, or 0"));
             };
-            int_of_text(machine, value, base as u32)?
-                .ok_or_else(|| type_error("int() can't convert non-string with explicit base"))
+            let is_text = matches!(machine.heap.plain_view(&value)?, View::Str(_) | View::Bytes(_));
+            let number = if is_text { int_of_text(machine, value, base as u32)? } else { None };
+            number.ok_or_else(|| type_error("int() can't convert non-string with explicit base"))
         }
     }
 }

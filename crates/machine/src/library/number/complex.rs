@@ -152,6 +152,9 @@ fn construct(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         (View::Str(_), Some(_)) => {
             return Err(args.error("can't take second arg if first is a string"));
         }
+        (_, Some(second)) if matches!(heap.plain_view(&second)?, View::Str(_)) => {
+            return Err(args.error("second arg can't be a string"));
+        }
         (View::Str(text), None) => {
             heap.charge(text.len())?;
             let number = from_text(&parse::to_ascii(text));

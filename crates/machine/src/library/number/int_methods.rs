@@ -141,7 +141,7 @@ fn fewest_bytes(number: &BigInt, is_signed: bool) -> Result<Vec<u8>> {
 fn from_bytes(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([mut source], [order, signed]) = args.bind(["bytes"], ["byteorder", "*signed"])?;
     let layout = Layout::read(machine, order, signed)?;
-    match machine.heap.plain_view(&source)? {
+    match machine.heap.view(&source)? {
         View::Bytes(_) => {}
         View::Int(_) | View::BigInt(_) | View::Bool(_) | View::Str(_) => {
             let class = machine.heap.type_name(source);

@@ -3,8 +3,12 @@
 
 def _number_bytes(source):
     # Unlike bytes(), int.from_bytes() does not take an index to be a length.
-    if _special(source, "__bytes__") is not None or _is_buffer(source):
+    if _special(source, "__bytes__") is not None:
         return bytes(source)
+    if _is_buffer(source):
+        return b"" + memoryview(source)
+    if isinstance(source, str):
+        raise TypeError(f"cannot convert '{type(source).__name__}' object to bytes")
     return bytes(iter(source))
 
 

@@ -174,7 +174,12 @@ pub fn set_item(
 
 /// May ask.
 fn assigned_bytes(machine: &mut Machine, value: Value) -> Result<Vec<u8>> {
-    if is_index(&machine.heap, value)? || machine.heap.builtin_type_of(value)? == Type::Str {
+    let (heap, class) = (&machine.heap, machine.heap.builtin_type_of(value)?);
+    let is_number = is_index(heap, value)?
+        || heap.special(value, "__int__")?.or(heap.special(value, "__float__")?).is_some();
+    if is_number && class != Type::ByteArray
+        || matches!(class, Type::Str | Type::Float | Type::Complex)
+    {
         return Err(type_error(
             "can assign only bytes, buffers, or iterables of ints in range(0, 256)",
         ));

@@ -24,6 +24,7 @@ mod repr;
 mod search;
 mod sequence;
 mod split;
+mod subclass;
 mod template;
 mod translate;
 pub mod unicode;
@@ -33,6 +34,7 @@ pub use format::builtin_format;
 pub use kind::part;
 pub use repr::{builtin_repr, describe, describe_whole, describe_within};
 pub use sequence::{binary, contains, get_item};
+pub use subclass::with_instance;
 
 use super::Native;
 

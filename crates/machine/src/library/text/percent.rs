@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::bytes::as_bytes;
 use super::convert::{character, short_decimal};
 use super::kind::{Text, charge_units, part, raw};
-use crate::bytecode::Conversion;
+use crate::bytecode::{Conversion, Origin};
 use crate::error::{Result, key_error, raise, type_error, value_error};
 use crate::heap::{Heap, Object, View};
 use crate::library::container::is_index;
@@ -79,8 +79,17 @@ fn is_mapping<T: Text + ?Sized>(heap: &Heap, operand: Value) -> Result<bool> {
         Type::Tuple | Type::Str => false,
         Type::Bytes | Type::ByteArray => T::IS_STR,
         Type::MemoryView | Type::Dict | Type::List | Type::Range => true,
-        _ => heap.special(operand, "__getitem__")?.is_some(),
+        _ => {
+            heap.special(operand, "__getitem__")?.is_some_and(|it| !takes_only_positions(heap, it))
+        }
     })
+}
+
+/// Whether this `__getitem__` is that of `deque`.
+fn takes_only_positions(heap: &Heap, method: Value) -> bool {
+    let Some(Object::Function(function)) = heap.peek(method) else { return false };
+    heap.program().module_of(function.routine).origin == Origin::Library
+        && heap.program().routine(function.routine).code.qualified_name == "deque.__getitem__"
 }
 
 impl<T: Text + ?Sized> Filler<'_, T> {
@@ -133,7 +142,10 @@ impl<T: Text + ?Sized> Filler<'_, T> {
                 let text = self.machine.convert_stably(value, Conversion::Ascii, self.asks)?;
                 self.machine.heap.str(&text)?.as_bytes().piece().store(&mut self.machine.heap)?
             }
-            b's' | b'b' if !T::IS_STR => as_bytes(self.machine, value)?.unwrap_or(value),
+            b's' | b'b' if !T::IS_STR => match self.machine.heap.plain_view(&value)? {
+                View::Bytes(_) => value,
+                _ => as_bytes(self.machine, value)?.unwrap_or(value),
+            },
             _ => {
                 let shown = if kind.is_ascii_graphic() { char::from(kind) } else { '?' };
                 let index = self.cursor - 1;
@@ -228,7 +240,8 @@ impl<T: Text + ?Sized> Filler<'_, T> {
         let heap = &self.machine.heap;
         let truncates = match heap.builtin_type_of(value)? {
             Type::Int | Type::Bool => false,
-            class => class == Type::Float || heap.special(value, "__int__")?.is_some(),
+            Type::Float | Type::Complex => true,
+            _ => heap.special(value, "__int__")?.or(heap.special(value, "__float__")?).is_some(),
         };
         let value = if truncates && spec == "d" {
             self.machine.ask("_percent_truncate", &[value])?
@@ -273,10 +286,11 @@ impl<T: Text + ?Sized> Filler<'_, T> {
 
     fn unit(&mut self, field: &Field, value: Value) -> Result<()> {
         let heap = &self.machine.heap;
-        if T::of(heap, &value).is_ok_and(|text| text.units().take(2).count() == 1) {
+        let is_text = matches!(heap.plain_view(&value)?, View::Str(_) | View::Bytes(_));
+        if is_text && T::of(heap, &value).is_ok_and(|text| text.units().take(2).count() == 1) {
             return self.text(field, None, value);
         }
-        if !is_index(heap, value)? {
+        if T::of(heap, &value).is_ok() && T::IS_STR || !is_index(heap, value)? {
             return Err(type_error("%c requires int or char"));
         }
         let code = self.machine.clamped_index(value)?;

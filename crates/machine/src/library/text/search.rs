@@ -69,7 +69,8 @@ pub fn last(heap: &Heap, text: &[u8], needle: &[u8]) -> Result<Option<usize>> {
 
 /// What to look for. In bytes, an integer stands for one byte. May ask.
 pub fn needle<T: Text + ?Sized>(machine: &mut Machine, needle: Value) -> Result<Value> {
-    if T::IS_STR || !is_index(&machine.heap, needle)? {
+    let heap = &machine.heap;
+    if T::IS_STR || !is_index(heap, needle)? || heap.bytes_like(needle)?.is_some() {
         return raw::<T>(&machine.heap, &needle).map(|_| needle);
     }
     let byte = byte(machine, needle)?;

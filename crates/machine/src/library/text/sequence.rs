@@ -170,6 +170,7 @@ fn pick<T: Text + ?Sized>(heap: &Heap, stretch: &T, length: usize, span: Span) -
 /// `item in text` for a plain string or bytes. May ask.
 pub fn contains(machine: &mut Machine, text: Value, item: Value) -> Result<bool> {
     if is_bytes(&machine.heap, text)? {
+        let item = if is_index(&machine.heap, item)? { machine.index(item)? } else { item };
         let item = search::needle::<[u8]>(machine, item)?;
         let heap = &machine.heap;
         return Ok(

@@ -166,9 +166,9 @@ fn partition<T: Text + ?Sized, const END: bool>(
     machine: &mut Machine,
     args: Args<'_>,
 ) -> Result<Value> {
-    let [text, separator] = args.exactly()?;
+    let [text, given] = args.exactly()?;
     let heap = &mut machine.heap;
-    let (whole, separator) = (raw::<T>(heap, &text)?, separator_of::<T>(heap, &separator)?);
+    let (whole, separator) = (raw::<T>(heap, &text)?, separator_of::<T>(heap, &given)?);
     let (end, search) = (whole.len(), if END { last } else { first });
     let middle = match search(heap, whole, separator)? {
         Some(found) => found..found + separator.len(),
@@ -177,7 +177,8 @@ fn partition<T: Text + ?Sized, const END: bool>(
     };
     let before = part::<T>(heap, text, 0..middle.start)?;
     let after = part::<T>(heap, text, middle.end..end)?;
-    let middle = part::<T>(heap, text, middle)?;
+    let middle =
+        if T::IS_STR && !middle.is_empty() { given } else { part::<T>(heap, text, middle)? };
     heap.new_tuple([before, middle, after])
 }
 

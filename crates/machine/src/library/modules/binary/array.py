@@ -70,6 +70,11 @@ class array:
         object.__setattr__(self, "_code", typecode)
         if isinstance(initializer, (bytes, bytearray)):
             array.frombytes(self, initializer)
+        elif isinstance(initializer, array) and initializer._code == typecode:
+            self._bytes.extend(initializer._bytes)
+        elif isinstance(initializer, (list, tuple)):
+            for index in range(len(_plain(initializer))):
+                _put(self, initializer[index])
         else:
             for value in initializer:
                 _put(self, value)

@@ -38,7 +38,7 @@ def _ssize(number):
 
 
 def _compared(queue):
-    return _items(queue._ring__) if type(queue) is deque else list(queue)
+    return _items(queue._ring__) if type(queue) is deque else [item for item in queue]
 
 
 class deque:

@@ -56,7 +56,8 @@ class defaultdict(dict):
     def __ror__(self, other):
         if not isinstance(other, dict):
             return NotImplemented
-        joined = type(self)(self.default_factory, other)
+        model = other if isinstance(other, defaultdict) else self
+        joined = type(model)(model.default_factory, other)
         dict.update(joined, self)
         return joined
 

@@ -153,7 +153,8 @@ class OrderedDict(dict):
         return OrderedDict.__ior__(type(self)(self), other) if isinstance(other, dict) else NotImplemented
 
     def __ror__(self, other):
-        return OrderedDict.__ior__(type(self)(other), self) if isinstance(other, dict) else NotImplemented
+        kind = type(other if isinstance(other, OrderedDict) else self)
+        return OrderedDict.__ior__(kind(other), self) if isinstance(other, dict) else NotImplemented
 
     def __ior__(self, other):
         OrderedDict.update(self, other)
