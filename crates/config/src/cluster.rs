@@ -8,10 +8,11 @@ use std::path::Path;
 use std::{fmt, str};
 
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use waypoint_map::{ClusterMap, NodeEntry, NodeId};
 
 use crate::files::{self, Layout, PUBLIC, SECRET_DIRECTORY};
-use crate::{Error, InitOptions, Token, address, credentials};
+use crate::{Backup, Error, InitOptions, Token, address, credentials};
 
 const FORMAT: u32 = 4;
 
@@ -26,7 +27,7 @@ pub struct ClusterId(pub u128);
 struct Description {
     format: u32,
     id: ClusterId,
-    /// See [`Description::compute_checksum`].
+    /// See [`checksum`].
     checksum: u32,
     map: ClusterMap,
 }
@@ -46,15 +47,36 @@ pub struct Cluster {
 impl Cluster {
     /// The directory must be new or empty.
     pub fn init(dir: &Path, options: &InitOptions) -> Result<Cluster, Error> {
-        let map = options.to_map()?;
+        Cluster::create(dir, options.to_map()?, None)
+    }
+
+    /// Like `init`, with the backup's places and capacities in place of those in the options. The
+    /// directory keeps a copy of the backup until the nodes have loaded it.
+    pub fn restore(dir: &Path, options: &InitOptions, backup: &Backup) -> Result<Cluster, Error> {
+        let map = backup.map().restored_on(options.to_nodes()?);
+        Cluster::create(dir, map.map_err(|it| Error::BadOptions(it.to_string()))?, Some(backup))
+    }
+
+    /// The backup that the nodes have yet to load, if there is one.
+    pub fn backup_to_load(&self) -> Result<Option<Backup>, Error> {
+        let path = self.layout.restore();
+        path.exists().then(|| Backup::open(&path)).transpose()
+    }
+
+    pub fn discard_backup(&self) {
+        let _ = fs::remove_dir_all(self.layout.restore());
+    }
+
+    fn create(dir: &Path, map: ClusterMap, backup: Option<&Backup>) -> Result<Cluster, Error> {
         let id = ClusterId(credentials::random_bits()?);
         let layout = Layout { root: dir.to_owned() };
         let cluster = Cluster { layout, description: Description::new(id, map) };
         cluster.claim_directory()?;
-        cluster.write().inspect_err(|_| {
+        cluster.write(backup).inspect_err(|_| {
             // Leaves the directory empty, so that `init` can be tried again.
             let _ = fs::remove_file(cluster.layout.description());
             let _ = fs::remove_dir_all(cluster.layout.credentials());
+            cluster.discard_backup();
         })?;
         Ok(cluster)
     }
@@ -73,6 +95,11 @@ impl Cluster {
         }
         let description: Description =
             serde_json::from_slice(&json).map_err(|error| Error::damaged(&path, error))?;
+        // The checksum covers what was written, which may lack some of this release's fields.
+        if serde_json::from_slice(&json).ok().map(checksum) != Some(description.checksum) {
+            let reason = "its checksum is wrong, and only its addresses may be edited";
+            return Err(Error::damaged(&path, reason));
+        }
         description.check().map_err(|reason| Error::damaged(&path, reason))?;
         Ok(Cluster { layout, description })
     }
@@ -161,10 +188,7 @@ impl Cluster {
         if Cluster::exists(dir) {
             return Err(Error::AlreadyInitialised(dir.to_owned()));
         }
-        fs::create_dir_all(dir).map_err(|cause| Error::io("create", dir, cause))?;
-        let entries = fs::read_dir(dir).map_err(|cause| Error::io("list", dir, cause))?;
-        // The root of a fresh file system counts as empty.
-        if entries.flatten().any(|entry| entry.file_name() != "lost+found") {
+        if !files::is_new_or_empty(dir)? {
             return Err(Error::NotEmpty(dir.to_owned()));
         }
         let path = self.layout.credentials();
@@ -173,7 +197,8 @@ impl Cluster {
     }
 
     /// `cluster.json` comes last, so a directory that has it is complete.
-    fn write(&self) -> Result<(), Error> {
+    fn write(&self, backup: Option<&Backup>) -> Result<(), Error> {
+        backup.map_or(Ok(()), |backup| backup.copy_to(&self.layout.restore()))?;
         credentials::write(&self.layout, self.id(), self.map())?;
         files::create(&self.layout.description(), PUBLIC, &self.description.to_json())?;
         files::sync_directory(self.dir())
@@ -185,19 +210,7 @@ impl Description {
     fn new(id: ClusterId, map: ClusterMap) -> Description {
         let map = ClusterMap { access: Default::default(), ..map };
         let description = Description { format: FORMAT, id, checksum: 0, map };
-        Description { checksum: description.compute_checksum(), ..description }
-    }
-
-    /// The CRC-32 of the id and the map, as compact JSON with sorted keys. It leaves out the hosts and
-    /// addresses, because a machine may need its own way to reach a node. The Python client does the same.
-    fn compute_checksum(&self) -> u32 {
-        let mut map = self.map.clone();
-        for node in &mut map.nodes {
-            (node.host, node.peer_address, node.http_address) = Default::default();
-        }
-        let mut covered = serde_json::json!([self.id, map]);
-        covered.sort_all_objects();
-        crc32fast::hash(covered.to_string().as_bytes())
+        Description { checksum: checksum(json!(description)), ..description }
     }
 
     fn to_json(&self) -> String {
@@ -208,9 +221,6 @@ impl Description {
     /// indexes.
     fn check(&self) -> Result<(), String> {
         let map = &self.map;
-        if self.checksum != self.compute_checksum() {
-            return Err("its checksum is wrong, and only its addresses may be edited".to_owned());
-        }
         if map.nodes.is_empty() || !(1..=map.places.len()).contains(&(map.registrars as usize)) {
             return Err("it lacks nodes or places".to_owned());
         }
@@ -220,6 +230,18 @@ impl Description {
             None => Ok(()),
         }
     }
+}
+
+/// The CRC-32 of the id and the map, as compact JSON with sorted keys. It leaves out the hosts and
+/// addresses, because a machine may need its own way to reach a node. The Python client does the same.
+fn checksum(description: Value) -> u32 {
+    let mut covered = json!([description["id"], description["map"]]);
+    let nodes = covered.pointer_mut("/1/nodes").and_then(Value::as_array_mut);
+    for node in nodes.into_iter().flatten().filter_map(Value::as_object_mut) {
+        node.extend(["host", "peer_address", "http_address"].map(|key| (key.into(), "".into())));
+    }
+    covered.sort_all_objects();
+    crc32fast::hash(covered.to_string().as_bytes())
 }
 
 impl fmt::Display for ClusterId {

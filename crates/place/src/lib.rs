@@ -25,6 +25,7 @@ mod host;
 mod ids;
 mod inspect;
 mod leader;
+mod legacy;
 mod place;
 mod record;
 mod state;
@@ -41,13 +42,14 @@ pub use command::view::{
     AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Seen, Tally, Undelivered, View,
     WaitGroup, Waited,
 };
+pub use command::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
 pub use command::{
     ClosedBatches, Command, Document, HandoverFit, Lease, LeaseState, LossRecoveryOrder, Occupancy,
     Once, Phase, Read, Rejection, Reply, Results, RowCursor, Ticket,
 };
 pub use common::backstop::{Backstop, Fault, unmetered_time};
 pub use common::delta::{common_prefix, common_suffix};
-pub use common::directory::{Directory, Listing, Standing};
+pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standing};
 pub use common::encoding::Malformed;
 pub use common::ledger::Usage;
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
@@ -57,6 +59,7 @@ pub use host::{Boot, Context, Counters, FreeDisk, Headroom, MapFreshness, Output
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
 pub use inspect::place_summary::{OldestDoubt, PlaceSummary};
 pub use leader::SteadyClock;
+pub use legacy::VersionedState;
 pub use place::Place;
 pub use record::stored::Elided;
 pub use state::{State, Summary};

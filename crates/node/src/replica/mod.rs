@@ -14,6 +14,7 @@
 //! Each submodule, such as `election`, has its own state. It gets the other parts of the replica that it
 //! needs as arguments.
 
+mod backup;
 mod checkpoint;
 mod election;
 mod followers;
@@ -39,7 +40,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
 use waypoint_map::{ClusterMap, Incarnation, METADATA_GROUP, NodeId, Position};
-use waypoint_place::{Moment, Place, State};
+use waypoint_place::{Moment, Place, VersionedState};
 
 use self::checkpoint::Checkpoints;
 use self::election::{Election, living_leader};
@@ -107,6 +108,7 @@ pub struct Replica {
     is_decoding: bool,
     /// A snapshot that Raft has accepted, until its next `Ready`.
     installing: Option<Box<Decoded>>,
+    export: Option<Box<backup::Export>>,
 }
 
 enum Question {
@@ -120,17 +122,18 @@ impl Replica {
         map: &ClusterMap,
         id: GroupId,
         stored: &StoredGroup,
-    ) -> Result<State, String> {
+    ) -> Result<VersionedState, String> {
         if let Some(condensed) = &stored.condensed {
             return Ok(condensed.state.clone());
         }
         match &stored.checkpoint {
-            Some(checkpoint) => State::decode(&checkpoint.data).map_err(|error| error.to_string()),
+            Some(checkpoint) => {
+                VersionedState::decode(&checkpoint.data).map_err(|error| error.to_string())
+            }
             None => {
-                let state =
-                    State::new(id.place(), map.initial_capacity, &map.first_tables(id.place()));
-                let is_place = id.place() != waypoint_map::METADATA_GROUP;
-                Ok(if is_place { state.in_cluster_of(map.registrars) } else { state })
+                let (place, tables) = (id.place(), map.first_tables(id.place()));
+                let first_places = (place != METADATA_GROUP).then_some(map.registrars);
+                Ok(VersionedState::initial(place, map.initial_capacity, &tables, first_places))
             }
         }
     }
@@ -141,7 +144,7 @@ impl Replica {
         view: &View,
         id: GroupId,
         stored: &StoredGroup,
-        state: State,
+        state: VersionedState,
         lost: Option<Position>,
         seed: [u8; 32],
     ) -> Result<Replica, String> {
@@ -189,6 +192,7 @@ impl Replica {
             awaited_program: None,
             is_decoding: false,
             installing: None,
+            export: None,
             slots,
         };
         replica.open_provenance(view, stored, lost, is_first_run);
@@ -200,6 +204,7 @@ impl Replica {
         self.recovery.handle_own_position(self.raft.last_position());
         let recovery = self.ask_peers(view);
         self.give_up_if_stalled(view);
+        self.advance_backup(view);
         let standing = (&self.recovery, &self.exclusion);
         let election = self.election.advance(view, &mut self.raft, &self.slots, standing);
         self.end_tenure_if_deposed(view);
@@ -531,7 +536,7 @@ impl Replica {
             .fit_to_lead(view, &self.raft, &self.slots)
             .filter(|node| load == 0 || !view.followers.is_slow(*node))
             .collect();
-        let agents = self.place.state().agents();
+        let agents = self.place.state().current()?.agents();
         Some(Lead { group, load, agents, transferees, preferred_leader, is_tied })
     }
 
@@ -576,13 +581,14 @@ impl Replica {
     }
 
     /// The index of the last entry that has been applied, and the state after it.
-    pub fn applied(&self) -> (u64, &State) {
+    pub fn applied(&self) -> (u64, &VersionedState) {
         (self.raft.applied().index, self.place.state())
     }
 
     /// The code that the node must keep for this replica's sake.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
         let sent = self.followers.iter().flat_map(|follower| &follower.programs).copied();
-        self.checkpoints.programs().chain(self.place.programs_not_proposed()).chain(sent)
+        let stored = self.checkpoints.programs().chain(self.pinned_programs());
+        stored.chain(self.place.programs_not_proposed()).chain(sent)
     }
 }

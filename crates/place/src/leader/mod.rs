@@ -8,10 +8,10 @@ mod admission;
 mod announce;
 mod answers;
 mod arrive;
+mod backup;
 mod blame;
 mod clock;
 mod command;
-mod confirm;
 mod data_loss;
 mod draft;
 mod fair;
@@ -21,6 +21,7 @@ mod leases;
 mod locks;
 mod outage;
 mod rest;
+mod restore;
 mod retire;
 mod room;
 mod salvage;
@@ -42,17 +43,17 @@ use self::blame::Blame;
 use self::clock::Clock;
 pub use self::clock::SteadyClock;
 use self::command::Watcher;
-use self::confirm::Unconfirmed;
 use self::draft::{Draft, Held};
 use self::fair::{FairQueue, Tenant};
 use self::inspect::{Asker, InspectQueue};
 use self::launch::WaitingClients;
 use self::locks::Locks;
 use self::room::Shortage;
-use self::schedule::Scheduler;
+use self::schedule::{BlockedSteps, Scheduler};
 use self::transmit::Transmitter;
 use crate::agent::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
+use crate::common::encoding::FORMAT_VERSION;
 use crate::handoff::message::{Body, Cargo, Message};
 use crate::home::Known;
 use crate::host::{Context, Counters, Output, Proposal};
@@ -95,13 +96,16 @@ pub struct Leader {
     /// The long steps whose readings of `now()` have outrun real time, and when it will have caught up. They
     /// count as running until then.
     early_steps: Vec<(Moment, AgentStepped)>,
-    unconfirmed: Unconfirmed,
+    blocked: BlockedSteps,
     waiting_clients: WaitingClients,
     announcer: Announcer,
     transmitter: Transmitter,
     watchers: Vec<Watcher>,
     inspect_queue: InspectQueue,
     outputs: VecDeque<Output>,
+    cutter: backup::Cutter,
+    /// See `restore.rs`.
+    restoration: Option<crate::Restoration>,
 }
 
 enum Input {
@@ -137,6 +141,9 @@ impl Leader {
         heard: Option<SteadyClock>,
     ) -> Leader {
         let mut draft = Draft::new(committed.clone(), !context.transit.is_zero());
+        if committed.version < FORMAT_VERSION {
+            draft.change(Change::Version(FORMAT_VERSION));
+        }
         // A leader lacks a resident's image only if it also lacks the committed record in which that
         // resident left. So the place has lost committed data.
         if committed.lacks_payload_for(committed) {
@@ -162,13 +169,15 @@ impl Leader {
             scheduler: Scheduler::new(committed, seed),
             locks: Locks::default(),
             early_steps: Vec::new(),
-            unconfirmed: Unconfirmed::default(),
+            blocked: BlockedSteps::default(),
             waiting_clients: WaitingClients::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
             watchers: Vec::new(),
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),
+            cutter: backup::Cutter::default(),
+            restoration: restore::restoration_of(committed.id, context),
         }
     }
 
@@ -190,6 +199,7 @@ impl Leader {
         self.draft.repack(committed);
         self.queued_offers = self.queued_offers.clone();
         self.scheduler = self.scheduler.clone();
+        self.blocked = self.blocked.clone();
         self.shortage.repack();
         self.waiting_clients = self.waiting_clients.clone();
         self.transmitter = self.transmitter.clone();
@@ -206,15 +216,17 @@ impl Leader {
     }
 
     pub fn programs_not_proposed(&self) -> impl Iterator<Item = ProgramHash> + '_ {
-        let of_inputs = self.inputs.iter().flat_map(|input| match input {
-            Input::Offer(message) => message.programs().collect::<Vec<_>>(),
-            Input::Command { command, .. } => command.program().into_iter().collect(),
-        });
+        let of_inputs =
+            self.inputs.iter().chain(self.cutter.inputs()).flat_map(|input| match input {
+                Input::Offer(message) => message.programs().collect::<Vec<_>>(),
+                Input::Command { command, .. } => command.program().into_iter().collect(),
+            });
         of_inputs.chain(self.draft.open_programs())
     }
 
     pub fn handle_message(&mut self, committed: &State, context: Context<'_>, message: Message) {
-        if self.is_halted() {
+        self.follow_backup_and_restore(context);
+        if self.is_halted() || self.ignores_until_resumed(&message) {
             return;
         }
         if data_loss::shows_data_loss(self.draft.state(), &message) {
@@ -246,11 +258,22 @@ impl Leader {
     }
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
+        if self.is_loading() && !matches!(command, Command::Backup(_)) {
+            return self.reply(ticket, Err(Rejection::Busy), usize::MAX);
+        }
         let is_glance = matches!(command, Command::Glance(_));
         if let Command::Inspect(query) | Command::Glance(query) = command {
             return self.handle_inspect(Asker { ticket, is_glance }, at, *query);
         }
-        if !self.enqueue(Input::Command { ticket, at, command }) {
+        if let Some(input) = self.unless_cut_may_be_due(Input::Command { ticket, at, command }) {
+            self.queue_command(input);
+        }
+    }
+
+    fn queue_command(&mut self, input: Input) {
+        if let Input::Command { ticket, .. } = input
+            && !self.enqueue(input)
+        {
             self.outputs
                 .push_back(Output::Reply { ticket, reply: Reply::Rejected(Rejection::Busy) });
         }
@@ -273,6 +296,11 @@ impl Leader {
     /// Takes one *turn*: a bounded amount of the work that is waiting. It alternates between deciding an
     /// offer or a command, running a step, and starting a launch, so that none starves the others.
     pub fn advance(&mut self, committed: &State, context: Context<'_>) {
+        if self.is_loading() {
+            while self.can_work() && self.take_input(committed, context) {}
+            return;
+        }
+        self.advance_backup(context);
         self.waiting_clients.advance(context.now, &mut self.outputs);
         if self.is_halted() {
             self.answer_watchers(committed, context.now, false);
@@ -300,15 +328,8 @@ impl Leader {
             self.draft.change(Change::Clock(self.clock.now()));
         }
         self.take_events();
-        let state = self.draft.state();
-        let must_stop =
-            |id| state.residents.get(id).is_some_and(|it| state.cancellation_of(it).is_some());
-        for id in self.unconfirmed.release(context.now, context.map_freshness, must_stop) {
-            self.scheduler.wake(id);
-        }
-        self.review_held_steps(context);
-        self.review_steps(context);
-        self.locks.advance(context.now);
+        self.review_blocked(context);
+        self.review_long_steps(context);
         self.draft.rests.expire(context.now);
         self.draft.step_bytes_max = room::bulk_bytes_max(context);
         self.draft.roomy_bytes_max = room::roomy_bytes_max(context);
@@ -318,8 +339,8 @@ impl Leader {
                 break;
             }
             let did_input = self.take_input(committed, context);
-            let did_step = self.run_next(context);
-            let did_start = self.start_launch(context);
+            let did_step = self.may_run_agents() && self.run_next(context);
+            let did_start = self.may_run_agents() && self.start_launch(context);
             let did_answer = self.give_answer(context);
             self.take_events();
             if !did_input && !did_step && !did_start && !did_answer {
@@ -433,9 +454,12 @@ impl Leader {
     }
 
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
+        if self.is_loading() {
+            return self.deadline_while_loading(now);
+        }
         let has_work = self.inputs.len() > 0
             || self.locks.has_work()
-            || self.scheduler.can_start(&self.draft)
+            || (self.may_run_agents() && self.has_step_to_run())
             || self.has_answer_to_give();
         let alarm =
             self.clock.next_record(self.draft.state()).map(|due| self.clock.next_deadline(due));
@@ -450,12 +474,12 @@ impl Leader {
         let deadlines = [
             work.filter(|_| self.can_work()),
             self.draft.next_deadline(now),
-            self.unconfirmed.next_deadline(),
-            self.shortage.next_deadline(),
-            self.scheduler.next_deadline(),
+            self.blocked.next_deadline(),
+            self.shortage.next_deadline(&self.blocked),
             self.locks.next_deadline(),
             self.draft.rests.next_deadline(),
-            start.filter(|_| self.can_work()),
+            start.filter(|_| self.can_work() && self.may_run_agents()),
+            self.cutter.next_deadline(),
             self.announcer.next_deadline(),
             self.transmitter.next_deadline(now),
             watcher,

@@ -6,7 +6,10 @@
 //! therefore stored only once per visit. If a large agent waits at a place more than once, it is stored
 //! whole the first time, and as a [`ResidentDelta`] after that.
 
+mod backup;
 pub mod stored;
+
+pub use backup::{BackupChange, CutStage};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -28,6 +31,8 @@ use crate::store::tables::Write;
 /// large contents are boxed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
+    /// The records from this one on are of this version. It stays the first variant in every version.
+    Version(u8),
     /// The place's steady clock has reached this time. All alarms that are due by then fire.
     Clock(Timestamp),
     /// The time of day is now this far ahead of the steady clock.
@@ -165,6 +170,7 @@ pub enum Change {
         once: Once,
         answers: Vec<Answer>,
     },
+    Backup(BackupChange),
 }
 
 impl Change {
@@ -176,6 +182,7 @@ impl Change {
             Change::Launch(claimed) => (Some(claimed.launch.terms.program), None),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => (None, Some(&**letter)),
             Change::SalvageOutcomes { salvaged, .. } => (salvaged.program, None),
+            Change::Backup(BackupChange::Load(load)) => (load.program(), None),
             _ => (None, None),
         };
         program.into_iter().chain(letter.into_iter().flat_map(Letter::programs))
@@ -193,6 +200,7 @@ impl Change {
             Change::Launch(claimed) => claimed.launch.size_bytes(),
             Change::SalvageOutcomes { salvaged, .. } => salvaged.size_bytes(),
             Change::Salvage { launches, .. } => KnownLaunch::size_bytes(launches),
+            Change::Backup(BackupChange::Load(load)) => load.size_bytes(),
             _ => 0,
         };
         32 + contents

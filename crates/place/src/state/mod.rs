@@ -4,6 +4,7 @@
 //! uses.
 
 mod backlog;
+mod backup;
 mod cancellation;
 mod claims;
 mod fence;
@@ -53,6 +54,8 @@ const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
 /// A copy is cheap enough for every checkpoint: tables, outcomes and images are shared.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct State {
+    /// See [`Change::Version`].
+    pub(crate) version: u8,
     pub(crate) id: PlaceId,
     pub(crate) lifecycle: Lifecycle,
     pub(crate) capacity: u64,
@@ -92,6 +95,7 @@ pub struct State {
     pub(crate) sessions: Sessions,
     pub(crate) leases: Leases,
     pub(crate) document: Document,
+    pub(crate) backup: backup::BackupState,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -134,6 +138,7 @@ impl State {
     /// The initial state of a place. Every replica must start from the same arguments.
     pub fn new(id: PlaceId, capacity: u64, tables: &[Name]) -> State {
         let mut state = State {
+            version: encoding::FORMAT_VERSION,
             id,
             lifecycle: Lifecycle::Open,
             capacity,
@@ -160,6 +165,7 @@ impl State {
             sessions: Sessions::default(),
             leases: Leases::default(),
             document: Document::default(),
+            backup: Default::default(),
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
         state
@@ -172,20 +178,15 @@ impl State {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encoding::encode(self, self.size_bytes().min(u32::MAX.into()) as usize)
+        encoding::encode(
+            encoding::FORMAT_VERSION,
+            self,
+            self.size_bytes().min(u32::MAX.into()) as usize,
+        )
     }
 
     pub fn decode(bytes: &[u8]) -> Result<State, Malformed> {
-        encoding::decode(bytes)
-    }
-
-    /// The state after these records, as far as they can be read.
-    pub fn with_records<'a>(mut self, records: impl Iterator<Item = &'a Bytes>) -> State {
-        // An empty entry only marks the start of a leader's term.
-        let _ = records
-            .filter(|record| !record.is_empty())
-            .try_for_each(|record| self.apply_record(record));
-        self
+        encoding::decode(encoding::FORMAT_VERSION, bytes)
     }
 
     pub fn apply_record(&mut self, record: &Bytes) -> Result<(), Malformed> {
@@ -202,12 +203,13 @@ impl State {
         let of_homes = self.homes_held().flat_map(|(_, home)| home.programs());
         let on_their_way = self.queue.programs().chain(self.outbox.programs());
         let on_their_way = on_their_way.chain(self.witness.programs());
-        of_residents.chain(of_homes).chain(on_their_way).collect()
+        of_residents.chain(of_homes).chain(on_their_way).chain(self.backup.programs()).collect()
     }
 
     /// About how much memory the whole state takes.
     pub fn size_bytes(&self) -> u64 {
         let Usage { total_bytes, name_bytes, .. } = self.usage();
+        let total_bytes = total_bytes + self.backup.loading_bytes();
         total_bytes + name_bytes + self.tables.size_bytes() + self.sessions.size_bytes()
     }
 
@@ -292,6 +294,7 @@ impl State {
 
     pub(crate) fn apply(&mut self, change: Change, events: &mut Vec<Event>) {
         match change {
+            Change::Version(version) => self.version = version,
             Change::Clock(clock) => self.advance_clock(clock, events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
             Change::UptimeOffset(offset) => self.uptime_offset = offset,
@@ -357,6 +360,7 @@ impl State {
                 self.end_handover(from, is_taken_over, events)
             }
             Change::Fence(losses) => self.fence(losses, events),
+            Change::Backup(change) => self.apply_backup(change),
             Change::Halt => self.is_halted = true,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
