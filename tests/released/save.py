@@ -108,13 +108,13 @@ class Cluster:
             os.kill(int((self.root / f"{node}.pid").read_text().split()[0]), signal.SIGKILL)
             self.living.remove(node)
 
-    def pair_that_stops_a_place(self):
-        """Two nodes without which one of the walkers' places stops, while the gate and the map go on."""
+    def pair_that_stops_a_place(self, among=range(1, 5), spared=0):
+        """Two nodes without which one of these places stops, while the spared one and the map go on."""
         status = json.loads(self.run("status", "--json"))
         groups = [set(place["replicas"]) for place in status["places"]]
         keepers = {f"n{node}" for node in json.loads((self.root / "cluster.json").read_text())["map"]["keepers"]}
         for pair in map(set, itertools.combinations(self.living, 2)):
-            if not pair <= groups[0] and not pair <= keepers and any(pair <= group for group in groups[1:5]):
+            if not pair <= groups[spared] and not pair <= keepers and any(pair <= groups[at] for at in among):
                 return pair
         raise AssertionError("no pair will do")
 
@@ -208,6 +208,20 @@ def retiring(cluster):
     cluster.facts["retired"] = ["depot-6", "depot-7", "depot-8"]
 
 
+def handing_over(cluster):
+    settle(cluster)
+    cluster.launch("homed", [(kind, 0, 7) for kind in ["quick", "fail", "mail", "carry"]])
+    cluster.await_the_gate()
+    pair = cluster.pair_that_stops_a_place(among=[8], spared=7)
+    stir(cluster)
+    while (reply := cluster.post("places/depot-7/retire", {}))["stage"] == "occupied":
+        pass
+    assert reply["successor"] == "depot-8", reply
+    cluster.kill(pair)
+    time.sleep(2)
+    cluster.facts["retired"] = ["depot-7"]
+
+
 def losing(cluster):
     settle(cluster)
     homed = [(kind, 0, home) for kind in ["quick", "fail", "carry"] for home in [6, 7]]
@@ -223,7 +237,7 @@ def losing(cluster):
     cluster.run("place", "declare-lost", "depot-7", "--force")
 
 
-SCENES = [logs, checkpoints, alone, retiring, losing]
+SCENES = [logs, checkpoints, alone, retiring, handing_over, losing]
 
 
 def save(binary, folder, scene):

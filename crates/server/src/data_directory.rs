@@ -32,7 +32,7 @@ const LOG_DIRECTORY: &str = "log";
 /// The version of the layout and of the log's contents.
 pub const FORMAT: u32 = 13;
 /// That of the first release. Every format from this one on is opened.
-const FORMAT_MIN: u32 = 12;
+pub const FORMAT_MIN: u32 = 12;
 
 /// A process that was killed a moment ago holds its lock until the kernel has freed its memory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -307,6 +307,22 @@ mod tests {
         let refusal = claim(root.path(), "c", "n0");
         assert!(matches!(refusal, Err(ServeError::DataOfAnotherVersion { .. })));
         assert!(!root.path().join("damaged-1").exists());
+    }
+
+    #[test]
+    fn an_older_format_is_never_called_damaged_and_is_raised_only_on_request() {
+        let root = tempfile::tempdir().unwrap();
+        let mut older = Identity { format: FORMAT_MIN, ..Identity::new("c".into(), "n0".into()) };
+        older.checksum = Some(older.right_checksum());
+        claim(root.path(), "c", "n0").unwrap().write_identity(&older).unwrap();
+        let stored = || Identity::decode(&fs::read(root.path().join(IDENTITY_FILE)).unwrap());
+
+        // The file `release` is not synced, so it may be missing, as it is here.
+        let data = claim(root.path(), "c", "n0").unwrap();
+        assert!(data.is_new_release("new") && data.check_release("new", "").is_err());
+        assert_eq!(stored(), Some(older));
+        data.finish_upgrade().unwrap();
+        assert_eq!(stored(), Some(Identity::new("c".into(), "n0".into())));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use waypoint_node::StartError;
 
-use crate::data_directory::FORMAT;
+use crate::data_directory::{FORMAT, FORMAT_MIN};
 use crate::log::LogError;
 use crate::transport::TransportError;
 
@@ -47,8 +47,8 @@ pub enum ServeError {
     DataOfAnotherNode { path: PathBuf, node: String },
     /// The data directory was written by a release with another layout.
     #[error(
-        "the data directory {path} is in format {format} and this binary reads format {FORMAT}, so \
-         it was left as it is; run the release that wrote it"
+        "the data directory {path} is in format {format} and this binary reads formats {FORMAT_MIN} to \
+         {FORMAT}, so it was left as it is; run the release that wrote it"
     )]
     DataOfAnotherVersion { path: PathBuf, format: u32 },
     /// The log's checksums are right but its contents cannot be used, and another release last ran

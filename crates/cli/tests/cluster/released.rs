@@ -43,10 +43,11 @@ impl Saved {
         let archive = format!("../../tests/released/f37bc3b1/{scene}.tar.xz");
         let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(archive);
         run(Command::new("tar").arg("-xmf").arg(archive).arg("-C").arg(&directory), "").succeeds();
-let description = waypoint_config::Cluster::open(&directory).unwrap();
-let address: SocketAddr = description.map().nodes[0].peer_address.parse().unwrap();
-let _ports = (0..PORT_TIMEOUTS_MAX).find_map(|_| poll(|| Ports::claim_block_of(address.port())));
-let _ports = _ports.unwrap_or_else(|| panic!("something holds a port near {address}"));
+        let description = waypoint_config::Cluster::open(&directory).unwrap();
+        let address: SocketAddr = description.map().nodes[0].peer_address.parse().unwrap();
+        let _ports =
+            (0..PORT_TIMEOUTS_MAX).find_map(|_| poll(|| Ports::claim_block_of(address.port())));
+        let _ports = _ports.unwrap_or_else(|| panic!("something holds a port near {address}"));
         cluster.write("agents.py", &fs::read_to_string(directory.join("agents.py")).unwrap());
         Saved { cluster, facts: read_json(&directory.join("facts.json")), _ports }
     }
@@ -160,6 +161,11 @@ fn a_single_node_goes_on() {
 #[test]
 fn retirements_go_on() {
     Saved::unpack("retiring", 5).finish();
+}
+
+#[test]
+fn a_handover_goes_on() {
+    Saved::unpack("handing_over", 5).finish();
 }
 
 #[test]
