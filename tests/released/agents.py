@@ -1,6 +1,20 @@
 """The agents of the saved clusters. Most stop at a gate, which only the test opens."""
 
-from waypoint import AgentFailed, agent, here, me, now, rebind, receive, ref, resource, send, sleep, spawn, travel
+from waypoint import (
+    AgentFailed,
+    agent,
+    here,
+    me,
+    now,
+    rebind,
+    receive,
+    ref,
+    resource,
+    send,
+    sleep,
+    spawn,
+    travel,
+)
 
 stock = rebind("inventory")
 
