@@ -114,9 +114,12 @@ fn it_waits_for_occupants_and_goes_on_if_it_is_interrupted() {
     wait_until("it names them", || retiring.stderr().contains("idlers/a0, idlers/a1"));
     drop(retiring);
     cluster.open_gate("depot-0", "door");
-    wait_until("it has retired", || place_names(&cluster).len() == 2);
-    cluster.run(&retire, "").succeeds();
     assert_eq!(cluster.results("idlers").len(), 2);
+    // Its rows are not saved, so it stays closed until the command is repeated.
+    cluster.run(&["place", "retire", "depot-0"], "").fails(1, "refuses arrivals");
+    cluster.run(&retire, "").succeeds();
+    assert_eq!(place_names(&cluster).len(), 2);
+    cluster.run(&retire, "").succeeds();
 
     cluster.launch("def main(_):\n pass", "late", &launches(1, "depot-0"));
     assert_eq!(cluster.outcomes("late")[0]["error"]["type"], "Refused");
