@@ -9,6 +9,7 @@ mod lease;
 mod lines;
 mod lost;
 mod members;
+mod names;
 mod outcome;
 mod overview;
 mod problem;
@@ -33,6 +34,7 @@ pub use lease::{LEASE_TIME, Lease, LeaseState, LeaseStore, LeaseWatch, Leases};
 pub use lines::Lines;
 pub use lost::{DeclareLost, Loss, Losses};
 pub use members::{AtRisk, NewPlace, Removal, Remove};
+pub use names::{check_new_name, look_alike};
 pub use outcome::{
     Cursor, Ending, Fault, Frame, Holder, Leftover, LeftoverKind, Leftovers, Memory, Outcome, Page,
     Path, Progress, Read, Report, State, Until,

@@ -82,7 +82,7 @@ codes! {
     StillServing, 409, "The place still serves, so it was not declared lost.",
         "close it with `waypoint place retire`, which loses nothing, or give it up with --force";
     HoldsRows, 409, "The place cannot retire without dropping rows.",
-        "move and delete the rows, or give `--drop-tables`";
+        "move and delete the rows, or give `--drop-tables`, which saves them to files first";
     HoldsResults, 409, "The place has more results than it can hand to a successor.",
         "read the largest batches' results, and `waypoint forget` them first";
     Forgotten, 410, "The batch has been forgotten, and its name cannot be used again.",

@@ -3,13 +3,18 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Retire {
-    // It lets a place retire without first emptying its tables. It is off because their rows are
-    // lost. Use it once they have been dumped, or are not wanted. The entry
-    // journal/decisions/22-retirement.md covers retirement but not this switch, and its gain was not
-    // measured.
+    /// Waits in the stage `saving` until the caller has saved the tables, and then drops them.
+    pub save_tables: bool,
+    /// The `revision` of the stage `saving`, once every table has been dumped since that was given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub saved: Option<String>,
+    // It spares the caller the save, a gain that was not measured. It is off because the rows are lost,
+    // those of the last agents included (journal/decisions/160-saving-before-dropping.md). Use it only
+    // if no row is wanted.
+    /// Drops the tables unsaved.
     pub drop_tables: bool,
 }
 
@@ -23,6 +28,11 @@ pub enum Retirement {
         servers: u64,
         /// Those of the first few, as `batch/id`.
         launches: Vec<String>,
+    },
+    /// The last agent has left. Writes wait for 5 s after each such answer.
+    Saving {
+        revision: String,
+        tables: Vec<String>,
     },
     HandingOver {
         successor: String,

@@ -14,6 +14,7 @@ mod narrator;
 mod output;
 mod program;
 mod report;
+mod saved_tables;
 mod table;
 
 use std::process::ExitCode;

@@ -25,6 +25,7 @@ mod map_cache;
 mod members;
 mod nodes;
 mod program;
+mod removed;
 mod request;
 mod results;
 mod retire;

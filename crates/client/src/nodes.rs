@@ -8,12 +8,13 @@
 //! All requests may share one slow link. So each is allowed time for all the bytes that are in flight,
 //! and whenever that proves too little, every allowance doubles.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::error::Error as StdError;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::stream::{self, StreamExt};
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
@@ -34,6 +35,7 @@ use crate::api::{
 };
 use crate::error::Result;
 use crate::map_cache::MapCache;
+use crate::removed::find_removed;
 use crate::request::{Request, Response, RetryReason};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -62,6 +64,8 @@ pub struct Nodes {
     http: Http<HttpsConnector<HttpConnector>, Request>,
     cluster: String,
     authorization: String,
+    /// The names of the nodes that were removed before this client began, whatever its map says.
+    removed: tokio::sync::OnceCell<BTreeSet<String>>,
     health: Mutex<HashMap<NodeId, Health>>,
     /// Whether any node has shown that it belongs to this cluster.
     is_found: AtomicBool,
@@ -97,6 +101,7 @@ impl Nodes {
             http: connection_pool(cluster.http_client_tls()?),
             cluster: cluster.id().to_string(),
             authorization: format!("Bearer {}", token.expose()),
+            removed: Default::default(),
             health: Mutex::default(),
             is_found: AtomicBool::new(false),
             bytes_in_flight: AtomicUsize::new(0),
@@ -264,6 +269,9 @@ impl Nodes {
         request: &Request,
         place_timeout: Duration,
     ) -> std::result::Result<hyper::Response<Incoming>, RetryReason> {
+        if self.is_removed(node).await {
+            return Err(RetryReason::Silent("it has been removed".to_owned()));
+        }
         let origin = &self.map_cache().origins[node.0 as usize];
         let request = hyper::Request::builder()
             .method(&request.method)
@@ -280,6 +288,19 @@ impl Nodes {
         let response = self.http.request(request).await.map_err(|error| explain(origin, &error))?;
         check_protocol(response.headers())?;
         Ok(response)
+    }
+
+    async fn is_removed(&self, node: NodeId) -> bool {
+        let find =
+            || find_removed(self.shuffled().collect(), |it| self.ask_for_removed(it)).boxed();
+        self.map_cache().map.membership(node) == Membership::Removed
+            || self.removed.get_or_init(find).await.contains(&node.to_string())
+    }
+
+    async fn ask_for_removed(&self, node: NodeId) -> Option<Vec<String>> {
+        let uri = format!("{}/removed", self.map_cache().origins[node.0 as usize]);
+        let request = hyper::Request::get(uri).body(Request::new(Method::GET, &[])).ok()?;
+        Response::new(self.http.request(request).await.ok()?.into_body()).whole().await.ok()
     }
 
     /// Returns once a probe has failed, or the answer is long overdue.

@@ -45,6 +45,7 @@ pub use command::{
     ClosedBatches, Command, Document, HandoverFit, Lease, LeaseState, LossRecoveryOrder, Occupancy,
     Once, Phase, Read, Rejection, Reply, Results, RowCursor, Ticket,
 };
+pub use command::{Revision, SaveCommand, Saving};
 pub use common::backstop::{Backstop, Fault, unmetered_time};
 pub use common::delta::{common_prefix, common_suffix};
 pub use common::directory::{Directory, Listing, Standing};

@@ -47,3 +47,4 @@ pub use log::LogError;
 pub use logging::{LogFormat, Logging, start_logging};
 pub use process::{keep_files_private, raise_open_file_limit};
 pub use serve::{compatibility, serve};
+pub use set_aside::file_name;

@@ -20,7 +20,7 @@ use crate::data_directory::create_durably;
 use crate::http::publish_outcome;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
-const FILE_NAME_CHARS_MAX: usize = 100;
+const FILE_NAME_BYTES_MAX: usize = 100;
 
 /// Returns once the files are durable, however long a full or failing disk delays that.
 pub fn set_aside(data_path: &Path, directory: &Directory, place: PlaceId, state: &State) {
@@ -93,9 +93,10 @@ impl Files<'_> {
 }
 
 /// The name itself if that is safe, and otherwise its safe characters and a hash.
-fn file_name(name: &str) -> String {
-    let is_safe = |it: &char| it.is_ascii_alphanumeric() || "-_".contains(*it);
-    let safe: String = name.chars().filter(is_safe).take(FILE_NAME_CHARS_MAX).collect();
+pub fn file_name(name: &str) -> String {
+    let is_safe = |it: &char| it.is_alphanumeric() || "-_ .".contains(*it);
+    let safe: String = name.chars().filter(is_safe).skip_while(|it| *it == '.').collect();
+    let safe = safe[..safe.floor_char_boundary(FILE_NAME_BYTES_MAX)].to_owned();
     match safe == name {
         true => safe,
         false => format!("{safe}~{:016x}", XxHash3_64::oneshot(name.as_bytes())),

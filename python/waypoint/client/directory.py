@@ -41,6 +41,7 @@ class MapCache:
         self.listings: list[dict[str, Any]] = listings
         self.nodes_ever = len(nodes)
         self.nodes = [node for node, state in zip(nodes, memberships) if state != "Removed"]
+        self.removed = {node.name for node in set(nodes) - set(self.nodes)}
         self.replicas: dict[str, list[Node]] = {
             each["listing"]["name"]: [nodes[number] for number in each["replicas"]]
             for each in map["places"]

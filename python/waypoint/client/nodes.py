@@ -21,6 +21,7 @@ from typing import Any
 from .directory import MapCache, Directory, Node
 from .errors import Problem, Silent, TooLarge, WrongCluster, is_transient, parse_problem
 from .forks import keep_from_children
+from .removed import find_removed
 from .threads import for_each
 from .values import BODY_BYTES_MAX, parse
 from .wire import Connection, Watch
@@ -125,6 +126,7 @@ class Nodes:
         self.reported_at = float("-inf")
         self._directory = directory
         self._pool = _Pool()
+        self._removed: set[str] | None = None
         self._suspects: set[Node] = set()
         self._probed_at: dict[Node, float] = {}
         # Whether any node has shown that it belongs to this cluster.
@@ -140,6 +142,7 @@ class Nodes:
         self._bytes_in_flight = 0
         self._lock = threading.Lock()
         self._catching_up = threading.Lock()
+        self._finding_removed = threading.Lock()
 
     def close(self) -> None:
         self._pool.clear()
@@ -235,6 +238,8 @@ class Nodes:
     def _exchange_with_anyone(
         self, node: Node, request: Request, timeout: float, watch: Watch
     ) -> Iterator[Response]:
+        if self._is_removed(node):
+            raise Silent(f"{node.name} has been removed")
         headers = {
             "Waypoint-Cluster": self._directory.id,
             "Waypoint-Nodes": str(self.map_cache.nodes_ever),
@@ -259,6 +264,25 @@ class Nodes:
             yield response
         finally:
             self._pool.give_back(node, connection)
+
+    def _is_removed(self, node: Node) -> bool:
+        with self._finding_removed:
+            if self._removed is None:
+                self._removed = find_removed(self.map_cache.nodes, self._ask_for_removed)
+        return node.name in self._removed or node.name in self.map_cache.removed
+
+    def _ask_for_removed(self, node: Node) -> list[str] | None:
+        with suppress(Problem):
+            connection = Connection(self._directory, node, PROBE_TIMEOUT_SECONDS)
+            try:
+                connection.watch(_silence_limit(node, PROBE_TIMEOUT_SECONDS))
+                status = connection.get_without_token("/removed").status
+                names = Response(node, connection).whole()
+            finally:
+                connection.close()
+            if status == HTTPStatus.OK and isinstance(names, list):
+                return [str(name) for name in names]
+        return None
 
     def _catch_up(self, node: Node, version: str) -> None:
         is_newer = version.isdecimal() and int(version) > self.map_cache.version

@@ -105,6 +105,12 @@ class Connection:
             self._response = self._http.getresponse()
         return self._response
 
+    def get_without_token(self, path: str) -> http.client.HTTPResponse:
+        with _as_silence(self._node):
+            self._http.request("GET", path)
+            self._response = self._http.getresponse()
+        return self._response
+
     def chunks(self) -> Iterator[bytes]:
         """The body of the response, as it arrives."""
         with _as_silence(self._node):

@@ -103,16 +103,14 @@ impl Layout {
 fn up(cluster: &waypoint_config::Cluster) -> Result<(), Error> {
     let local = local_nodes(cluster.map())?;
     let mut nodes = Detached::find(cluster.dir())?;
-    if let Err(error) = start(&mut nodes, cluster.dir(), &local) {
-        nodes.undo();
-        return Err(error);
-    }
-    let (started, places) = (count(nodes.started_count(), "node"), cluster.map().places.len());
+    let places = start(&mut nodes, cluster.dir(), &local).inspect_err(|_| nodes.undo())?;
+    let started = count(nodes.started_count(), "node");
     note(&format!("started {started}; serving {}", count(places, "place")));
     Ok(())
 }
 
-fn start(nodes: &mut Detached, directory: &Path, local: &[String]) -> Result<(), Error> {
+/// Returns how many places serve.
+fn start(nodes: &mut Detached, directory: &Path, local: &[String]) -> Result<usize, Error> {
     let binary = connection::this_binary()?;
     nodes.start(&binary, local)?;
     connection::block_on(async {
@@ -124,7 +122,7 @@ fn start(nodes: &mut Detached, directory: &Path, local: &[String]) -> Result<(),
 }
 
 /// Places can serve without one of their nodes, so that alone would hide a node that fails to start.
-async fn wait_until_ready(directory: &Path, local: &[String]) -> Result<(), Error> {
+async fn wait_until_ready(directory: &Path, local: &[String]) -> Result<usize, Error> {
     let client = connection::connect(directory).await?;
     client.wait_for_service().await.map_err(|error| match error {
         waypoint_client::Error::Refused(problem) if problem.code == Code::WrongCluster => {
@@ -136,7 +134,7 @@ async fn wait_until_ready(directory: &Path, local: &[String]) -> Result<(), Erro
     while !are_ready(&client.status().await?.nodes, local) {
         tokio::time::sleep(READY_POLL).await;
     }
-    Ok(())
+    Ok(client.map().await.directory().living().count())
 }
 
 /// Recovery is worth waiting for, as the cluster cannot spare a node until it ends. But it cannot

@@ -66,8 +66,8 @@ impl Node {
                     }
                     let (name, host, directory) = (node.name, node.host, cluster.dir().display());
                     note(&format!(
-                        "added {name}: on {host}, with {directory}'s cluster.json and credentials, \
-                         run `waypoint serve {directory} {name}`"
+                        "added {name}: copy to {host} only cluster.json, and credentials/ca.pem, {name}.pem \
+                         and operator.token, and there run `waypoint serve {directory} {name}`"
                     ));
                     Ok(())
                 }

@@ -1,5 +1,7 @@
 //! `waypoint place`: an operator's changes to one place.
 
+use std::path::PathBuf;
+
 use waypoint_map::ClusterMap;
 
 use waypoint_client::Client;
@@ -7,7 +9,7 @@ use waypoint_client::api::AtRisk;
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
-use crate::output;
+use crate::{output, saved_tables};
 
 #[derive(clap::Subcommand)]
 pub enum Place {
@@ -30,17 +32,18 @@ pub enum Place {
     /// Refuse arrivals, wait for its agents and servers to leave, and free its replicas
     ///
     /// Another place takes over its launches and mailboxes. The cluster carries this out, so it goes
-    /// on if the command is interrupted, and the command can be given again.
+    /// on if the command is interrupted, except that only this command saves tables. It can be given again.
     Retire {
         /// The place's name
         place: String,
-        // It lets a place retire without first emptying its tables. It is off because their rows
-        // are lost. Use it once they have been dumped, or are not wanted. The entry
-        // journal/decisions/22-retirement.md covers retirement but not this switch, and its gain was not
-        // measured.
-        /// Retire it even if its tables hold rows, which are lost
+        // It lets a place with rows retire, a gain that was not measured. It is off because the rows
+        // leave the cluster (journal/decisions/160-saving-before-dropping.md). Use it once files will do.
+        /// Once its last agent has left, save its tables as retired/PLACE/TABLE.jsonl, and drop them
         #[arg(long)]
         drop_tables: bool,
+        /// Where to put retired/ [default: the cluster's directory]
+        #[arg(long, value_name = "DIR", requires = "drop_tables")]
+        save: Option<PathBuf>,
     },
     /// Let places that have halted, because most of their disks lost data, go on from the copy that is left
     ///
@@ -79,7 +82,16 @@ impl Place {
         named.with_client(async |client| match self {
             Place::Add { place, region } => Ok(client.add_place(&place, region).await?),
             Place::Set { place, capacity } => Ok(client.set_capacity(&place, capacity).await?),
-            Place::Retire { place, drop_tables } => Ok(client.retire(&place, drop_tables).await?),
+            Place::Retire { place, drop_tables: false, .. } => Ok(client.retire(&place).await?),
+            Place::Retire { place, save, .. } => {
+                let root = save.as_deref().or(named.directory()).expect("the client has a directory");
+                let save = async |tables: &[String]| {
+                    let folder = saved_tables::save(&client, root, &place, tables).await?;
+                    output::note(&format!("saved the tables of {place} in {}", folder.display()));
+                    Ok(())
+                };
+                client.save_and_retire(&place, save).await
+            }
             Place::AcceptLoss { places, map, force } => {
                 accept_loss(&client, AtRisk { places, map }, force).await
             }

@@ -6,6 +6,7 @@ mod loss_recovery;
 mod occupancy;
 mod reply;
 mod salvage;
+mod saving;
 pub mod view;
 
 use std::time::Duration;
@@ -23,6 +24,7 @@ pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
 pub use reply::{Rejection, Reply, Results};
 pub use salvage::{Evidence, Found, LettersPrinted, Printed, Salvaged, SalvagedLeftovers, Trust};
+pub use saving::{Revision, SaveCommand, Saving};
 
 /// Pairs a reply with its command. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ pub enum Command {
     /// if one of them has frozen it. `successor_room_bytes` is the successor's last [`Occupancy::room_bytes`], if
     /// that was too little.
     Thaw { attempt: u64, successor_room_bytes: Option<u64> },
+    /// `Saving`.
+    SaveTables(SaveCommand),
     /// `Done`, once every launch that the place holds or is about to take over is known at a second
     /// place too.
     DeliverCopies,

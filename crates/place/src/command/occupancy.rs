@@ -9,6 +9,7 @@ use crate::ids::LaunchKey;
 pub struct Occupancy {
     pub agents: u64,
     pub servers: u64,
+    /// It is 0 once the operator has saved them.
     pub rows: u64,
     /// The size of the outcomes and mailboxes that a successor would be sent.
     pub handover_bytes: u64,

@@ -16,6 +16,7 @@ use crate::store::tables::answer_bytes;
 pub enum Reply {
     Done,
     Occupancy(Occupancy),
+    Saving(super::Saving),
     Batches {
         /// The batches that the place knows of. The list is complete only after `Phase::Report`.
         known: Vec<Name>,

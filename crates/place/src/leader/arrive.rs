@@ -143,6 +143,7 @@ impl Leader {
         let has_code = message.programs().all(|program| context.programs.contains_key(&program));
         if !self.is_undecided(&message)
             || !has_code
+            || self.saving.pauses(cargo, context.now)
             || self.put_off_large_answer(&message)
             || self.put_off_long_scan(&message)
         {

@@ -181,6 +181,11 @@ impl Leader {
             }
             Command::Read { .. } => unreachable!("a read has been unwrapped"),
             Command::Close => return own(state, at).map(|()| self.close(context, 0)),
+            Command::SaveTables(command) => {
+                own(state, at)?;
+                let saving = self.saving.handle(command, self.draft.tables(), context.now);
+                return Ok(Reply::Saving(saving));
+            }
             Command::SetCapacity { capacity, session } => {
                 own(state, at)?;
                 return self.set_capacity(capacity, session);
@@ -331,6 +336,9 @@ impl Leader {
         match once.map(|once| state.sessions.recall(once)) {
             None if operations.iter().any(is_write) => {
                 return Err(Rejection::Invalid("a write needs a session".to_owned()));
+            }
+            Some(Recalled::New) if self.saving.pauses_writes(context.now) => {
+                return Err(Rejection::Busy);
             }
             None | Some(Recalled::New) => {}
             Some(Recalled::Applied(answers)) if answers.is_empty() && !operations.is_empty() => {

@@ -24,6 +24,7 @@ mod rest;
 mod retire;
 mod room;
 mod salvage;
+mod saving;
 mod scan;
 mod schedule;
 mod transmit;
@@ -81,6 +82,7 @@ pub struct Leader {
     long_scans: usize,
     scanned_offers: BTreeSet<(PlaceId, Sequence)>,
     snapshots: scan::Snapshots,
+    saving: saving::TableSaving,
     put_off: PutOff,
     shortage: Shortage,
     /// With the [`Occupancy::handover_bytes`](crate::Occupancy::handover_bytes) at which it was measured.
@@ -151,6 +153,7 @@ impl Leader {
             queued_launches: 0,
             long_scans: 0,
             snapshots: scan::Snapshots::new(seed),
+            saving: saving::TableSaving::new(seed),
             scanned_offers: BTreeSet::new(),
             put_off: PutOff::default(),
             shortage: Shortage::default(),

@@ -27,7 +27,7 @@ impl Leader {
         Occupancy {
             agents: state.residents.agents(),
             servers: state.residents.servers(),
-            rows: self.draft.tables().rows(),
+            rows: self.saving.unsaved_rows(self.draft.tables()),
             handover_bytes,
             room_bytes: room_bytes.max(SMALL_HANDOVER_BYTES_MAX),
             fit: self.fit_of(handover_bytes),

@@ -60,6 +60,10 @@ impl Tables {
         Some(Tables { tables, ..Tables::default() })
     }
 
+    pub fn names(&self) -> impl Iterator<Item = &Name> {
+        self.tables.keys()
+    }
+
     pub fn exists(&self, name: &str) -> bool {
         self.tables.contains_key(name)
     }

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 
 use axum::extract::Path;
 use tokio::time::timeout;
-use waypoint_api::{AtRisk, Code, NewPlace, Problem, Removal, Remove, check_name};
+use waypoint_api::{
+    AtRisk, Code, NewPlace, Problem, Removal, Remove, check_name, check_new_name, look_alike,
+};
 use waypoint_node::{
     ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeEntry, NodeId, Request, Response,
     Status,
@@ -41,6 +43,9 @@ pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) 
     let map = call.gateway.node.map();
     // A request that is repeated in order to wait need not find out again who is up.
     let is_new = call.directory().find(&name).is_none();
+    if is_new {
+        check_new_place(&map, &name)?;
+    }
     let statuses = if is_new { working_views(&call, &map).await? } else { Vec::new() };
     let up = statuses.iter().flatten().map(|status| (status.node, status.incarnation)).collect();
     if let Err(mut problem) = call.edit_map(Edit::AddPlace { name: name.clone(), region, up }).await
@@ -186,4 +191,15 @@ fn progress(map: &ClusterMap, views: &[Option<Status>], node: NodeId) -> Removal
     }
     let AtRisk { places: lost, .. } = name_groups(map, lost);
     Removal::Removed { lost, unreplaced: moving.len() as u64 }
+}
+
+fn check_new_place(map: &ClusterMap, name: &str) -> Result<(), Problem> {
+    check_new_name("a place's name", name)?;
+    let directory = map.directory();
+    match directory.living().map(|place| directory.name(place)).find(|it| look_alike(it, name)) {
+        Some(twin) => {
+            Err(Problem::new(Code::Invalid, format!("there is a place {twin:?} already")))
+        }
+        None => Ok(()),
+    }
 }

@@ -73,7 +73,7 @@ fn join(routes: Vec<Route>) -> OpenApiRouter<Arc<Gateway>> {
 
 /// The routes that need no token.
 fn probes() -> Vec<Route> {
-    vec![routes!(probes::live), routes!(probes::ready)]
+    vec![routes!(probes::live), routes!(probes::ready), routes!(probes::removed)]
 }
 
 /// Both the router and the OpenAPI document are made from this list, and from the probes.

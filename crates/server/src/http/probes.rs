@@ -1,4 +1,5 @@
-//! The liveness and readiness probes, for a service manager or a load balancer.
+//! The routes that need no token: the list of removed nodes, and the liveness and readiness probes,
+//! for a service manager or a load balancer.
 //!
 //! The probes need no token, so they reveal only "ok", or "no" with a fixed reason. Their answer is
 //! cached, so the node's thread is asked at most ten times a second, however many clients ask.
@@ -7,7 +8,10 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::Response;
+use waypoint_node::Membership;
 
+use super::body::json;
 use super::gateway::Gateway;
 
 const NO_ANSWER: &str = "it does not answer";
@@ -30,6 +34,15 @@ pub async fn live(State(gateway): State<Arc<Gateway>>) -> Verdict {
         (status = SERVICE_UNAVAILABLE, body = String, description = "It is not.")))]
 pub async fn ready(State(gateway): State<Arc<Gateway>>) -> Verdict {
     verdict(gateway.condition().await.map_or(Some(NO_ANSWER), |it| it.why_not_ready()))
+}
+
+/// The names of the nodes that have been removed, to which a client must not show its token.
+#[utoipa::path(get, path = "/removed", operation_id = "list_removed_nodes", tag = "probes",
+    security(()), responses((status = OK, body = Vec<String>, description = "Their names.")))]
+pub async fn removed(State(gateway): State<Arc<Gateway>>) -> Response {
+    let map = gateway.node.map();
+    let removed = map.node_ids().filter(|node| map.membership(*node) == Membership::Removed);
+    json(&Vec::from_iter(removed.map(|node| node.to_string())))
 }
 
 fn verdict(objection: Option<&str>) -> Verdict {

@@ -6,7 +6,7 @@
 use axum::extract::Path;
 use waypoint_api::{Code, Problem, Retire, Retirement};
 use waypoint_node::{ClusterMap, Edit};
-use waypoint_place::{Command, Occupancy, PlaceId, Reply, Standing};
+use waypoint_place::{Command, Occupancy, PlaceId, Reply, Revision, SaveCommand, Saving, Standing};
 
 use super::body::{Payload, json};
 use super::gateway::{Call, unexpected};
@@ -17,24 +17,29 @@ use super::status::views;
 #[utoipa::path(post, path = "/v1/places/{place}/retire", operation_id = "retire_place",
     tag = "members", request_body = Retire, responses((status = OK, body = Retirement)))]
 pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
-    let Retire { drop_tables } = body.parse().await?;
+    let request: Retire = body.parse().await?;
     let place = call.place(&name).await?;
     let map = call.edit_map(Edit::Nothing).await?;
     if map.standing(place) == Some(Standing::Open) {
         let occupancy = occupancy(&call, place, Command::GetOccupancy).await?;
         check_handover(&name, &occupancy, "it stays open")?;
         let rows = occupancy.rows;
-        if rows > 0 && !drop_tables {
+        if rows > 0 && !request.drop_tables && !request.save_tables {
             let message = format!("the tables of {name} hold rows ({rows}), so it stays open");
             return Err(Problem::new(Code::HoldsRows, message).into());
         }
         call.check_not_paused()?;
     }
-    let map = call.edit_map(Edit::Retire { place, drops_tables: drop_tables }).await?;
-    Ok(json(&progress(&call, &map, place).await?))
+    let map = call.edit_map(Edit::Retire { place, drops_tables: request.drop_tables }).await?;
+    Ok(json(&progress(&call, &map, place, &request).await?))
 }
 
-async fn progress(call: &Call, map: &ClusterMap, place: PlaceId) -> Result<Retirement, Problem> {
+async fn progress(
+    call: &Call,
+    map: &ClusterMap,
+    place: PlaceId,
+    request: &Retire,
+) -> Result<Retirement, Problem> {
     if map.replicas(place).is_empty() {
         let views = views(&call.gateway, map).await;
         let have_heard = views.iter().flatten().all(|view| view.map_version >= map.version);
@@ -58,12 +63,35 @@ async fn progress(call: &Call, map: &ClusterMap, place: PlaceId) -> Result<Retir
     }
     let Occupancy { agents, servers, rows, launches, .. } = occupancy;
     if agents + servers == 0 && rows > 0 && !drops_tables {
+        if request.save_tables {
+            return save(call, place, request.saved.as_deref()).await;
+        }
         let name = directory.name(place);
         let message = format!("{name} refuses arrivals, but its tables have gained rows ({rows})");
         return Err(Problem::new(Code::HoldsRows, message));
     }
     let launches = launches.iter().map(|key| format!("{}/{}", key.batch, key.id)).collect();
     Ok(Retirement::Occupied { agents, servers, launches })
+}
+
+async fn save(call: &Call, place: PlaceId, saved: Option<&str>) -> Result<Retirement, Problem> {
+    let command = match saved.map(|text| u128::from_str_radix(text, 16)) {
+        None => SaveCommand::Pause,
+        Some(Ok(number)) => SaveCommand::Confirm(Revision([(number >> 64) as u64, number as u64])),
+        Some(Err(_)) => return Err(Problem::new(Code::Invalid, "`saved` is not a revision")),
+    };
+    match call.ask(place, Command::SaveTables(command)).await {
+        Ok(Reply::Saving(Saving::Due { revision: Revision([high, low]), tables })) => {
+            let tables = tables.iter().map(ToString::to_string).collect();
+            Ok(Retirement::Saving { revision: format!("{high:016x}{low:016x}"), tables })
+        }
+        Ok(Reply::Saving(Saving::Saved)) => {
+            Ok(Retirement::Occupied { agents: 0, servers: 0, launches: Vec::new() })
+        }
+        Ok(_) => Err(unexpected()),
+        Err(problem) if problem.code == Code::PlaceRetired => Ok(Retirement::Releasing),
+        Err(problem) => Err(problem),
+    }
 }
 
 fn check_handover(name: &str, occupancy: &Occupancy, consequence: &str) -> Result<(), Problem> {

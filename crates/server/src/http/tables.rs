@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{
-    self as api, Answers, Code, Json, Operation, Problem, RowPage, Session, Transaction, check_name,
+    self as api, Answers, Code, Json, Operation, Problem, RowPage, Session, Transaction,
+    check_new_name,
 };
 use waypoint_machine::{Answer, TableOperation};
 use waypoint_node::Edit;
@@ -58,7 +59,7 @@ pub struct Range {
 #[utoipa::path(put, path = "/v1/tables/{table}", operation_id = "create_table",
     tag = "tables", responses((status = OK, body = Done)))]
 pub async fn create(call: Call, Path(table): Path<String>) -> Answered {
-    check_name("a table's name", &table)?;
+    check_new_name("a table's name", &table)?;
     // A place that is added after this edit starts with the table. The existing places get a
     // command.
     call.edit_map(Edit::AddTable(table.as_str().into())).await?;
