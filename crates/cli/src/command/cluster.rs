@@ -103,7 +103,13 @@ impl Layout {
 fn up(cluster: &waypoint_config::Cluster) -> Result<(), Error> {
     let local = local_nodes(cluster.map())?;
     let mut nodes = Detached::find(cluster.dir())?;
-    let places = start(&mut nodes, cluster.dir(), &local).inspect_err(|_| nodes.undo())?;
+    let places = match start(&mut nodes, cluster.dir(), &local) {
+        Ok(places) => places,
+        Err(error) => {
+            nodes.undo();
+            return Err(error);
+        }
+    };
     let started = count(nodes.started_count(), "node");
     note(&format!("started {started}; serving {}", count(places, "place")));
     Ok(())
