@@ -61,3 +61,4 @@ pub use leader::SteadyClock;
 pub use place::Place;
 pub use record::stored::Elided;
 pub use state::{State, Summary};
+pub use store::base::{Base, MemoryBase, Visitor};

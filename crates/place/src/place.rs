@@ -1,5 +1,7 @@
 //! One replica of a place, as its node drives it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
 
@@ -15,6 +17,7 @@ use crate::leader::{Leader, SteadyClock};
 use crate::record::stored;
 use crate::record::stored::Elided;
 use crate::state::{State, Summary};
+use crate::store::base::Base;
 
 /// About as much as the queues of a link hold.
 const MAIL_BYTES_MAX: u64 = 64 << 20;
@@ -44,6 +47,14 @@ impl Place {
     pub fn copy_state(&mut self) -> State {
         self.committed.tables.catch_up();
         self.committed.clone()
+    }
+
+    /// Frees the memory of all that the flush of `copy` has put in `base`. See `state/flush.rs`.
+    pub fn handle_flushed(&mut self, copy: &State, base: &Arc<dyn Base>) {
+        self.committed.rebase(copy, base);
+        if let Some(leader) = &mut self.leader {
+            leader.rebase(copy, base);
+        }
     }
 
     /// Copies long-lived data into new memory, and changes nothing else. Call it when the place is

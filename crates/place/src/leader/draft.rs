@@ -5,6 +5,7 @@
 //! open record, and only [`Draft::commit`] releases it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +22,7 @@ use crate::ids::{Moment, PlaceId};
 use crate::record::stored;
 use crate::record::{Change, ResidentDelta};
 use crate::state::{Event, State};
+use crate::store::base::Base;
 use crate::store::tables::Tables;
 
 /// While this many records are uncommitted, changes collect in the open record. This is group commit:
@@ -199,6 +201,10 @@ impl Draft {
         self.open.bytes < OPEN_BYTES_MAX
             && self.open.changes.len() < OPEN_CHANGES_MAX
             && self.uncommitted_bytes() < PROPOSED_BYTES_MAX
+    }
+
+    pub fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
+        self.state.rebase(copy, base);
     }
 
     pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {

@@ -32,6 +32,7 @@ mod window;
 mod witness;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
@@ -61,6 +62,7 @@ use crate::ids::{Moment, Name, PlaceId, Sequence};
 use crate::record::Change;
 use crate::state::{Event, State};
 use crate::step::AgentStepped;
+use crate::store::base::Base;
 
 /// One call of `advance` does at most this many things, so that a busy place cannot starve the
 /// others of its node.
@@ -173,6 +175,10 @@ impl Leader {
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),
         }
+    }
+
+    pub fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
+        self.draft.rebase(copy, base);
     }
 
     pub fn steady_clock(&self) -> SteadyClock {

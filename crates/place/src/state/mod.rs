@@ -7,6 +7,7 @@ mod backlog;
 mod cancellation;
 mod claims;
 mod fence;
+mod flush;
 mod launches;
 mod leases;
 mod left;

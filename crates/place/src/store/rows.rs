@@ -1,4 +1,4 @@
-//! The rows of one table: an ordered map from text to text that is cheap to copy.
+//! The rows that a table has in memory: an ordered map from text to text that is cheap to copy.
 //!
 //! Most rows are a few dozen bytes, and an entry in a tree would take several times that. So
 //! neighbouring rows are packed end to end into a *page*, and pages are listed in *volumes* of some
@@ -166,7 +166,7 @@ fn is_paged(key: &str, value: &str) -> bool {
     key.len() + value.len() <= PAGED_ROW_BYTES_MAX
 }
 
-fn row_bytes(key: &str, value: &str) -> u64 {
+pub fn row_bytes(key: &str, value: &str) -> u64 {
     let overhead = if is_paged(key, value) { 12 } else { 128 };
     (overhead + key.len() + value.len()) as u64
 }

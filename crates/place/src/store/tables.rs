@@ -1,7 +1,10 @@
 //! A place's tables. They are persistent maps, so a copy is cheap. A step works on its own view of the
 //! tables, so the step can be discarded without undoing anything.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::ControlFlow::{Break, Continue};
+use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -9,7 +12,8 @@ use waypoint_machine::{Answer, Problem, TableOperation, add_json};
 
 use crate::common::sizes;
 use crate::ids::Name;
-use crate::store::rows::Rows;
+use crate::store::base::{Base, Setter};
+use crate::store::table::{Table, Totals};
 
 /// The most that one scan may return.
 const SCAN_BYTES_MAX: usize = 512 << 20;
@@ -24,7 +28,7 @@ const ANSWERS_BYTES_MAX: usize = 64 << 20;
 pub struct Tables {
     /// Values are JSON text.
     #[serde(deserialize_with = "crate::common::encoding::read_map")]
-    tables: OrdMap<Name, Rows>,
+    tables: OrdMap<Name, Table>,
     /// Counts the changes to this copy and to the copies that it came from. Replicas need not agree on
     /// it.
     #[serde(skip)]
@@ -78,15 +82,15 @@ impl Tables {
     }
 
     pub fn rows(&self) -> u64 {
-        self.tables.values().map(|rows| rows.len() as u64).sum()
+        self.tables.values().map(|rows| rows.totals().rows).sum()
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.tables.values().map(Rows::size_bytes).sum()
+        self.tables.values().map(|rows| rows.totals().bytes).sum()
     }
 
     pub fn size_bytes_of(&self, table: &str) -> u64 {
-        self.tables.get(table).map_or(0, Rows::size_bytes)
+        self.tables.get(table).map_or(0, |rows| rows.totals().bytes)
     }
 
     /// How much larger the table would be if this row were set.
@@ -103,7 +107,9 @@ impl Tables {
         mut visit: impl FnMut(&str, &str, &str) -> Result<(), E>,
     ) -> Result<(), E> {
         self.tables.iter().try_for_each(|(table, rows)| {
-            rows.starting_at("").try_for_each(|(key, value)| visit(table, key, value))
+            let flow =
+                rows.scan("", |key, value| visit(table, key, value).map_or_else(Break, Continue));
+            flow.break_value().map_or(Ok(()), Err)
         })
     }
 
@@ -116,15 +122,36 @@ impl Tables {
         bytes_max: usize,
     ) -> Option<(String, Option<String>)> {
         let mut json = String::from("[");
-        for (key, value) in self.tables.get(name)?.starting_at(first_key) {
+        let next_key = self.tables.get(name)?.scan(first_key, |key, value| {
             // A byte of the key can take six when it is escaped.
             let most_bytes = json.len() + 6 * key.len() + value.len() + r#",["",]]"#.len();
             if json.len() > 1 && most_bytes > bytes_max {
-                return Some((json + "]", Some(key.to_owned())));
+                return Break(key.to_owned());
             }
             push_row(&mut json, key, value);
+            Continue(())
+        });
+        Some((json + "]", next_key.break_value()))
+    }
+
+    /// Tables all of whose rows are in the base.
+    pub fn flushed(totals: Vec<(Name, Totals)>, base: &Arc<dyn Base>) -> Tables {
+        let table = |(name, totals): (Name, _)| (name.clone(), Table::flushed(&name, totals, base));
+        Tables { tables: totals.into_iter().map(table).collect(), ..Tables::default() }
+    }
+
+    pub fn totals(&self) -> Vec<(Name, Totals)> {
+        self.tables.iter().map(|(name, table)| (name.clone(), table.totals())).collect()
+    }
+
+    pub fn flush(&self, set: &mut Setter<'_>) {
+        self.tables.iter().for_each(|(name, table)| table.flush(name, set));
+    }
+
+    pub fn rebase(&mut self, copy: &Tables, base: &Arc<dyn Base>) {
+        for (name, copy) in &copy.tables {
+            self.tables.get_mut(name).expect("no table is dropped").rebase(name, copy, base);
         }
-        Some((json + "]", None))
     }
 
     pub fn repack(&mut self) {
@@ -154,7 +181,7 @@ pub struct Transaction<'a> {
     /// A copy of each changed table that has been scanned, with the changes applied. Merging the
     /// changes with the table during a scan would instead pass over every deleted row on every scan,
     /// and no fuel pays for that.
-    scanned: BTreeMap<Name, Rows>,
+    scanned: BTreeMap<Name, Table>,
     written_bytes: usize,
 }
 
@@ -222,11 +249,11 @@ impl<'a> Transaction<'a> {
             TableOperation::Check => Answer::Done,
             TableOperation::Get { key } => self
                 .get(name, rows, key)
-                .map_or(Answer::Missing, |value| Answer::Json(value.to_owned())),
+                .map_or(Answer::Missing, |value| Answer::Json(value.into_owned())),
             TableOperation::Put { key, value } => self.set(name, key, Some(value)),
             TableOperation::Delete { key } => self.set(name, key, None),
             TableOperation::Add { key, amount } => {
-                match add_json(self.get(name, rows, key).unwrap_or("0"), amount) {
+                match add_json(self.get(name, rows, key).as_deref().unwrap_or("0"), amount) {
                     Ok(sum) => {
                         self.set(name, key, Some(&sum));
                         Answer::Json(sum)
@@ -235,16 +262,9 @@ impl<'a> Transaction<'a> {
                 }
             }
             TableOperation::Scan { prefix, after, limit } => {
-                let after = after.as_deref().filter(|after| *after >= prefix.as_str());
-                let found = self
-                    .current_rows(name, rows)
-                    .starting_at(after.unwrap_or(prefix))
-                    .skip_while(|(key, _)| Some(*key) == after)
-                    .take_while(|(key, _)| key.starts_with(prefix));
-                rows_as_json(
-                    found.take(limit.map_or(usize::MAX, |limit| limit as usize)),
-                    scan_bytes_max,
-                )?
+                let rows = self.current_rows(name, rows);
+                let limit = limit.map_or(usize::MAX, |limit| limit as usize);
+                scan_as_json(rows, prefix, after.as_deref(), limit, scan_bytes_max)?
             }
         })
     }
@@ -253,9 +273,9 @@ impl<'a> Transaction<'a> {
         self.changed.into_iter().map(|((table, key), value)| Write { table, key, value }).collect()
     }
 
-    fn get<'s>(&'s self, name: &Name, rows: &'s Rows, key: &str) -> Option<&'s str> {
+    fn get<'s>(&'s self, name: &Name, rows: &'s Table, key: &str) -> Option<Cow<'s, str>> {
         match self.changed.get(&(name.clone(), key.into())) {
-            Some(value) => value.as_deref(),
+            Some(value) => value.as_deref().map(Cow::Borrowed),
             None => rows.get(key),
         }
     }
@@ -271,7 +291,7 @@ impl<'a> Transaction<'a> {
         Answer::Done
     }
 
-    fn current_rows<'s>(&'s mut self, name: &Name, stored: &'s Rows) -> &'s Rows {
+    fn current_rows<'s>(&'s mut self, name: &Name, stored: &'s Table) -> &'s Table {
         let later = self.changed.range((name.clone(), Name::default())..);
         let mut changed = later.take_while(|((table, _), _)| table == name).peekable();
         if changed.peek().is_none() {
@@ -285,18 +305,28 @@ impl<'a> Transaction<'a> {
     }
 }
 
-fn rows_as_json<'a>(
-    rows: impl Iterator<Item = (&'a str, &'a str)>,
+fn scan_as_json(
+    rows: &Table,
+    prefix: &str,
+    after: Option<&str>,
+    mut limit: usize,
     bytes_max: usize,
 ) -> Option<Answer> {
     let mut json = String::from("[");
-    for (key, value) in rows {
-        if json.len() + key.len() + value.len() > bytes_max {
-            return None;
+    let fits = rows.scan(after.unwrap_or(prefix).max(prefix), |key, value| {
+        if limit == 0 || !key.starts_with(prefix) {
+            return Break(true);
         }
-        push_row(&mut json, key, value);
-    }
-    Some(Answer::Json(json + "]"))
+        if Some(key) != after {
+            if json.len() + key.len() + value.len() > bytes_max {
+                return Break(false);
+            }
+            push_row(&mut json, key, value);
+            limit -= 1;
+        }
+        Continue(())
+    });
+    (fits != Break(false)).then(|| Answer::Json(json + "]"))
 }
 
 fn push_row(json: &mut String, key: &str, value: &str) {

@@ -9,6 +9,7 @@ mod clients;
 mod clocks;
 mod elision;
 mod flow;
+mod flushing;
 mod handoff;
 mod inspection;
 mod launches;

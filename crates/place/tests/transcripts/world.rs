@@ -30,6 +30,7 @@ pub struct World {
     places: Vec<Place>,
     /// Each applies its leader's records, and must come to the same state.
     followers: Vec<Place>,
+    stores: [crate::flushing::Flushing; 3],
     /// Whether long steps wait for `unpark`.
     pub parks_steps: bool,
     pub parked: Vec<Step>,
@@ -134,6 +135,7 @@ impl World {
             Place::new(State::new(id, CAPACITY, &["stock".into()]).in_cluster_of(first_places))
         };
         let mut world = World {
+            stores: Default::default(),
             places: [HOME, A, B].map(place).into(),
             followers: [HOME, A, B].map(place).into(),
             parks_steps: false,
@@ -252,6 +254,7 @@ impl World {
         let place = &mut self.places[at.0 as usize];
         assert!(place.state() == self.followers[at.0 as usize].state(), "the replicas differ");
         *place = Place::new(State::decode(&place.state().encode()).unwrap());
+        self.stores[at.0 as usize] = Default::default();
         place.lead(self.around.context(at), [self.counter as u8; 32], None);
     }
 
@@ -301,6 +304,7 @@ impl World {
         if let Some(proposal) = place.poll_proposal(context.now) {
             place.handle_committed(context, &proposal.record).unwrap();
             self.followers[at.0 as usize].handle_committed(context, &proposal.record).unwrap();
+            self.stores[at.0 as usize].handle_committed(place);
             self.records.push((at, proposal.record));
         }
         self.think(at);

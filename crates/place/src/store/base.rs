@@ -1,0 +1,46 @@
+//! The base: what a place's last flush left in its host's store.
+
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
+
+use imbl::OrdMap;
+
+/// Is given each key and its value.
+pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+/// Is given each key that has changed, with `None` if it has been deleted.
+pub type Setter<'a> = dyn FnMut(&[u8], Option<&[u8]>) + 'a;
+
+/// An ordered map of bytes that never changes. Reads cannot fail: a host that cannot read its disk must
+/// stop, and must not panic, which would only fail the agent whose step was reading.
+pub trait Base: Send + Sync {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
+
+    /// Visits in order the keys that begin with `prefix`, and are not less than `from`.
+    fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>);
+}
+
+/// A base for hosts that have no disk. A copy is cheap, and does not see later changes.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryBase(OrdMap<Arc<[u8]>, Arc<[u8]>>);
+
+impl MemoryBase {
+    /// With `None` it deletes the key.
+    pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
+        match value {
+            Some(value) => self.0.insert(key.into(), value.into()),
+            None => self.0.remove(key),
+        };
+    }
+}
+
+impl Base for MemoryBase {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(key).map(|value| value.to_vec())
+    }
+
+    fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {
+        let later = self.0.range::<_, [u8]>((Bound::Included(from.max(prefix)), Bound::Unbounded));
+        let mut found = later.take_while(|(key, _)| key.starts_with(prefix));
+        let _ = found.try_for_each(|(key, value)| visit(key, value));
+    }
+}
