@@ -22,5 +22,6 @@ mod scans;
 mod sharing;
 mod small_successors;
 mod stale_maps;
+mod stops;
 mod talk;
 mod world;
