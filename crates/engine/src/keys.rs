@@ -1,0 +1,53 @@
+//! How keys and values lie in the tree.
+//!
+//! ```text
+//! group | generation | key                                   → value
+//! group | generation | a long key's head | hash of its tail  → length of the tail | tail | value
+//! ```
+//!
+//! The tree takes keys of 65,535 bytes at most, and copies them into its indexes. So a long key is cut
+//! into a *head* and a *tail*. Keys with one head lie together, but in the order of their hashes.
+
+use crate::Error;
+
+pub const SPACE_BYTES: usize = 8;
+pub const HEAD_BYTES: usize = 4096;
+
+/// The keys of one replica. A replica that starts afresh, as from a snapshot, takes a new generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    pub group: u32,
+    pub generation: u32,
+}
+
+impl Space {
+    /// The least stored key among those with this key's head.
+    pub(crate) fn head(self, key: &[u8]) -> Vec<u8> {
+        let head = &key[..key.len().min(HEAD_BYTES)];
+        [&self.group.to_be_bytes(), &self.generation.to_be_bytes(), head].concat()
+    }
+
+    pub(crate) fn stored_key(self, key: &[u8]) -> Vec<u8> {
+        let mut stored = self.head(key);
+        if let Some(tail) = tail_of(key) {
+            stored.extend(blake3::hash(tail).as_bytes());
+        }
+        stored
+    }
+}
+
+pub fn tail_of(key: &[u8]) -> Option<&[u8]> {
+    key.get(HEAD_BYTES..).filter(|tail| !tail.is_empty())
+}
+
+pub fn join_tail(tail: &[u8], value: &[u8]) -> Vec<u8> {
+    let length = u32::try_from(tail.len()).expect("a key is far shorter than 4 GiB");
+    [&length.to_le_bytes(), tail, value].concat()
+}
+
+pub fn split_tail(stored: &[u8]) -> Result<(&[u8], &[u8]), Error> {
+    stored
+        .split_first_chunk()
+        .and_then(|(length, rest)| rest.split_at_checked(u32::from_le_bytes(*length) as usize))
+        .ok_or_else(|| Error::Damaged("a long key lacks its tail".to_owned()))
+}

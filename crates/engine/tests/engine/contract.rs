@@ -1,0 +1,86 @@
+//! The engine and the base in memory give the answers of a plain map.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use waypoint_engine::{Batch, Engine, Space};
+use waypoint_place::{Base, MemoryBase};
+
+use crate::ledger::{self, SMALL, space};
+
+type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Many are prefixes of each other, and many are about as long as a key that is stored whole.
+fn key(random: &mut Rng) -> Vec<u8> {
+    let mut key = vec![1; random.choice([0, 0, 0, 0, 0, 0, 4094, 4096, 70_000]).unwrap()];
+    key.extend((0..random.usize(..5)).map(|_| random.choice([0, 1, 255]).unwrap()));
+    key
+}
+
+fn assert_agrees(base: &dyn Base, model: &Model, random: &mut Rng) {
+    for _ in 0..20 {
+        let (from, limit) = (key(random), random.usize(1..60));
+        assert!(base.get(&from).as_ref() == model.get(&from));
+        let prefix = if random.bool() { key(random) } else { Vec::new() };
+        let mut found = Vec::new();
+        base.scan(&prefix, &from, &mut |key, value| {
+            found.push((key.to_vec(), value.to_vec()));
+            if found.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        let expected = model.range(from..).filter(|(key, _)| key.starts_with(&prefix));
+        assert!(expected.take(limit).eq(found.iter().map(|(key, value)| (key, value))));
+    }
+}
+
+#[test]
+fn both_bases_agree_with_a_map_and_old_copies_stay_as_they_were() {
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let (mut memory, mut model) = (MemoryBase::default(), Model::new());
+    for _ in 0..4 {
+        let engine = Engine::open(folder.path(), SMALL).unwrap();
+        let mut copies: Vec<(Arc<dyn Base>, Model)> = Vec::new();
+        for _ in 0..10 {
+            let mut batch = Batch::default();
+            for _ in 0..random.usize(..150) {
+                let (key, value) = (key(&mut random), vec![random.u8(..); random.usize(..40)]);
+                let value = (random.u8(..4) > 0).then_some(value);
+                batch.set(space(1), &key, value.as_deref());
+                for neighbour in [space(0), Space { generation: 2, ..space(1) }] {
+                    batch.set(neighbour, &key, Some(b"another's"));
+                }
+                memory.set(&key, value.as_deref());
+                match value {
+                    Some(value) => model.insert(key, value),
+                    None => model.remove(&key),
+                };
+            }
+            engine.flush(&mut batch).unwrap();
+            ledger::compact(&engine).unwrap();
+            let on_disk = engine.snapshot().base(space(1), |error| panic!("{error}"));
+            copies.extend([(on_disk, model.clone()), (Arc::new(memory.clone()), model.clone())]);
+        }
+        copies.iter().for_each(|(base, model)| assert_agrees(&**base, model, &mut random));
+    }
+}
+
+#[test]
+fn a_snapshot_keeps_only_its_own_files_and_only_while_it_lasts() {
+    let folder = tempfile::tempdir().unwrap();
+    let file_bytes = || -> u64 {
+        let files = folder.path().join("tables").read_dir().unwrap();
+        files.map(|file| file.unwrap().metadata().unwrap().len()).sum()
+    };
+    let (engine, mut old) = (Engine::open(folder.path(), SMALL).unwrap(), None);
+    for number in 1..=100 {
+        ledger::flush(&engine, number).unwrap();
+        ledger::compact(&engine).unwrap();
+        old = old.or_else(|| (number == 30).then(|| (engine.snapshot(), file_bytes())));
+    }
+    let ((old, old_bytes), both_bytes) = (old.unwrap(), file_bytes());
+    assert_eq!(ledger::check(&old).unwrap(), 30);
+    drop(old);
+    assert!(file_bytes() < both_bytes && both_bytes <= file_bytes() + old_bytes);
+    assert!(file_bytes() < 2 * old_bytes, "overwritten rows pile up");
+}

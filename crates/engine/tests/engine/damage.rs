@@ -1,0 +1,74 @@
+//! Damage gives an error or the right answer, and never an older or other one.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use waypoint_engine::{Engine, Error};
+
+use crate::ledger::{self, SMALL};
+
+const FLUSHES: u64 = 5;
+
+fn filled() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let engine = Engine::open(folder.path(), SMALL).unwrap();
+    for number in 1..=FLUSHES {
+        ledger::flush(&engine, number).unwrap();
+        ledger::compact(&engine).unwrap();
+    }
+    drop(engine);
+    // This removes the earlier manifests.
+    Engine::open(folder.path(), SMALL).unwrap();
+    folder
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let entries = folder.read_dir().unwrap().chain(folder.join("tables").read_dir().unwrap());
+    let mut files = Vec::from_iter(entries.map(|it| it.unwrap().path()).filter(|it| it.is_file()));
+    files.sort();
+    files
+}
+
+fn is_noticed(folder: &Path) -> bool {
+    let before = files(folder);
+    let read = Engine::open(folder, SMALL).and_then(|engine| {
+        assert_eq!(ledger::check(&engine.snapshot())?, FLUSHES);
+        engine.snapshot().scrub()
+    });
+    assert_eq!(files(folder), before, "a file was deleted or added");
+    assert!(matches!(read, Ok(()) | Err(Error::Damaged(_))), "{read:?}");
+    read.is_err()
+}
+
+#[test]
+fn every_flipped_bit_is_noticed() {
+    let (folder, mut random) = (filled(), fastrand::Rng::with_seed(1));
+    for file in files(folder.path()) {
+        let sound = fs::read(&file).unwrap();
+        // A sorted file ends with what describes it. The last byte of `current` is never read.
+        let length = sound.len() - usize::from(file.ends_with("current"));
+        let anywhere = Vec::from_iter((0..20).map(|_| random.usize(..length)));
+        for at in (length.saturating_sub(200)..length).chain(anywhere) {
+            let mut damaged = sound.clone();
+            damaged[at] ^= 1 << random.u8(..8);
+            fs::write(&file, damaged).unwrap();
+            assert!(is_noticed(folder.path()), "byte {at} of {}", file.display());
+        }
+        fs::write(&file, sound).unwrap();
+    }
+    assert!(!is_noticed(folder.path()));
+}
+
+#[test]
+fn a_file_that_is_missing_or_cut_short_is_noticed() {
+    let folder = filled();
+    for file in files(folder.path()) {
+        let sound = fs::read(&file).unwrap();
+        fs::remove_file(&file).unwrap();
+        assert!(is_noticed(folder.path()), "{}", file.display());
+        for length in [0, sound.len() / 2, sound.len()] {
+            fs::write(&file, &sound[..length]).unwrap();
+            assert_eq!(is_noticed(folder.path()), length < sound.len(), "{}", file.display());
+        }
+    }
+}
