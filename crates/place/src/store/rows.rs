@@ -53,13 +53,13 @@ impl Rows {
     }
 
     /// How much larger the rows would be after this call of [`Rows::set`].
-    pub fn growth_bytes(&self, key: &str, value: Option<&str>) -> i64 {
+    fn growth_bytes(&self, key: &str, value: Option<&str>) -> i64 {
         let size = |value: Option<&str>| value.map_or(0, |value| row_bytes(key, value) as i64);
         size(value) - size(self.get(key))
     }
 
-    pub fn has_large(&self, key: &str) -> bool {
-        self.large.contains_key(key)
+    pub fn large_len(&self) -> usize {
+        self.large.len()
     }
 
     pub fn get(&self, key: &str) -> Option<&str> {
@@ -162,7 +162,7 @@ impl Rows {
     }
 }
 
-fn is_paged(key: &str, value: &str) -> bool {
+pub fn is_paged(key: &str, value: &str) -> bool {
     key.len() + value.len() <= PAGED_ROW_BYTES_MAX
 }
 
