@@ -9,7 +9,6 @@ from contextlib import ExitStack, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-
 from waypoint.client import Client
 from waypoint.testing.binary import find_binary
 from waypoint.testing.ports import claim_ports
