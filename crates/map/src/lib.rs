@@ -29,7 +29,7 @@ pub use slots::SlotAssignment;
 
 /// Two processes, whether nodes or clients, talk only if they have the same version. It changes whenever
 /// the map, packets, frames or the code in them do. It is the first byte of an encoded packet.
-pub const PROTOCOL_VERSION: u8 = 11;
+pub const PROTOCOL_VERSION: u8 = 12;
 
 /// An encoded map begins with 0, and then the number of its format. A map of release 0.1.0 begins with
 /// its version, which is never 0.

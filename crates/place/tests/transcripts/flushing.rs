@@ -28,6 +28,6 @@ impl Flushing {
             assert!(State::open(&base).unwrap() == copy, "the store has another state");
             place.handle_flushed(&copy, &base);
         }
-        self.under_way = Some(place.state().clone());
+        self.under_way = place.state().current().cloned();
     }
 }
