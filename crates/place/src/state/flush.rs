@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use super::State;
-use crate::common::encoding::{self, Malformed};
+use crate::common::encoding::{self, FORMAT_VERSION, Malformed};
 use crate::store::base::{Base, Setter};
 use crate::store::keys;
 use crate::store::tables::Tables;
@@ -17,7 +17,7 @@ impl State {
     pub fn flush(&self, set: &mut Setter<'_>) {
         let mut header = self.clone();
         let tables = std::mem::take(header.tables.catch_up());
-        set(keys::HEADER, Some(&encoding::encode(&(header, tables.totals()), 0)));
+        set(keys::HEADER, Some(&encoding::encode(FORMAT_VERSION, &(header, tables.totals()), 0)));
         tables.flush(set);
     }
 
@@ -25,7 +25,7 @@ impl State {
     pub fn open(base: &Arc<dyn Base>) -> Result<State, Malformed> {
         let missing = || Malformed("they have no header".to_owned());
         let (mut state, totals): (State, _) =
-            encoding::decode(&base.get(keys::HEADER).ok_or_else(missing)?)?;
+            encoding::decode(FORMAT_VERSION, &base.get(keys::HEADER).ok_or_else(missing)?)?;
         *state.tables.catch_up() = Tables::flushed(totals, base);
         Ok(state)
     }
