@@ -43,24 +43,35 @@ impl Throwaway {
 
     /// Writes the configuration, and starts no node.
     pub fn init(binary: &Path, shape: Shape) -> Result<Throwaway, Error> {
-        let ports = Ports::claim(shape.nodes)?;
+        let mut init = Command::new(binary);
+        init.args(["cluster", "init"]).arg(format!("--places={}", shape.places));
+        init.args(shape.capacity.map(|capacity| format!("--capacity={capacity}")));
+        Throwaway::made_by(init, binary, shape.nodes)
+    }
+
+    /// The same, from a backup.
+    pub fn restore(binary: &Path, nodes: usize, backup: &Path) -> Result<Throwaway, Error> {
+        let mut restore = Command::new(binary);
+        restore.args(["cluster", "restore", "--from"]).arg(backup);
+        Throwaway::made_by(restore, binary, nodes)
+    }
+
+    fn made_by(mut init: Command, binary: &Path, nodes: usize) -> Result<Throwaway, Error> {
+        let ports = Ports::claim(nodes)?;
         let root = tempfile::Builder::new().prefix("waypoint-").tempdir();
         let root = root.map_err(cannot("make a temporary directory"))?;
         let sweeper = Sweeper::start(root.path()).map_err(cannot("start /bin/sh"))?;
         let directory = root.keep().join("cluster");
 
-        let mut init = Command::new(binary);
-        init.args(["cluster", "init"]).arg(&directory);
-        init.arg(format!("--nodes={}", shape.nodes)).arg(format!("--places={}", shape.places));
+        init.arg(&directory).arg(format!("--nodes={nodes}"));
         init.arg(format!("--base-port={}", ports.first));
-        init.args(shape.capacity.map(|capacity| format!("--capacity={capacity}")));
         let output = sweeper.token().and_then(|token| init.stdin(token).output());
         let output = output.map_err(cannot(format!("run {}", binary.display())))?;
         if !output.status.success() {
             let said = String::from_utf8_lossy(&output.stderr);
             return Err(Error::Init(said.trim().trim_start_matches("error: ").to_owned()));
         }
-        let nodes = (0..shape.nodes).map(|_| None).collect();
+        let nodes = (0..nodes).map(|_| None).collect();
         Ok(Throwaway { binary: binary.to_owned(), directory, nodes, sweeper, _ports: ports })
     }
 

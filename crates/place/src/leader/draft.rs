@@ -20,7 +20,7 @@ use crate::host::Context;
 use crate::host::{Counters, Proposal};
 use crate::ids::{Moment, PlaceId};
 use crate::record::stored;
-use crate::record::{Change, ResidentDelta};
+use crate::record::{BackupChange, Change, ResidentDelta};
 use crate::state::{Event, State};
 use crate::store::base::Base;
 use crate::store::tables::Tables;
@@ -241,6 +241,7 @@ impl Draft {
         match &change {
             // This is the one state whose tables are read, so it has no backlog.
             Change::Write(write) => self.state.tables.catch_up().write(write.clone()),
+            &Change::Backup(BackupChange::Reach(number, stage)) => self.state.reach(number, stage),
             change => self.state.apply(change.clone(), &mut self.events),
         }
         if self.open.changes.is_empty() {
