@@ -8,6 +8,7 @@ mod backup;
 mod cancellation;
 mod claims;
 mod fence;
+mod flush;
 mod launches;
 mod leases;
 mod left;
