@@ -334,12 +334,15 @@ pub enum RaftMessage {
         hint: Position,
         commit: u64,
     },
+    /// `round` is 0, unless the heartbeat is to confirm a read. See `replica/reads.rs`.
     Heartbeat {
         commit: u64,
         held_by_all: u64,
+        round: u64,
     },
     HeartbeatHeard {
         commit: u64,
+        round: u64,
     },
     Snapshot(Snapshot),
     WantVote {

@@ -143,9 +143,7 @@ impl Follower {
     }
 
     pub fn send_heartbeat(&mut self, view: &View, raft: &Raft, outputs: &mut OutputQueue) {
-        let commit = raft.progress(self.node).matched.min(raft.commit());
-        let message = RaftMessage::Heartbeat { commit, held_by_all: raft.held_by_all() };
-        outputs.send_raft(view.now, self.node, raft.term(), message);
+        outputs.send_raft(view.now, self.node, raft.term(), raft.heartbeat(self.node, 0));
         self.sent_at = view.now;
     }
 

@@ -42,6 +42,7 @@ impl Replica {
         let Replica { raft, outputs, followers, .. } = self;
         let configuration = &self.slots.configuration;
         self.other_histories.clear();
+        self.tenure.iter_mut().for_each(|tenure| tenure.reads.forget_answers());
         self.lazy_follower.end(raft, &self.place);
         followers.iter_mut().for_each(|follower| follower.end_snapshot(outputs));
         followers.retain(|follower| configuration.has_member(follower.node));
@@ -64,7 +65,7 @@ impl Replica {
         // it send them again at once.
         if let Some(leader) = leader.filter(|it| *it != view.me && self.recovery.may_acknowledge())
         {
-            let message = RaftMessage::HeartbeatHeard { commit: raft.commit() };
+            let message = RaftMessage::HeartbeatHeard { commit: raft.commit(), round: 0 };
             outputs.push(Output::Send(leader, outputs.raft_item(view.now, raft.term(), message)));
         }
     }

@@ -26,6 +26,7 @@ mod progress;
 mod provenance;
 mod raft;
 mod readmission;
+mod reads;
 mod receive;
 mod slots;
 mod tenure;
@@ -220,6 +221,7 @@ impl Replica {
         self.handle_ready(view);
         self.advance_provenance();
         let turn = self.end_turn(view);
+        let reads = self.confirm_reads(view);
         let followers = self.advance_followers(view);
 
         let applied = self.raft.applied();
@@ -233,7 +235,8 @@ impl Replica {
         self.outputs.return_unused_permits();
 
         let more = self.raft.has_ready().then_some(view.now);
-        let deadlines = [recovery, election, transfer, tick, turn, followers, checkpoint, more];
+        let deadlines =
+            [recovery, election, transfer, tick, turn, reads, followers, checkpoint, more];
         self.outputs.counted_bytes = self.place.size_bytes();
         let usage = self.place.state().usage();
         RunSummary {
@@ -419,6 +422,11 @@ impl Replica {
         let tenure = self.tenure.as_mut()?;
         tenure.send_outputs(&mut self.outputs, &mut self.place);
         tenure.deadline(view.now, &self.place).filter(|_| self.raft.transferee().is_none())
+    }
+
+    fn confirm_reads(&mut self, view: &View) -> Option<Moment> {
+        self.leading_term()?;
+        self.tenure.as_mut()?.confirm_reads(view, &self.raft, &mut self.outputs, &self.slots)
     }
 
     fn advance_lazy_follower(&mut self, view: &View) -> Option<Moment> {

@@ -56,8 +56,8 @@ pub struct Watch {
     /// For how long it has been alive and behind, with no sign of progress.
     stalled_for: Duration,
     was_awaited: bool,
-    /// Its match index, and when it last said that bytes were arriving.
-    signs: (u64, Option<Moment>),
+    /// Its match index, when it last said that bytes were arriving, and its last round if only reads wait for it.
+    signs: (u64, Option<Moment>, Option<u64>),
 }
 
 /// What is wrong with a move, as its leader or its newcomer sees it.
@@ -81,8 +81,12 @@ impl Replica {
                 (&mut self.followers[index], self.raft.progress(node).matched);
             let is_behind = self.raft.is_leader() && matched < self.raft.last_index();
             let is_held_up_here = is_behind && follower.awaits_encoding(&mut self.raft);
+            // Small packets may pass where entries do not, so they are no sign of progress with those.
+            let tenure = self.tenure.as_ref().filter(|_| !is_behind);
+            let round = tenure.and_then(|tenure| tenure.reads.awaited_after(node));
+            let is_behind = is_behind || round.is_some();
             let receiving_at = view.node(node).receiving_at[follower.awaited_lane() as usize];
-            let (watch, signs) = (&mut follower.watch, (matched, receiving_at));
+            let (watch, signs) = (&mut follower.watch, (matched, receiving_at, round));
             watch.dead_since = watch.dead_since.or(Some(view.now)).filter(|_| !is_alive);
             if std::mem::replace(&mut watch.signs, signs) != signs || !is_behind {
                 watch.stalled_for = Duration::ZERO;

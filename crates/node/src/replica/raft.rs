@@ -393,6 +393,12 @@ impl Raft {
         Progress { flow, matched: progress.matched, sent, commit: progress.committed_index }
     }
 
+    /// The node must be a member.
+    pub fn heartbeat(&self, node: NodeId, round: u64) -> RaftMessage {
+        let commit = self.progress(node).matched.min(self.commit());
+        RaftMessage::Heartbeat { commit, held_by_all: self.held_by_all, round }
+    }
+
     fn progress_mut(&mut self, node: NodeId) -> &mut raft::Progress {
         self.raw.raft.mut_prs().get_mut(raft_id(node)).expect("a member has a progress")
     }
@@ -649,7 +655,10 @@ fn from_raft(message: Message, held_by_all: u64) -> Option<RaftMessage> {
             RaftMessage::NotAppended { index, hint, commit }
         }
         MessageType::MsgAppendResponse => RaftMessage::Appended { index, commit },
-        MessageType::MsgHeartbeatResponse => RaftMessage::HeartbeatHeard { commit },
+        MessageType::MsgHeartbeatResponse => {
+            let round = message.context[..].try_into().map_or(0, u64::from_le_bytes);
+            RaftMessage::HeartbeatHeard { commit, round }
+        }
         MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
             let is_pre_vote = msg_type == MessageType::MsgRequestPreVote;
             RaftMessage::WantVote { is_pre_vote, last: position }
@@ -685,10 +694,12 @@ fn to_raft(message: RaftMessage) -> Message {
             commit,
             ..of(MessageType::MsgAppendResponse)
         },
-        RaftMessage::Heartbeat { commit, .. } => {
-            Message { commit, ..of(MessageType::MsgHeartbeat) }
+        // The answer repeats the context.
+        RaftMessage::Heartbeat { commit, round, .. } => {
+            let context = round.to_le_bytes().to_vec().into();
+            Message { commit, context, ..of(MessageType::MsgHeartbeat) }
         }
-        RaftMessage::HeartbeatHeard { commit } => {
+        RaftMessage::HeartbeatHeard { commit, .. } => {
             Message { commit, ..of(MessageType::MsgHeartbeatResponse) }
         }
         RaftMessage::Snapshot(snapshot) => {

@@ -232,6 +232,11 @@ impl Replica {
                     self.outputs.push(Output::Job(Work::Decode { group, origin, snapshot }));
                 }
             }
+            RaftMessage::HeartbeatHeard { round: round @ 1.., .. } => {
+                if let Some(tenure) = self.tenure.as_mut().filter(|it| it.term == term) {
+                    tenure.reads.handle_answer(from, round);
+                }
+            }
             RaftMessage::TimeoutNow if !self.recovery.is_done() => {}
             _ => self.raft.handle_message(from, term, message),
         }

@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waypoint_map::NodeId;
-use waypoint_place::{Command, Counters, Moment, Place, PlaceId, Ticket};
+use waypoint_place::{Command, Counters, Moment, Place, PlaceId, Reply, Ticket};
 
 use super::interface::{Event, Output, OutputQueue};
 use super::raft::Raft;
+use super::reads::Reads;
+use super::slots::Slots;
 use super::view::View;
 use crate::balance::{self, Load, Meter};
 use crate::disk::Entry;
@@ -39,6 +41,7 @@ pub struct Tenure {
     /// The same commands by caller, so that a command that is sent again is not queued twice.
     calls: BTreeSet<(NodeId, Call)>,
     tickets_issued: u64,
+    pub reads: Reads,
     /// The one entry whose commit is being timed, and when it was proposed.
     timed: Option<(u64, Moment)>,
     pub hops: Rate,
@@ -150,6 +153,30 @@ impl Tenure {
         self.timed.map(|(_, since)| now.since(since))
     }
 
+    /// Sends the replies that heartbeats have confirmed, and returns when the next heartbeats are due.
+    pub fn confirm_reads(
+        &mut self,
+        view: &View,
+        raft: &Raft,
+        outputs: &mut OutputQueue,
+        slots: &Slots,
+    ) -> Option<Moment> {
+        while let Some((ticket, reply)) = self.reads.poll_confirmed(view, slots) {
+            self.send_reply(outputs, ticket, reply);
+        }
+        self.reads.advance(view, raft, outputs, slots)
+    }
+
+    fn send_reply(&mut self, outputs: &mut OutputQueue, ticket: Ticket, reply: Reply) {
+        let Some((to, call)) = self.callers.remove(&ticket) else { return };
+        self.calls.remove(&(to, call));
+        // See `Replica::apply`: the commit index must be on the disk first.
+        outputs.push(match reply.has_outcomes() {
+            true => Output::SendOnceSynced(to, Item::Reply { call, reply }),
+            false => Output::Send(to, Item::Reply { call, reply }),
+        });
+    }
+
     /// Translates the place's outputs, such as offers and verdicts, into outputs for the node.
     pub fn send_outputs(&mut self, outputs: &mut OutputQueue, place: &mut Place) {
         use waypoint_place::Output as FromPlace;
@@ -159,13 +186,12 @@ impl Tenure {
                     Output::SendToPlace { term: self.term, message, is_retry }
                 }
                 FromPlace::Reply { ticket, reply } => {
-                    let Some((to, call)) = self.callers.remove(&ticket) else { continue };
-                    self.calls.remove(&(to, call));
-                    // See `Replica::apply`: the commit index must be on the disk first.
-                    match reply.has_outcomes() {
-                        true => Output::SendOnceSynced(to, Item::Reply { call, reply }),
-                        false => Output::Send(to, Item::Reply { call, reply }),
-                    }
+                    self.send_reply(outputs, ticket, reply);
+                    continue;
+                }
+                FromPlace::ReplyIfLeading { ticket, reply } => {
+                    self.reads.hold(ticket, reply);
+                    continue;
                 }
                 FromPlace::Run(step) => Output::Job(Work::Step(outputs.group, step)),
                 FromPlace::ConfirmMap => Output::ConfirmMap,

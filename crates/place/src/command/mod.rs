@@ -36,7 +36,7 @@ pub struct Ticket(pub u64);
 /// can also be answered with [`Reply::Rejected`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
-    /// `Done`, once the place has shown that it can commit.
+    /// `Done`, once a quorum has shown that the place has a leader.
     Ping,
     /// `Done`. Each change of capacity uses a new session, and is ignored once a change from a later
     /// session has applied. So a late duplicate cannot undo a newer change.

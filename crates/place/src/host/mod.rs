@@ -83,8 +83,6 @@ pub struct Room {
     pub counted_bytes: u64,
     /// Whether a node has as many bytes on their way to its disk or its peers as its memory allows.
     pub is_busy: bool,
-    /// Whether a commit needs a disk that is nearly full, so that any record may be the place's last.
-    pub has_short_disk: bool,
 }
 
 /// What the disks of a place could write now, with nothing set aside for checkpoints. It limits what the place takes
@@ -145,6 +143,12 @@ pub enum Output {
         is_retry: bool,
     },
     Reply {
+        ticket: Ticket,
+        reply: Reply,
+    },
+    /// A reply that no later record has shown to be current. Send it only once a quorum has confirmed, after this
+    /// moment, that this replica still leads.
+    ReplyIfLeading {
         ticket: Ticket,
         reply: Reply,
     },

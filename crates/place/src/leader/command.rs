@@ -5,7 +5,6 @@ use std::time::Duration;
 use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
-use super::draft::Held;
 use super::leases::copy_leases;
 use super::room::{self, Lack, Priority};
 use crate::command::{Command, LossRecoveryOrder, Once, Phase, Read, Rejection, Reply, Ticket};
@@ -68,7 +67,7 @@ impl Leader {
             }
             command => (command, usize::MAX),
         };
-        // This says only that the client must ask again, so it needs no record to show that it is current.
+        // This says only that the client must ask again, so it needs no proof that it is current.
         if let Command::Cancel(launch) = &command
             && let Some(reply) = unheard(committed, context, at, launch)
         {
@@ -116,8 +115,7 @@ impl Leader {
 
     pub(super) fn reply(&mut self, ticket: Ticket, result: CommandResult, bytes_max: usize) {
         match result.unwrap_or_else(Reply::Rejected).within(bytes_max) {
-            // These rejections say nothing about the state, and a flood of them must not cost a record
-            // each.
+            // These rejections say nothing about the state, so they need not be current.
             reply @ Reply::Rejected(
                 Rejection::Busy
                 | Rejection::ShortOfDisk
@@ -125,7 +123,7 @@ impl Leader {
                 | Rejection::NeedsRoom(_)
                 | Rejection::HomeBusy(_),
             ) => self.outputs.push_back(Output::Reply { ticket, reply }),
-            reply => self.draft.hold(Held::Reply(ticket, reply)),
+            reply => self.outputs.extend(self.draft.hold_reply(ticket, reply)),
         }
     }
 
@@ -431,7 +429,7 @@ fn progress(
 }
 
 /// For a command that may wait, returns its current reply and whether that reply has anything new.
-/// Rejections are left to the ordinary path, which commits a record to make sure that they are current.
+/// Rejections are left to the ordinary path, which makes sure that they are current.
 fn watch(committed: &State, at: PlaceId, command: &Command) -> Option<(Reply, bool)> {
     let reply = match command {
         Command::Results { batch, from, wait: true } => {

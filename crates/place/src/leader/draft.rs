@@ -17,7 +17,7 @@ use super::rest::Rests;
 use crate::command::{Reply, Ticket};
 use crate::handoff::message::Message;
 use crate::host::Context;
-use crate::host::{Counters, Proposal};
+use crate::host::{Counters, Output, Proposal};
 use crate::ids::{Moment, PlaceId};
 use crate::record::stored;
 use crate::record::{BackupChange, Change, ResidentDelta};
@@ -49,6 +49,8 @@ const NOT_URGENT_DELAY_MAX: Duration = Duration::from_millis(100);
 pub enum Held {
     Verdict(Message),
     Reply(Ticket, Reply),
+    /// A reply that was made after its record had been proposed, so the commit does not show that it is current.
+    Read(Ticket, Reply),
     /// No output, but the time at which a tenant made the record heavy.
     Rest(Tenant, Moment),
 }
@@ -251,11 +253,22 @@ impl Draft {
     }
 
     /// Holds an output until everything that has been decided so far is committed. Even if there are no
-    /// changes, a record is committed first. That proves that this replica is still the leader, so a
-    /// read cannot be stale.
+    /// changes, a record is committed first. That proves that this replica is still the leader.
     pub fn hold(&mut self, held: Held) {
         self.due = Some(Moment(0));
         self.open.held.push(held);
+    }
+
+    /// Like [`Draft::hold`], but makes no record for the reply's sake. Returns the output if it need not wait.
+    pub fn hold_reply(&mut self, ticket: Ticket, reply: Reply) -> Option<Output> {
+        if self.due.is_some() {
+            self.hold(Held::Reply(ticket, reply));
+        } else if let Some((newest, _)) = self.proposed.back_mut() {
+            newest.held.push(Held::Read(ticket, reply));
+        } else {
+            return Some(Output::ReplyIfLeading { ticket, reply });
+        }
+        None
     }
 
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {

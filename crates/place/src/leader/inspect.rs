@@ -1,11 +1,8 @@
 //! Answering inspect queries, which have their own queue.
 //!
-//! Like any other read, a reply waits for a commit, which shows that this leader has not been deposed. The
-//! reply to a *glance* does not. So a place can be inspected even when it cannot commit anything, which is
+//! Like any other read, a reply waits until a quorum has shown that this leader has not been deposed. The
+//! reply to a *glance* does not. So a place can be inspected even when it has no quorum, which is
 //! when an operator most needs to inspect it.
-//!
-//! While a commit needs a disk that is nearly full, every query is a glance, or polling would use up the room that is
-//! needed to forget a batch. The exception is just after a pause, when another replica has probably taken over.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -53,9 +50,7 @@ impl Leader {
 
     /// Runs one query per call of `advance`, so that the place's own work goes on between queries.
     pub(super) fn run_inspect(&mut self, committed: &State, context: Context<'_>) {
-        let Some((mut asker, at, query)) = self.inspect_queue.waiting.pop_front() else { return };
-        asker.is_glance |=
-            context.room.has_short_disk && context.now >= context.map_freshness.suspect_until;
+        let Some((asker, at, query)) = self.inspect_queue.waiting.pop_front() else { return };
         let offered_for = |to, sequence| self.transmitter.offered_for(context.now, to, sequence);
         let (programs, now) = (context.programs, self.clock.now());
         let lacks_room = |id| matches!(self.blocked.get(id), Some(Blocked::Room(_)));

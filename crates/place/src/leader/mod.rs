@@ -433,6 +433,7 @@ impl Leader {
                     Output::Send { message, is_retry: false }
                 }
                 Held::Reply(ticket, reply) => Output::Reply { ticket, reply },
+                Held::Read(ticket, reply) => Output::ReplyIfLeading { ticket, reply },
                 Held::Rest(tenant, since) => {
                     self.draft.rests.end(context.now, tenant, context.now.since(since));
                     continue;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use waypoint_place::{
-    AgentId, Bookmark, Cause, Command, InspectQuery, Limits, MapFreshness, Moment, PlaceId, Reply,
-    Room, Seen, View, Waited,
+    AgentId, Bookmark, Cause, Command, InspectQuery, Limits, PlaceId, Reply,
+    Seen, View, Waited,
 };
 
 use crate::world::{A, B, HOME, World, the_launch};
@@ -175,41 +175,4 @@ def main():
     let written_out = variables().filter(|(_, value)| value.len() > 100).count();
     assert!((1..100).contains(&written_out), "{written_out} numbers of 4,000 digits were written");
     assert_eq!(frames.last().unwrap().variables[0], ("depth".into(), "0".into()));
-}
-
-#[test]
-fn an_inspection_waits_for_a_commit_and_a_glance_does_not() {
-    for is_glance in [false, true] {
-        let mut world = World::new();
-        let command = if is_glance { Command::Glance } else { Command::Inspect };
-        let batches = InspectQuery::Batches { prefix: "".into(), after: "".into() };
-        let ticket = world.tell(HOME, command(Box::new(batches)));
-        world.think(HOME);
-        assert_eq!(world.reply(ticket).is_some(), is_glance);
-        world.work(HOME);
-        assert_eq!(world.reply(ticket).is_none(), is_glance);
-    }
-}
-
-/// Whether an inspection waits for a commit, if one of the place's replicas is short of disk.
-fn is_confirmed_on_a_short_disk(was_paused: bool) -> bool {
-    let mut world = World::new();
-    world.room = |_, _| Room { has_short_disk: true, ..Room::default() };
-    let suspect_until = Moment(if was_paused { u64::MAX } else { 0 });
-    world.set_map_freshness(Some(MapFreshness { suspect_until, ..MapFreshness::default() }));
-    let failures = InspectQuery::Failures("b".into());
-    let ticket = world.tell(HOME, Command::Inspect(Box::new(failures)));
-    world.think(HOME);
-    world.reply(ticket).is_none()
-}
-
-#[test]
-fn an_inspection_takes_none_of_the_last_room_on_a_disk_unless_the_leader_has_just_woken() {
-    assert_eq!([false, true].map(is_confirmed_on_a_short_disk), [false, true]);
-}
-
-#[test]
-#[should_panic = "C19f"]
-fn an_inspection_is_confirmed_even_on_a_disk_that_is_nearly_full() {
-    assert!(is_confirmed_on_a_short_disk(false), "C19f");
 }

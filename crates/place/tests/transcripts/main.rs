@@ -15,6 +15,7 @@ mod inspection;
 mod launches;
 mod leftovers;
 mod messages;
+mod reads;
 mod reports;
 mod retirement;
 mod room;

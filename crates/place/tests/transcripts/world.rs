@@ -35,6 +35,8 @@ pub struct World {
     pub parks_steps: bool,
     pub parked: Vec<Step>,
     pub loses_hints: bool,
+    /// Whether no follower answers the heartbeats that confirm a read.
+    pub lacks_quorums: bool,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
     /// What is sent from the first to the second is lost.
@@ -141,6 +143,7 @@ impl World {
             parks_steps: false,
             parked: Vec::new(),
             loses_hints: false,
+            lacks_quorums: false,
             unreachable: None,
             severed: None,
             records: Vec::new(),
@@ -274,7 +277,10 @@ impl World {
                 Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
                 Output::Send { message, .. } if Some((at, message.to)) == self.severed => {}
                 Output::Send { message, .. } => self.wire.push_back(message),
-                Output::Reply { ticket, reply } => drop(self.replies.insert(ticket, reply)),
+                Output::ReplyIfLeading { .. } if self.lacks_quorums => {}
+                Output::Reply { ticket, reply } | Output::ReplyIfLeading { ticket, reply } => {
+                    drop(self.replies.insert(ticket, reply))
+                }
                 Output::Run(step) if self.parks_steps => self.parked.push(*step),
                 Output::Run(step) => place.handle_stepped(context, step.run()),
                 Output::Broadcast(hint) if !self.loses_hints => hints.push(hint),
@@ -300,14 +306,21 @@ impl World {
     /// The place commits one record, if it has one ready, and thinks once.
     pub fn take_turn(&mut self, at: PlaceId) {
         self.around.now = self.around.now + std::mem::take(&mut self.commit_time);
-        let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
-        if let Some(proposal) = place.poll_proposal(context.now) {
-            place.handle_committed(context, &proposal.record).unwrap();
-            self.followers[at.0 as usize].handle_committed(context, &proposal.record).unwrap();
-            self.stores[at.0 as usize].handle_committed(place);
-            self.records.push((at, proposal.record));
+        if let Some(record) = self.propose(at) {
+            self.commit(at, record);
         }
         self.think(at);
+    }
+
+    pub fn propose(&mut self, at: PlaceId) -> Option<Bytes> {
+        Some(self.places[at.0 as usize].poll_proposal(self.around.now)?.record)
+    }
+
+    pub fn commit(&mut self, at: PlaceId, record: Bytes) {
+        for replicas in [&mut self.places, &mut self.followers] {
+            replicas[at.0 as usize].handle_committed(self.around.context(at), &record).unwrap();
+        }
+        self.records.push((at, record));
     }
 
     /// The place goes on for a while, and proposes records, but none is committed.

@@ -13,7 +13,7 @@ use expect_test::Expect;
 use waypoint_map::{
     ClusterMap, Configuration, Incarnation, NodeEntry, NodeId, Position, SlotAssignment,
 };
-use waypoint_place::{Command, Moment, PlaceId, State};
+use waypoint_place::{Command, Moment, PlaceId, Reply, State, Timestamp};
 
 use crate::disk::{Entry, Stored, Write};
 use crate::job::{Done, Job};
@@ -36,6 +36,8 @@ pub struct Group {
     cuts: BTreeSet<(NodeId, NodeId)>,
     /// Picks the items that are lost by other links, given their sender and receiver.
     is_dropped: Box<Filter>,
+    /// Otherwise the time of day stands still, which a leader records whenever it has a turn.
+    pub has_wall_clocks: bool,
     starts: u8,
     calls: u64,
     transcript: String,
@@ -76,6 +78,7 @@ impl Group {
             map,
             cuts: BTreeSet::new(),
             is_dropped: Box::new(|_, _, _| false),
+            has_wall_clocks: false,
             starts: 0,
             calls: 0,
             transcript: String::new(),
@@ -202,6 +205,13 @@ impl Group {
         self.give(node, Input::Command { from: NodeId(node), call, at: PLACE, command });
     }
 
+    pub fn read(&mut self, node: u32) {
+        self.calls += 1;
+        let call = Call { incarnation: Incarnation::default(), id: RequestId(self.calls) };
+        let command = Command::KnowsBatch("batch".into());
+        self.give(node, Input::Command { from: NodeId(node), call, at: PLACE, command });
+    }
+
     /// Sends a write to every node, and returns whether one of them confirms it within a second.
     pub fn confirms_a_write(&mut self) -> bool {
         self.skip();
@@ -269,13 +279,14 @@ impl Group {
         let nodes: Vec<_> =
             self.hosts.iter().map(|(id, host)| (*id, state_of(*id, host))).collect();
         let map = self.hosts[&me].map.as_ref().unwrap_or(&self.map);
+        let wall_clock = Timestamp(if self.has_wall_clocks { self.now.0 } else { 0 });
         View {
             me,
             incarnation: nodes[me.0 as usize].1.incarnation.unwrap_or_default(),
             nonce: Incarnation::default(),
             now: self.now,
-            wall_clock: Default::default(),
-            wall_clocks_heard: Some(Default::default()),
+            wall_clock,
+            wall_clocks_heard: Some([wall_clock; 2]),
             settings: self.settings.clone(),
             topology: Arc::new(Topology::new(Arc::new(map.clone()), BTreeSet::new())),
             map_freshness: Default::default(),
@@ -384,6 +395,9 @@ impl Group {
                 (format!("{notice:?}"), Input::Notice { from, notice })
             }
             Item::Receipt(_) => ("receipt".to_owned(), Input::SnapshotSettled(from)),
+            Item::Reply { call, reply: Reply::KnowsBatch(_) } => {
+                return self.note(from, &format!("answers read {}", call.id.0));
+            }
             Item::Reply { call, .. } => {
                 return self.note(from, &format!("confirms write {}", call.id.0));
             }
@@ -443,6 +457,8 @@ fn describe_message(term: u64, message: &RaftMessage) -> String {
         }
         RaftMessage::Appended { index, .. } => format!("has {index}"),
         RaftMessage::NotAppended { index, .. } => format!("lacks {index}"),
+        RaftMessage::Heartbeat { round: round @ 1.., .. } => format!("round {round}"),
+        RaftMessage::HeartbeatHeard { round: round @ 1.., .. } => format!("heard round {round}"),
         RaftMessage::Heartbeat { commit, .. } => format!("heartbeat, commit {commit}"),
         RaftMessage::HeartbeatHeard { .. } => "heard".to_owned(),
         RaftMessage::Snapshot(snapshot) => format!("snapshot at {}", at(snapshot.position)),

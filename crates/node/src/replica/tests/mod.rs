@@ -6,5 +6,6 @@ mod exclusion;
 mod group;
 mod membership;
 mod provenance;
+mod reads;
 mod recovery;
 mod replication;
