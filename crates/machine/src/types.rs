@@ -167,6 +167,7 @@ builtin_types! {
     MemoryIterator "memory_iterator" < Object,
     Complex "complex" < Object,
     Itertool "_itertool" < Object,
+    Cancelled "Cancelled" < BaseException,
 }
 
 impl Type {
@@ -186,7 +187,7 @@ impl Type {
     /// Whether it is one of the exceptions of the module `waypoint`.
     fn is_waypoints(self) -> bool {
         use self::Type::*;
-        matches!(self, Moved | AgentFailed | Deadlock | Gone | NoSuchResource)
+        matches!(self, Moved | AgentFailed | Deadlock | Gone | NoSuchResource | Cancelled)
     }
 
     /// Whether a program can name this class without importing it.

@@ -116,6 +116,7 @@ pub enum Problem {
     Gone,
     TypeError,
     ValueError,
+    Cancelled,
 }
 
 impl Problem {
@@ -127,6 +128,7 @@ impl Problem {
             Problem::Gone => Type::Gone,
             Problem::TypeError => Type::TypeError,
             Problem::ValueError => Type::ValueError,
+            Problem::Cancelled => Type::Cancelled,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 Moved = _native("Moved")
 AgentFailed = _native("AgentFailed")
+Cancelled = _native("Cancelled")
 Deadlock = _native("Deadlock")
 Gone = _native("Gone")
 NoSuchResource = _native("NoSuchResource")

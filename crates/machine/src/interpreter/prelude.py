@@ -16,6 +16,7 @@ _property_docs = {}
 _collector = {"runs": 0, "spared": [], "owes_a_generator": False}  # What `gc.collect` has done, and would have to do.
 _awaited = {}  # By the id of an object, the boxes of those weak references to it that have callbacks.
 _finders = []  # This is `sys.meta_path`.
+_Cancelled = _native("Cancelled")  # A host raises it only in a program that has this name.
 
 
 # Calls

@@ -1,5 +1,9 @@
 //! Cancellation: stopping agents that may be at any place.
 //!
+//! A cancellation either *unwinds* or *kills*. Unwinding raises `Cancelled` once in each agent, whose handlers
+//! then run as usual (`step/cancel.rs`). A kill ends agents and servers without running them, even if they are
+//! unwinding. Neither touches an agent while it is in doubt.
+//!
 //! An agent does not tell its home when it hops, so a home that wants an agent stopped must tell every
 //! place. The home sends its whole list of cancellations with a version number, and each list replaces
 //! the previous one. A burst of failures therefore costs one letter to each place, and a launch that
@@ -15,7 +19,7 @@ use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
 /// The version that counts as heard from a lost place, so that no list of its own is heard again.
 const LAST_VERSION: u64 = u64::MAX;
 
-/// Why an agent must stop. It stops at its next wait, but never while it is in doubt.
+/// Why an agent must stop. The first two reasons unwind it, and all the others kill it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cancellation {
     Requested,
@@ -39,14 +43,51 @@ pub enum Cancellation {
     /// Only servers are left, but an agent that made or called one has failed. They may hold its work, so they
     /// are reported.
     EndedWithFailures,
+    /// `Requested`, as a kill.
+    Killed,
+    /// `MainFailed`, as a kill.
+    KilledWithMain,
+}
+
+/// What an owner kills.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Kill {
+    Launch(LaunchKey),
+    Batch(Name),
 }
 
 impl Cancellation {
+    pub fn as_kill(self) -> Cancellation {
+        match self {
+            Cancellation::Requested => Cancellation::Killed,
+            Cancellation::MainFailed => Cancellation::KilledWithMain,
+            kill => kill,
+        }
+    }
+
+    pub fn kills(self) -> bool {
+        self.as_kill() == self
+    }
+
+    /// Whether it replaces an earlier one. A launch keeps its first reason, unless only the later one kills.
+    pub fn outranks(self, earlier: Option<Cancellation>) -> bool {
+        earlier.is_none_or(|earlier| self.kills() && !earlier.kills())
+    }
+
+    /// The one that remains if these come in turn.
+    pub fn strongest<const N: usize>(all: [Option<Cancellation>; N]) -> Option<Cancellation> {
+        all.into_iter().fold(None, |best, next| next.filter(|it| it.outranks(best)).or(best))
+    }
+
     /// The type and the message of the report.
     pub fn describe(self) -> (&'static str, &'static str) {
         match self {
-            Cancellation::Requested => ("Cancelled", "the launch was cancelled by its owner"),
-            Cancellation::MainFailed => ("Cancelled", "the launch's first agent failed"),
+            Cancellation::Requested | Cancellation::Killed => {
+                ("Cancelled", "the launch was cancelled by its owner")
+            }
+            Cancellation::MainFailed | Cancellation::KilledWithMain => {
+                ("Cancelled", "the launch's first agent failed")
+            }
             Cancellation::LaunchEnded => ("Cancelled", "the launch has ended"),
             Cancellation::EndedWithFailures => {
                 ("Cancelled", "the launch has ended, after one of its agents failed")
@@ -116,6 +157,8 @@ impl Target {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cancellations {
     pub cancelled_batches: BTreeSet<Name>,
+    /// Those of the cancelled batches that have been killed.
+    pub killed_batches: BTreeSet<Name>,
     pub issued: BTreeMap<Target, Cancellation>,
     pub(crate) version: u64,
     /// The version that each place was last sent, unless that list was empty.
@@ -127,13 +170,22 @@ pub struct Cancellations {
 
 impl Cancellations {
     pub fn issue(&mut self, target: Target, cancellation: Cancellation) {
-        if self.issued.insert(target, cancellation) != Some(cancellation) {
+        let earlier = self.issued.get(&target).copied();
+        if earlier != Some(cancellation) && (cancellation.kills() || earlier.is_none()) {
+            self.issued.insert(target, cancellation);
             self.version += 1;
         }
     }
 
-    pub fn is_issued_for(&self, launch: &LaunchKey) -> bool {
-        Target::find(&self.issued, launch, None).is_some()
+    pub fn of_batch(&self, batch: &Name) -> Option<Cancellation> {
+        self.cancelled_batches.contains(batch).then(|| match self.killed_batches.contains(batch) {
+            true => Cancellation::Killed,
+            false => Cancellation::Requested,
+        })
+    }
+
+    pub fn issued_for(&self, launch: &LaunchKey) -> Option<Cancellation> {
+        Target::find(&self.issued, launch, None).copied()
     }
 
     pub fn withdraw(&mut self, launch: &LaunchKey) {
@@ -146,6 +198,7 @@ impl Cancellations {
 
     pub fn forget(&mut self, batch: &Name) {
         self.cancelled_batches.remove(batch);
+        self.killed_batches.remove(batch);
         self.heard.retain(|target, (_, source)| {
             target.launch.batch != *batch || self.heard_versions.get(source) != Some(&LAST_VERSION)
         });

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Budget, ProgramHash};
 
+use crate::agent::cancellation::Cancellation;
 use crate::agent::trace::Tracing;
 use crate::common::sizes;
 use crate::ids::{LaunchKey, Name, PlaceId};
@@ -67,8 +68,8 @@ pub struct KnownLaunch {
     pub home: PlaceId,
     /// Empty if the place does not have them.
     pub arguments: Bytes,
-    /// Whether its owner has cancelled it.
-    pub is_cancelled: bool,
+    /// How its owner has cancelled it, if at all.
+    pub cancellation: Option<Cancellation>,
     /// Whether a loss may have hidden other launches of its batch. A replica's node says so when it names the
     /// launch, because the loss recovery may have found no trace of the batch. So does a copy for a witness.
     pub is_batch_in_doubt: bool,
@@ -84,7 +85,7 @@ impl KnownLaunch {
             key,
             home,
             arguments: Bytes::new(),
-            is_cancelled: false,
+            cancellation: None,
             is_batch_in_doubt: false,
         }
     }

@@ -69,10 +69,13 @@ pub enum Post {
         /// it was large, because many agents may have a copy.
         answer: Option<Bytes>,
     },
-    /// The machine is about to end because its launch was cancelled. A place can learn of a cancelled
-    /// batch before the home does. Without this post, another agent could mistake the end for an
-    /// ordinary failure and carry on.
-    Cancelled,
+    /// The step knew that its launch is cancelled. A place can learn of a cancelled batch before the home
+    /// does. Without this post, another agent could mistake an end for an ordinary failure and carry on.
+    Cancelled {
+        reason: Cancellation,
+        /// The machine's innermost agent, if `Cancelled` has been raised in it.
+        unwinding: Option<AgentId>,
+    },
     /// The launch must stop, because it has outgrown the memory of a place's nodes.
     OutOfRoom,
     /// A trace note, which is sent only if the launch is traced.
@@ -80,6 +83,9 @@ pub enum Post {
     /// Takes the place of an `Await` whose home was lost before it gave a verdict on the letter. That home
     /// may have acted on the letter, so its stand-in counts it as lost, and only saves what it reports.
     Interrupted,
+    /// Follows the birth of a server whose program has no `Cancelled`. Any cancellation must kill that server
+    /// and its callers, and the home cannot see the program.
+    CannotUnwind,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

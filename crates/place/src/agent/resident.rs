@@ -78,6 +78,8 @@ pub struct Boundary {
     pub children: u64,
     /// Messages that the mailbox has handed over ahead of need.
     pub inbox: VecDeque<Bytes>,
+    /// The cancellation for which `Cancelled` has been raised in it, or after which a server was born.
+    pub cancellation: Option<Cancellation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -175,6 +177,7 @@ impl Boundary {
             trail: Trail::default(),
             children: 0,
             inbox: VecDeque::new(),
+            cancellation: None,
         }
     }
 }
@@ -229,6 +232,20 @@ impl Resident {
     /// The agent that names this machine to the home.
     pub fn outermost(&self) -> AgentId {
         self.boundaries.first().map_or(AgentId::FIRST, |boundary| boundary.agent)
+    }
+
+    /// The cancellation that the machine itself has been told of.
+    pub fn cancellation(&self) -> Option<Cancellation> {
+        match self.wait {
+            Wait::Over(Wakeup::Cancelled(cancellation)) => Some(cancellation),
+            _ => self.boundaries.iter().find_map(|boundary| boundary.cancellation),
+        }
+    }
+
+    /// Whether this cancellation keeps the innermost agent from waiting.
+    pub fn is_interrupted_by(&self, cancellation: Cancellation) -> bool {
+        let is_due = |it: &Boundary| !it.is_server && it.cancellation.is_none();
+        cancellation.kills() || self.boundaries.last().is_some_and(is_due)
     }
 
     /// The agent that is running or waiting.

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, TableOperation};
 
+use crate::agent::cancellation::{Cancellation, Kill};
 use crate::agent::launch::{KnownLaunch, NewLaunch};
 use crate::command::view::InspectQuery;
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
@@ -100,7 +101,7 @@ pub enum Command {
     /// `Progress`: the output from byte `from` on, and any trace from entry `notes_from` on. The reply
     /// comes when there is something new, or after a timeout.
     Follow { launch: LaunchKey, from: u64, notes_from: u64 },
-    /// `Done`, once no agent of the launch can go on from a wait. Until then `Unheard`, and the command
+    /// `Done`, once every agent of the launch is bound to get `Cancelled`. Until then `Unheard`, and the command
     /// may be repeated. The launch is cancelled in either case.
     Cancel(LaunchKey),
     /// `Done`. Every place must be told, not only the homes.
@@ -116,6 +117,9 @@ pub enum Command {
     Inspect(Box<InspectQuery>),
     /// The same without waiting for a commit, so the view may be a deposed leader's.
     Glance(Box<InspectQuery>),
+
+    /// Like `Cancel` or `CancelBatch`, but the agents end without unwinding.
+    Kill(Kill),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the
@@ -170,7 +174,7 @@ pub struct Document {
 pub struct ClosedBatches {
     /// False if the sender was added lately, and still waits for these names itself.
     pub is_complete: bool,
-    pub cancelled: Vec<Name>,
+    pub cancelled: Vec<(Name, Cancellation)>,
     pub forgotten: Vec<Name>,
     /// The batches in which a loss may have hidden launches, if the sender has that list.
     pub doubtful: Option<Vec<Name>>,

@@ -21,6 +21,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::KnownLaunch;
 use crate::common::ledger::Ledger;
 use crate::common::sizes;
@@ -42,8 +43,8 @@ pub struct Claim {
     pub is_confirmed: bool,
     /// The launch's arguments, in case the home is lost.
     pub arguments: Bytes,
-    /// Whether the launch is known to have been cancelled.
-    pub is_cancelled: bool,
+    /// How the launch is known to have been cancelled, if at all.
+    pub cancellation: Option<Cancellation>,
 }
 
 impl Claim {
@@ -68,7 +69,7 @@ impl Claims {
             let wanted = claims.0.iter().filter(move |(_, it)| it.is_confirmed == is_confirmed);
             wanted.map(move |(id, claim)| KnownLaunch {
                 arguments: claim.arguments.clone(),
-                is_cancelled: claim.is_cancelled,
+                cancellation: claim.cancellation,
                 ..KnownLaunch::new(key(id), claim.home)
             })
         })
@@ -76,13 +77,13 @@ impl Claims {
 
     /// Adds what another place knows of a launch, and returns whether the launch was unknown here.
     pub fn learn(&mut self, launch: &KnownLaunch) -> bool {
-        let KnownLaunch { ref key, home, ref arguments, is_cancelled, .. } = *launch;
+        let KnownLaunch { ref key, home, ref arguments, cancellation, .. } = *launch;
         let earlier = self.get(key).cloned();
         let is_new = earlier.is_none();
-        let blank = Claim { home, is_confirmed: true, arguments: Bytes::new(), is_cancelled };
+        let blank = Claim { home, is_confirmed: true, arguments: Bytes::new(), cancellation };
         let mut claim = earlier.unwrap_or(blank);
         if claim.home == home {
-            claim.is_cancelled |= is_cancelled;
+            claim.cancellation = Cancellation::strongest([claim.cancellation, cancellation]);
             if claim.arguments.is_empty() {
                 claim.arguments = Bytes::copy_from_slice(arguments);
             }

@@ -54,6 +54,8 @@ pub struct Launch {
     pub(crate) letters_arrived: u64,
     pub(crate) members: BTreeMap<AgentId, Member>,
     pub(crate) cancellation: Option<Cancellation>,
+    /// False once its program is known to have no `Cancelled`.
+    pub(crate) can_unwind: bool,
     pub(crate) dead_letters: u64,
     /// The dead letters themselves, as far as there is room. They are dropped if no agent fails.
     pub(crate) leftovers: Option<Box<Leftovers>>,
@@ -165,6 +167,7 @@ impl Launch {
             letters_arrived: 0,
             members: BTreeMap::new(),
             cancellation: None,
+            can_unwind: true,
             dead_letters: 0,
             leftovers: None,
             loss_check: None,
@@ -357,14 +360,6 @@ impl Launch {
         &self.failures
     }
 
-    pub fn is_cancelled(&self) -> bool {
-        self.cancellation.is_some()
-    }
-
-    pub fn is_cancelled_by_owner(&self) -> bool {
-        self.cancellation == Some(Cancellation::Requested)
-    }
-
     pub fn live(&self) -> u64 {
         self.live_agents + self.live_servers
     }
@@ -499,22 +494,6 @@ impl Launch {
         self.stop_if_deadlocked_by_loss(effects);
     }
 
-    pub(super) fn close_servers_if_alone(&mut self, effects: &mut Effects) {
-        if self.live_agents > 0 || self.live_servers == 0 || self.is_cancelled() {
-            return;
-        }
-        let has_used_a_server = |agent| self.members.get(&agent).is_some_and(Member::has_called);
-        let may_hold_work_of = |agent| self.has_living_child(agent) || has_used_a_server(agent);
-        match self.failures.iter().any(|report| may_hold_work_of(report.agent)) {
-            true => self.cancel(Cancellation::EndedWithFailures, effects),
-            false => self.cancel(Cancellation::LaunchEnded, effects),
-        }
-    }
-
-    fn has_living_child(&self, parent: AgentId) -> bool {
-        (1..).map_while(|number| self.members.get(&parent.child(number))).any(Member::has_mailbox)
-    }
-
     /// Whether the home has yet to read some of the first `sent` letters of a machine that has not
     /// ended.
     pub(super) fn lacks_letters(&self, machine: AgentId, sent: u64) -> bool {
@@ -598,7 +577,10 @@ impl Launch {
             Post::Output(text) => self.print(&text, effects),
             Post::Interrupted => {}
             Post::Note(note) => self.note(*note, address, effects),
-            Post::Cancelled => self.cancel(Cancellation::Requested, effects),
+            Post::Cancelled { reason, unwinding } => {
+                self.hear_of_cancellation(reason, unwinding, effects)
+            }
+            Post::CannotUnwind => self.hear_that_it_cannot_unwind(effects),
             Post::OutOfRoom => self.cancel(Cancellation::OutOfRoom, effects),
             Post::Born { agent, is_server } => self.admit(agent, is_server, effects),
             Post::Parted { agent } => {
@@ -686,8 +668,9 @@ impl Launch {
         self.machines.remove(&agent);
         match end {
             End::Failed(report) if agent == AgentId::FIRST => {
+                let was_lost = report.may_be_stale();
                 self.result = Some(Err(Box::new(self.complete(agent, *report))));
-                self.cancel(Cancellation::MainFailed, effects);
+                self.cancel_after_main(was_lost, effects);
             }
             End::Failed(report) => self.file_failure(self.complete(agent, *report), effects),
             End::Json(value) if agent == AgentId::FIRST => self.result = Some(Ok(value)),
@@ -737,36 +720,6 @@ impl Launch {
             effects.failed_children.push(Failed::new(Name::default(), &report, effects.clock));
         }
         self.failures.push(report);
-    }
-
-    /// Stops every agent of the launch. The agents that wait here are told at once. The others may be
-    /// at any place, so the cancellation has to be announced.
-    pub fn cancel(&mut self, cancellation: Cancellation, effects: &mut Effects) {
-        // With an altered library, a server need not come to wait here as the end of this function expects.
-        if (self.cancellation, cancellation)
-            == (Some(Cancellation::LaunchEnded), Cancellation::Requested)
-            && !self.has_ended()
-        {
-            effects.cancellations.push((None, Cancellation::LaunchEnded));
-        }
-        if self.cancellation.is_some() || self.has_ended() {
-            return;
-        }
-        self.cancellation = Some(cancellation);
-        self.owed.clear();
-        let waiting = self.members.iter().filter(|(_, member)| member.is_waiting());
-        let waiting: Vec<AgentId> = waiting.map(|(agent, _)| *agent).collect();
-        let is_everyone = waiting.len() as u64 == self.live_agents + self.live_servers;
-        for agent in waiting {
-            self.wake(agent, Wakeup::Cancelled(cancellation), effects);
-        }
-        // Once no agent is left to call it, a server will come to wait here and needs no announcement.
-        // The exception is a server that is still working for a caller that has failed.
-        let will_all_come = cancellation == Cancellation::LaunchEnded
-            && !self.members.values().any(Member::is_serving);
-        if !is_everyone && !will_all_come {
-            effects.cancellations.push((None, cancellation));
-        }
     }
 }
 

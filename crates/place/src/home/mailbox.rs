@@ -36,6 +36,8 @@ pub struct Member {
     pub(crate) messages: VecDeque<Bytes>,
     pub(crate) message_bytes: u64,
     pub(crate) has_overflowed: bool,
+    /// Whether `Cancelled` has been raised in it.
+    pub(crate) is_unwinding: bool,
     /// Whether it has ever called a server.
     pub(crate) has_called: bool,
     /// The calls that wait for this server, each with its caller.
@@ -210,8 +212,9 @@ impl Launch {
         effects: &mut Effects,
     ) {
         self.note_progress(agent);
+        let interruption = self.interruption_of(agent, matches!(awaited, Awaited::Reply { .. }));
         let Some(member) = self.members.get_mut(&agent) else { return };
-        if let Awaited::End { agent: other } = awaited {
+        if let (&Awaited::End { agent: other }, None) = (&awaited, interruption) {
             member.joins = Some(other);
         }
         let wants = match awaited {
@@ -229,7 +232,7 @@ impl Launch {
         let earlier = member.waiter.replace(waiter);
         self.untimed_waiters -= u64::from(earlier.is_some_and(|it| it.is_untimed()));
         if let Some(cancellation) =
-            self.cancellation.or(member.has_overflowed.then_some(Cancellation::MailboxFull))
+            interruption.or(member.has_overflowed.then_some(Cancellation::MailboxFull))
         {
             return self.wake(agent, Wakeup::Cancelled(cancellation), effects);
         }
@@ -329,7 +332,7 @@ impl Launch {
         }
     }
 
-    fn join(&mut self, agent: AgentId, other: AgentId, effects: &mut Effects) {
+    pub(super) fn join(&mut self, agent: AgentId, other: AgentId, effects: &mut Effects) {
         match self.members.get_mut(&other) {
             Some(Member { end: Some(end), .. }) if answer_bytes(end) <= SMALL_ANSWER_BYTES_MAX => {
                 let end = end.clone();

@@ -2,6 +2,7 @@
 //! ids that are claimed there, and its verdicts. When the place retires, its successor takes this over.
 
 mod batch;
+mod cancel;
 pub mod claims;
 pub mod inbound;
 pub mod launch;
@@ -174,7 +175,7 @@ impl Home {
         let recorded = self.batches.iter().flat_map(move |(name, batch)| {
             let running = batch.running.iter().map(move |(id, launch)| KnownLaunch {
                 arguments: launch.arguments().clone(),
-                is_cancelled: launch.is_cancelled_by_owner(),
+                cancellation: launch.owners_cancellation(),
                 ..known(name, id)
             });
             running.chain(batch.outcomes.ids().map(move |id| known(name, id)))

@@ -122,8 +122,9 @@ impl Leader {
     pub fn stop_hinted_sleepers(&mut self, hints: &Hints) -> bool {
         let residents = self.draft.state().residents.iter();
         let sleepers = residents.filter(|(_, it)| matches!(it.wait, Wait::Sleep { .. }));
-        let cancelled: Vec<_> =
-            sleepers.filter_map(|(id, it)| Some((id, hints.cancellation_of(it)?))).collect();
+        let cancelled = Vec::from_iter(sleepers.filter_map(|(id, sleeper)| {
+            Some((id, hints.cancellation_of(sleeper).filter(|it| sleeper.is_interrupted_by(*it))?))
+        }));
         if cancelled.is_empty() || self.is_halted() {
             return false;
         }

@@ -5,9 +5,12 @@ use std::time::Duration;
 use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
+use super::cancel::still_unheard;
 use super::draft::Held;
 use super::leases::copy_leases;
 use super::room::{self, Lack, Priority};
+use crate::agent::cancellation::Cancellation::{Killed, Requested};
+use crate::agent::cancellation::Kill;
 use crate::command::{Command, LossRecoveryOrder, Once, Phase, Read, Rejection, Reply, Ticket};
 use crate::handoff::letter::Letter;
 use crate::host::{Context, Output};
@@ -69,9 +72,7 @@ impl Leader {
             command => (command, usize::MAX),
         };
         // This says only that the client must ask again, so it needs no record to show that it is current.
-        if let Command::Cancel(launch) = &command
-            && let Some(reply) = unheard(committed, context, at, launch)
-        {
+        if let Some(reply) = still_unheard(committed, context, at, &command) {
             return self.outputs.push_back(Output::Reply { ticket, reply });
         }
         if let Some((reply, is_news)) = watch(committed, at, &command) {
@@ -252,15 +253,10 @@ impl Leader {
             Command::Follow { launch, from, notes_from } => {
                 return progress(state, at, &launch, from, notes_from);
             }
-            Command::Cancel(launch) => {
-                progress(state, at, &launch, u64::MAX, u64::MAX)?;
-                self.draft.change(Change::Cancel { home: at, launch: launch.clone() });
-                return Ok(unheard(self.draft.state(), context, at, &launch).unwrap_or(Reply::Done));
-            }
-            Command::CancelBatch(batch) if state.forgotten.contains(&batch) => {
-                return Ok(Reply::Done);
-            }
-            Command::CancelBatch(batch) => Change::CancelBatch(batch),
+            Command::Cancel(launch) => return self.cancel_launch(context, at, launch, Requested),
+            Command::Kill(Kill::Launch(it)) => return self.cancel_launch(context, at, it, Killed),
+            Command::CancelBatch(batch) => return self.cancel_batch(batch, Requested),
+            Command::Kill(Kill::Batch(batch)) => return self.cancel_batch(batch, Killed),
             Command::HoldLaunches { batch, holder, time } => {
                 let now = self.clock.now();
                 let until = now.after_seconds(time.as_secs_f64());
@@ -395,22 +391,7 @@ pub(super) fn own(state: &State, at: PlaceId) -> Result<(), Rejection> {
     (at == state.id).then_some(()).ok_or(Rejection::Retired)
 }
 
-/// The reply to a `Cancel` that has been carried out, if some agent of the launch may not know yet.
-fn unheard(state: &State, context: Context<'_>, at: PlaceId, launch: &LaunchKey) -> Option<Reply> {
-    // A launch needs no announcement if all its agents were waiting for their home.
-    if !state.is_running(at, launch) || !state.cancellations.is_issued_for(launch) {
-        return None;
-    }
-    // Any place that does not answer is named first, since the others will soon have their letters.
-    let living = || context.directory.living();
-    let mut places = Vec::from_iter(living().filter(|it| state.is_announcing_to(*it)));
-    if places.is_empty() {
-        places.extend(living().filter(|it| state.cancellations.is_behind(*it)));
-    }
-    (!places.is_empty()).then_some(Reply::Unheard(places))
-}
-
-fn progress(
+pub(super) fn progress(
     state: &State,
     at: PlaceId,
     launch: &LaunchKey,

@@ -9,6 +9,7 @@ mod announce;
 mod answers;
 mod arrive;
 mod blame;
+mod cancel;
 mod clock;
 mod command;
 mod data_loss;

@@ -3,7 +3,7 @@
 //! A long step or a scan runs on a worker thread, but its record is applied by the thread that runs the node's other
 //! places too. So an owner that has caused a heavy record *rests*: it starts no long step and no long scan here until
 //! the record is committed. If that was slow, it goes on resting for a few times as long. The
-//! operator's agents never rest, and an agent that is cancelled need not.
+//! operator's agents never rest, and an agent that is killed need not.
 //!
 //! A heavy step that ends during a rest is *postponed*: it is discarded, because keeping it would take memory that no
 //! account has, and is the first to run afterwards. Until it is recorded, its owner's long steps run one at a time.

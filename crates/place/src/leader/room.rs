@@ -414,18 +414,6 @@ impl Leader {
             || check(state, context, Priority::Start, state.size_bytes(), 0).is_err()
     }
 
-    pub(super) fn must_stop(
-        &self,
-        context: Context<'_>,
-        id: ResidentId,
-        resident: &Resident,
-    ) -> bool {
-        matches!(resident.wait, Wait::Over(Wakeup::Cancelled(_) | Wakeup::Stranded))
-            || self.draft.state().cancellation_of(resident).is_some()
-            || context.hints.cancellation_of(resident).is_some()
-            || self.shortage.at_fault.contains_key(&id)
-    }
-
     /// `agent_bytes` is the size of the launch's residents at this place.
     fn is_at_fault(
         &self,
@@ -645,7 +633,7 @@ impl Leader {
             has_lasted.then_some(Cancellation::OutOfRoom)
         });
         let is_stopping = state.cancellation_of_launch(&launch).is_some()
-            || record.is_some_and(|record| record.is_cancelled());
+            || record.is_some_and(|record| record.is_killed());
         let is_at_fault = || {
             self.is_at_fault(context, &launch, 0, &growth)
                 || (is_jammed && self.is_at_fault_for_jam(context, &launch, growth.bytes))
@@ -661,7 +649,7 @@ impl Leader {
                     posts.take_bulk(RefusalReason::TooLarge);
                     verdict = Verdict::Refused(RefusalReason::TooLarge);
                 }
-                if record.is_some_and(|record| record.is_cancelled()) {
+                if record.is_some_and(|record| record.is_killed()) {
                     posts.drop_messages();
                 }
                 if !is_stopping {
@@ -669,7 +657,7 @@ impl Leader {
                 }
             }
             Letter::TableCall { reply_to, .. } => {
-                let wakeup = Wakeup::Cancelled(cancellation.unwrap_or(Cancellation::Requested));
+                let wakeup = Wakeup::Cancelled(cancellation.unwrap_or(Cancellation::Killed));
                 let (to, resident) = (reply_to.place, reply_to.resident);
                 let answer = Letter::Wakeup { resident, owner: launch.owner().into(), wakeup };
                 self.draft.change(crate::record::Change::Mail { to, letter: Box::new(answer) });

@@ -115,8 +115,9 @@ pub enum Change {
     Cancel {
         home: PlaceId,
         launch: LaunchKey,
+        reason: Cancellation,
     },
-    CancelBatch(Name),
+    CancelBatch(Name, Cancellation),
     /// Also removes the holds that are over by `now`.
     HoldLaunches {
         batch: Name,

@@ -2,44 +2,104 @@
 
 use super::{Event, Item, State};
 use crate::agent::cancellation::{Cancellation, Target};
-use crate::agent::resident::{Resident, Wait};
+use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::handoff::letter::Letter;
-use crate::ids::{LaunchKey, PlaceId};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
 
 impl State {
-    /// Why this machine's innermost agent must stop, if it must.
+    pub(super) fn cancel(
+        &mut self,
+        home: PlaceId,
+        key: &LaunchKey,
+        reason: Cancellation,
+        events: &mut Vec<Event>,
+    ) {
+        for launch in self.queue.remove_all(|each| each == key) {
+            self.abandon(&launch, reason.describe(), events);
+        }
+        self.with_launch(home, key, events, |launch, effects| launch.cancel(reason, effects));
+        // The client that cancelled the batch may have been interrupted before it had told every place.
+        if let Some(of_batch) = self.cancellations.of_batch(&key.batch)
+            && self.is_running(home, key)
+            && of_batch.outranks(self.cancellations.issued_for(key))
+        {
+            self.issue(Target { launch: key.clone(), agent: None }, of_batch, events);
+        }
+    }
+
+    pub(super) fn cancel_batch(
+        &mut self,
+        name: Name,
+        reason: Cancellation,
+        events: &mut Vec<Event>,
+    ) {
+        self.count_closing(&name);
+        self.cancellations.cancelled_batches.insert(name.clone());
+        if reason.kills() {
+            self.cancellations.killed_batches.insert(name.clone());
+        }
+        for launch in self.queue.remove_all(|key| key.batch == name) {
+            self.abandon(&launch, reason.describe(), events);
+        }
+        let mut running = Vec::new();
+        for (id, home) in &self.homes {
+            let launches =
+                home.batches.get(&name).into_iter().flat_map(|batch| batch.running.keys());
+            running.extend(
+                launches.map(|launch| (*id, LaunchKey { batch: name.clone(), id: launch.clone() })),
+            );
+        }
+        for (home, key) in running {
+            self.with_launch(home, &key, events, |launch, effects| launch.cancel(reason, effects));
+        }
+        self.wake_cancelled(events);
+    }
+
+    pub(super) fn issue(&mut self, target: Target, reason: Cancellation, events: &mut Vec<Event>) {
+        events.push(Event::Cancelled(Box::new(target.clone()), reason));
+        self.cancellations.issue(target, reason);
+    }
+
+    pub(super) fn cancelled_batches(&self) -> Vec<(Name, Cancellation)> {
+        let names = self.cancellations.cancelled_batches.iter();
+        names.filter_map(|name| Some((name.clone(), self.cancellations.of_batch(name)?))).collect()
+    }
+
+    /// Why this machine's innermost agent is cancelled, if this place knows that it is.
     pub(crate) fn cancellation_of(&self, resident: &Resident) -> Option<Cancellation> {
         let launch = &resident.terms.launch;
-        if self.cancellations.cancelled_batches.contains(&launch.batch) {
-            return Some(Cancellation::Requested);
-        }
         // After a place is lost, an agent can outlive its launch record. If the owner has forgotten the
         // batch, the agent must stop.
         if self.loss_recovery.has_losses() && self.forgotten.contains(&launch.batch) {
-            return Some(Cancellation::Requested);
+            return Some(Cancellation::Killed);
         }
-        let heard = Target::find(&self.cancellations.heard, launch, resident.innermost());
-        heard.map(|(cancellation, _)| *cancellation)
+        self.heard_of(launch, resident.innermost())
     }
 
-    /// Why all of this launch's agents must stop, as far as this place knows.
+    /// Why none of this launch's agents may run again, as far as this place knows.
     pub(crate) fn cancellation_of_launch(&self, launch: &LaunchKey) -> Option<Cancellation> {
-        if self.cancellations.cancelled_batches.contains(&launch.batch) {
-            return Some(Cancellation::Requested);
-        }
-        Target::find(&self.cancellations.heard, launch, None).map(|(cancellation, _)| *cancellation)
+        self.heard_of(launch, None).filter(|cancellation| cancellation.kills())
+    }
+
+    fn heard_of(&self, launch: &LaunchKey, agent: Option<AgentId>) -> Option<Cancellation> {
+        let heard = Target::find(&self.cancellations.heard, launch, agent).map(|(it, _)| *it);
+        Cancellation::strongest([self.cancellations.of_batch(&launch.batch), heard])
+    }
+
+    /// The wakeup that ends this resident's sleep at once, if there is one.
+    pub(super) fn interruption_of(&self, resident: &Resident) -> Option<Wakeup> {
+        let Wait::Sleep { .. } = resident.wait else { return None };
+        let cancellation = self.cancellation_of(resident)?;
+        resident.is_interrupted_by(cancellation).then_some(Wakeup::Cancelled(cancellation))
     }
 
     /// Wakes the sleeping agents that are cancelled. Every other kind of wait ends by itself, and the
     /// agent's next step then sees the cancellation.
     pub(super) fn wake_cancelled(&mut self, events: &mut Vec<Event>) {
-        let sleepers = self
-            .residents
-            .iter()
-            .filter(|(_, resident)| matches!(resident.wait, Wait::Sleep { .. }));
-        let cancelled = sleepers.filter(|(_, resident)| self.cancellation_of(resident).is_some());
-        for id in cancelled.map(|(id, _)| id).collect::<Vec<_>>() {
-            self.end_sleep(id, events);
+        let residents = self.residents.iter();
+        let interrupted = residents.filter_map(|(id, it)| Some((id, self.interruption_of(it)?)));
+        for (id, wakeup) in interrupted.collect::<Vec<_>>() {
+            self.wake(id, wakeup, events);
         }
     }
 

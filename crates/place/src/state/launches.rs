@@ -39,7 +39,7 @@ impl State {
         let ClaimedLaunch { registrar, launch, is_batch_cancelled } = claimed;
         let (key, home) = (&launch.terms.launch, launch.terms.home);
         if is_batch_cancelled && !self.is_closed(&key.batch) {
-            self.cancel_batch(key.batch.clone(), events);
+            self.cancel_batch(key.batch.clone(), Cancellation::Requested, events);
         }
         if self.witness.place.is_none() && self.homes.contains_key(&registrar) {
             self.witness.owe_copies();
@@ -75,7 +75,7 @@ impl State {
     }
 
     /// Ends a launch that never began.
-    fn abandon(
+    pub(super) fn abandon(
         &mut self,
         launch: &NewLaunch,
         (kind, message): (&str, &str),
@@ -127,13 +127,13 @@ impl State {
 
     pub(super) fn read_lost_record(&mut self, known: KnownLaunch, events: &mut Vec<Event>) {
         self.hear_of_doubt(&known);
-        let KnownLaunch { key, home, arguments, is_cancelled, is_batch_in_doubt } = known;
+        let KnownLaunch { key, home, arguments, cancellation, is_batch_in_doubt } = known;
         // A loss recovery finds every living agent. So if a launch first becomes known after the
         // recovery, it has no living agents.
         let is_too_late = self.rebuild_record(home, &key) && self.counted_home(home).is_ok();
         self.with_launch(home, &key, events, |launch, _| launch.restore_arguments(arguments));
-        if is_cancelled {
-            self.cancel(home, &key, events);
+        if let Some(reason) = cancellation {
+            self.cancel(home, &key, reason, events);
         }
         if is_too_late {
             // If this place is the registrar too, no other may know that the batch is in doubt.
@@ -144,56 +144,9 @@ impl State {
         }
     }
 
-    pub(super) fn cancel(&mut self, home: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
-        for launch in self.queue.remove_all(|each| each == key) {
-            self.abandon(&launch, Cancellation::Requested.describe(), events);
-        }
-        self.with_launch(home, key, events, |launch, effects| {
-            launch.cancel(Cancellation::Requested, effects)
-        });
-        // The client that cancelled the batch may have been interrupted before it had told every place.
-        if self.cancellations.cancelled_batches.contains(&key.batch)
-            && self.is_running(home, key)
-            && !self.cancellations.is_issued_for(key)
-        {
-            self.issue(
-                Target { launch: key.clone(), agent: None },
-                Cancellation::Requested,
-                events,
-            );
-        }
-    }
-
     pub(crate) fn is_running(&self, home: PlaceId, key: &LaunchKey) -> bool {
         let batch = self.homes.get(&home).and_then(|home| home.batches.get(&key.batch));
         batch.is_some_and(|batch| batch.running.contains_key(&key.id))
-    }
-
-    fn issue(&mut self, target: Target, cancellation: Cancellation, events: &mut Vec<Event>) {
-        events.push(Event::Cancelled(Box::new(target.clone()), cancellation));
-        self.cancellations.issue(target, cancellation);
-    }
-
-    pub(super) fn cancel_batch(&mut self, name: Name, events: &mut Vec<Event>) {
-        self.count_closing(&name);
-        self.cancellations.cancelled_batches.insert(name.clone());
-        for launch in self.queue.remove_all(|key| key.batch == name) {
-            self.abandon(&launch, Cancellation::Requested.describe(), events);
-        }
-        let mut running = Vec::new();
-        for (id, home) in &self.homes {
-            let launches =
-                home.batches.get(&name).into_iter().flat_map(|batch| batch.running.keys());
-            running.extend(
-                launches.map(|launch| (*id, LaunchKey { batch: name.clone(), id: launch.clone() })),
-            );
-        }
-        for (home, key) in running {
-            self.with_launch(home, &key, events, |launch, effects| {
-                launch.cancel(Cancellation::Requested, effects)
-            });
-        }
-        self.wake_cancelled(events);
     }
 
     pub(crate) fn held_until(&self, batch: &Name) -> Option<Timestamp> {
@@ -231,7 +184,7 @@ impl State {
     pub(crate) fn closed_batches(&self) -> ClosedBatches {
         ClosedBatches {
             is_complete: !self.is_newcomer,
-            cancelled: self.cancellations.cancelled_batches.iter().cloned().collect(),
+            cancelled: self.cancelled_batches(),
             forgotten: self.forgotten.iter().cloned().collect(),
             doubtful: self.loss_recovery.doubtful_batches(),
         }
@@ -244,9 +197,11 @@ impl State {
         if let Some(batches) = &closed.doubtful {
             self.keep_list_of_doubts(batches);
         }
-        for batch in closed.cancelled {
-            if !self.is_closed(&batch) {
-                self.cancel_batch(batch, events);
+        for (batch, reason) in closed.cancelled {
+            if !self.forgotten.contains(&batch)
+                && reason.outranks(self.cancellations.of_batch(&batch))
+            {
+                self.cancel_batch(batch, reason, events);
             }
         }
         // A launch can be accepted while its batch is being forgotten, and must not lose its launch
@@ -277,7 +232,7 @@ impl State {
         }
     }
 
-    fn count_closing(&mut self, batch: &Name) {
+    pub(super) fn count_closing(&mut self, batch: &Name) {
         if !self.is_closed(batch) {
             self.closed_bytes.add(owner_of(batch), name_bytes(batch));
         }
@@ -380,8 +335,8 @@ impl State {
             };
         }
         // A cancelled batch needs no announcement, because the client tells every place about it.
-        if !self.cancellations.cancelled_batches.contains(&key.batch) {
-            for (agent, cancellation) in effects.cancellations {
+        for (agent, cancellation) in effects.cancellations {
+            if cancellation.outranks(self.cancellations.of_batch(&key.batch)) {
                 self.issue(Target { launch: key.clone(), agent }, cancellation, events);
             }
         }

@@ -339,8 +339,8 @@ impl State {
                     launch.answer_join(to, effects)
                 })
             }
-            Change::Cancel { home, launch } => self.cancel(home, &launch, events),
-            Change::CancelBatch(batch) => self.cancel_batch(batch, events),
+            Change::Cancel { home, launch, reason } => self.cancel(home, &launch, reason, events),
+            Change::CancelBatch(batch, reason) => self.cancel_batch(batch, reason, events),
             Change::HoldLaunches { batch, holder, now, until } => {
                 self.launch_holds.insert((batch, holder), until);
                 self.launch_holds.retain(|_, until| *until > now);

@@ -149,8 +149,11 @@ impl State {
             "an agent in doubt has taken a step"
         );
         resident.begin_wait(self.clock);
+        if let Some(wakeup) = self.interruption_of(&resident) {
+            resident.wait = Wait::Over(wakeup);
+        }
         if let Wait::Sleep { until } = resident.wait
-            && (until <= self.clock || self.cancellation_of(&resident).is_some())
+            && until <= self.clock
         {
             resident.wait = Wait::Over(Wakeup::Answer(Answer::Done));
         }

@@ -120,7 +120,7 @@ impl State {
         // A claim whose verdict has yet to be settled may have its record already.
         let claims = homes().flat_map(|(_, it)| [true, false].map(|is| it.claims.launches(is)));
         let records = homes().flat_map(|(id, home)| home.known_launches(*id));
-        let cancelled = records.filter(|launch| launch.is_cancelled);
+        let cancelled = records.filter(|launch| launch.cancellation.is_some());
         let known = claims.flatten().chain(cancelled).filter(is_recorded_here);
         known.map(|launch| self.loss_recovery.with_doubt(launch)).collect()
     }

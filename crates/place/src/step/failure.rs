@@ -1,4 +1,4 @@
-//! Failing an agent without running it: when it is cancelled, or when its step has been dropped. The
+//! Failing an agent without running it: when it is killed, or when its step has been dropped. The
 //! report holds its state as it last stood.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -33,12 +33,10 @@ impl AgentStep {
             Some(machine) => Some(machine.failure(kind, message)),
             None => Some(self.without_machine(Report::bare(kind, message, self.place).failure)),
         });
-        if cancellation == Cancellation::Requested {
-            effects.posts.insert(0, Post::Cancelled);
-        } else if cancellation == Cancellation::OutOfRoom {
+        if cancellation == Cancellation::OutOfRoom {
             effects.posts.insert(0, Post::OutOfRoom);
         }
-        effects
+        Effects { only_stops: true, ..effects }
     }
 
     /// Reports an agent that was in doubt towards a lost place. The loss recovery decides whether the

@@ -4,6 +4,7 @@
 //! change. So it can be dropped, run again, or run on another thread while its place carries on.
 
 mod backstop;
+mod cancel;
 mod clock;
 mod failure;
 mod notes;
@@ -17,6 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use waypoint_machine::{Answer, Program, TableOperation};
 
+pub use self::cancel::ends_unrun;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::post::Post;
 use crate::agent::resident::{Resident, Wait, Wakeup};
@@ -143,6 +145,8 @@ enum Dropped {
     Unfinished,
     /// The agent's image is within its budget, but this host cannot restore it.
     TooLargeForHost,
+    /// `Cancelled` ended the agent with no other effect. It is killed instead, because that needs no room.
+    NothingToUndo(Cancellation),
     Failed(Box<waypoint_machine::Failure>),
 }
 
@@ -158,16 +162,20 @@ impl AgentStep {
 
     /// Runs the step with at most this much fuel, or returns `None` if that is too little.
     pub(crate) fn attempt(&self, fuel: u64) -> Option<(Effects, Reads)> {
-        let cancellation = match self.resident.wait {
-            Wait::Over(Wakeup::Cancelled(cancellation)) => Some(cancellation),
-            _ => self.cancellation,
-        };
+        let (mut effects, reads) = self.run_or_stop(fuel)?;
+        self.tell_home_of_cancellation(&mut effects);
+        Some((effects, reads))
+    }
+
+    fn run_or_stop(&self, fuel: u64) -> Option<(Effects, Reads)> {
         let unread = Reads::default();
         if self.resident.wait == Wait::Over(Wakeup::Stranded) {
             return Some((Effects { only_stops: true, ..self.stranded() }, unread));
         }
-        if let Some(cancellation) = cancellation {
-            return Some((Effects { only_stops: true, ..self.cancelled(cancellation) }, unread));
+        if let Some(cancellation) = self.cancellation
+            && ends_unrun(cancellation, &self.resident, &self.program)
+        {
+            return Some((self.cancelled(cancellation), unread));
         }
         if let Some(fault) = self.fault {
             return Some((self.blamed(fault), unread));
@@ -178,6 +186,7 @@ impl AgentStep {
         {
             Ok(done) => Some(done),
             Err(Dropped::Unfinished) => None,
+            Err(Dropped::NothingToUndo(reason)) => Some((self.cancelled(reason), unread)),
             Err(Dropped::TooLargeForHost) => Some((self.too_large_for_host(), unread)),
             // A discarded step writes nothing and counts as having failed when it began, so its reads
             // need no check.

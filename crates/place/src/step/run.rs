@@ -6,6 +6,7 @@ use waypoint_machine::{
     RefusalReason, Request, SavedState, Stop, TableOperation,
 };
 
+use super::cancel::raise_in;
 use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall};
@@ -50,7 +51,7 @@ pub(super) struct Run<'a> {
     random: Option<blake3::OutputReader>,
 }
 
-enum Next {
+pub(super) enum Next {
     Continue,
     Wait(Wait),
     /// The machine's last agent has ended.
@@ -118,6 +119,7 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
         Wait::Over(Wakeup::Answer(answer)) => machine.resume(answer),
         Wait::Over(Wakeup::Stayed) => machine.resume(Answer::Arrived),
         Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
+        Wait::Over(Wakeup::Cancelled(reason)) => machine.resume(raise_in(resident, reason)),
         Wait::Over(Wakeup::Messages(_)) => {
             let first =
                 resident.boundaries.last_mut().and_then(|boundary| boundary.inbox.pop_front());
@@ -202,7 +204,11 @@ impl Run<'_> {
         }
     }
 
-    fn innermost(&mut self) -> Result<&mut Boundary, Dropped> {
+    pub(super) fn has_effects(&self) -> bool {
+        !self.effects.posts.is_empty() || self.transaction.written_bytes() > 0
+    }
+
+    pub(super) fn innermost(&mut self) -> Result<&mut Boundary, Dropped> {
         let boundary = self.effects.resident.boundaries.last_mut();
         boundary
             .ok_or_else(|| dropped("MachineFault", "the machine has a boundary that nobody made"))
@@ -212,10 +218,11 @@ impl Run<'_> {
     /// effects are kept. Any other failure runs no `finally`, so it discards the step. If the agent was
     /// made in this step, that undoes its birth, and so the failure is its caller's.
     fn fail(&mut self, failure: Failure) -> Result<Next, Dropped> {
-        let mut failure = self.with_memory_if_to_blame(failure)?;
+        let failure = self.with_memory_if_to_blame(failure)?;
         if !failure.is_exception {
             return Err(Dropped::Failed(Box::new(failure)));
         }
+        let mut failure = self.as_cancelled(failure)?;
         if self.is_inline && self.saved_bytes > INLINE_SAVED_BYTES_MAX {
             return Err(Dropped::Unfinished);
         }
@@ -247,7 +254,7 @@ impl Run<'_> {
         before.map_or_else(|| self.step.stored_state(), |mut it| self.step.save_innermost(&mut it))
     }
 
-    fn end(&mut self, end: End) -> Result<Next, Dropped> {
+    pub(super) fn end(&mut self, end: End) -> Result<Next, Dropped> {
         let post = Post::ended(self.innermost()?, end, None);
         let bulk_bytes = post.bulk_bytes();
         self.post(post);
@@ -269,6 +276,9 @@ impl Run<'_> {
     }
 
     fn request(&mut self, request: Request) -> Result<Next, Dropped> {
+        if let Some(wait) = self.interruption_of(&request) {
+            return Ok(Next::Wait(wait));
+        }
         self.note_request(&request)?;
         self.charge(REQUEST_FUEL);
         let answer = match request {
@@ -288,7 +298,11 @@ impl Run<'_> {
             Request::NewHandle => {
                 let child = self.new_child(false)?;
                 self.effects.resident.boundaries.push(Boundary::new(child, false));
-                Answer::Bytes(child.to_handle())
+                self.machine.resume(Answer::Bytes(child.to_handle()));
+                return self
+                    .step
+                    .cancellation
+                    .map_or(Ok(Next::Continue), |it| self.end_inner_unrun(it));
             }
             Request::Spawn { task, is_server } => {
                 Answer::Bytes(self.spawn(task, is_server)?.to_handle())
@@ -415,14 +429,15 @@ impl Run<'_> {
         let agent = self.new_child(is_server)?;
         self.post(Post::Parted { agent });
         self.posted_bytes += task.len();
+        let (boundary, wakeup) = self.birth_of(Boundary::new(agent, is_server));
         self.effects.spawned.push(Resident {
             terms: self.step.resident.terms.clone(),
-            boundaries: [Boundary::new(agent, is_server)].into(),
+            boundaries: [boundary].into(),
             letters_sent: 0,
             last_reading: self.effects.resident.last_reading,
             steady_lead_micros: self.step.resident.steady_lead_micros,
             form: Form::Task(task),
-            wait: Wait::Over(Wakeup::Start),
+            wait: Wait::Over(wakeup),
             since: None,
             refusals: None,
         });

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use serde_json::json;
 use waypoint_place::{
-    Body, Command, Era, InspectQuery, KnownLaunch, LaunchKey, Lease, LeaseState, Limits,
-    LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply, Standing, State,
-    Terms, View,
+    Body, Cancellation, Command, Era, InspectQuery, KnownLaunch, LaunchKey, Lease, LeaseState,
+    Limits, LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply, Standing,
+    State, Terms, View,
 };
 
 use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
@@ -575,7 +575,10 @@ fn a_cancellation_that_a_second_place_knows_outlives_the_home() {
     world.pass(1.0);
     (world.loses_hints, world.severed) = (true, Some((A, B)));
     assert!(matches!(world.ask(A, Command::Cancel(the_launch())), Reply::Unheard(_)));
-    let known = KnownLaunch { is_cancelled: true, ..KnownLaunch::new(the_launch(), A) };
+    let known = KnownLaunch {
+        cancellation: Some(Cancellation::Requested),
+        ..KnownLaunch::new(the_launch(), A)
+    };
     assert_eq!(world.ask(REGISTRAR, Command::Witness(known)), Reply::Done);
     lose(&mut world, &[A]);
     assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled"]);
@@ -633,7 +636,10 @@ fn a_cancel_that_every_place_has_heard_holds_while_its_lost_home_is_replaced() {
     launch(&mut world, A, "launch", source);
     world.pass(1.0);
     world.ask(A, Command::Cancel(the_launch()));
-    let known = KnownLaunch { is_cancelled: true, ..KnownLaunch::new(the_launch(), A) };
+    let known = KnownLaunch {
+        cancellation: Some(Cancellation::Requested),
+        ..KnownLaunch::new(the_launch(), A)
+    };
     world.ask(REGISTRAR, Command::Witness(known));
     world.pass(10.0);
     assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
@@ -667,7 +673,10 @@ def main(_):
     launch(&mut world, A, "launch", source);
     world.pass(5.0);
     world.ask(A, Command::Cancel(the_launch()));
-    let known = KnownLaunch { is_cancelled: true, ..KnownLaunch::new(the_launch(), A) };
+    let known = KnownLaunch {
+        cancellation: Some(Cancellation::Requested),
+        ..KnownLaunch::new(the_launch(), A)
+    };
     world.ask(REGISTRAR, Command::Witness(known));
     world.pass(10.0);
     assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
@@ -697,7 +706,10 @@ fn a_launch_can_be_cancelled_after_a_cancel_of_its_batch_that_missed_a_place() {
         }
         world.ask(A, Command::Cancel(the_launch()));
         if is_home_lost {
-            let known = KnownLaunch { is_cancelled: true, ..KnownLaunch::new(the_launch(), A) };
+            let known = KnownLaunch {
+                cancellation: Some(Cancellation::Requested),
+                ..KnownLaunch::new(the_launch(), A)
+            };
             world.ask(B, Command::Witness(known));
             lose(&mut world, &[A]);
         }

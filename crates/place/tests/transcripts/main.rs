@@ -23,4 +23,5 @@ mod small_successors;
 mod stale_maps;
 mod stops;
 mod talk;
+mod unwinding;
 mod world;

@@ -79,10 +79,7 @@ impl Leader {
             time_of_day: self.clock.time_of_day(),
             starts_at: self.clock.time_for_step(),
             seed: self.scheduler.seed_for(id),
-            cancellation: state
-                .cancellation_of(&resident)
-                .or_else(|| context.hints.cancellation_of(&resident))
-                .or_else(|| self.shortage.cancellation_of(id)),
+            cancellation: self.cancellation_of(context, id, &resident),
             resident,
             host_memory_bytes: context.backstop.memory_bytes_max(),
             fault: None,
@@ -93,8 +90,8 @@ impl Leader {
 
     pub(super) fn start_long(&mut self, context: Context<'_>, id: ResidentId, is_isolated: bool) {
         let counted_for = (!is_isolated).then(|| self.tenant_of(id));
-        let stop = Some(self.scheduler.start_running(id, counted_for));
-        let step = AgentStep { stop, ..self.prepare(context, id, self.runnable(id).clone()) };
+        let mut step = self.prepare(context, id, self.runnable(id).clone());
+        step.stop = Some(self.scheduler.start_running(id, counted_for, step.cancellation));
         self.scheduler.keep_seed(id, step.seed);
         self.run_elsewhere(Work::Agent(Box::new(step)));
     }
@@ -117,25 +114,31 @@ impl Leader {
         }
     }
 
-    /// Stops the long steps of agents that must stop, and finishes those that have waited for the time.
+    /// Whether a long step's launch has been cancelled or killed since the step began. It must then begin again,
+    /// so that it gets `Cancelled` in place of its wait, or does not run at all.
+    fn has_missed_cancellation(&self, context: Context<'_>, id: ResidentId) -> bool {
+        let known = self.scheduler.running.get(&id).and_then(|running| running.cancellation);
+        self.cancellation_of(context, id, self.runnable(id)).is_some_and(|it| it.outranks(known))
+    }
+
+    /// Stops the long steps that must begin again, and finishes those that have waited for the time.
     pub(in crate::leader) fn review_long_steps(&mut self, context: Context<'_>) {
         for (id, running) in &self.scheduler.running {
-            if self.draft.state().cancellation_of(self.runnable(*id)).is_some() {
+            if self.has_missed_cancellation(context, *id) {
                 running.stop.store(true, Relaxed);
             }
         }
-        for (due, mut stepped) in std::mem::take(&mut self.early_steps) {
-            let running = self.scheduler.running.get(&stepped.id);
-            stepped.result.take_if(|_| running.is_some_and(|it| it.stop.load(Relaxed)));
-            match stepped.result.is_none() || context.now >= due {
+        for (due, stepped) in std::mem::take(&mut self.early_steps) {
+            match context.now >= due || self.has_missed_cancellation(context, stepped.id) {
                 true => self.finish_long(context, stepped),
                 false => self.early_steps.push((due, stepped)),
             }
         }
     }
 
-    fn finish_long(&mut self, context: Context<'_>, stepped: AgentStepped) {
+    fn finish_long(&mut self, context: Context<'_>, mut stepped: AgentStepped) {
         self.clock.observe(context);
+        stepped.result.take_if(|_| self.has_missed_cancellation(context, stepped.id));
         if let Some((effects, _)) = &stepped.result
             && effects.earliest_end > self.clock.now()
         {

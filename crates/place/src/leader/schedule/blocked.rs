@@ -17,6 +17,7 @@ use crate::leader::Leader;
 use crate::leader::locks::LockWait;
 use crate::leader::room::Obstacle;
 use crate::state::State;
+use crate::step::MapUse;
 
 /// How often to check whether an agent that waits for the map or for a larger host must stop.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
@@ -172,6 +173,12 @@ impl Leader {
                 Blocked::Map(wait) if wait.is_over(now, map) => {
                     self.scheduler.retry_of(id).confirmed = wait.used;
                     true
+                }
+                // `Cancelled` takes the place of the hop, so the map no longer matters.
+                Blocked::Map(wait) if wait.used == MapUse::NotFound => {
+                    let resident = self.runnable(id);
+                    let cancellation = self.cancellation_of(context, id, resident);
+                    cancellation.is_some_and(|it| resident.is_interrupted_by(it))
                 }
                 _ => false,
             };

@@ -27,6 +27,7 @@ pub use self::blocked::{Blocked, BlockedSteps};
 use super::Leader;
 use super::draft::Draft;
 use super::fair::{FairQueue, Tenant};
+use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::{Resident, Wait};
 use crate::host::Context;
 use crate::ids::{Moment, ResidentId};
@@ -61,6 +62,8 @@ pub struct Scheduler {
 struct Running {
     counted_for: Option<Tenant>,
     stop: Arc<AtomicBool>,
+    /// The one that the step knows of.
+    cancellation: Option<Cancellation>,
 }
 
 /// What the attempts at one step have in common.
@@ -156,10 +159,16 @@ impl Scheduler {
     }
 
     /// Returns the flag that stops the step.
-    fn start_running(&mut self, id: ResidentId, counted_for: Option<Tenant>) -> Arc<AtomicBool> {
+    fn start_running(
+        &mut self,
+        id: ResidentId,
+        counted_for: Option<Tenant>,
+        cancellation: Option<Cancellation>,
+    ) -> Arc<AtomicBool> {
         let stop = Arc::default();
         *self.running_counts.entry(counted_for).or_default() += 1;
-        let earlier = self.running.insert(id, Running { counted_for, stop: Arc::clone(&stop) });
+        let earlier =
+            self.running.insert(id, Running { counted_for, stop: Arc::clone(&stop), cancellation });
         assert!(earlier.is_none(), "a machine takes two steps at once");
         stop
     }
@@ -186,13 +195,12 @@ fn has_room(
     id: ResidentId,
 ) -> bool {
     let state = draft.state();
-    let is_cancelled =
-        || state.residents.get(id).is_some_and(|it| state.cancellation_of(it).is_some());
+    let cancellation = || state.cancellation_of(state.residents.get(id)?);
     let at_once_max =
         if postponed.values().any(|it| *it == tenant) { 1 } else { LONG_STEPS_AT_ONCE_MAX };
     running_counts.get(&Some(tenant)).is_none_or(|count| *count < at_once_max)
         && draft.has_room_for(tenant)
-        && (!draft.rests.contains(tenant) || is_cancelled())
+        && (!draft.rests.contains(tenant) || cancellation().is_some_and(Cancellation::kills))
 }
 
 impl Leader {

@@ -1,0 +1,135 @@
+//! A launch record's part in a cancellation: ending the waits that it holds, and closing the servers.
+
+use super::launch::{Effects, Launch};
+use super::mailbox::Member;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::resident::Wakeup;
+use crate::ids::AgentId;
+
+impl Launch {
+    pub fn is_cancelled(&self) -> bool {
+        self.cancellation.is_some()
+    }
+
+    /// Whether none of its agents may run again.
+    pub fn is_killed(&self) -> bool {
+        self.cancellation.is_some_and(Cancellation::kills)
+    }
+
+    pub fn owners_cancellation(&self) -> Option<Cancellation> {
+        self.cancellation.filter(|it| it.as_kill() == Cancellation::Killed)
+    }
+
+    /// Cancels every agent of the launch. The agents that wait here are told at once. The others may be
+    /// at any place, so the cancellation has to be announced.
+    pub fn cancel(&mut self, asked: Cancellation, effects: &mut Effects) {
+        if self.has_ended() {
+            return;
+        }
+        // With an altered library, a server need not come to wait here as the end of this function expects.
+        if self.cancellation == Some(Cancellation::LaunchEnded)
+            && asked.as_kill() == Cancellation::Killed
+        {
+            effects.cancellations.push((None, Cancellation::LaunchEnded));
+        }
+        let may_unwind = self.can_unwind && self.live_agents > 0;
+        let cancellation = if may_unwind { asked } else { asked.as_kill() };
+        if !cancellation.outranks(self.cancellation) {
+            return;
+        }
+        self.cancellation = Some(cancellation);
+        let is_everyone = self.interrupt_waiters(effects) == self.live();
+        // Once no agent is left to call it, a server will come to wait here and needs no announcement.
+        // The exception is a server that is still working for a caller that has failed.
+        let will_all_come = cancellation == Cancellation::LaunchEnded
+            && !self.members.values().any(Member::is_serving);
+        if !is_everyone && !will_all_come {
+            // A place kills an agent that cannot unwind by itself. So only for the sake of servers does a launch
+            // of a cancelled batch need an announcement of its own.
+            let announced = if self.live_servers > 0 { cancellation } else { asked };
+            effects.cancellations.push((None, announced));
+        }
+    }
+
+    /// The cancellation that ends this agent's wait, if any does. Only a kill interrupts a call.
+    pub(super) fn interruption_of(&self, agent: AgentId, is_call: bool) -> Option<Cancellation> {
+        self.cancellation.filter(|cancellation| {
+            let is_due = |member: &Member| !is_call && !member.is_server && !member.is_unwinding;
+            cancellation.kills() || self.members.get(&agent).is_some_and(is_due)
+        })
+    }
+
+    /// Returns how many waits it has ended.
+    fn interrupt_waiters(&mut self, effects: &mut Effects) -> u64 {
+        let interrupted = Vec::from_iter(self.members.iter().filter_map(|(agent, member)| {
+            let machine = self.machines.get(&member.waiter.as_ref()?.machine);
+            let is_call = machine.is_some_and(|it| it.calling.is_some());
+            Some((*agent, self.interruption_of(*agent, is_call)?))
+        }));
+        for (agent, cancellation) in &interrupted {
+            self.wake(*agent, Wakeup::Cancelled(*cancellation), effects);
+            self.members.entry(*agent).and_modify(|member| member.joins = None);
+        }
+        // A join that was interrupted must not answer a handler's later wait.
+        let goes_on = |it: &AgentId| interrupted.binary_search_by_key(it, |each| each.0).is_err();
+        self.members.values_mut().for_each(|member| member.joiners.retain(goes_on));
+        self.owed.retain(|_, joins| {
+            joins.retain(|(joiner, _)| goes_on(joiner));
+            !joins.is_empty()
+        });
+        interrupted.len() as u64
+    }
+
+    /// Reads a [`Post::Cancelled`](crate::agent::post::Post::Cancelled).
+    pub(super) fn hear_of_cancellation(
+        &mut self,
+        reason: Cancellation,
+        unwinding: Option<AgentId>,
+        effects: &mut Effects,
+    ) {
+        if let Some(member) = unwinding.and_then(|agent| self.members.get_mut(&agent)) {
+            member.is_unwinding = true;
+        }
+        self.cancel(reason, effects);
+    }
+
+    /// Reads a [`Post::CannotUnwind`](crate::agent::post::Post::CannotUnwind).
+    pub(super) fn hear_that_it_cannot_unwind(&mut self, effects: &mut Effects) {
+        self.can_unwind = false;
+        if let Some(kill) = self.cancellation.map(Cancellation::as_kill) {
+            self.cancel(kill, effects);
+            effects.cancellations.push((None, kill));
+        }
+    }
+
+    /// Those who have joined `main` get `Cancelled` instead of its failure, unless they have had it already.
+    pub(super) fn cancel_after_main(&mut self, was_lost: bool, effects: &mut Effects) {
+        let reason = Cancellation::MainFailed;
+        self.cancel(if was_lost { reason.as_kill() } else { reason }, effects);
+        let is_joiner = |it: &Member| it.is_waiting() && it.joins == Some(AgentId::FIRST);
+        let joiners = self.members.iter().filter(|(_, member)| is_joiner(member));
+        for joiner in Vec::from_iter(joiners.map(|(agent, _)| *agent)) {
+            self.join(joiner, AgentId::FIRST, effects);
+        }
+    }
+
+    pub(super) fn close_servers_if_alone(&mut self, effects: &mut Effects) {
+        if self.live_agents > 0 || self.live_servers == 0 || self.is_killed() {
+            return;
+        }
+        let has_used_a_server = |agent| self.members.get(&agent).is_some_and(Member::has_called);
+        let may_hold_work_of = |agent| self.has_living_child(agent) || has_used_a_server(agent);
+        let reason = match self.cancellation {
+            Some(cancellation) => cancellation.as_kill(),
+            None if self.failures.iter().any(|report| may_hold_work_of(report.agent)) => {
+                Cancellation::EndedWithFailures
+            }
+            None => Cancellation::LaunchEnded,
+        };
+        self.cancel(reason, effects);
+    }
+
+    fn has_living_child(&self, parent: AgentId) -> bool {
+        (1..).map_while(|number| self.members.get(&parent.child(number))).any(Member::has_mailbox)
+    }
+}
