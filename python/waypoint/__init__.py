@@ -12,7 +12,8 @@ import typing as _typing
 from collections import abc as _abc
 
 __all__ = [
-    "AgentFailed", "Deadlock", "Gone", "Handle", "Moved", "NoSuchResource", "Reference", "Refusal",
+    "AgentFailed", "Cancelled", "Deadlock", "Gone", "Handle", "Moved", "NoSuchResource",
+    "Reference", "Refusal",
     "Refused", "Table", "agent", "copy", "go", "here", "me", "move", "now", "places", "randbytes",
     "random", "rebind", "receive", "ref", "resource", "send", "sleep", "spawn", "travel",
 ]  # fmt: skip
@@ -87,6 +88,13 @@ def places() -> list[str]:
 
 
 # Boundaries and messages
+
+
+class Cancelled(BaseException):
+    """Raised once in each agent, at a wait, when its launch is cancelled or its `main` fails.
+
+    The agent's handlers may hop and wait as usual.
+    """
 
 
 class AgentFailed(Exception):

@@ -92,7 +92,7 @@ pub struct Inspection {
     pub id: String,
     pub status: LaunchStatus,
     pub home: String,
-    /// It has been cancelled or has failed, and its agents end at their next waits.
+    /// It has been cancelled or has failed, and its agents are unwinding or being killed.
     pub stopping: bool,
     /// `main` comes first, and then those that most need attention.
     pub agents: Vec<Agent>,

@@ -44,7 +44,17 @@ impl Client {
         })
     }
 
+    /// Raises `Cancelled` in each agent of a batch, or of one launch.
     pub async fn cancel(&self, batch: &str, id: Option<&str>) -> Result<()> {
+        self.send_cancel(batch, id, "").await
+    }
+
+    /// Ends each agent of a batch, or of one launch, without running its handlers.
+    pub async fn kill(&self, batch: &str, id: Option<&str>) -> Result<()> {
+        self.send_cancel(batch, id, "?kill=true").await
+    }
+
+    async fn send_cancel(&self, batch: &str, id: Option<&str>, query: &str) -> Result<()> {
         check_name("a batch's name", batch)?;
         let (route, path) = match id {
             Some(id) => {
@@ -52,7 +62,9 @@ impl Client {
             }
             None => (Route::anywhere(), &["batches", batch, "cancel"][..]),
         };
-        self.tell(route, Request::new(Method::POST, path)).await
+        let mut request = Request::new(Method::POST, path);
+        request.path += query;
+        self.tell(route, request).await
     }
 
     /// Deletes a batch's outcomes. The call fails, and changes nothing, if there is no such batch

@@ -184,7 +184,7 @@ impl Night {
             self.progress.say(&error.to_string());
         }
         for batch in batches.open() {
-            let cancel = tokio::time::timeout(CANCEL_TIMEOUT, self.client.cancel(&batch, None));
+            let cancel = tokio::time::timeout(CANCEL_TIMEOUT, self.client.kill(&batch, None));
             self.progress.say(&match cancel.await {
                 Ok(Ok(())) => format!("cancelled; `waypoint forget {batch}` frees its outcomes"),
                 _ => format!("agents may be running still; `waypoint cancel {batch}` stops them"),

@@ -1,4 +1,4 @@
-"""Agents in every kind of wait, which only a cancel can end."""
+"""Agents in every kind of wait, which only a kill can end."""
 
 from waypoint import agent, receive, ref, sleep, spawn, travel
 
@@ -27,7 +27,7 @@ def listen(place):
 
 
 def toil(place, work):
-    """The cancel may come in the middle of its step."""
+    """The kill may come in the middle of its step."""
     travel(place)
     burn(work)
     sleep(1e6)

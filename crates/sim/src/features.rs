@@ -130,6 +130,11 @@ pub struct Features {
     /// Adds launches in which several agents talk to one.
     #[arg(long)]
     pub tellers: bool,
+    // It checks that every handler runs once, to its end (journal/decisions/136-cancelling-unwinds.md). It is
+    // off to keep plain seeds as they are. Use it after a change to cancellation or to messages.
+    /// Adds launches whose agents undo their work when they are cancelled.
+    #[arg(long, conflicts_with = "losses")]
+    pub unwinding: bool,
 
     // It keeps known issues from hiding new bugs or passing for planted ones
     // (journal/decisions/114-how-the-fault-tests-differ.md). Its gain was not measured. No reason for its
@@ -165,6 +170,7 @@ impl Features {
         scenario.workloads.extend(self.references.then_some(workloads::REFERENCES));
         scenario.workloads.extend(self.conversations.then(|| workloads::talkative(self.losses)));
         scenario.workloads.extend(self.tellers.then_some(workloads::TELLERS));
+        scenario.workloads.extend([workloads::BORROWERS; 3].iter().filter(|_| self.unwinding));
         scenario.allows_known_issues = self.known_issues;
         if self.timed {
             scenario.keep_default_settings();

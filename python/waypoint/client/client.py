@@ -108,10 +108,13 @@ class Client:
             printed_bytes += len(progress["output"].encode())
             route.check_deadline(f"the launch `{id}` of `{batch}`")
 
-    def cancel(self, batch: str, id: str | None = None) -> None:
-        """Cancels a batch, or one launch. Each agent fails at its next wait not in doubt."""
+    def cancel(self, batch: str, id: str | None = None, *, kill: bool = False) -> None:
+        """Raises `Cancelled` in each agent of a batch, or of one launch.
+
+        With `kill`, the agents end without running their handlers, even if they are unwinding.
+        """
         target = batch_path(batch) if id is None else launch_path(batch, id)
-        self._call("POST", f"{target}/cancel")
+        self._call("POST", f"{target}/cancel?kill=true" if kill else f"{target}/cancel")
 
     def forget(self, batch: str) -> None:
         """Frees a batch's outcomes, or raises `StillRunning`. Its name cannot be used again.

@@ -80,8 +80,8 @@ class Run:
         except Incomplete as incomplete:
             return incomplete.answer
 
-    def cancel(self) -> None:
-        self._cluster.client.cancel(self.batch, self.id)
+    def cancel(self, *, kill: bool = False) -> None:
+        self._cluster.client.cancel(self.batch, self.id, kill=kill)
 
 
 def _describe_waits(inspection: dict[str, Any]) -> Iterator[str]:

@@ -1,5 +1,5 @@
 //! `waypoint cancel`: returns once the cancellation is durable, and every place where an agent may be
-//! has it. The agents end at their next waits.
+//! has it. The agents may still be unwinding.
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
@@ -10,10 +10,17 @@ pub struct Cancel {
     batch: String,
     /// The one launch to cancel [default: all]
     id: Option<String>,
+    /// End the agents without running their `finally` blocks, even if they are unwinding already
+    #[arg(long)]
+    kill: bool,
 }
 
 impl Cancel {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
-        named.with_client(async |client| Ok(client.cancel(&self.batch, self.id.as_deref()).await?))
+        let (batch, id) = (&self.batch, self.id.as_deref());
+        named.with_client(async |client| match self.kill {
+            true => Ok(client.kill(batch, id).await?),
+            false => Ok(client.cancel(batch, id).await?),
+        })
     }
 }

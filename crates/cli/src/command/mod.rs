@@ -39,7 +39,7 @@ pub enum Command {
     Inspect(inspect::Inspect),
     /// Show the longest waits, grouped by cause, and what to do about them
     Stuck(stuck::Stuck),
-    /// Cancel a batch, or one launch of it
+    /// Cancel a batch, or one launch of it, by raising `Cancelled` in its agents
     Cancel(cancel::Cancel),
     /// Free the outcomes of a batch that has ended
     Forget(forget::Forget),

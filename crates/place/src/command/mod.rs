@@ -181,6 +181,11 @@ pub struct ClosedBatches {
 }
 
 impl Command {
+    /// The command that unwinds or kills one launch, as this reason does.
+    pub fn cancelling(launch: LaunchKey, reason: Cancellation) -> Command {
+        if reason.kills() { Command::Kill(Kill::Launch(launch)) } else { Command::Cancel(launch) }
+    }
+
     /// The program that the node must have before it passes this command to the place.
     pub fn program(&self) -> Option<ProgramHash> {
         match self {

@@ -6,11 +6,13 @@
 
 use std::time::Duration;
 
-use axum::extract::Path;
+use axum::extract::{Path, Query};
 use futures_util::future::join_all;
+use serde::Deserialize;
 use tokio::time::timeout;
+use utoipa::IntoParams;
 use waypoint_api::{Code, Lease, LeaseStore, Problem};
-use waypoint_place::{Command, Name, Reply};
+use waypoint_place::{Command, Kill, Name, Reply};
 
 use super::body::{Done, done};
 use super::gateway::{Call, unexpected};
@@ -23,13 +25,28 @@ use super::results::count_command;
 const HOLD_TIMEOUTS: u32 = 3;
 const HOLD_MARGIN: Duration = Duration::from_secs(5);
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct CancelOptions {
+    /// End the agents without running their handlers, even if they are unwinding already.
+    #[serde(default)]
+    pub kill: bool,
+}
+
 /// Cancel a batch, at every place.
 #[utoipa::path(post, path = "/v1/batches/{batch}/cancel", operation_id = "cancel_batch",
-    tag = "launches", responses((status = OK, body = Done)))]
-pub async fn cancel(call: Call, Path(batch): Path<String>) -> Answered {
+    tag = "launches", params(CancelOptions), responses((status = OK, body = Done)))]
+pub async fn cancel(
+    call: Call,
+    Path(batch): Path<String>,
+    Query(CancelOptions { kill }): Query<CancelOptions>,
+) -> Answered {
     let batch = call.batch_name(&batch)?;
     call.check_batch_exists(&batch).await?;
-    call.tell_everywhere(Command::CancelBatch(batch)).await?;
+    let command =
+        if kill { Command::Kill(Kill::Batch(batch)) } else { Command::CancelBatch(batch) };
+    call.tell_everywhere(command).await?;
     Ok(done())
 }
 

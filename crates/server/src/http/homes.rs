@@ -10,7 +10,8 @@ use futures_util::future::{pending, select_ok};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use waypoint_api::{Code, Problem};
 use waypoint_place::{
-    Command, InspectQuery, KnownLaunch, LaunchKey, NewLaunch, PlaceId, Rejection, Reply,
+    Cancellation, Command, InspectQuery, KnownLaunch, LaunchKey, NewLaunch, PlaceId, Rejection,
+    Reply,
 };
 
 use super::gateway::{Call, rejected, unexpected};
@@ -61,10 +62,10 @@ impl Call {
 
     /// Cancels a launch, and succeeds once the launch has ended or every place has heard. Until then an
     /// agent could wake at a place that has been down, and go on.
-    pub async fn cancel(&self, launch: LaunchKey) -> Result<(), Problem> {
+    pub async fn cancel(&self, launch: LaunchKey, reason: Cancellation) -> Result<(), Problem> {
         let (deadline, mut pause) = (Instant::now() + self.timeout, CANCEL_PAUSE_MIN);
         let home = self.find_home(&launch).await?;
-        let mut reply = self.store_cancellation(&launch, home).await?;
+        let mut reply = self.store_cancellation(&launch, home, reason).await?;
         while let Reply::Unheard(places) = reply {
             if Instant::now() + pause >= deadline {
                 let mut problem = self.explain_silence(&places).await;
@@ -73,7 +74,7 @@ impl Call {
             }
             sleep(pause).await;
             pause = (2 * pause).min(CANCEL_PAUSE_MAX);
-            let asking = self.ask(home, Command::Cancel(launch.clone()));
+            let asking = self.ask(home, Command::cancelling(launch.clone(), reason));
             reply = match timeout_at(deadline + CANCEL_PAUSE_MAX, asking).await {
                 // Only a batch that has ended can be forgotten.
                 Ok(Err(problem)) if problem.code == Code::Forgotten => break,
@@ -92,11 +93,13 @@ impl Call {
         &self,
         launch: &LaunchKey,
         home: PlaceId,
+        reason: Cancellation,
     ) -> Result<Reply, Problem> {
-        let known = KnownLaunch { is_cancelled: true, ..KnownLaunch::new(launch.clone(), home) };
+        let known =
+            KnownLaunch { cancellation: Some(reason), ..KnownLaunch::new(launch.clone(), home) };
         loop {
             let directory = self.directory();
-            let reply = self.ask(home, Command::Cancel(launch.clone())).await?;
+            let reply = self.ask(home, Command::cancelling(launch.clone(), reason)).await?;
             let others = directory.open_after(directory.resolve(home)).zip(0..);
             let tell = async |(place, turn)| {
                 sleep(WITNESS_INTERVAL * turn).await;

@@ -9,9 +9,10 @@ use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{Launches, Problem, Progress, Verdict};
-use waypoint_place::{Command, LaunchKey, Name, NewLaunch, Read, Reply, Terms};
+use waypoint_place::{Cancellation, Command, LaunchKey, Name, NewLaunch, Read, Reply, Terms};
 
 use super::allowance::FREE_BYTES_MAX;
+use super::batches::CancelOptions;
 use super::body::{Done, JSON_LINES, Payload, check_count, done, large_json, line, lines};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
@@ -94,10 +95,15 @@ pub async fn follow(
 
 /// Cancel one launch.
 #[utoipa::path(post, path = "/v1/batches/{batch}/launches/{id}/cancel",
-    operation_id = "cancel_launch", tag = "launches", responses((status = OK, body = Done)))]
-pub async fn cancel(call: Call, Path((batch, id)): Path<(String, String)>) -> Answered {
+    operation_id = "cancel_launch", tag = "launches", params(CancelOptions),
+    responses((status = OK, body = Done)))]
+pub async fn cancel(
+    call: Call,
+    Path((batch, id)): Path<(String, String)>,
+    Query(CancelOptions { kill }): Query<CancelOptions>,
+) -> Answered {
     let launch = call.launch_key(&batch, &id)?;
-    call.cancel(launch).await?;
+    call.cancel(launch, if kill { Cancellation::Killed } else { Cancellation::Requested }).await?;
     Ok(done())
 }
 

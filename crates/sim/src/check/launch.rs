@@ -112,6 +112,13 @@ impl Launched<'_> {
             let marks = marks.iter().filter(|mark| mark.label != "refused");
             let left: Vec<_> = marks.map(|mark| (mark.label, mark.place.to_owned())).collect();
             let meant = &self.plan.trails[actor];
+            if let Ending::Unwinds { is_killed } = self.plan.ending {
+                let (out, back) = left.split_at(left.partition_point(|it| it.0 != "return"));
+                let owed = Vec::from_iter(out.iter().rev().map(|it| ("return", it.1.clone())));
+                let has_returned = back == owed || (is_killed && owed.starts_with(back));
+                require!(meant.starts_with(out) && has_returned, "{actor} left {left:?}");
+                continue;
+            }
             let may_stop = was_cut_short || self.plan.bystanders.contains(&actor);
             let is_right = left == *meant || (may_stop && meant.starts_with(&left));
             require!(is_right, "{actor} left {left:?}, not {meant:?}");

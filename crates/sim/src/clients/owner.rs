@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures_util::future::try_join3;
 use serde_json::Value;
 use waypoint_place::{
-    Command, Era, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection, Reply, Report,
-    Standing, Terms, Tracing,
+    Cancellation, Command, Era, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection,
+    Reply, Report, Standing, Terms, Tracing,
 };
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
@@ -173,21 +173,37 @@ async fn launch_again(sim: &Sim, order: &Order) -> Checked {
 
 async fn cancel(sim: &Sim, order: &Order, has_cancelled: &Cell<bool>) -> Checked {
     let mut client = Client::new(sim);
-    if !matches!(order.plan.ending, Ending::Never) && !client.random.percent(10) {
-        return Ok(());
+    let reasons = match order.plan.ending {
+        Ending::Never => &[Cancellation::Killed][..],
+        Ending::Unwinds { is_killed: true } => &[Cancellation::Requested, Cancellation::Killed],
+        Ending::Unwinds { is_killed: false } => &[Cancellation::Requested],
+        _ if client.random.percent(10) => &[Cancellation::Requested],
+        _ => &[],
+    };
+    for reason in reasons {
+        sim.sleep(client.random.millis(1..=5000)).await;
+        sim.tell(format_args!("{} is to be cancelled: {reason:?}", order.key.id));
+        has_cancelled.set(true);
+        send_cancel(sim, &mut client, order, *reason).await?;
     }
-    sim.sleep(client.random.millis(1..=5000)).await;
-    sim.tell(format_args!("{} is to be cancelled", order.key.id));
-    has_cancelled.set(true);
-    let command = Command::Cancel(order.key.clone());
-    let mut reply = ask_home(sim, &mut client, order, command.clone()).await;
+    Ok(())
+}
+
+async fn send_cancel(
+    sim: &Sim,
+    client: &mut Client<'_>,
+    order: &Order,
+    reason: Cancellation,
+) -> Checked {
+    let command = Command::cancelling(order.key.clone(), reason);
+    let mut reply = ask_home(sim, client, order, command.clone()).await;
     let is_stored = |reply: &Reply| matches!(reply, Reply::Done | Reply::Unheard(_));
     if is_stored(&reply) && sim.scenario.may_lose(order.home) {
         // As the server does, tell a second place, and then whichever place answers for the home by now.
         let known = KnownLaunch::new(order.key.clone(), order.home);
-        let witness = Command::Witness(KnownLaunch { is_cancelled: true, ..known });
+        let witness = Command::Witness(KnownLaunch { cancellation: Some(reason), ..known });
         client.command(sim.places()[0], witness).await;
-        reply = ask_home(sim, &mut client, order, command).await;
+        reply = ask_home(sim, client, order, command).await;
     }
     let is_right = is_stored(&reply) || is_record_lost(sim, order, &reply);
     require!(is_right, "its cancel was answered with {reply:?}");

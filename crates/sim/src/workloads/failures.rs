@@ -46,3 +46,13 @@ pub fn endless(draw: &mut Draw<'_>) -> Plan {
     plan.marks("wanderer", "visit", &route);
     plan
 }
+
+pub fn borrowers(draw: &mut Draw<'_>) -> Plan {
+    let routes = Vec::from_iter((0..draw.random.number(2..=6)).map(|_| draw.route(4)));
+    let ending = Ending::Unwinds { is_killed: draw.random.percent(20) };
+    let mut plan = Plan::new(source!("borrowers"), json!([routes, LONG_STEP_WORK]), ending);
+    for (actor, route) in routes.iter().enumerate() {
+        plan.marks(&actor.to_string(), "borrow", route);
+    }
+    plan
+}

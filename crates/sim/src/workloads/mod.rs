@@ -44,6 +44,9 @@ pub const REFERENCES: Workload = messages::relay;
 /// Launches in which several agents talk to one.
 pub const TELLERS: Workload = messages::tellers;
 
+/// Agents that undo their work when they are cancelled.
+pub const BORROWERS: Workload = failures::borrowers;
+
 /// One launch, and what it is expected to produce.
 pub struct Plan {
     pub source: Source,
@@ -73,8 +76,12 @@ pub enum Ending {
         place: String,
         variable: (&'static str, &'static str),
     },
-    /// The launch runs until it is cancelled.
+    /// The launch runs until it is killed.
     Never,
+    /// The launch is cancelled, and each actor then retraces its trail, unless a kill stops that.
+    Unwinds {
+        is_killed: bool,
+    },
     /// Any of the launch's agents may be lost with a place. `main` returns the names of its lost
     /// children.
     Castaway,

@@ -192,7 +192,7 @@ impl Troubles {
             }
             _ if self.short_of_room.contains(&place) => format!(
                 "the nodes of {name} are short of memory or disk, and these go on once there is room.\n\
-                 To make room, delete rows or `waypoint forget` a batch. One that still runs must be cancelled first"
+                 To make room, delete rows or `waypoint forget` a batch. One that still runs must be cancelled first, and only `cancel --kill` needs no room"
             ),
             Cause::Refused => format!(
                 "{name} is often full, or short of disk or memory. {make_room}\nSo do `waypoint forget` and deleting rows, if its nodes are short"
