@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waypoint_place::Limits;
+use waypoint_place::{Kill, Limits};
 
 use crate::world::{A, B, HOME, World, result};
 
@@ -309,7 +309,7 @@ def main():
 
     let mut world = launched();
     world.pass(1.0);
-    world.ask(HOME, waypoint_place::Command::Cancel(crate::world::the_launch()));
+    world.ask(HOME, waypoint_place::Command::Kill(Kill::Launch(crate::world::the_launch())));
     world.pass(1.0);
     assert_eq!(world.summary(A).agents, 0);
 }

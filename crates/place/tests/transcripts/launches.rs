@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde_json::json;
 use waypoint_place::{
-    Body, Cancellation, Command, Era, InspectQuery, KnownLaunch, LaunchKey, Lease, LeaseState,
-    Limits, LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply, Standing,
-    State, Terms, VersionedState, View,
+    Body, Cancellation, Command, Era, InspectQuery, Kill, KnownLaunch, LaunchKey, Lease,
+    LeaseState, Limits, LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply,
+    Standing, State, Terms, VersionedState, View,
 };
 
 use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
@@ -631,19 +631,23 @@ fn a_cancel_is_done_once_every_place_has_heard_although_a_hop_is_in_doubt() {
 
 #[test]
 fn a_cancel_that_every_place_has_heard_holds_while_its_lost_home_is_replaced() {
+    holds_while_its_lost_home_is_replaced(Cancellation::Killed, "pass");
+    holds_while_its_lost_home_is_replaced(Cancellation::Requested, "sleep(0)");
+}
+
+fn holds_while_its_lost_home_is_replaced(reason: Cancellation, on_arrival: &str) {
     let mut world = World::new();
     (world.loses_hints, world.severed) = (true, Some((B, REGISTRAR)));
-    let source = "def main(_):\n    travel('b')\n    travel('home')\n    rebind('stock').put('shipped', 1)\n";
+    let source = &format!(
+        "def main(_):\n    travel('b')\n    travel('home')\n    {on_arrival}\n    rebind('stock').put('shipped', 1)\n"
+    );
     launch(&mut world, A, "launch", source);
     world.pass(1.0);
-    world.ask(A, Command::Cancel(the_launch()));
-    let known = KnownLaunch {
-        cancellation: Some(Cancellation::Requested),
-        ..KnownLaunch::new(the_launch(), A)
-    };
+    world.ask(A, Command::cancelling(the_launch(), reason));
+    let known = KnownLaunch { cancellation: Some(reason), ..KnownLaunch::new(the_launch(), A) };
     world.ask(REGISTRAR, Command::Witness(known));
     world.pass(10.0);
-    assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
+    assert_eq!(world.ask(A, Command::cancelling(the_launch(), reason)), Reply::Done);
     lose_with(&mut world, &[A], |world, phase| {
         if phase == Phase::Fence {
             // The places have fenced the home, and its stand-in has yet to learn of the cancellation.
@@ -657,7 +661,7 @@ fn a_cancel_that_every_place_has_heard_holds_while_its_lost_home_is_replaced() {
 }
 
 #[test]
-fn a_cancel_of_a_launch_that_had_failed_holds_while_its_lost_home_is_replaced() {
+fn a_kill_of_a_launch_that_had_failed_holds_while_its_lost_home_is_replaced() {
     let mut world = World::new();
     (world.loses_hints, world.severed) = (true, Some((B, REGISTRAR)));
     let source = "
@@ -673,14 +677,14 @@ def main(_):
 ";
     launch(&mut world, A, "launch", source);
     world.pass(5.0);
-    world.ask(A, Command::Cancel(the_launch()));
+    world.ask(A, Command::Kill(Kill::Launch(the_launch())));
     let known = KnownLaunch {
-        cancellation: Some(Cancellation::Requested),
+        cancellation: Some(Cancellation::Killed),
         ..KnownLaunch::new(the_launch(), A)
     };
     world.ask(REGISTRAR, Command::Witness(known));
     world.pass(10.0);
-    assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
+    assert_eq!(world.ask(A, Command::Kill(Kill::Launch(the_launch()))), Reply::Done);
     assert_eq!(world.summary(B).in_doubt, 1);
     lose_with(&mut world, &[A], |world, phase| {
         if phase == Phase::Fence {

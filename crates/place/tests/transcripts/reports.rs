@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use waypoint_machine::{Budget, Encoding, FrameReport, Machine, SavedState, Stop};
-use waypoint_place::{Command, InspectQuery, Limits, Outcome, Reply, Report, View};
+use waypoint_place::{
+    Cancellation, Command, InspectQuery, Kill, Limits, Outcome, Reply, Report, View,
+};
 
 use crate::talk::lose;
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
@@ -86,11 +88,16 @@ fn every_kind_of_failure_keeps_the_whole_state_until_the_batch_is_forgotten() {
         ("'x' * 10**12", "BudgetExceeded"),
         ("receive()", "Cancelled"),
         ("agent(receive)", "Cancelled"),
+        ("agent(receive).join()", "Cancelled"),
+        ("try: receive()\n    finally: print()", "Cancelled"),
     ] {
         let source = format!("def main(order):\n    {FINDINGS}\n    travel('b')\n    {ending}\n");
         let mut world = launched(Limits { fuel: 10_000_000, ..Limits::default() }, &source);
         world.pass(5.0);
-        world.ask(HOME, Command::Cancel(the_launch()));
+        // Unless it is killed, the caller of a cancelled inner agent returns.
+        let reason =
+            if ending == "agent(receive)" { Cancellation::Killed } else { Cancellation::Requested };
+        world.ask(HOME, Command::cancelling(the_launch(), reason));
         let outcome = world.finish();
         assert_eq!(failures(&outcome)[0], kind, "{ending}");
         assert!(postcard::to_stdvec(&outcome).unwrap().len() < 2000, "results stay short");
@@ -535,10 +542,10 @@ fn an_agent_that_outgrows_every_host_fails_and_keeps_its_state() {
 }
 
 #[test]
-fn a_cancellation_ends_the_wait_for_a_larger_host() {
+fn a_kill_ends_the_wait_for_a_larger_host() {
     let mut world = failed_over_to_a_small_host("cargo = [0] * 600_000", 5, "pass");
     world.pass(6.0);
-    world.ask(HOME, Command::Cancel(the_launch()));
+    world.ask(HOME, Command::Kill(Kill::Launch(the_launch())));
     world.pass(10.0);
     let view = inspect(&mut world, InspectQuery::Launch { launch: the_launch(), agents: vec![] });
     assert!(matches!(view, View::Ended(outcome) if failures(&outcome) == ["Cancelled"]));

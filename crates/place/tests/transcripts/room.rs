@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde_json::json;
 use waypoint_machine::TableOperation;
 use waypoint_place::{
-    Command, Headroom, InspectQuery, LaunchKey, Lease, LeaseState, Limits, NewLaunch, Once,
+    Command, Headroom, InspectQuery, Kill, LaunchKey, Lease, LeaseState, Limits, NewLaunch, Once,
     PlaceId, Rejection, Reply, Room, Terms, View,
 };
 
@@ -548,7 +548,7 @@ fn a_cancel_on_a_full_disk_writes_no_state_again() {
 }
 
 #[test]
-fn a_state_that_a_cancel_has_not_written_again_is_whole_at_a_replica_that_comes_late() {
+fn a_state_that_a_kill_has_not_written_again_is_whole_at_a_replica_that_comes_late() {
     for call in ["hold()", "agent(hold)"] {
         let source = format!(
             "def hold():\n    cargo = bytes(10**6)\n    sleep(1000)\n\
@@ -559,7 +559,7 @@ fn a_state_that_a_cancel_has_not_written_again_is_whole_at_a_replica_that_comes_
         world.pass(1.0);
         world.room = |at, size_bytes| little_disk(at, size_bytes + WHOLE_BYTES);
         let earlier_bytes = world.stored_bytes();
-        world.ask(HOME, Command::Cancel(the_launch()));
+        world.ask(HOME, Command::Kill(Kill::Launch(the_launch())));
         assert_eq!(failures(&world.finish())[0], "Cancelled");
         assert!(world.stored_bytes() < earlier_bytes + 100_000);
 
@@ -689,13 +689,13 @@ fn a_state_that_was_left_at_a_lost_place_is_salvaged() {
 }
 
 #[test]
-fn a_long_step_that_ends_after_a_cancel_still_needs_room() {
+fn a_long_step_that_ends_after_a_kill_still_needs_room() {
     let mut world = World::new();
     (world.room, world.parks_steps) = (little_memory, true);
     world.launch(Limits::default(), "def main():\n    return 'x' * 20_000_000\n");
     world.pass(1.0);
     let steps: Vec<_> = world.parked.drain(..).map(|step| step.run()).collect();
-    world.ask(HOME, Command::Cancel(the_launch()));
+    world.ask(HOME, Command::Kill(Kill::Launch(the_launch())));
     world.pass(2.0);
     world.parks_steps = false;
     steps.into_iter().for_each(|stepped| world.hand_in(A, stepped));
@@ -737,11 +737,11 @@ fn a_large_row_goes_to_one_place_at_a_time_while_memory_is_in_demand() {
 }
 
 #[test]
-fn a_cancelled_launch_is_sent_no_more_copies_of_a_large_row() {
+fn a_killed_launch_is_sent_no_more_copies_of_a_large_row() {
     let mut world = launch_readers(|_, _| Room::default());
     let _lost = world.intercept(B, A);
     let earlier_bytes = world.stored_bytes();
-    assert_eq!(world.ask(A, Command::CancelBatch("batch".into())), Reply::Done);
+    assert_eq!(world.ask(A, Command::Kill(Kill::Batch("batch".into()))), Reply::Done);
     world.pass(10.0);
     assert_eq!(world.summary(A).launches_running, 0);
     assert!(world.stored_bytes() < earlier_bytes + (15 << 20), "the reads go on");

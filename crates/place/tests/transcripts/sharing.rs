@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use waypoint_machine::TableOperation;
-use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, Once, Outcome, Reply, Terms};
+use waypoint_place::{Command, Kill, LaunchKey, Limits, NewLaunch, Once, Outcome, Reply, Terms};
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
@@ -97,14 +97,14 @@ def main():
 }
 
 #[test]
-fn a_cancel_ends_a_step_that_has_fuel_for_ever() {
+fn a_kill_ends_a_step_that_has_fuel_for_ever() {
     for body in ["pass", "here()"] {
         let mut world = World::new();
         world.parks_steps = true;
         let source = format!("def main():\n    stock.put('key', 1)\n    while True: {body}");
         world.launch(Limits { fuel: 1 << 62, ..Limits::default() }, &source);
         world.pass(1.0);
-        world.ask(HOME, Command::Cancel(the_launch()));
+        world.ask(HOME, Command::Kill(Kill::Launch(the_launch())));
         world.pass(1.0);
         world.unpark(A);
         assert_eq!(failures(&world.finish()), ["Cancelled"]);
@@ -290,9 +290,9 @@ fn an_owner_rests_after_a_heavy_step_for_longer_than_its_commit_took() {
     assert_eq!(world.summary(A).rows, 15_001);
 
     let mut world = write_rows_slowly("@bob/batch");
-    assert!(matches!(world.ask(A, Command::Cancel(bobs_launch())), Reply::Unheard(_)));
+    assert!(matches!(world.ask(A, Command::Kill(Kill::Launch(bobs_launch()))), Reply::Unheard(_)));
     world.pass(1.5);
-    assert_eq!(world.summary(A).agents, 0, "a cancel waits for the rest");
+    assert_eq!(world.summary(A).agents, 0, "a kill waits for the rest");
 }
 
 #[test]
@@ -346,7 +346,7 @@ def main():
 }
 
 #[test]
-fn an_owners_long_remote_scans_run_one_at_a_time_and_not_at_all_once_cancelled() {
+fn an_owners_long_remote_scans_run_one_at_a_time_and_not_at_all_once_killed() {
     let source = "
 from waypoint import resource
 def scan(table):
@@ -363,7 +363,7 @@ def main():
     world.parks_steps = true;
     world.pass(2.0);
     assert_eq!(world.parked.len(), 1);
-    assert!(matches!(world.ask(A, Command::Cancel(bobs_launch())), Reply::Unheard(_)));
+    assert!(matches!(world.ask(A, Command::Kill(Kill::Launch(bobs_launch()))), Reply::Unheard(_)));
     world.pass(2.0);
     let earlier_bytes = world.stored_bytes();
     world.unpark(A);
