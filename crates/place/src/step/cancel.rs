@@ -1,6 +1,6 @@
 //! The steps of a cancelled launch.
 //!
-//! `Cancelled` is always raised by a step that begins with [`Wakeup::Cancelled`]. The place gives that
+//! `Cancelled` is raised by a step that begins with [`Wakeup::Cancelled`]. The place gives that
 //! wakeup to a sleeper, and the home to an agent in `receive` or `join`. Any other agent goes on as usual
 //! until it asks for its next wait, and that step then ends with the same wakeup instead.
 
@@ -48,10 +48,17 @@ impl AgentStep {
 }
 
 impl Run<'_> {
-    /// The wait that takes the place of this request, if `Cancelled` is due there.
-    pub(super) fn interruption_of(&self, request: &Request) -> Option<Wait> {
-        let is_due = |it: &_| request.is_wait() && self.effects.resident.is_interrupted_by(*it);
-        self.step.cancellation.filter(is_due).map(|it| Wait::Over(Wakeup::Cancelled(it)))
+    /// What takes the place of this request, if `Cancelled` is due there.
+    pub(super) fn interrupt(&mut self, request: &Request) -> Option<Next> {
+        let resident = &mut self.effects.resident;
+        let cancellation = self.step.cancellation.filter(|it| resident.is_interrupted_by(*it))?;
+        // The caller of `agent(f)` waits for `f`, and must not go on as if that had run. But its program
+        // may rely on the step not ending here.
+        if *request == Request::NewHandle {
+            self.machine.resume(raise_in(resident, cancellation));
+            return Some(Next::Continue);
+        }
+        request.is_wait().then_some(Next::Wait(Wait::Over(Wakeup::Cancelled(cancellation))))
     }
 
     /// The boundary and the first wakeup of a spawned child. A server runs even in a cancelled launch,

@@ -276,8 +276,8 @@ impl Run<'_> {
     }
 
     fn request(&mut self, request: Request) -> Result<Next, Dropped> {
-        if let Some(wait) = self.interruption_of(&request) {
-            return Ok(Next::Wait(wait));
+        if let Some(next) = self.interrupt(&request) {
+            return Ok(next);
         }
         self.note_request(&request)?;
         self.charge(REQUEST_FUEL);

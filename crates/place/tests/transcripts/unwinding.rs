@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde_json::json;
+use waypoint_machine::Module;
 use waypoint_place::{Command, Kill, Limits, Outcome, PlaceId, Reply};
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
@@ -143,7 +144,14 @@ def main():
 
 #[test]
 fn a_hop_that_has_begun_returns_and_cancelled_takes_the_place_of_the_next_wait() {
-    for wait in ["travel('home')", "travel(here())", "sleep(0)", "table.put('k', 1)", "box.pop()"] {
+    for wait in [
+        "travel('home')",
+        "travel(here())",
+        "sleep(0)",
+        "table.put('k', 1)",
+        "box.pop()",
+        "agent(int)",
+    ] {
         let mut world = launched(&format!(
             "
 def main():
@@ -406,5 +414,36 @@ def main():
         world.unpark(A);
         assert_eq!(failures(&world.finish()), ["Cancelled"]);
         assert_eq!(["sum", "stayed"].map(|key| world.row(A, key).is_some()), [commits; 2]);
+    }
+}
+
+pub fn without_cancelled(prelude: &Module) -> Module {
+    let mut bytes = prelude.bytes().to_vec();
+    for at in 0..bytes.len() {
+        if bytes[at..].starts_with(b"_Cancelled") {
+            bytes[at + 1] = b'_';
+        }
+    }
+    Module::from_bytes(bytes.into()).unwrap()
+}
+
+#[test]
+fn a_cancel_kills_a_program_whose_library_has_no_cancelled() {
+    for (wait, reports) in [
+        ("sleep(1e6)", 1),
+        ("agent(receive)", 2),
+        ("ref(Server()).wait(receive)", 2),
+        ("ref(Server()).wait(sleep, 1e6)", 2),
+    ] {
+        let server = "class Server:\n    def wait(self, how, *arguments): how(*arguments)";
+        for route in ROUTES {
+            let mut world = World::new();
+            world.builds_without_cancelled = true;
+            world.launch(Limits::default(), &format!("{server}{}", reserving("b", wait)));
+            world.pass(5.0);
+            route.cancel(&mut world);
+            assert_eq!(failures(&world.finish()), vec!["Cancelled"; reports], "{wait}, {route:?}");
+            assert_eq!(world.row(A, "shelf"), Some(json!(-3)));
+        }
     }
 }

@@ -34,6 +34,8 @@ pub struct World {
     pub parks_steps: bool,
     pub parked: Vec<Step>,
     pub loses_hints: bool,
+    /// Whether programs lack the name by which a library shows that it has `Cancelled`.
+    pub builds_without_cancelled: bool,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
     /// What is sent from the first to the second is lost.
@@ -139,6 +141,7 @@ impl World {
             parks_steps: false,
             parked: Vec::new(),
             loses_hints: false,
+            builds_without_cancelled: false,
             unreachable: None,
             severed: None,
             records: Vec::new(),
@@ -221,7 +224,10 @@ impl World {
         let files = [("test.py".to_owned(), format!("{PREAMBLE}{source}"))];
         let built =
             waypoint_compiler::build(&Sources::in_memory("test.py", files), Budget::default());
-        let modules = built.unwrap_or_else(|error| panic!("{error}")).modules;
+        let mut modules = built.unwrap_or_else(|error| panic!("{error}")).modules;
+        if self.builds_without_cancelled {
+            modules[0] = crate::unwinding::without_cancelled(&modules[0]);
+        }
         let program = Program::link(&modules).unwrap();
         let hash = program.manifest().hash();
         self.around.programs.insert(hash, program.into());
