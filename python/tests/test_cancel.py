@@ -4,7 +4,6 @@ import time
 
 import pytest
 from support import command
-
 from waypoint.client import Program
 
 RESERVING = """

@@ -26,6 +26,7 @@ mod map_cache;
 mod members;
 mod nodes;
 mod program;
+mod removed;
 mod request;
 mod restore;
 mod results;

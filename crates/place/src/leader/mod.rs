@@ -26,6 +26,7 @@ mod restore;
 mod retire;
 mod room;
 mod salvage;
+mod saving;
 mod scan;
 mod schedule;
 mod transmit;
@@ -33,6 +34,7 @@ mod window;
 mod witness;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
@@ -62,6 +64,7 @@ use crate::ids::{Moment, Name, PlaceId, Sequence};
 use crate::record::Change;
 use crate::state::{Event, State};
 use crate::step::AgentStepped;
+use crate::store::base::Base;
 
 /// One call of `advance` does at most this many things, so that a busy place cannot starve the
 /// others of its node.
@@ -83,6 +86,7 @@ pub struct Leader {
     long_scans: usize,
     scanned_offers: BTreeSet<(PlaceId, Sequence)>,
     snapshots: scan::Snapshots,
+    saving: saving::TableSaving,
     put_off: PutOff,
     shortage: Shortage,
     /// With the [`Occupancy::handover_bytes`](crate::Occupancy::handover_bytes) at which it was measured.
@@ -159,6 +163,7 @@ impl Leader {
             queued_launches: 0,
             long_scans: 0,
             snapshots: scan::Snapshots::new(seed),
+            saving: saving::TableSaving::new(seed),
             scanned_offers: BTreeSet::new(),
             put_off: PutOff::default(),
             shortage: Shortage::default(),
@@ -180,6 +185,10 @@ impl Leader {
             cutter: backup::Cutter::default(),
             restoration: restore::restoration_of(committed.id, context),
         }
+    }
+
+    pub fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
+        self.draft.rebase(copy, base);
     }
 
     pub fn steady_clock(&self) -> SteadyClock {
