@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use waypoint_place::{
-    AgentId, Bookmark, Cause, Command, InspectQuery, Limits, PlaceId, Reply,
-    Seen, View, Waited,
+    AgentId, Bookmark, Cause, Command, InspectQuery, Limits, PlaceId, Reply, Seen, View, Waited,
 };
 
 use crate::world::{A, B, HOME, World, the_launch};

@@ -37,6 +37,8 @@ pub struct World {
     pub loses_hints: bool,
     /// Whether no follower answers the heartbeats that confirm a read.
     pub lacks_quorums: bool,
+    /// Whether programs lack the name by which a library shows that it has `Cancelled`.
+    pub builds_without_cancelled: bool,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
     /// What is sent from the first to the second is lost.
@@ -144,6 +146,7 @@ impl World {
             parked: Vec::new(),
             loses_hints: false,
             lacks_quorums: false,
+            builds_without_cancelled: false,
             unreachable: None,
             severed: None,
             records: Vec::new(),
@@ -226,7 +229,10 @@ impl World {
         let files = [("test.py".to_owned(), format!("{PREAMBLE}{source}"))];
         let built =
             waypoint_compiler::build(&Sources::in_memory("test.py", files), Budget::default());
-        let modules = built.unwrap_or_else(|error| panic!("{error}")).modules;
+        let mut modules = built.unwrap_or_else(|error| panic!("{error}")).modules;
+        if self.builds_without_cancelled {
+            modules[0] = crate::unwinding::without_cancelled(&modules[0]);
+        }
         let program = Program::link(&modules).unwrap();
         let hash = program.manifest().hash();
         self.around.programs.insert(hash, program.into());
@@ -320,6 +326,7 @@ impl World {
         for replicas in [&mut self.places, &mut self.followers] {
             replicas[at.0 as usize].handle_committed(self.around.context(at), &record).unwrap();
         }
+        self.stores[at.0 as usize].handle_committed(&mut self.places[at.0 as usize]);
         self.records.push((at, record));
     }
 

@@ -1,6 +1,7 @@
 //! Launches on their way to their homes, and the claims on their ids.
 
 use super::Convert;
+use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::{ClaimedLaunch, KnownLaunch, Limits, NewLaunch, Terms};
 use crate::common::ledger::Ledger;
 use crate::home::claims::{Claim, Claims};
@@ -65,7 +66,7 @@ impl Convert for v10::agent::launch::KnownLaunch {
             key: self.key,
             home: self.home,
             arguments: self.arguments,
-            is_cancelled: self.is_cancelled,
+            cancellation: self.is_cancelled.then_some(Cancellation::Killed),
             is_batch_in_doubt: self.is_batch_in_doubt,
         }
     }
@@ -93,7 +94,7 @@ impl Convert for v10::home::claims::Claim {
             home: self.home,
             is_confirmed: self.is_confirmed,
             arguments: self.arguments,
-            is_cancelled: self.is_cancelled,
+            cancellation: self.is_cancelled.then_some(Cancellation::Killed),
         }
     }
 }
