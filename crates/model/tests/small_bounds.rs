@@ -3,7 +3,7 @@
 use waypoint_model::handoff::{self, CAN_FINISH, Handoff, ONE_LIVE_COPY};
 use waypoint_model::recovery::{
     self, CAN_RECOVER, FIRST_HISTORY_KEPT, NO_FORK, NOT_BEGUN_AGAIN, NOTHING_LOST, ONE_LEADER,
-    RecoveryModel,
+    READS_ARE_CURRENT, RecoveryModel,
 };
 use waypoint_model::{Report, check};
 
@@ -14,6 +14,7 @@ const PROMPT: RecoveryModel = RecoveryModel {
     terms: 2,
     campaigns: None,
     writes: 0,
+    reads: 0,
     crashes: 0,
     bad_disks: 1,
     rollbacks: false,
@@ -44,6 +45,7 @@ const WIDE: RecoveryModel = RecoveryModel {
     terms: 6,
     campaigns: None,
     writes: 3,
+    reads: 0,
     crashes: 4,
     bad_disks: 4,
     rollbacks: true,
@@ -275,5 +277,24 @@ fn each_flaw_in_growth_and_in_giving_up_a_node_is_found() {
     ] {
         let report = check(RecoveryModel { flaw: Some(flaw), ..bounds }, 1);
         assert_eq!(broken(report), Some(property), "{flaw:?}");
+    }
+}
+
+#[test]
+fn a_read_that_heartbeats_confirm_is_current() {
+    use recovery::Flaw::*;
+    for (flaw, bounds) in [
+        (EchoWhileAsking, RecoveryModel { reads: 1, ..PROMPT }),
+        (
+            AnyRoundConfirms,
+            RecoveryModel { reads: 2, delayed: 1, bad_disks: 0, campaigns: Some(2), ..PROMPT },
+        ),
+    ] {
+        require_sound(check(bounds, 1));
+        let report = check(RecoveryModel { flaw: Some(flaw), ..bounds }, 1);
+        assert_eq!(broken(report), Some(READS_ARE_CURRENT), "{flaw:?}");
+    }
+    for wide in [WIDE, EXCLUDING, RecoveryModel { replicas: 1, deaths: true, ..WIDE }] {
+        require_sound(RecoveryModel { reads: 30, ..wide }.walk(0..300));
     }
 }

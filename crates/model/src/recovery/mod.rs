@@ -8,6 +8,7 @@
 //! | `--exclusions` | Two replicas exclude a third, and readmit it, at any time and whether or not it is silent. |
 //! | `--deaths` | A node is presumed dead. A pair then replaces it without barriers. |
 //! | `--removal` | One node is removed by force, at any stage of a move. Its peers drop it from their recovery as each hears of that, its slot is refilled without barriers, and other moves may follow. |
+//! | `--reads` | A leader confirms a read by a round of heartbeats. |
 //! | `--histories` | Replicas name and compare their histories. |
 //! | `--second-history` | All replicas start once without their disks or watermarks, and each real disk returns at any time. |
 //! | `--afresh` | The group has yet to begin, and a node whose disk is emptied learns of that only at some later time, from its referees. With `--empty-together`, all replicas start so, and the group must halt once they have learned. |
@@ -80,6 +81,7 @@ pub const NOTHING_LOST: &str = "no committed entry is lost";
 pub const NO_FORK: &str = "no entry is committed over another";
 pub const FIRST_HISTORY_KEPT: &str = "a second history never overwrites the last copy of the first";
 pub const NOT_BEGUN_AGAIN: &str = "machines that learn that they were all installed afresh halt";
+pub const READS_ARE_CURRENT: &str = "a confirmed read has seen every earlier commit";
 pub const CAN_RECOVER: &str = "the group can always recover";
 pub const SURVIVES_ONE: &str = "the group can go on without any one node";
 
@@ -109,6 +111,11 @@ pub struct RecoveryModel {
     /// Entries proposed, besides the one with which each leader begins.
     #[arg(long, default_value_t = 0)]
     pub writes: u8,
+    // It covers the confirmation of reads (journal/decisions/126-reads-by-heartbeats.md). It is off to keep
+    // the search small. Raise it after a change to what a follower answers.
+    /// How many reads may begin.
+    #[arg(long, default_value_t = 0)]
+    pub reads: u8,
     /// Restarts with the disk intact.
     #[arg(long, default_value_t = 1)]
     pub crashes: u8,
@@ -262,6 +269,10 @@ pub enum Flaw {
     KeepVouching,
     /// A replica takes an answer to a proposal that it has since contradicted.
     LateAnswers,
+    /// A replica answers a heartbeat before it may acknowledge an entry.
+    EchoWhileAsking,
+    /// The answer to an earlier round confirms a read.
+    AnyRoundConfirms,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -305,11 +316,13 @@ pub struct State {
     crashes: u8,
     bad_disks: u8,
     proposals: u8,
+    reads: u8,
     /// The fields from here on are history for the properties. This one is the term of each
     /// election won, sorted.
     elections: Vec<u8>,
     committed: Log,
     has_forked: bool,
+    has_read_the_past: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -324,6 +337,7 @@ pub enum Fate {
 pub enum Action {
     Campaign(u8),
     Propose(u8),
+    Read(u8),
     Send(Packet, Fate),
     /// Delivers a delayed packet. A copy stays delayed, so it can arrive again.
     Deliver(Packet, Fate),
@@ -633,6 +647,7 @@ impl RecoveryModel {
                 self.send(state, state.packet(to, from, message), fate);
             }
             Outcome::Nothing | Outcome::Reply(_) => {}
+            Outcome::ReadConfirmed { is_stale } => state.has_read_the_past |= is_stale,
             Outcome::Elected => {
                 state.elections.push(state.at(to).disk.term);
                 state.elections.sort_unstable();
@@ -948,9 +963,11 @@ impl Model for RecoveryModel {
             crashes: 0,
             bad_disks: 0,
             proposals: 0,
+            reads: 0,
             elections: Vec::new(),
             committed: Log::new(),
             has_forked: false,
+            has_read_the_past: false,
         };
         for me in (0..self.replicas).filter(|_| self.afresh) {
             let disk = if self.empty_together { self.emptied_disk() } else { Disk::default() };
@@ -995,6 +1012,16 @@ impl Model for RecoveryModel {
             for packet in state.peers(me).into_iter().filter_map(|to| state.next_packet(me, to)) {
                 actions.extend(fates.iter().map(|fate| Action::Send(packet.clone(), *fate)));
             }
+            let has_tenure =
+                replica.role == Role::Leader && state.committed.contains(&replica.disk.term);
+            actions.extend((has_tenure && state.reads < self.reads).then_some(Action::Read(me)));
+            if let Some(heartbeat) = replica.heartbeat() {
+                for to in state.peers(me) {
+                    let packet = state.packet(me, to, heartbeat.clone());
+                    let fates = if to == me { &fates[..1] } else { fates };
+                    actions.extend(fates.iter().map(|fate| Action::Send(packet.clone(), *fate)));
+                }
+            }
             if state.proposals < self.exclusions {
                 for packet in self.proposals(state, me) {
                     actions.extend(fates.iter().map(|it| Action::Negotiate(packet.clone(), *it)));
@@ -1023,6 +1050,11 @@ impl Model for RecoveryModel {
             Action::Propose(me) => {
                 state.writes += 1;
                 state.at_mut(me).propose();
+            }
+            Action::Read(me) => {
+                let is_stale = !before.at(me).disk.log.starts_with(&before.committed);
+                state.reads += 1;
+                state.at_mut(me).begin_read(before.reads, is_stale);
             }
             Action::Send(packet, fate) | Action::Deliver(packet, fate) => {
                 self.send(&mut state, packet, fate);
@@ -1119,6 +1151,7 @@ impl Model for RecoveryModel {
         vec![
             Property::always(ONE_LEADER, |_, state: &State| state.has_one_leader_a_term()),
             Property::always(NOTHING_LOST, |_, state: &State| state.has_lost_nothing()),
+            Property::always(READS_ARE_CURRENT, |_, state: &State| !state.has_read_the_past),
             Property::always(CAN_RECOVER, RecoveryModel::can_recover),
             Property::always(SURVIVES_ONE, RecoveryModel::survives_one_failure),
             Property::always(TWO_SUFFICE, RecoveryModel::two_suffice),

@@ -73,6 +73,14 @@ pub enum Message {
         term: u8,
         length: usize,
     },
+    Heartbeat {
+        term: u8,
+        round: u8,
+    },
+    HeartbeatHeard {
+        term: u8,
+        round: u8,
+    },
 }
 
 pub enum Outcome {
@@ -80,6 +88,16 @@ pub enum Outcome {
     Reply(Message),
     Elected,
     Committed(Log),
+    ReadConfirmed { is_stale: bool },
+}
+
+/// A read that waits for a quorum to answer its round of heartbeats.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Read {
+    round: u8,
+    answered: [bool; NODES_MAX],
+    /// Whether it missed an entry that was committed when it began. Only the properties look at it.
+    is_stale: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -97,6 +115,7 @@ pub struct Replica {
     matched: [u8; NODES_MAX],
     /// The length of this leader's log at the barrier of its epoch, or 0 if it has proposed none.
     pub barrier: u8,
+    read: Option<Read>,
 }
 
 /// What a replica is told by its node.
@@ -164,7 +183,18 @@ impl Replica {
         let exclusion = Exclusion::new(std::mem::take(&mut disk.promises));
         let (role, recovery) = (Role::Follower, Recovery::new([]));
         let (votes, matched) = Default::default();
-        Replica { me, disk, unsynced: 0, role, recovery, exclusion, votes, matched, barrier: 0 }
+        Replica {
+            me,
+            disk,
+            unsynced: 0,
+            role,
+            recovery,
+            exclusion,
+            votes,
+            matched,
+            barrier: 0,
+            read: None,
+        }
     }
 
     pub fn start(me: u8, disk: Disk, context: Context<'_>) -> Replica {
@@ -222,7 +252,7 @@ impl Replica {
     /// Votes and acknowledgements count only within one term and one epoch.
     pub fn take_role(&mut self, role: Role) {
         self.role = role;
-        (self.votes, self.matched, self.barrier) = Default::default();
+        (self.votes, self.matched, self.barrier, self.read) = Default::default();
     }
 
     pub fn may_campaign(&self, context: Context<'_>) -> bool {
@@ -249,6 +279,33 @@ impl Replica {
         (self.disk.term, self.disk.vote) = (self.disk.term + 1, Some(self.me));
         self.take_role(Role::Candidate);
         (self.votes[usize::from(self.me)], self.unsynced) = (true, 0);
+    }
+
+    pub fn begin_read(&mut self, round: u8, is_stale: bool) {
+        self.read = Some(Read { round, answered: Default::default(), is_stale });
+    }
+
+    pub fn heartbeat(&self) -> Option<Message> {
+        Some(Message::Heartbeat { term: self.disk.term, round: self.read.as_ref()?.round })
+    }
+
+    fn answer_heartbeat(&mut self, term: u8, round: u8) -> Outcome {
+        if term < self.disk.term {
+            return Outcome::Nothing;
+        }
+        self.learn_term(term);
+        self.take_role(Role::Follower);
+        Outcome::Reply(Message::HeartbeatHeard { term, round })
+    }
+
+    fn count_echo(&mut self, from: u8, round: u8, context: Context<'_>) -> Outcome {
+        let counts =
+            |it: &&mut Read| it.round == round || context.flaw == Some(Flaw::AnyRoundConfirms);
+        let Some(read) = self.read.as_mut().filter(counts) else { return Outcome::Nothing };
+        read.answered[usize::from(from)] = true;
+        let is_confirmed = context.is_quorum(|it| it == usize::from(self.me) || read.answered[it]);
+        let confirmed = self.read.take_if(|_| is_confirmed);
+        confirmed.map_or(Outcome::Nothing, |it| Outcome::ReadConfirmed { is_stale: it.is_stale })
     }
 
     pub fn propose(&mut self) {
@@ -340,8 +397,18 @@ impl Replica {
                 Outcome::Nothing
             }
             _ if from != self.me && self.ignores(from, context) => Outcome::Nothing,
+            Message::Heartbeat { round, .. } if from == self.me => {
+                self.count_echo(from, round, context)
+            }
+            Message::Heartbeat { term, round } if flaw == Some(Flaw::EchoWhileAsking) => {
+                self.answer_heartbeat(term, round)
+            }
             _ if from != self.me && !self.recovery.may_acknowledge() => Outcome::Nothing,
             _ if !self.hear_history(&message, history, flaw) => Outcome::Nothing,
+            Message::Heartbeat { term, round } => self.answer_heartbeat(term, round),
+            Message::HeartbeatHeard { term, round } if self.is(Role::Leader, term) => {
+                self.count_echo(from, round, context)
+            }
             Message::WantVote { term, last } => self.handle_want_vote(from, term, last, flaw),
             Message::Vote { term } if self.is(Role::Candidate, term) => {
                 self.count_vote(from, context)

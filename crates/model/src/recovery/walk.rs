@@ -68,7 +68,10 @@ impl Action {
             Action::Send(ref packet, _) | Action::Negotiate(ref packet, _) => {
                 (packet.from, packet.to)
             }
-            Action::Adopt(me, _) | Action::Campaign(me) | Action::Forget(me, ..) => (me, me),
+            Action::Adopt(me, _)
+            | Action::Campaign(me)
+            | Action::Read(me)
+            | Action::Forget(me, ..) => (me, me),
             _ => (0, 0),
         }
     }
@@ -77,7 +80,7 @@ impl Action {
         let usual = match self {
             Action::Send(..) | Action::Adopt(..) | Action::Move(_) | Action::Grow => 1.0,
             Action::Excuse(_) | Action::LearnRemoval(_) | Action::Refill(_) => 1.0,
-            Action::Negotiate(..) => 0.3,
+            Action::Negotiate(..) | Action::Read(_) => 0.3,
             Action::Campaign(_) | Action::Deliver(..) | Action::Propose(_) => 0.1,
             _ => 0.01,
         };
