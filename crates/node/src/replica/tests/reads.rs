@@ -20,17 +20,12 @@ fn reads_share_one_round_of_heartbeats_and_write_nothing() {
     group.read(0);
     group.run_for(1000);
     group.expect(expect![[r#"
-        4000 ms: n0 syncs [1.2]
-        4000 ms: n0 -> n1: append [1.2] after 1.1, commit 1
-        4000 ms: n1 syncs [1.2]
-        4000 ms: n1 -> n0: has 2
+        4000 ms: n0 -> n1: round 2
+        4000 ms: n0 -> n2: round 2
+        4000 ms: n1 -> n0: heard round 2
+        4000 ms: n2 -> n0: heard round 2
         4000 ms: n0 answers read 1
         4000 ms: n0 answers read 2
-        4150 ms: n0 -> n2: append [1.2] after 1.1, commit 2
-        4150 ms: n2 syncs [1.2]
-        4150 ms: n2 -> n0: has 2
-        4500 ms: n0 -> n1: heartbeat, commit 2
-        4500 ms: n1 -> n0: heard
     "#]]);
 }
 
@@ -46,18 +41,13 @@ fn an_earlier_round_confirms_nothing_and_a_lost_one_is_repeated() {
     group.drop_if(|_, _, _| false);
     group.run_for(1000);
     group.expect(expect![[r#"
-        4010 ms: n0 -> n1: round 1 (lost)
-        4010 ms: n0 -> n2: round 1 (lost)
-        4110 ms: n0 -> n1: round 1
-        4110 ms: n0 -> n2: round 1
-        4110 ms: n1 -> n0: heard round 1
-        4110 ms: n2 -> n0: heard round 1
+        4010 ms: n0 -> n1: round 2 (lost)
+        4010 ms: n0 -> n2: round 2 (lost)
+        4110 ms: n0 -> n1: round 2
+        4110 ms: n0 -> n2: round 2
+        4110 ms: n1 -> n0: heard round 2
+        4110 ms: n2 -> n0: heard round 2
         4110 ms: n0 answers read 2
-        4150 ms: n0 -> n2: append [1.2] after 1.1, commit 2
-        4150 ms: n2 syncs [1.2]
-        4150 ms: n2 -> n0: has 2
-        4500 ms: n0 -> n1: heartbeat, commit 2
-        4500 ms: n1 -> n0: heard
     "#]]);
 }
 
@@ -80,17 +70,17 @@ fn a_follower_with_an_old_disk_does_not_confirm_a_deposed_leader() {
     group.read(0);
     group.run_for(1);
     group.expect(expect![[r#"
-        5000 ms: n1 syncs [2.4]
-        5000 ms: n1 -> n2: append [2.4] after 2.3, commit 3
-        5000 ms: n2 syncs [2.4]
-        5000 ms: n2 -> n1: has 4
+        5000 ms: n1 syncs [2.3]
+        5000 ms: n1 -> n2: append [2.3] after 2.2, commit 2
+        5000 ms: n2 syncs [2.3]
+        5000 ms: n2 -> n1: has 3
         5000 ms: n1 confirms write 1
-        5001 ms: n0 syncs [1.2]
-        5001 ms: n0 -> n1: append [1.2] after 1.1, commit 1 (lost)
-        5001 ms: n0 -> n2: append [1.2] after 1.1, commit 1
+        5001 ms: n0 -> n2: append [] after 1.1, commit 1
+        5001 ms: n0 -> n1: round 1 (lost)
+        5001 ms: n0 -> n2: round 1
         5001 ms: n2 -> n0: recovery question
         5001 ms: n2 -> n1: recovery question (lost)
-        5001 ms: n0 -> n2: term 1, log ends at 1.2
+        5001 ms: n0 -> n2: term 1, log ends at 1.1
     "#]]);
 }
 
