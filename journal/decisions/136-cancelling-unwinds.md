@@ -21,11 +21,14 @@ the front of letters that are sent anyway.
 
 ## Smaller decisions
 
-- **A running long step begins again,** with its seed, and now knows of the cancellation. Letting it finish was simpler, but it could then begin a hop after
+- **A running long step or a blocked one begins again,** with its seed, and now knows of the cancellation. Letting it finish was simpler, but it could then begin a hop after
   `cancel` had returned.
 - **A child that was born before the cancellation runs to its first wait.** Ending it unrun, as asyncio does, makes `spawn(undo); raise` a race.
 - **`agent(f)` is a place where `Cancelled` is raised.** My first version only ended `f` unrun. Its caller then went on as if `f` had run, and
-  `while True: agent(sleep, 1)` would never have reached a wait. In a handler, `f` still ends unrun.
+  `while True: agent(sleep, 1)` would never have reached a wait. In a handler, `f` still ends unrun. The simulator then failed 6 of 293 seeds, because a caller also
+  went on after a running `f` had been cancelled. That call now raises too.
+- **Raising in place of a wait does not end the step.** At first it did, which gave one path for all raising. But that step stored an image, so on full
+  disks a plain `cancel` never finished (`disks:full-of-agents`). The step gets its fuel back instead.
 - **An agent with nothing to undo is killed instead.** If the exception ends it with no write, line or message, the step is replaced by a kill, which needs no room.
   So a plain `cancel` of sleepers still frees full disks.
 - **A failure of `main` unwinds the others even if it is `BudgetExceeded` or `Unsupported`.** Their own state is sound. Only a lost `main` kills them.

@@ -162,6 +162,10 @@ impl Machine {
         let was_waiting = std::mem::take(&mut self.is_waiting);
         let value = match answer? {
             Answer::Ended => self.leave_boundary()?,
+            Answer::Unwound(message) => {
+                self.leave_boundary()?;
+                return Err(raise(Problem::Cancelled.class(), message));
+            }
             _ if !was_waiting => {
                 return Err(fault("the machine was given an answer to no request"));
             }

@@ -86,6 +86,8 @@ pub enum Answer {
     Error(Problem, String),
     /// The joined agent has failed with this message, and left this [`Failure::parting`](super::Failure::parting).
     Failed(String, Bytes),
+    /// Like `Ended`, but `Cancelled` is raised in the caller, with this message.
+    Unwound(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,13 +3,12 @@
 use super::Leader;
 use super::command::{CommandResult, progress};
 use crate::agent::cancellation::{Cancellation, Kill};
-use crate::agent::resident::{Resident, Wait, Wakeup};
+use crate::agent::resident::Resident;
 use crate::command::{Command, Reply};
 use crate::host::Context;
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId};
 use crate::record::Change;
 use crate::state::State;
-use crate::step::ends_unrun;
 
 impl Leader {
     pub(super) fn cancel_launch(
@@ -44,21 +43,6 @@ impl Leader {
             context.hints.cancellation_of(resident),
             self.shortage.cancellation_of(id),
         ])
-    }
-
-    /// Whether the resident's next step will only stop its agent, and run none of the program.
-    pub(super) fn must_stop(
-        &self,
-        context: Context<'_>,
-        id: ResidentId,
-        resident: &Resident,
-    ) -> bool {
-        let is_killed = |cancellation| {
-            let program = context.programs.get(&resident.terms.program);
-            program.is_some_and(|program| ends_unrun(cancellation, resident, program))
-        };
-        resident.wait == Wait::Over(Wakeup::Stranded)
-            || self.cancellation_of(context, id, resident).is_some_and(is_killed)
     }
 }
 

@@ -478,7 +478,8 @@ impl Leader {
         let mut retried_bytes = 0;
         for (id, step) in some {
             let resident = self.draft.state().residents.get(id);
-            let may_go = resident.is_none_or(|it| self.must_stop(context, id, it))
+            let may_go = resident.is_none()
+                || self.has_missed_cancellation(context, id)
                 || match step {
                     Obstacle::Busy(bytes) => {
                         retried_bytes += bytes;

@@ -1,8 +1,8 @@
 //! The steps of a cancelled launch.
 //!
-//! `Cancelled` is raised by a step that begins with [`Wakeup::Cancelled`]. The place gives that
-//! wakeup to a sleeper, and the home to an agent in `receive` or `join`. Any other agent goes on as usual
-//! until it asks for its next wait, and that step then ends with the same wakeup instead.
+//! `Cancelled` is raised in one of three ways. The place wakes a sleeper with [`Wakeup::Cancelled`], and so does
+//! the home an agent in `receive` or `join`. The caller of `agent(f)` gets it when `f` has ended by it. Any other
+//! agent goes on as usual, and gets it as the answer to its next request to wait.
 
 use waypoint_machine::{Answer, Failure, Problem, Program, Request, Stop};
 
@@ -24,12 +24,17 @@ pub fn ends_unrun(cancellation: Cancellation, resident: &Resident, program: &Pro
     cancellation.kills() || was_born_cancelled || !program.can_unwind()
 }
 
-/// The answer that raises `Cancelled` in the resident's innermost agent, which is never interrupted again.
+/// The answer that raises `Cancelled` in the resident's innermost agent.
 pub(super) fn raise_in(resident: &mut Resident, cancellation: Cancellation) -> Answer {
+    Answer::Error(Problem::Cancelled, mark(resident, cancellation))
+}
+
+/// Notes that the innermost agent must never be interrupted again, and returns the exception's message.
+fn mark(resident: &mut Resident, cancellation: Cancellation) -> String {
     if let Some(boundary) = resident.boundaries.last_mut() {
         boundary.cancellation = Some(cancellation);
     }
-    Answer::Error(Problem::Cancelled, cancellation.describe().1.to_owned())
+    cancellation.describe().1.to_owned()
 }
 
 impl AgentStep {
@@ -48,17 +53,28 @@ impl AgentStep {
 }
 
 impl Run<'_> {
-    /// What takes the place of this request, if `Cancelled` is due there.
-    pub(super) fn interrupt(&mut self, request: &Request) -> Option<Next> {
-        let resident = &mut self.effects.resident;
-        let cancellation = self.step.cancellation.filter(|it| resident.is_interrupted_by(*it))?;
-        // The caller of `agent(f)` waits for `f`, and must not go on as if that had run. But its program
-        // may rely on the step not ending here.
-        if *request == Request::NewHandle {
-            self.machine.resume(raise_in(resident, cancellation));
-            return Some(Next::Continue);
+    /// The cancellation for which `Cancelled` has yet to be raised in the innermost agent.
+    fn due_cancellation(&self) -> Option<Cancellation> {
+        self.step.cancellation.filter(|it| self.effects.resident.is_interrupted_by(*it))
+    }
+
+    /// Raises `Cancelled` in place of this request if it is due there, and returns whether it did.
+    pub(super) fn interrupt(&mut self, request: &Request) -> bool {
+        // The caller of `agent(f)` waits for `f`, and must not go on as if that had run.
+        let is_wait = |_: &_| request.is_wait() || *request == Request::NewHandle;
+        let Some(cancellation) = self.due_cancellation().filter(is_wait) else { return false };
+        // After the wait, the handlers would have had a step's fuel to themselves.
+        self.refuel();
+        self.machine.resume(raise_in(&mut self.effects.resident, cancellation));
+        true
+    }
+
+    /// How the caller of `agent(f)` goes on, now that `f` has ended. `has_unwound` is set if `Cancelled` ended it.
+    pub(super) fn answer_to_caller(&mut self, has_unwound: bool) -> Answer {
+        match self.due_cancellation().filter(|_| has_unwound) {
+            Some(cancellation) => Answer::Unwound(mark(&mut self.effects.resident, cancellation)),
+            None => Answer::Ended,
         }
-        request.is_wait().then_some(Next::Wait(Wait::Over(Wakeup::Cancelled(cancellation))))
     }
 
     /// The boundary and the first wakeup of a spawned child. A server runs even in a cancelled launch,
@@ -105,8 +121,9 @@ impl Run<'_> {
             failure.kind = kind.to_owned();
             return Ok(failure);
         }
-        let was_just_raised = matches!(self.step.resident.wait, Wait::Over(Wakeup::Cancelled(_)));
-        if was_just_raised && self.first_depth == 1 && !self.has_effects() {
+        let is_new =
+            matches!(&self.step.resident.boundaries[..], [only] if only.cancellation.is_none());
+        if is_new && !self.has_effects() {
             return Err(Dropped::NothingToUndo(cancellation));
         }
         Ok(Failure { is_exception: false, ..failure })

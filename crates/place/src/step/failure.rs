@@ -111,7 +111,7 @@ impl AgentStep {
     pub(super) fn save_innermost(&self, machine: &mut Machine) -> Option<SavedState> {
         let has_lost_a_boundary = matches!(
             self.resident.wait,
-            Wait::Over(Wakeup::Parted(_) | Wakeup::Answer(Answer::Ended))
+            Wait::Over(Wakeup::Parted(_) | Wakeup::Answer(Answer::Ended | Answer::Unwound(_)))
         );
         if has_lost_a_boundary || self.resident.boundaries.len() > 1 {
             return machine.save_frames().or_else(|| self.stored_state());
@@ -187,7 +187,9 @@ impl AgentStep {
             Machine::restore(self.program.clone(), image.clone(), self.budget(u64::MAX)).ok()?;
         match self.resident.wait {
             Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
-            Wait::Over(Wakeup::Answer(Answer::Ended)) => machine.resume(Answer::Ended),
+            Wait::Over(Wakeup::Answer(Answer::Ended | Answer::Unwound(_))) => {
+                machine.resume(Answer::Ended)
+            }
             _ => return Some(machine),
         }
         machine.step();

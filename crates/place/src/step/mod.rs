@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use waypoint_machine::{Answer, Program, TableOperation};
 
-pub use self::cancel::ends_unrun;
+use self::cancel::ends_unrun;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::post::Post;
 use crate::agent::resident::{Resident, Wait, Wakeup};

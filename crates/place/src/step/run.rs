@@ -255,6 +255,7 @@ impl Run<'_> {
     }
 
     pub(super) fn end(&mut self, end: End) -> Result<Next, Dropped> {
+        let has_unwound = matches!(end, End::Failed(_)) && self.innermost()?.cancellation.is_some();
         let post = Post::ended(self.innermost()?, end, None);
         let bulk_bytes = post.bulk_bytes();
         self.post(post);
@@ -266,7 +267,7 @@ impl Run<'_> {
             // The caller resumes in a new step, so that it gets its own fuel, and its failure cannot
             // undo this step.
             depth if depth < self.first_depth => {
-                Next::Wait(Wait::Over(Wakeup::Answer(Answer::Ended)))
+                Next::Wait(Wait::Over(Wakeup::Answer(self.answer_to_caller(has_unwound))))
             }
             _ => {
                 self.machine.resume(Answer::Ended);
@@ -276,8 +277,8 @@ impl Run<'_> {
     }
 
     fn request(&mut self, request: Request) -> Result<Next, Dropped> {
-        if let Some(next) = self.interrupt(&request) {
-            return Ok(next);
+        if self.interrupt(&request) {
+            return Ok(Next::Continue);
         }
         self.note_request(&request)?;
         self.charge(REQUEST_FUEL);
@@ -346,6 +347,14 @@ impl Run<'_> {
         };
         self.machine.resume(answer);
         Ok(Next::Continue)
+    }
+
+    /// Gives back the fuel that the step has used.
+    pub(super) fn refuel(&mut self) {
+        let used = self.fuel - self.machine.fuel_left();
+        self.machine.refuel(self.fuel);
+        self.step.stop.iter().for_each(|stop| self.machine.stop_when(stop.clone()));
+        self.fuel = self.fuel.saturating_add(used);
     }
 
     fn charge(&mut self, fuel: u64) {

@@ -1,7 +1,7 @@
 //! Boundaries inside boundaries, when they are refused, dropped or cancelled.
 
 use serde_json::json;
-use waypoint_place::{Command, Kill, Limits};
+use waypoint_place::{Command, Limits};
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
@@ -92,7 +92,7 @@ def main():
 }
 
 #[test]
-fn a_kill_reports_every_boundary_once_wherever_it_waits() {
+fn a_cancel_reports_every_boundary_once_wherever_it_waits() {
     let mut world = World::new();
     let source = "
 def away():
@@ -107,7 +107,7 @@ def main():
 ";
     world.launch(Limits::default(), source);
     world.pass(5.0);
-    world.ask(HOME, Command::Kill(Kill::Launch(the_launch())));
+    world.ask(HOME, Command::Cancel(the_launch()));
     assert_eq!(failures(&world.finish()), ["Cancelled"; 5]);
 }
 

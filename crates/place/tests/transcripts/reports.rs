@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use waypoint_machine::{Budget, Encoding, FrameReport, Machine, SavedState, Stop};
-use waypoint_place::{
-    Cancellation, Command, InspectQuery, Kill, Limits, Outcome, Reply, Report, View,
-};
+use waypoint_place::{Command, InspectQuery, Kill, Limits, Outcome, Reply, Report, View};
 
 use crate::talk::lose;
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
@@ -94,10 +92,7 @@ fn every_kind_of_failure_keeps_the_whole_state_until_the_batch_is_forgotten() {
         let source = format!("def main(order):\n    {FINDINGS}\n    travel('b')\n    {ending}\n");
         let mut world = launched(Limits { fuel: 10_000_000, ..Limits::default() }, &source);
         world.pass(5.0);
-        // Unless it is killed, the caller of a cancelled inner agent returns.
-        let reason =
-            if ending == "agent(receive)" { Cancellation::Killed } else { Cancellation::Requested };
-        world.ask(HOME, Command::cancelling(the_launch(), reason));
+        world.ask(HOME, Command::Cancel(the_launch()));
         let outcome = world.finish();
         assert_eq!(failures(&outcome)[0], kind, "{ending}");
         assert!(postcard::to_stdvec(&outcome).unwrap().len() < 2000, "results stay short");

@@ -245,7 +245,7 @@ def inner(log):
 def main():
     log = []
     try:
-        agent(inner, log).join()
+        agent(inner, log)
     except Cancelled:
         sleep(1)
         return log + ['caller']";

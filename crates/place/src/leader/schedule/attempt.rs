@@ -53,7 +53,7 @@ impl Leader {
         let step = self.prepare(context, id, resident);
         let attempt = step.watched_attempt(context.backstop, INLINE_FUEL);
         // Drop the step's copy of the tables first, so that its writes need not copy any pages.
-        let AgentStep { tables, resident, seed, .. } = step;
+        let AgentStep { tables, resident, seed, cancellation, .. } = step;
         drop(tables);
         let why = match attempt {
             Some((effects, _)) => {
@@ -62,7 +62,7 @@ impl Leader {
             }
             None => Discarded::TooLong,
         };
-        self.scheduler.keep_seed(id, seed);
+        self.scheduler.note_attempt(id, seed, cancellation);
         Some((why, resident))
     }
 
@@ -91,8 +91,8 @@ impl Leader {
     pub(super) fn start_long(&mut self, context: Context<'_>, id: ResidentId, is_isolated: bool) {
         let counted_for = (!is_isolated).then(|| self.tenant_of(id));
         let mut step = self.prepare(context, id, self.runnable(id).clone());
-        step.stop = Some(self.scheduler.start_running(id, counted_for, step.cancellation));
-        self.scheduler.keep_seed(id, step.seed);
+        step.stop = Some(self.scheduler.start_running(id, counted_for));
+        self.scheduler.note_attempt(id, step.seed, step.cancellation);
         self.run_elsewhere(Work::Agent(Box::new(step)));
     }
 
@@ -114,10 +114,14 @@ impl Leader {
         }
     }
 
-    /// Whether a long step's launch has been cancelled or killed since the step began. It must then begin again,
+    /// Whether a step's launch has been cancelled or killed since its last attempt began. It must then begin again,
     /// so that it gets `Cancelled` in place of its wait, or does not run at all.
-    fn has_missed_cancellation(&self, context: Context<'_>, id: ResidentId) -> bool {
-        let known = self.scheduler.running.get(&id).and_then(|running| running.cancellation);
+    pub(in crate::leader) fn has_missed_cancellation(
+        &self,
+        context: Context<'_>,
+        id: ResidentId,
+    ) -> bool {
+        let known = self.scheduler.retries.get(&id).and_then(|retry| retry.cancellation);
         self.cancellation_of(context, id, self.runnable(id)).is_some_and(|it| it.outranks(known))
     }
 

@@ -17,9 +17,8 @@ use crate::leader::Leader;
 use crate::leader::locks::LockWait;
 use crate::leader::room::Obstacle;
 use crate::state::State;
-use crate::step::MapUse;
 
-/// How often to check whether an agent that waits for the map or for a larger host must stop.
+/// How often to check whether an agent that waits for the map or for a larger host has been cancelled.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What a blocked step waits for.
@@ -174,15 +173,9 @@ impl Leader {
                     self.scheduler.retry_of(id).confirmed = wait.used;
                     true
                 }
-                // `Cancelled` takes the place of the hop, so the map no longer matters.
-                Blocked::Map(wait) if wait.used == MapUse::NotFound => {
-                    let resident = self.runnable(id);
-                    let cancellation = self.cancellation_of(context, id, resident);
-                    cancellation.is_some_and(|it| resident.is_interrupted_by(it))
-                }
                 _ => false,
             };
-            if is_over || self.must_stop(context, id, self.runnable(id)) {
+            if is_over || self.has_missed_cancellation(context, id) {
                 self.blocked.remove(id);
                 self.scheduler.wake(id);
             } else {

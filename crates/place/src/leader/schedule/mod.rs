@@ -62,8 +62,6 @@ pub struct Scheduler {
 struct Running {
     counted_for: Option<Tenant>,
     stop: Arc<AtomicBool>,
-    /// The one that the step knows of.
-    cancellation: Option<Cancellation>,
 }
 
 /// What the attempts at one step have in common.
@@ -74,6 +72,8 @@ struct Retry {
     patient_until: Option<Moment>,
     /// The use of the map for which it has waited already.
     confirmed: MapUse,
+    /// The one that its latest attempt knew of.
+    cancellation: Option<Cancellation>,
 }
 
 impl Scheduler {
@@ -149,9 +149,9 @@ impl Scheduler {
         self.retries.get(&id).map_or(seed, |retry| retry.seed)
     }
 
-    fn keep_seed(&mut self, id: ResidentId, seed: [u8; 32]) {
-        let retry = Retry { seed, patient_until: None, confirmed: MapUse::None };
-        self.retries.entry(id).or_insert(retry);
+    fn note_attempt(&mut self, id: ResidentId, seed: [u8; 32], cancellation: Option<Cancellation>) {
+        let retry = Retry { seed, patient_until: None, confirmed: MapUse::None, cancellation };
+        self.retries.entry(id).or_insert(retry).cancellation = cancellation;
     }
 
     fn retry_of(&mut self, id: ResidentId) -> &mut Retry {
@@ -159,16 +159,10 @@ impl Scheduler {
     }
 
     /// Returns the flag that stops the step.
-    fn start_running(
-        &mut self,
-        id: ResidentId,
-        counted_for: Option<Tenant>,
-        cancellation: Option<Cancellation>,
-    ) -> Arc<AtomicBool> {
+    fn start_running(&mut self, id: ResidentId, counted_for: Option<Tenant>) -> Arc<AtomicBool> {
         let stop = Arc::default();
         *self.running_counts.entry(counted_for).or_default() += 1;
-        let earlier =
-            self.running.insert(id, Running { counted_for, stop: Arc::clone(&stop), cancellation });
+        let earlier = self.running.insert(id, Running { counted_for, stop: Arc::clone(&stop) });
         assert!(earlier.is_none(), "a machine takes two steps at once");
         stop
     }
