@@ -117,10 +117,10 @@ impl Target {
 pub struct Cancellations {
     pub cancelled_batches: BTreeSet<Name>,
     pub issued: BTreeMap<Target, Cancellation>,
-    version: u64,
+    pub(crate) version: u64,
     /// The version that each place was last sent, unless that list was empty.
     pub announced: BTreeMap<PlaceId, u64>,
-    heard_versions: BTreeMap<PlaceId, u64>,
+    pub(crate) heard_versions: BTreeMap<PlaceId, u64>,
     /// The cancellations that this place has received, each with the place that sent it.
     pub heard: BTreeMap<Target, (Cancellation, PlaceId)>,
 }

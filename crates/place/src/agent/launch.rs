@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Budget, ProgramHash};
 
 use crate::agent::trace::Tracing;
+use crate::common::sizes;
 use crate::ids::{LaunchKey, Name, PlaceId};
 
 pub(crate) const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
@@ -50,7 +51,7 @@ pub struct NewLaunch {
 
 impl NewLaunch {
     pub fn size_bytes(&self) -> usize {
-        size_of::<Terms>() + self.arguments.len()
+        sizes::TERMS + self.arguments.len()
     }
 
     pub(crate) fn known(&self) -> KnownLaunch {
@@ -90,7 +91,7 @@ impl KnownLaunch {
 
     pub(crate) fn size_bytes(all: &[KnownLaunch]) -> usize {
         let contents = |it: &KnownLaunch| it.key.batch.len() + it.key.id.len() + it.arguments.len();
-        size_of_val(all) + all.iter().map(contents).sum::<usize>()
+        all.len() * sizes::KNOWN_LAUNCH + all.iter().map(contents).sum::<usize>()
     }
 
     /// Divides launches among letters or commands.

@@ -5,12 +5,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Encoding, ProgramHash, SavedState, program_named_in};
 
+use crate::common::sizes;
 use crate::ids::{AgentId, PlaceId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Leftovers {
-    items: Vec<Leftover>,
-    bytes: usize,
+    pub(crate) items: Vec<Leftover>,
+    pub(crate) bytes: usize,
     /// Some were dropped for lack of room.
     pub is_partial: bool,
 }
@@ -20,8 +21,8 @@ pub struct Leftover {
     pub kind: LeftoverKind,
     /// The agent that a message was for, or that anything else is from.
     pub agent: AgentId,
-    encoding: Encoding,
-    bytes: Bytes,
+    pub(crate) encoding: Encoding,
+    pub(crate) bytes: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +77,7 @@ impl Leftovers {
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
-        size_of::<Leftovers>() + self.bytes
+        sizes::LEFTOVERS + self.bytes
     }
 
     /// Whether there is nothing to tell.
@@ -92,7 +93,7 @@ impl Leftovers {
     /// Adds one, unless they would then take more than `bytes_max`. A message is empty if it has been
     /// dropped on its way.
     pub(crate) fn push(&mut self, item: Leftover, bytes_max: usize) {
-        let bytes = self.bytes + size_of::<Leftover>() + item.bytes.len();
+        let bytes = self.bytes + sizes::LEFTOVER + item.bytes.len();
         if item.bytes.is_empty() || bytes > bytes_max {
             self.is_partial |= !item.bytes.is_empty() || item.kind == LeftoverKind::Message;
         } else {

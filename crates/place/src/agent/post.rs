@@ -12,6 +12,7 @@ use crate::agent::launch::Limits;
 use crate::agent::report::Report;
 use crate::agent::resident::Boundary;
 use crate::agent::trace::Note;
+use crate::common::sizes;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
 
 /// Everything that one step has to tell the launch's home. Each item is a *post*.
@@ -171,7 +172,7 @@ impl Post {
             | Post::Await { awaited: Awaited::Reply { call: parcel, .. }, .. } => parcel.len(),
             _ => 0,
         };
-        size_of::<Post>() + contents
+        sizes::POST + contents
     }
 }
 

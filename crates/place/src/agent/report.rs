@@ -12,6 +12,7 @@ use crate::agent::leftovers::Leftovers;
 use crate::agent::resident::Boundary;
 use crate::agent::trace::{Trace, memory_bytes};
 use crate::agent::trail::Trail;
+use crate::common::sizes;
 use crate::ids::{AgentId, Name, PlaceId};
 
 /// How a launch ended.
@@ -50,7 +51,7 @@ impl Outcome {
         let reports = self.reports().map(Report::size_bytes);
         let trace = self.trace.as_ref().map_or(0, |trace| trace.size_bytes());
         let texts = self.id.len() + self.output.len() + self.result.as_ref().map_or(0, String::len);
-        size_of::<Outcome>() + texts + trace + reports.sum::<usize>() + self.saved_bytes()
+        sizes::OUTCOME + texts + trace + reports.sum::<usize>() + self.saved_bytes()
     }
 
     /// Drops the whole states of its failed agents, and keeps their short forms.
@@ -93,7 +94,7 @@ impl Outcome {
 
 pub(crate) fn outcome_bytes(outcome: &Outcome) -> usize {
     let result = outcome.result.as_ref().map_or_else(|report| report.size_bytes(), String::len);
-    size_of::<Outcome>()
+    sizes::OUTCOME
         + outcome.id.len()
         + result
         + outcome.output.len()
@@ -205,14 +206,14 @@ impl Report {
     pub(crate) fn size_bytes(&self) -> usize {
         let Failure { message, traceback, frames, help, memory, parting, .. } = &self.failure;
         let variables = frames.iter().flat_map(|frame| &frame.variables);
-        size_of::<Report>()
+        sizes::REPORT
             + memory.as_deref().map_or(0, memory_bytes)
             + help.as_ref().map_or(0, String::len)
             + parting.as_ref().map_or(0, |it| it.len())
             + message.len()
             + traceback.len()
-            + frames.iter().map(|frame| size_of_val(frame) + frame.source.len()).sum::<usize>()
-            + variables.map(|each| size_of_val(each) + each.0.len() + each.1.len()).sum::<usize>()
+            + frames.iter().map(|frame| sizes::FRAME + frame.source.len()).sum::<usize>()
+            + variables.map(|each| sizes::VARIABLE + each.0.len() + each.1.len()).sum::<usize>()
     }
 
     /// A report for an agent that has no frames to show.

@@ -11,6 +11,7 @@ use waypoint_machine::Answer;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::{NewLaunch, Terms};
 use crate::agent::trail::Trail;
+use crate::common::sizes;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Timestamp};
 
 /// Two hosts' clocks are taken to agree if they are no further apart than this.
@@ -48,15 +49,15 @@ pub struct Refusals {
     pub by: PlaceId,
     pub count: u64,
     pub since: Option<Timestamp>,
-    has_slept: bool,
-    backoff: Backoff,
+    pub(crate) has_slept: bool,
+    pub(crate) backoff: Backoff,
 }
 
 /// Where in its program an agent has slept after its refusals, as a fingerprint of its call stack.
 /// After one sleep, the agent may have given up on the hop. A second sleep at the same call shows a
 /// retry loop, whether that is `travel` or a hand-written one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Backoff {
+pub enum Backoff {
     None,
     Once { calls: u64 },
     Again { calls: u64 },
@@ -242,7 +243,7 @@ impl Resident {
         };
         let inboxes = self.boundaries.iter().flat_map(|boundary| &boundary.inbox);
         let unread = inboxes.map(Bytes::len).sum::<usize>() + self.answer_bytes();
-        size_of::<Resident>() + self.form.bytes().len() + traveller + unread
+        sizes::RESIDENT + self.form.bytes().len() + traveller + unread
     }
 
     /// The size of the answer with which its next step begins.

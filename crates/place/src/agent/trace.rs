@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use waypoint_machine::{Holder, MemoryReport, RefusalReason, Site};
 
+use crate::common::sizes;
 use crate::ids::{AgentId, PlaceId};
 
 const ENTRIES_KEPT_MAX: usize = 1024;
@@ -146,7 +147,7 @@ impl Note {
             _ => 0,
         };
         let sites = self.whereabouts.iter().flatten();
-        size_of::<Entry>()
+        sizes::TRACE_ENTRY
             + contents
             + sites.map(|it| it.file.len() + it.function.len()).sum::<usize>()
     }
@@ -156,7 +157,7 @@ impl Note {
 pub(crate) fn memory_bytes(report: &MemoryReport) -> usize {
     let size = |holder: &Holder| {
         let variable_bytes = holder.variable.as_ref().map_or(0, String::len);
-        size_of::<Holder>() + holder.file.len() + holder.function.len() + variable_bytes
+        sizes::HOLDER + holder.file.len() + holder.function.len() + variable_bytes
     };
     report.holders.iter().map(size).sum()
 }

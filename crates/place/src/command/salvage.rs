@@ -8,6 +8,7 @@ use waypoint_machine::{ProgramHash, SavedState};
 
 use crate::agent::leftovers::{Leftovers, Origin};
 use crate::agent::report::{Outcome, Report};
+use crate::common::sizes;
 use crate::ids::{AgentId, Era, Name, Timestamp};
 
 /// What a surviving replica of a lost place had of one batch, for one home.
@@ -58,9 +59,7 @@ pub struct LettersPrinted {
 
 impl Printed {
     pub(crate) fn size_bytes(&self) -> usize {
-        size_of::<Printed>()
-            + self.text.len()
-            + self.letters.counts.len() * size_of::<(AgentId, u64)>()
+        sizes::PRINTED + self.text.len() + self.letters.counts.len() * sizes::LETTER_COUNT
     }
 
     /// This is greater for a replica that is more up to date.

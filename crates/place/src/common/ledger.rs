@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::common::sizes;
 use crate::ids::Name;
 
 /// A larger answer is passed on only as fast as its agents use it. One value may answer any number
@@ -14,7 +15,7 @@ pub const SMALL_ANSWER_BYTES_MAX: usize = 1 << 10;
 
 /// About what a name takes in a tree.
 pub fn name_bytes(name: &str) -> usize {
-    2 * size_of::<Name>() + name.len()
+    2 * sizes::NAME + name.len()
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

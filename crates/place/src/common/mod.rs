@@ -6,3 +6,4 @@ pub mod delta;
 pub mod directory;
 pub mod encoding;
 pub mod ledger;
+pub mod sizes;

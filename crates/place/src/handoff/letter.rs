@@ -13,6 +13,7 @@ use crate::agent::post::{Address, LiveAgents, Post, Posts};
 use crate::agent::report::Report;
 use crate::agent::resident::{Alarm, Wakeup};
 use crate::command::{ClosedBatches, Lease};
+use crate::common::sizes;
 use crate::home::Home;
 use crate::home::leases::Leases;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
@@ -122,14 +123,12 @@ impl Letter {
             Letter::Claims(launches) | Letter::LostRecords(launches) | Letter::Copies(launches) => {
                 KnownLaunch::size_bytes(launches)
             }
-            Letter::Cancellations { cancellations, .. } => {
-                cancellations.len() * size_of::<Target>()
-            }
+            Letter::Cancellations { cancellations, .. } => cancellations.len() * sizes::TARGET,
             Letter::Leases { leases, .. } => {
-                leases.iter().map(|lease| size_of::<Lease>() + lease.id.len()).sum()
+                leases.iter().map(|lease| sizes::LEASE + lease.id.len()).sum()
             }
             _ => 0,
         };
-        size_of::<Letter>() + contents
+        sizes::LETTER + contents
     }
 }

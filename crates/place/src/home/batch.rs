@@ -13,6 +13,7 @@ use crate::agent::leftovers::{Leftovers, Origin};
 use crate::agent::report::{Outcome, Report};
 use crate::command::view::{Failed, Tally, View};
 use crate::command::{Evidence, SalvagedLeftovers};
+use crate::common::sizes;
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 
 const FAILURES_LISTED_MAX: usize = 32;
@@ -27,27 +28,27 @@ pub struct Batch {
     pub programs: BTreeSet<ProgramHash>,
     /// The programs that are kept until the batch is forgotten, because a failed agent's saved state
     /// needs them.
-    programs_of_failures: BTreeSet<ProgramHash>,
+    pub(crate) programs_of_failures: BTreeSet<ProgramHash>,
     pub outcomes: Outcomes,
     /// The outcomes that a replica of the lost home may still correct. See `state/salvage.rs`.
     pub provisional: imbl::OrdMap<Name, Evidence>,
     /// By launch and agent: the whole states that other homes had no room for. See `state/left.rs`.
-    left: BTreeMap<(Name, AgentId), SavedState>,
+    pub(crate) left: BTreeMap<(Name, AgentId), SavedState>,
     /// By launch: what the replicas of lost places had that no outcome shows, each with how new it is.
     pub salvaged: BTreeMap<(Name, Origin), (u64, Arc<Leftovers>)>,
     /// What the batch adds to its home's two ledgers.
     pub counted_bytes: usize,
     pub saved_bytes: usize,
     pub began: Option<Timestamp>,
-    last_ended: Option<Timestamp>,
-    failed: u64,
-    first_failures: Vec<Arc<Failed>>,
+    pub(crate) last_ended: Option<Timestamp>,
+    pub(crate) failed: u64,
+    pub(crate) first_failures: Vec<Arc<Failed>>,
     /// How many agents other than `main` have failed, not counting those that were cancelled.
-    failed_children: u64,
+    pub(crate) failed_children: u64,
     /// The first few failed children of each launch that is still running.
-    children_of_running: BTreeMap<Name, Vec<Arc<Failed>>>,
+    pub(crate) children_of_running: BTreeMap<Name, Vec<Arc<Failed>>>,
     /// The first few failed children of the launches that have ended.
-    children_of_ended: Vec<Arc<Failed>>,
+    pub(crate) children_of_ended: Vec<Arc<Failed>>,
 }
 
 impl Batch {
@@ -130,7 +131,7 @@ impl Batch {
         }
         self.programs_of_failures.extend(saved.needed_program());
         self.programs.extend(saved.needed_program());
-        let bytes = size_of::<(Name, AgentId, SavedState)>() + saved.bytes.len();
+        let bytes = sizes::LEFT_STATE + saved.bytes.len();
         self.left.insert((id.clone(), agent), saved);
         bytes
     }

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agent::launch::KnownLaunch;
 use crate::common::ledger::Ledger;
+use crate::common::sizes;
 use crate::ids::{LaunchKey, Name, PlaceId, owner_of};
 
 /// The ids that are taken at one registrar, by batch. They are kept until the batch is forgotten.
@@ -47,7 +48,7 @@ pub struct Claim {
 
 impl Claim {
     fn size_bytes(&self, id: &Name) -> usize {
-        size_of::<(Name, Claim)>() + id.len() + self.arguments.len()
+        sizes::CLAIM + id.len() + self.arguments.len()
     }
 }
 

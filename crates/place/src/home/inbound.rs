@@ -22,16 +22,16 @@ pub enum Verdict {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inbound {
-    windows: ByPlace<Window>,
+    pub(crate) windows: ByPlace<Window>,
     /// Refusals, and acceptances that were too far above the floor for the window.
-    others: BTreeMap<(PlaceId, Sequence), Verdict>,
+    pub(crate) others: BTreeMap<(PlaceId, Sequence), Verdict>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Window {
-    floor: Sequence,
+pub struct Window {
+    pub(crate) floor: Sequence,
     /// The lowest bit is for the floor itself.
-    accepted: u64,
+    pub(crate) accepted: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -25,6 +25,7 @@ use crate::agent::resident::Wakeup;
 use crate::agent::trace::{Happening, Note, Trace};
 use crate::command::view::Failed;
 use crate::command::{LettersPrinted, Printed};
+use crate::common::sizes;
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 
 const OUTPUT_BYTES_MAX: usize = 64 << 20;
@@ -45,70 +46,70 @@ pub const CHILD_BYTES: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Launch {
-    pub(super) limits: Limits,
+    pub(crate) limits: Limits,
     /// The launch's arguments, for the report on a lost agent of which nothing newer survives.
-    arguments: Bytes,
+    pub(crate) arguments: Bytes,
     /// The launch's machines, by their outermost agents.
-    pub(super) machines: BTreeMap<AgentId, Correspondent>,
-    letters_arrived: u64,
-    pub(super) members: BTreeMap<AgentId, Member>,
-    pub(super) cancellation: Option<Cancellation>,
-    pub(super) dead_letters: u64,
+    pub(crate) machines: BTreeMap<AgentId, Correspondent>,
+    pub(crate) letters_arrived: u64,
+    pub(crate) members: BTreeMap<AgentId, Member>,
+    pub(crate) cancellation: Option<Cancellation>,
+    pub(crate) dead_letters: u64,
     /// The dead letters themselves, as far as there is room. They are dropped if no agent fails.
-    pub(super) leftovers: Option<Box<Leftovers>>,
-    pub(super) loss_check: Option<Box<LossCheck>>,
+    pub(crate) leftovers: Option<Box<Leftovers>>,
+    pub(crate) loss_check: Option<Box<LossCheck>>,
     /// Whether an agent has been lost with a place.
-    pub(super) has_lost_an_agent: bool,
+    pub(crate) has_lost_an_agent: bool,
     /// Whether letters have been lost with a place. From then on only the ends of agents are read.
-    pub(super) has_lost_letters: bool,
+    pub(crate) has_lost_letters: bool,
     /// How many agents wait here with no timeout. Each is in a different machine.
-    pub(super) untimed_waiters: u64,
+    pub(crate) untimed_waiters: u64,
     /// The record was lost with its home, and no loss recovery has judged the one that replaces it yet.
-    pub(super) is_rebuilt: bool,
-    live_agents: u64,
-    live_servers: u64,
-    output: String,
-    has_dropped_output: bool,
+    pub(crate) is_rebuilt: bool,
+    pub(crate) live_agents: u64,
+    pub(crate) live_servers: u64,
+    pub(crate) output: String,
+    pub(crate) has_dropped_output: bool,
     /// What was printed after letters were lost. It is shown only with the outcome, because a reader that
     /// has seen the lost output could not tell where to go on from.
-    output_after_gap: String,
+    pub(crate) output_after_gap: String,
     /// How much of the start of that is from a replica of the lost home, and so follows `output` with no gap.
-    restored_bytes: usize,
+    pub(crate) restored_bytes: usize,
     /// The letters that the output up to there covers, unless that is just those that were read.
-    letters_printed: Option<Box<LettersPrinted>>,
-    trace: Option<Box<Trace>>,
-    result: Option<Result<String, Box<Report>>>,
+    pub(crate) letters_printed: Option<Box<LettersPrinted>>,
+    pub(crate) trace: Option<Box<Trace>>,
+    pub(crate) result: Option<Result<String, Box<Report>>>,
     /// The program that can show the values which children have returned.
-    program: ProgramHash,
-    failures: Vec<Report>,
-    failures_bytes: u64,
-    saved_bytes: u64,
+    pub(crate) program: ProgramHash,
+    pub(crate) failures: Vec<Report>,
+    pub(crate) failures_bytes: u64,
+    pub(crate) saved_bytes: u64,
     /// The size of the values and reports of the agents that have ended.
-    kept_bytes: u64,
+    pub(crate) kept_bytes: u64,
     /// The size of the messages and calls that wait, and of the letters that cannot be read yet.
-    pub(super) mail_bytes: usize,
+    pub(crate) mail_bytes: usize,
     /// The agents that have joined one with a large result, and have yet to be given it. They are
     /// listed by the place where they wait, each with the agent that it has joined.
-    pub(super) owed: BTreeMap<PlaceId, VecDeque<(AgentId, AgentId)>>,
+    pub(crate) owed: BTreeMap<PlaceId, VecDeque<(AgentId, AgentId)>>,
 }
 
 /// A machine, as its home knows it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Correspondent {
-    is_announced: bool,
-    letters_read: u64,
-    early: BTreeMap<u64, Unread>,
+    pub(crate) is_announced: bool,
+    pub(crate) letters_read: u64,
+    pub(crate) early: BTreeMap<u64, Unread>,
     /// The server whose reply it waits for.
     pub calling: Option<AgentId>,
 }
 
 /// A letter that cannot be read yet.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Unread {
+pub struct Unread {
     /// How many of the launch's letters had arrived before it.
-    arrival: u64,
-    address: Address,
-    posts: Vec<Post>,
+    pub(crate) arrival: u64,
+    pub(crate) address: Address,
+    pub(crate) posts: Vec<Post>,
 }
 
 impl Correspondent {
@@ -205,13 +206,13 @@ impl Launch {
             Some(Err(report)) => report.saved_bytes(),
             None => 0,
         };
-        let of_agents = self.members.len() * size_of::<(AgentId, Member)>()
+        let of_agents = self.members.len() * sizes::MEMBER_ENTRY
             + self.live().saturating_sub(1) as usize * CHILD_BYTES
             + (self.kept_bytes + self.saved_bytes) as usize;
         // Copies of the state share nearly everything, but not the output.
         let texts = self.arguments.len() + 2 * self.output.len();
         let of_mail = self.mail_bytes + self.leftovers.as_ref().map_or(0, |it| it.size_bytes());
-        size_of::<Launch>() + texts + of_main + of_agents + of_mail
+        sizes::LAUNCH + texts + of_main + of_agents + of_mail
     }
 
     pub fn arguments(&self) -> &Bytes {
@@ -611,7 +612,7 @@ impl Launch {
                 let note = Note { agent, happening: Happening::Ended, whereabouts: None };
                 self.note(note, address, effects);
                 self.dead_letters += unreceived;
-                let kept_bytes = size_of::<Member>() + end.size_bytes();
+                let kept_bytes = sizes::MEMBER + end.size_bytes();
                 if unreceived > inbox.len() as u64 {
                     self.leftovers().is_partial = true;
                 }

@@ -49,12 +49,12 @@ impl<'a> Pool<'a> {
 #[serde(from = "StoredLeases")]
 pub struct Leases {
     /// By batch and id, each with the number of the write that stored it.
-    all: BTreeMap<(Name, Name), (Lease, u64)>,
-    writes: u64,
-    bytes: Ledger,
+    pub(crate) all: BTreeMap<(Name, Name), (Lease, u64)>,
+    pub(crate) writes: u64,
+    pub(crate) bytes: Ledger,
     /// The keys of the leases in the owners' pools. These are few, but finished leases can be very many.
     #[serde(skip)]
-    unfinished: BTreeSet<(Name, Name)>,
+    pub(crate) unfinished: BTreeSet<(Name, Name)>,
 }
 
 #[derive(Deserialize)]

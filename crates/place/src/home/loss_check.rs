@@ -16,13 +16,13 @@ use crate::ids::{AgentId, PlaceId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossCheck {
-    unseen: BTreeSet<AgentId>,
+    pub(crate) unseen: BTreeSet<AgentId>,
     /// The agents that were seen alive, whether or not the home had heard of them.
-    seen: BTreeSet<AgentId>,
+    pub(crate) seen: BTreeSet<AgentId>,
     /// How many letters each machine that was seen had sent.
-    letters_sent: BTreeMap<AgentId, u64>,
+    pub(crate) letters_sent: BTreeMap<AgentId, u64>,
     /// The newest state that survives of each agent that was in doubt towards a lost place.
-    stranded: BTreeMap<AgentId, Report>,
+    pub(crate) stranded: BTreeMap<AgentId, Report>,
 }
 
 impl Launch {

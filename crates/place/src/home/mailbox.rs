@@ -17,6 +17,7 @@ use crate::agent::post::{Address, Awaited, End};
 use crate::agent::resident::{Wakeup, answer_bytes};
 use crate::command::view::{Cause, Seen, Waited};
 use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
+use crate::common::sizes;
 use crate::ids::{AgentId, PlaceId, Timestamp};
 
 /// A receiver is given up to this much at once, to save a round trip for each message.
@@ -31,36 +32,36 @@ const SAMPLE_BYTES_MAX: usize = 1 << 20;
 /// An agent or a server, as its home knows it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Member {
-    is_server: bool,
-    messages: VecDeque<Bytes>,
-    message_bytes: u64,
-    has_overflowed: bool,
+    pub(crate) is_server: bool,
+    pub(crate) messages: VecDeque<Bytes>,
+    pub(crate) message_bytes: u64,
+    pub(crate) has_overflowed: bool,
     /// Whether it has ever called a server.
-    has_called: bool,
+    pub(crate) has_called: bool,
     /// The calls that wait for this server, each with its caller.
-    calls: VecDeque<(AgentId, Bytes)>,
+    pub(crate) calls: VecDeque<(AgentId, Bytes)>,
     /// The caller of the call that is running.
-    serving: Option<AgentId>,
-    waiter: Option<Waiter>,
-    joiners: Vec<AgentId>,
+    pub(crate) serving: Option<AgentId>,
+    pub(crate) waiter: Option<Waiter>,
+    pub(crate) joiners: Vec<AgentId>,
     /// What `join` gives, once it has ended.
-    end: Option<Answer>,
+    pub(crate) end: Option<Answer>,
     /// The agent that its latest wait was a `join` of.
-    joins: Option<AgentId>,
+    pub(crate) joins: Option<AgentId>,
     /// Whether a step that was given its value has been committed.
-    is_joined: bool,
+    pub(crate) is_joined: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Waiter {
-    machine: AgentId,
-    address: Address,
-    wants: Wants,
-    since: Timestamp,
+pub struct Waiter {
+    pub(crate) machine: AgentId,
+    pub(crate) address: Address,
+    pub(crate) wants: Wants,
+    pub(crate) since: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Wants {
+pub enum Wants {
     Message {
         due: Option<Timestamp>,
     },
@@ -134,7 +135,7 @@ impl Member {
 }
 
 fn mail_bytes(parcel: &Bytes) -> usize {
-    size_of::<Bytes>() + parcel.len()
+    sizes::MESSAGE + parcel.len()
 }
 
 fn gone() -> Answer {
@@ -152,8 +153,7 @@ impl Launch {
     }
 
     pub fn mailbox_bytes(&self, agent: AgentId) -> u64 {
-        let bytes =
-            |it: &Member| it.message_bytes + (it.messages.len() * size_of::<Bytes>()) as u64;
+        let bytes = |it: &Member| it.message_bytes + (it.messages.len() * sizes::MESSAGE) as u64;
         self.members.get(&agent).map_or(0, bytes)
     }
 

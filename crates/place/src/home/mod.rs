@@ -2,13 +2,13 @@
 //! ids that are claimed there, and its verdicts. When the place retires, its successor takes this over.
 
 mod batch;
-mod claims;
-mod inbound;
-mod launch;
+pub mod claims;
+pub mod inbound;
+pub mod launch;
 pub mod leases;
-mod loss_check;
-mod mailbox;
-mod outcomes;
+pub mod loss_check;
+pub mod mailbox;
+pub mod outcomes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

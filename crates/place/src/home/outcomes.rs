@@ -26,16 +26,16 @@ const COMPRESSION_LEVEL: i32 = 1;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outcomes {
     /// Each with the position of its first outcome.
-    full_blocks: Vec<(u64, Arc<Block>)>,
-    open: Vec<Arc<Outcome>>,
-    open_bytes: u64,
+    pub(crate) full_blocks: Vec<(u64, Arc<Block>)>,
+    pub(crate) open: Vec<Arc<Outcome>>,
+    pub(crate) open_bytes: u64,
     /// Each with the time of day at which its launch ended.
     #[serde(deserialize_with = "crate::common::encoding::read_map")]
-    positions: imbl::OrdMap<Name, (u64, Timestamp)>,
+    pub(crate) positions: imbl::OrdMap<Name, (u64, Timestamp)>,
     /// For each position, the checksum of the outcomes up to and including it.
     #[serde(deserialize_with = "crate::common::encoding::read_list")]
-    checksums: imbl::Vector<u32>,
-    bytes: u64,
+    pub(crate) checksums: imbl::Vector<u32>,
+    pub(crate) bytes: u64,
 }
 
 /// The lock is held only to copy or replace what is in it.

@@ -37,21 +37,21 @@ use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Sequence};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossRecovery {
-    lost: BTreeMap<PlaceId, Era>,
-    era: Era,
-    reached: (Era, Phase),
+    pub(crate) lost: BTreeMap<PlaceId, Era>,
+    pub(crate) era: Era,
+    pub(crate) reached: (Era, Phase),
     /// For each channel, the floor that it must reach before the current phase is over.
-    marks: BTreeMap<PlaceId, Sequence>,
+    pub(crate) marks: BTreeMap<PlaceId, Sequence>,
     /// The machines that have been seen alive, by launch and home. `None` outside `Watch` to `Report`.
-    seen: Option<BTreeMap<(LaunchKey, PlaceId), LiveAgents>>,
+    pub(crate) seen: Option<BTreeMap<(LaunchKey, PlaceId), LiveAgents>>,
     /// The agents that were leaving their callers when `Part` began.
-    parting: BTreeSet<(LaunchKey, AgentId)>,
+    pub(crate) parting: BTreeSet<(LaunchKey, AgentId)>,
     /// The batches that have taken a step here, or that had a launch record here during a `Report`.
-    batches: BTreeSet<Name>,
+    pub(crate) batches: BTreeSet<Name>,
     /// The batches in which a loss may have hidden launches.
-    doubtful: BTreeSet<Name>,
+    pub(crate) doubtful: BTreeSet<Name>,
     /// Whether `doubtful` includes the list that a loss recovery made.
-    has_list_of_doubts: bool,
+    pub(crate) has_list_of_doubts: bool,
 }
 
 impl LossRecovery {

@@ -10,14 +10,14 @@ mod fence;
 mod launches;
 mod leases;
 mod left;
-mod loss_recovery;
+pub mod loss_recovery;
 mod outbox;
 mod queue;
-mod residents;
+pub mod residents;
 mod retire;
 mod salvage;
-mod session;
-mod witness;
+pub mod session;
+pub mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -80,7 +80,7 @@ pub struct State {
     pub(crate) is_halted: bool,
     pub(crate) forgotten: imbl::OrdSet<Name>,
     /// The size of the names of the batches that are cancelled or forgotten.
-    closed_bytes: Ledger,
+    pub(crate) closed_bytes: Ledger,
     /// By batch and holder: until when no new launch is accepted, because the batch may be about to be
     /// forgotten.
     pub(crate) launch_holds: BTreeMap<(Name, u64), Timestamp>,

@@ -21,13 +21,13 @@ const BACKLOG_BYTES_MAX: u64 = 2 << 20;
 /// What this place has committed to send, and has no verdict on.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outbox {
-    next: ByPlace<Sequence>,
-    items: BTreeMap<(PlaceId, Sequence), Item>,
+    pub(crate) next: ByPlace<Sequence>,
+    pub(crate) items: BTreeMap<(PlaceId, Sequence), Item>,
     /// Only for places that have letters or launches on their way. Answers (`true`) are counted apart,
     /// because they may wait for a step that must itself post before it can finish. Calls that read
     /// a row may wait for those answers, so they are in neither count. An agent has at most one of them.
-    backlog_bytes: BTreeMap<(PlaceId, bool), Ledger>,
-    bytes: Ledger,
+    pub(crate) backlog_bytes: BTreeMap<(PlaceId, bool), Ledger>,
+    pub(crate) bytes: Ledger,
 }
 
 /// One entry of the outbox. Nearly all are hops, so the other variants are boxed to keep the tree
@@ -56,7 +56,7 @@ impl Item {
 }
 
 impl Outbox {
-    fn count(&mut self, to: PlaceId, item: &Item, change: fn(&mut Ledger, &str, usize)) {
+    pub fn count(&mut self, to: PlaceId, item: &Item, change: fn(&mut Ledger, &str, usize)) {
         let (owner, bytes, is_answer) = match item {
             // Its agent is counted among the residents.
             Item::Hop(_) => return,

@@ -12,9 +12,9 @@ use crate::ids::{LaunchKey, Timestamp};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Queue {
     /// By the order in which they were accepted.
-    waiting: BTreeMap<u64, Queued>,
-    accepted: u64,
-    bytes: Ledger,
+    pub(crate) waiting: BTreeMap<u64, Queued>,
+    pub(crate) accepted: u64,
+    pub(crate) bytes: Ledger,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -14,26 +14,26 @@ use crate::ids::ResidentId;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Residents {
     /// Boxed, since the oldest is usually the one to leave, and the tree then moves all the others.
-    all: BTreeMap<ResidentId, Box<Resident>>,
-    next_id: ResidentId,
+    pub(crate) all: BTreeMap<ResidentId, Box<Resident>>,
+    pub(crate) next_id: ResidentId,
     /// No earlier resident's image is elided any more, because a failed agent's state may have been made from it.
-    pub(super) first_elidable: ResidentId,
-    totals: Totals,
+    pub(crate) first_elidable: ResidentId,
+    pub(crate) totals: Totals,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Totals {
-    agents: u64,
-    servers: u64,
-    in_doubt: u64,
-    servers_in_doubt: u64,
-    bytes: Ledger,
+pub struct Totals {
+    pub(crate) agents: u64,
+    pub(crate) servers: u64,
+    pub(crate) in_doubt: u64,
+    pub(crate) servers_in_doubt: u64,
+    pub(crate) bytes: Ledger,
     /// The large answers that no step has used yet.
-    answer_bytes: Ledger,
+    pub(crate) answer_bytes: Ledger,
 }
 
 impl Totals {
-    fn count(&mut self, resident: &Resident, is_added: bool) {
+    pub fn count(&mut self, resident: &Resident, is_added: bool) {
         let change = if is_added { u64::saturating_add } else { u64::saturating_sub };
         let servers =
             resident.boundaries.iter().filter(|boundary| boundary.is_server).count() as u64;

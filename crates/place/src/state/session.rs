@@ -12,6 +12,7 @@ use waypoint_machine::Answer;
 
 use crate::agent::resident::answer_bytes;
 use crate::command::Once;
+use crate::common::sizes;
 use crate::ids::{SessionId, Timestamp};
 
 /// This many are kept however long they have been idle.
@@ -26,21 +27,21 @@ const ANSWERS_BYTES_MAX: u64 = 32 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sessions {
-    all: BTreeMap<SessionId, Session>,
-    first: Option<SessionId>,
-    newest: u64,
-    uses: u64,
+    pub(crate) all: BTreeMap<SessionId, Session>,
+    pub(crate) first: Option<SessionId>,
+    pub(crate) newest: u64,
+    pub(crate) uses: u64,
     /// When idle sessions were last looked for, and the value of `uses` then.
-    last_sweep: (Timestamp, u64),
-    answer_bytes: u64,
+    pub(crate) last_sweep: (Timestamp, u64),
+    pub(crate) answer_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Session {
-    last_number: u64,
+pub struct Session {
+    pub(crate) last_number: u64,
     /// Run-length encoded, since a bulk load's are all alike.
-    last_answers: Vec<(Answer, u32)>,
-    last_use: u64,
+    pub(crate) last_answers: Vec<(Answer, u32)>,
+    pub(crate) last_use: u64,
 }
 
 pub enum Recalled {
@@ -52,15 +53,15 @@ pub enum Recalled {
 }
 
 impl Session {
-    fn answer_bytes(&self) -> u64 {
-        let size = |(answer, _): &(Answer, u32)| size_of::<(Answer, u32)>() + answer_bytes(answer);
+    pub fn answer_bytes(&self) -> u64 {
+        let size = |(answer, _): &(Answer, u32)| sizes::ANSWER_RUN + answer_bytes(answer);
         self.last_answers.iter().map(size).sum::<usize>() as u64
     }
 }
 
 impl Sessions {
     pub fn size_bytes(&self) -> u64 {
-        self.answer_bytes + (self.all.len() * size_of::<(SessionId, Session)>()) as u64
+        self.answer_bytes + (self.all.len() * sizes::SESSION) as u64
     }
 
     /// Drops the answers of the session that has been idle longest, among those with answers of at least

@@ -30,13 +30,13 @@ pub struct Witness {
     /// `None` until one is needed, and while no other place is open.
     pub place: Option<PlaceId>,
     /// The launches that are claimed here, and wait for a witness to have their copies.
-    waiting: BTreeMap<LaunchKey, ClaimedLaunch>,
-    debt: Debt,
+    pub(crate) waiting: BTreeMap<LaunchKey, ClaimedLaunch>,
+    pub(crate) debt: Debt,
 }
 
 /// Whether the place owes copies of the launches that it has already accepted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-enum Debt {
+pub enum Debt {
     #[default]
     None,
     Unsent,

@@ -7,6 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Problem, TableOperation, add_json};
 
+use crate::common::sizes;
 use crate::ids::Name;
 use crate::store::rows::Rows;
 
@@ -335,5 +336,5 @@ pub fn operation_bytes(operation: &TableOperation) -> usize {
             prefix.len() + after.as_ref().map_or(0, String::len)
         }
     };
-    size_of::<TableOperation>() + contents
+    sizes::TABLE_OPERATION + contents
 }
