@@ -292,7 +292,8 @@ impl ClusterMap {
     }
 
     pub fn directory(&self) -> Directory {
-        Directory::new(self.listings().cloned().collect(), self.registrars)
+        let nodes = self.places.iter().map(|it| it.replicas.iter().map(|node| node.0).collect());
+        Directory::new(self.listings().cloned().collect(), self.registrars).with_nodes(nodes.collect())
     }
 
     pub fn node(&self, id: NodeId) -> Option<&NodeEntry> {

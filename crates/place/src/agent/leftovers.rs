@@ -39,11 +39,11 @@ pub enum LeftoverKind {
 pub enum Origin {
     /// Its mailboxes, and the letters that it had yet to deliver.
     Mail(PlaceId),
-    /// An agent that has no report, because nobody else knew of it.
+    /// The state of an agent that has no report, or that came too late for its report.
     Agent(AgentId),
     /// Output that came too late for the outcome.
     Output,
-    /// An outcome that seems to have come about after its launch was reported as lost.
+    /// An outcome that came after its launch was judged, or the leftovers that its copy lacked.
     Outcome,
 }
 

@@ -157,25 +157,6 @@ impl Report {
         }
     }
 
-    /// Takes the whole state from a salvaged copy, if that is a newer one of this lost agent.
-    pub(crate) fn take_newer_state(&mut self, copy: &Report) -> bool {
-        let is_ahead = match self.failure.saved.as_ref().map(|saved| saved.encoding) {
-            // The caller has made sure that the copy is no older than any other that was salvaged.
-            Some(Encoding::Arguments | Encoding::Task | Encoding::Machine) | None => {
-                copy.progress() >= self.progress() && !self.is_state_left
-            }
-            Some(_) => copy.progress() > self.progress(),
-        };
-        let is_newer = self.agent == copy.agent
-            && self.may_be_stale()
-            && is_ahead
-            && copy.failure.saved.is_some();
-        if is_newer {
-            self.failure.saved = copy.failure.saved.clone();
-        }
-        is_newer
-    }
-
     /// Shows the launch's arguments as the agent's state, for when nothing newer is known.
     pub(crate) fn with_arguments(self, json: &Bytes) -> Report {
         self.with_json(Encoding::Arguments, json.clone())

@@ -92,14 +92,19 @@ impl Reply {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Results {
     pub outcomes: Vec<Arc<Outcome>>,
-    /// How many of the batch's launches have ended at this home, in all.
+    /// How many outcomes of the batch this home shows, in all.
     pub ended: u64,
     /// The checksum of the ids of the outcomes before the position that was asked for.
     pub checksum: u32,
+    /// How many launches have no outcome to show yet.
     pub running: u64,
+    /// How many of those have ended all the same.
+    pub unshown: u64,
+    /// How many of those again have their outcomes only elsewhere, because this stand-in has no room for them.
+    pub awaited: u64,
     /// The home was lost while the batch existed, so some launches may have left no trace.
     pub may_be_incomplete: bool,
     /// The era rises each time the home is lost. The stand-in then lists the outcomes in a new order.

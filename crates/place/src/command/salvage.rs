@@ -9,10 +9,10 @@ use waypoint_machine::{ProgramHash, SavedState};
 use crate::agent::leftovers::{Leftovers, Origin};
 use crate::agent::report::{Outcome, Report};
 use crate::common::sizes;
-use crate::ids::{AgentId, Era, Name, Timestamp};
+use crate::ids::{AgentId, Era, Name, PlaceId, Timestamp};
 
 /// What a surviving replica of a lost place had of one batch, for one home.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Salvaged {
     /// That of the latest loss. An earlier stand-in, which has been lost too, must not take it.
     pub era: Era,
@@ -22,6 +22,10 @@ pub struct Salvaged {
     /// The one program that the states of their failed agents need, if any.
     pub program: Option<ProgramHash>,
     pub outcomes: Vec<Found>,
+    /// The outcomes that the stand-in has already from another source, so that only their trust is new.
+    pub confirmed: Vec<(Name, Trust)>,
+    /// The outcomes that will come later, each with the least trust that it will have.
+    pub promised: Vec<(Name, Trust)>,
     /// The reports on the agents that were there, each with the id of its launch.
     pub agents: Vec<(Name, Report)>,
     /// The whole states that it kept for other homes, likewise. See `state/left.rs`.
@@ -68,50 +72,28 @@ impl Printed {
     }
 }
 
-/// An outcome that a replica of a lost place has.
+/// An outcome of a lost home, which a witness or a surviving replica has.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Found {
     pub outcome: Arc<Outcome>,
-    pub evidence: Evidence,
-}
-
-/// What decides between two outcomes of one launch whose home is lost.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Evidence {
     pub trust: Trust,
-    /// By the time of day of the place where the launch ended.
-    pub ended_at: Timestamp,
-    /// When a stand-in first gave the launch a provisional outcome. It is the end of time if none has.
-    pub judged_at: Timestamp,
 }
 
-impl Evidence {
-    pub(crate) fn new(trust: Trust, ended_at: Timestamp) -> Evidence {
-        Evidence { trust, ended_at, judged_at: Timestamp(u64::MAX) }
-    }
-
-    /// Takes in the evidence for another outcome, and returns whether that one is to be believed. An ending
-    /// that came after the first judgement is not, whichever of the two knows of that judgement.
-    pub(crate) fn yield_to(&mut self, other: Evidence) -> bool {
-        let judged_at = self.judged_at.min(other.judged_at);
-        let rank = |it: &Evidence| (it.ended_at <= judged_at, it.trust);
-        let is_better = rank(&other) > rank(self);
-        *self = Evidence { judged_at, ..if is_better { other } else { *self } };
-        is_better
+impl Found {
+    pub(crate) fn witness(&self) -> Option<PlaceId> {
+        if let Trust::Witnessed(place) = self.trust { Some(place) } else { None }
     }
 }
 
-/// What an outcome of a lost home rests on. Of two for one launch, the greater is believed.
+/// What an outcome of a lost home rests on. Of those that come before the launch is judged, the greatest is believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Trust {
-    /// No replica has said how the launch ended, so it is reported as lost.
-    Unknown,
     /// It ended in an entry that may never have been committed, so it is reported as lost.
     Doubtful,
-    /// It is in a log whose last entry has this term.
-    Logged(u64),
-    /// The same in the log of a stand-in, where the launch ran on after its home's log had ceased to count.
-    Continued(u64),
+    /// The home of this era has it in a log whose last entry has this term.
+    Logged { era: Era, term: u64 },
+    /// This place, which has not been lost, has a copy. So readers may have been shown it.
+    Witnessed(PlaceId),
 }
 
 impl Salvaged {

@@ -30,7 +30,7 @@ pub enum InspectQuery {
     Sources(ProgramHash),
 
     // The rest go to a home.
-    /// `Running` or `Ended`. The view describes these agents, and the first few others that wait at the
+    /// `Running`, `Unshown` or `Ended`. The view describes these agents, and the first few others that wait at the
     /// home.
     Launch { launch: LaunchKey, agents: Vec<AgentId> },
     /// `Batches`: the first few by name that begin with the prefix and come after `after`.
@@ -85,6 +85,8 @@ pub enum View {
         failures_count: u64,
     },
     Ended(Arc<Outcome>),
+    /// The launch has ended, but its outcome cannot be shown yet.
+    Unshown,
     Batches {
         batches: Vec<(Name, Tally)>,
         has_more: bool,
@@ -162,6 +164,8 @@ pub enum Cause {
     Home,
     /// It has ended, and its home has yet to hear of that.
     Reporting,
+    /// Its launch has ended, and a second place has yet to take a copy of the outcome.
+    Copying,
     /// A table at another place.
     Table,
     /// Room at a place that has refused it as full.

@@ -46,6 +46,8 @@ pub struct Directory {
     era: Era,
     by_name: HashMap<String, PlaceId>,
     open_names_json: String,
+    /// For each place, the numbers of the nodes that have its replicas.
+    nodes: Vec<Vec<u32>>,
 }
 
 impl Directory {
@@ -58,7 +60,12 @@ impl Directory {
         open_names.sort_unstable();
         let open_names_json = serde_json::Value::from(open_names).to_string();
         let era = losses(&listings).map(|(_, era)| era).max().unwrap_or_default();
-        Directory { listings, era, registrars: registrars.max(1), by_name, open_names_json }
+        let (registrars, nodes) = (registrars.max(1), Vec::new());
+        Directory { listings, era, registrars, by_name, open_names_json, nodes }
+    }
+
+    pub fn with_nodes(self, nodes: Vec<Vec<u32>>) -> Directory {
+        Directory { nodes, ..self }
     }
 
     pub fn find(&self, name: &str) -> Option<PlaceId> {
@@ -104,6 +111,16 @@ impl Directory {
         let ring =
             self.places().skip(place.0 as usize + 1).chain(self.places().take(place.0 as usize));
         ring.filter(|other| self.standing(*other) == Standing::Open)
+    }
+
+    /// The same places, with those first that share the fewest nodes with `place`, and so are least likely to be lost
+    /// with it.
+    pub fn witnesses_of(&self, place: PlaceId) -> Vec<PlaceId> {
+        let nodes = |of: PlaceId| self.nodes.get(of.0 as usize).map_or(&[][..], Vec::as_slice);
+        let mut others: Vec<PlaceId> = self.open_after(place).collect();
+        let is_shared = |node: &&u32| nodes(place).contains(node);
+        others.sort_by_cached_key(|other| nodes(*other).iter().filter(is_shared).count());
+        others
     }
 
     /// Every place that has ever existed. Retired and lost places are still the homes of launches.

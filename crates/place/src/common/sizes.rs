@@ -20,6 +20,8 @@ pub const MEMBER_ENTRY: usize = 304;
 pub const MESSAGE: usize = 32;
 pub const NAME: usize = 24;
 pub const OUTCOME: usize = 136;
+/// An outcome's entry in the index of its list.
+pub const OUTCOME_ENTRY: usize = 64;
 pub const POST: usize = 160;
 pub const PRINTED: usize = 96;
 pub const REPORT: usize = 256;

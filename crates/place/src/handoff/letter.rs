@@ -17,6 +17,7 @@ use crate::common::sizes;
 use crate::home::Home;
 use crate::home::leases::Leases;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
+use crate::state::CopyLetter;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Letter {
@@ -50,6 +51,8 @@ pub enum Letter {
     HandoverState(Box<HandoverState>),
     /// To a place that may have only just begun to keep this batch's leases.
     Leases { batch: Name, leases: Vec<Lease> },
+    /// About the second copies of outcomes.
+    Outcomes(Box<CopyLetter>),
 }
 
 /// What a retired place leaves behind. Tables and agents are never part of it.
@@ -98,6 +101,8 @@ impl Letter {
         });
         let of_handover_state =
             handover_state.into_iter().flat_map(|handover_state| handover_state.programs());
+        let of_copies = if let Letter::Outcomes(it) = self { it.programs() } else { Vec::new() };
+        let of_ends = of_ends.chain(of_copies);
         of_handover_state.chain(of_ends).chain(stranded.and_then(|report| report.program()))
     }
 
@@ -109,6 +114,7 @@ impl Letter {
             | Letter::Stranded { launch, .. } => launch.owner(),
             Letter::Wakeup { owner, .. } => owner,
             Letter::Copies(launches) if let [launch] = &launches[..] => launch.key.owner(),
+            Letter::Outcomes(letter) => letter.owner(),
             _ => "",
         }
     }
@@ -119,6 +125,7 @@ impl Letter {
             Letter::Wakeup { wakeup, .. } => wakeup.size_bytes(),
             Letter::TableCall { operation, .. } => crate::store::tables::operation_bytes(operation),
             Letter::HandoverState(handover_state) => handover_state.size_bytes(),
+            Letter::Outcomes(letter) => letter.size_bytes(),
             Letter::Stranded { report, .. } => report.size_bytes() + report.saved_bytes(),
             Letter::Claims(launches) | Letter::LostRecords(launches) | Letter::Copies(launches) => {
                 KnownLaunch::size_bytes(launches)

@@ -2,17 +2,19 @@
 //! without a search of the outcomes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, SavedState};
 
+use super::coverage::Coverage;
 use super::launch::Launch;
 use super::outcomes::Outcomes;
 use crate::agent::leftovers::{Leftovers, Origin};
 use crate::agent::report::{Outcome, Report};
 use crate::command::view::{Failed, Tally, View};
-use crate::command::{Evidence, SalvagedLeftovers};
+use crate::command::SalvagedLeftovers;
 use crate::common::sizes;
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 
@@ -30,9 +32,15 @@ pub struct Batch {
     /// needs them.
     pub(crate) programs_of_failures: BTreeSet<ProgramHash>,
     pub outcomes: Outcomes,
-    /// The outcomes that a replica of the lost home may still correct. See `state/salvage.rs`.
-    pub provisional: imbl::OrdMap<Name, Evidence>,
-    /// By launch and agent: the whole states that other homes had no room for. See `state/left.rs`.
+    /// Readers are shown only this many of the outcomes. See `state/outcome_copies.rs`.
+    pub(crate) shown: u64,
+    pub coverage: Coverage,
+    /// How many outcomes there were when a loss recovery had last judged the launches.
+    pub judged: u64,
+    /// At a stand-in: the launches whose outcomes had been promised, but had not come, when they were judged.
+    pub awaited: BTreeSet<Name>,
+    /// By launch and agent: the whole states that other homes had no room for (`state/left.rs`), and those
+    /// that came after their outcomes.
     pub(crate) left: BTreeMap<(Name, AgentId), SavedState>,
     /// By launch: what the replicas of lost places had that no outcome shows, each with how new it is.
     pub salvaged: BTreeMap<(Name, Origin), (u64, Arc<Leftovers>)>,
@@ -52,34 +60,62 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Stores an outcome, and returns whether that filled a block of outcomes.
-    pub fn file(&mut self, outcome: Outcome, clock: Timestamp) -> bool {
+    /// Stores an outcome without showing it, and returns whether that filled a block of outcomes.
+    pub fn file(&mut self, outcome: Outcome) -> bool {
         if self.running.is_empty() {
             self.programs = self.programs_of_failures.clone();
         }
-        self.last_ended = Some(clock);
-        self.count(&outcome, clock);
-        self.outcomes.push(outcome, clock)
-    }
-
-    /// Replaces a launch's outcome, and returns the earlier one.
-    pub fn replace(&mut self, outcome: Arc<Outcome>) -> Option<Arc<Outcome>> {
-        let (id, clock) = (&outcome.id, self.outcomes.ended_at(&outcome.id)?);
-        let earlier = self.outcomes.replace(outcome.clone())?;
-        self.failed = self.failed.saturating_sub(earlier.result.is_err().into());
-        self.failed_children =
-            self.failed_children.saturating_sub(earlier.failed_children(clock).len() as u64);
-        self.first_failures.retain(|it| it.id != *id);
-        self.children_of_ended.retain(|it| it.id != *id);
-        self.note_failed_children(id, &outcome.failed_children(clock));
-        self.count(&outcome, clock);
-        Some(earlier)
-    }
-
-    fn count(&mut self, outcome: &Outcome, clock: Timestamp) {
         self.programs_of_failures.extend(outcome.program());
         // A salvaged outcome can bring a program that no launch here has brought.
         self.programs.extend(outcome.program());
+        self.outcomes.push(Arc::new(outcome))
+    }
+
+    pub fn unshown(&self) -> Range<u64> {
+        self.shown..self.outcomes.len()
+    }
+
+    /// How many launches have ended, and have no outcome to show yet.
+    pub fn count_waiting(&self) -> u64 {
+        self.outcomes.len().saturating_sub(self.shown) + self.awaited.len() as u64
+    }
+
+    pub fn is_shown(&self, id: &str) -> bool {
+        self.outcomes.position(id).is_some_and(|position| position < self.shown)
+    }
+
+    /// The first of the outcomes that are shown, and have no second copy.
+    pub fn first_uncopied(&self) -> Option<Range<u64>> {
+        self.coverage.first_gap(0..self.shown)
+    }
+
+    /// Notes that a witness has these outcomes, and shows all up to the first that no witness has.
+    pub fn note_copies(&mut self, positions: Range<u64>, witness: PlaceId, clock: Timestamp) {
+        self.coverage.add(positions, witness);
+        let gap = self.coverage.first_gap(self.unshown());
+        self.show_up_to(gap.map_or(self.outcomes.len(), |gap| gap.start), clock);
+    }
+
+    /// Shows the newest outcome, which the lost home may have shown already, unless others wait before it. There is no
+    /// `witness` if this very place has returned it.
+    pub fn show_returned(&mut self, witness: Option<PlaceId>, clock: Timestamp) {
+        let newest = self.outcomes.len().saturating_sub(1)..self.outcomes.len();
+        match witness {
+            Some(witness) => self.note_copies(newest, witness, clock),
+            None if self.unshown() == newest => self.show_up_to(newest.end, clock),
+            None => {}
+        }
+    }
+
+    pub fn show_up_to(&mut self, end: u64, clock: Timestamp) {
+        let count = end.saturating_sub(self.shown) as usize;
+        for outcome in Vec::from_iter(self.outcomes.with_states_from(self.shown).take(count)) {
+            self.show(&outcome, clock);
+        }
+    }
+
+    fn show(&mut self, outcome: &Outcome, clock: Timestamp) {
+        (self.shown, self.last_ended) = (self.shown + 1, Some(clock));
         self.failed += u64::from(outcome.result.is_err());
         if let Err(report) = &outcome.result
             && self.first_failures.len() < FAILURES_LISTED_MAX
@@ -149,12 +185,13 @@ impl Batch {
         (earlier.map_or(0, |(_, it)| it.size_bytes()), bytes)
     }
 
-    /// The leftovers of a launch that has ended. If it has suffered no loss, its outcome is all that counts.
+    /// The leftovers of a launch that has ended. If it has suffered no loss, only those of its outcome count.
     pub fn leftovers(&self, id: &Name) -> Vec<Arc<Leftovers>> {
         let Some(outcome) = self.outcomes.get_with_states(id) else { return Vec::new() };
         let range = (id.clone(), Origin::Mail(PlaceId(0)))..=(id.clone(), Origin::Outcome);
-        let salvaged = self.salvaged.range(range).map(|(_, (_, it))| it);
-        let salvaged = salvaged.filter(|_| outcome.has_suffered_a_loss());
+        let counts = |origin| origin == Origin::Outcome || outcome.has_suffered_a_loss();
+        let salvaged = self.salvaged.range(range).filter(|((_, origin), _)| counts(*origin));
+        let salvaged = salvaged.map(|(_, (_, it))| it);
         outcome.leftovers.iter().chain(salvaged).cloned().collect()
     }
 
@@ -179,8 +216,8 @@ impl Batch {
 
     pub fn tally(&self) -> Tally {
         Tally {
-            running: self.running.len() as u64,
-            done: self.outcomes.len().saturating_sub(self.failed),
+            running: self.running.len() as u64 + self.count_waiting(),
+            done: self.shown.saturating_sub(self.failed),
             failed: self.failed,
             failed_children: self.failed_children,
             began: self.began,

@@ -40,7 +40,7 @@ pub struct Claim {
     pub home: PlaceId,
     /// Whether the home has accepted the launch. From then on the claim never changes.
     pub is_confirmed: bool,
-    /// The launch's arguments, in case the home is lost.
+    /// The launch's arguments, in case the home is lost. They are dropped once its outcome has two copies.
     pub arguments: Bytes,
     /// Whether the launch is known to have been cancelled.
     pub is_cancelled: bool,
@@ -89,6 +89,16 @@ impl Claims {
             self.set(key, claim);
         }
         is_new
+    }
+
+    /// Returns the size of the arguments that it has dropped.
+    pub fn drop_arguments(&mut self, batch: &Name, id: &Name) -> usize {
+        // To ask for a change would copy a part of the tree, even if the id is not in it.
+        let claims = self.0.get_mut(batch).filter(|claims| claims.0.contains_key(id));
+        let Some(claim) = claims.and_then(|claims| claims.0.get_mut(id)) else { return 0 };
+        let bytes = std::mem::take(&mut claim.arguments).len();
+        self.1.subtract(owner_of(batch), bytes);
+        bytes
     }
 
     /// The size of the claims when they are encoded. This takes time in proportion to their number.

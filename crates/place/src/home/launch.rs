@@ -440,21 +440,6 @@ impl Launch {
         };
     }
 
-    /// Gives the report on a lost agent the state from a replica that has come late, and says if it did.
-    pub fn add_state(&mut self, copy: &Report) -> bool {
-        if let Some(Err(report)) = self.result.as_mut().filter(|_| copy.agent == AgentId::FIRST) {
-            return report.take_newer_state(copy);
-        }
-        let Some(report) = self.failures.iter_mut().find(|it| it.agent == copy.agent) else {
-            return false;
-        };
-        let earlier_bytes = report.saved_bytes() as u64;
-        let is_taken = report.take_newer_state(copy);
-        self.saved_bytes =
-            (self.saved_bytes + report.saved_bytes() as u64).saturating_sub(earlier_bytes);
-        is_taken
-    }
-
     pub fn abandon(&mut self, report: Report, effects: &mut Effects) {
         self.meet_first_agent();
         self.end(AgentId::FIRST, End::Failed(Box::new(report)), Vec::new(), effects);

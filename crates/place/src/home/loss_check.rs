@@ -88,6 +88,11 @@ impl Launch {
         self.loss_check.as_ref().is_some_and(|loss_check| !loss_check.seen.is_empty())
     }
 
+    /// Whether a rebuilt launch has gone on at its stand-in, so that no replica's word on its end is needed.
+    pub fn has_outlived_its_home(&self) -> bool {
+        self.was_seen_alive() || self.has_ended()
+    }
+
     /// Whether any of the launch's letters were lost. A lost letter may have held a message or a birth,
     /// so what follows it may not be what the program's source says. The whole launch is then stopped.
     fn has_gap(&self, loss_check: &LossCheck) -> bool {
@@ -100,6 +105,10 @@ impl Launch {
     }
 
     pub fn judge(&mut self, lost_place: PlaceId, effects: &mut Effects) {
+        if self.has_ended() {
+            self.is_rebuilt = false;
+            return;
+        }
         let Some(loss_check) = &self.loss_check else { return };
         let (has_gap, mut seen) = (self.has_gap(loss_check), loss_check.seen.clone());
         // An agent that was born after the fence cannot have been lost, but may have come too late to be seen.
@@ -118,12 +127,7 @@ impl Launch {
         if has_gap {
             self.has_lost_letters = true;
             seen.into_iter().for_each(|agent| self.admit_if_unknown(agent, effects));
-            self.cancel(cancellation, effects);
-            effects.cancellations.push((None, cancellation));
-            effects.leaves_orphans = true;
-            for (address, posts) in self.take_unread() {
-                self.read_after_gap(address, posts, effects);
-            }
+            self.stop_after_gap(cancellation, effects);
         }
         for agent in unseen {
             self.admit_if_unknown(agent, effects);
@@ -137,6 +141,16 @@ impl Launch {
             stranded.map(|stranded| Box::new(LossCheck { stranded, ..LossCheck::default() }));
         self.close_servers_if_alone(effects);
         self.stop_if_deadlocked_by_loss(effects);
+    }
+
+    /// Stops every agent of the launch, whether or not the home knows of it.
+    pub fn stop_after_gap(&mut self, cancellation: Cancellation, effects: &mut Effects) {
+        self.cancel(cancellation, effects);
+        effects.cancellations.push((None, cancellation));
+        effects.leaves_orphans = true;
+        for (address, posts) in self.take_unread() {
+            self.read_after_gap(address, posts, effects);
+        }
     }
 
     /// Fails an agent with the newest state that survives: its own last report if it has sent one, or

@@ -3,12 +3,14 @@
 
 mod batch;
 pub mod claims;
+mod coverage;
 pub mod inbound;
 pub mod launch;
 pub mod leases;
 pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;
+mod witnessed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,12 +23,15 @@ pub use self::claims::Claim;
 use self::claims::Claims;
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{CHILD_BYTES, Effects, Launch};
+pub use self::outcomes::Outcomes;
+pub use self::witnessed::ListId;
+use self::witnessed::Witnessed;
 use crate::agent::launch::KnownLaunch;
 use crate::agent::report::outcome_bytes;
 use crate::agent::report::{Outcome, Report};
 use crate::agent::trace::Trace;
 use crate::command::view::{Tally, View};
-use crate::command::{Found, Printed, Rejection, Reply, Results, SalvagedLeftovers};
+use crate::command::{Found, Printed, Rejection, Reply, Results, SalvagedLeftovers, Trust};
 use crate::common::ledger::Ledger;
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp, owner_of};
 
@@ -44,10 +49,16 @@ pub struct Home {
     /// keeps as a witness. See `state/witness.rs`.
     pub copies: Claims,
     pub batches: BTreeMap<Name, Batch>,
+    /// The batches that have outcomes which are not shown yet, and those that show some without a second copy.
+    pub unshown: BTreeSet<Name>,
+    pub uncopied: BTreeSet<Name>,
+    pub witnessed: Witnessed,
     pub loss: Loss,
-    /// At a stand-in: the outcomes that surviving replicas had, until their launches are judged.
-    /// See `state/salvage.rs`.
+    /// At a stand-in: the outcomes that witnesses and surviving replicas had, until their launches are judged.
+    /// See `state/judgement.rs`.
     pub salvaged: BTreeMap<LaunchKey, Found>,
+    /// The outcomes that they have named, and that have yet to come. Each has the least trust that will do.
+    pub promised: BTreeMap<LaunchKey, Trust>,
     /// What such replicas had of launches that were running, likewise.
     pub remains: BTreeMap<LaunchKey, Remains>,
     /// Of the images that such replicas have sent of each agent, the newest one's progress and its replica's clock.
@@ -125,11 +136,31 @@ impl Home {
         self.saved_bytes.add(owner_of(name), saved_bytes);
     }
 
-    pub fn replace_outcome(&mut self, name: &Name, outcome: Arc<Outcome>) {
-        let sizes = (outcome.stored_bytes(), outcome.saved_bytes());
-        let Some(batch) = self.batches.get_mut(name) else { return };
-        let Some(earlier) = batch.replace(outcome) else { return };
-        self.replace_saved(name, (earlier.stored_bytes(), earlier.saved_bytes()), sizes);
+    /// The name of the batch's list of outcomes, given that this is the home `id`.
+    pub fn list(&self, id: PlaceId, batch: &Name) -> ListId {
+        ListId { home: id, era: self.era, batch: batch.clone() }
+    }
+
+    /// Changes which of a batch's outcomes are filed, shown or copied.
+    pub fn with_outcomes<T>(&mut self, name: &Name, act: impl FnOnce(&mut Batch) -> T) -> Option<T> {
+        let batch = self.batches.get_mut(name)?;
+        let result = act(batch);
+        for (names, is_member) in [
+            (&mut self.unshown, !batch.unshown().is_empty()),
+            (&mut self.uncopied, batch.first_uncopied().is_some()),
+        ] {
+            if is_member { names.insert(name.clone()) } else { names.remove(name) };
+        }
+        Some(result)
+    }
+
+    /// Stores an outcome without showing it, and returns whether that filled a block of outcomes.
+    pub fn file(&mut self, name: &Name, outcome: Outcome) -> bool {
+        let size = |home: &Home| home.batch(name).map_or(0, |it| it.outcomes.stored_bytes());
+        let (old_bytes, saved_bytes) = (size(self), outcome.saved_bytes());
+        let has_filled = self.with_outcomes(name, |batch| batch.file(outcome));
+        self.recount(name, old_bytes, size(self), saved_bytes);
+        has_filled == Some(true)
     }
 
     /// Keeps a state that the launch's own home had no room for.
@@ -156,6 +187,10 @@ impl Home {
     }
 
     pub fn remove_batch(&mut self, name: &Name) {
+        self.witnessed.remove(|list| list.batch == *name);
+        self.unshown.remove(name);
+        self.uncopied.remove(name);
+        self.promised.retain(|key, _| key.batch != *name);
         let Some(batch) = self.batches.remove(name) else { return };
         self.bytes.subtract(owner_of(name), batch.counted_bytes);
         self.saved_bytes.subtract(owner_of(name), batch.saved_bytes);
@@ -163,7 +198,8 @@ impl Home {
 
     pub fn batch_names(&self) -> impl Iterator<Item = Name> {
         let claimed = self.claims.batch_names().chain(self.copies.batch_names());
-        self.batches.keys().cloned().chain(claimed)
+        let witnessed = self.witnessed.iter().map(|(list, _)| list.batch.clone());
+        self.batches.keys().cloned().chain(claimed).chain(witnessed)
     }
 
     /// Those that have a record, a confirmed claim or a copy here, given that this is the place `id`.
@@ -177,15 +213,17 @@ impl Home {
                 is_cancelled: launch.is_cancelled_by_owner(),
                 ..known(name, id)
             });
-            running.chain(batch.outcomes.ids().map(move |id| known(name, id)))
+            running.chain(batch.outcomes.ids().chain(&batch.awaited).map(move |id| known(name, id)))
         });
-        recorded.chain(self.claims.launches(true)).chain(self.copies.launches(true))
+        let claimed = self.claims.launches(true).chain(self.copies.launches(true));
+        recorded.chain(claimed).chain(self.witnessed.launches())
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
         let of_outcomes = self.salvaged.values().filter_map(|found| found.outcome.program());
         let reports = self.remains.values().flat_map(|it| it.agents.values());
         let of_batches = self.batches.values().flat_map(|batch| batch.programs.iter().copied());
+        let of_outcomes = of_outcomes.chain(self.witnessed.programs());
         of_batches.chain(of_outcomes).chain(reports.filter_map(Report::program))
     }
 
@@ -265,8 +303,9 @@ impl Home {
             .failures(self.may_lack_launches_of(batch))
     }
 
+    /// The launch's outcome, if readers may see it.
     pub fn outcome(&self, key: &LaunchKey) -> Option<Arc<Outcome>> {
-        self.batches.get(&key.batch)?.outcomes.get(&key.id)
+        self.batches.get(&key.batch).filter(|it| it.is_shown(&key.id))?.outcomes.get(&key.id)
     }
 
     /// The approximate size of the home when it is encoded. This takes time for each running launch.
@@ -274,10 +313,11 @@ impl Home {
         let of_batch = |batch: &Batch| {
             let running = postcard::experimental::serialized_size(&batch.running);
             let running = running.expect("a launch can be encoded") as u64;
-            batch.outcomes.size_bytes() + batch.left_bytes() + running
+            batch.outcomes.plain_bytes() + batch.left_bytes() + running
         };
         let claims = self.claims.size_bytes() + self.copies.size_bytes();
-        self.batches.values().map(of_batch).sum::<u64>() + claims
+        let witnessed = self.witnessed.iter().map(|(_, it)| it.outcomes.stored_bytes() as u64);
+        self.batches.values().map(of_batch).chain(witnessed).sum::<u64>() + claims
     }
 
     pub fn running_in(&self, batch: &str) -> u64 {
@@ -290,7 +330,8 @@ impl Home {
 
     pub fn has_record_of(&self, key: &LaunchKey) -> bool {
         let batch = self.batches.get(&key.batch);
-        batch.is_some_and(|it| it.running.contains_key(&key.id) || it.outcomes.contains(&key.id))
+        let has_ended = |it: &Batch| it.outcomes.contains(&key.id) || it.awaited.contains(&key.id);
+        batch.is_some_and(|it| it.running.contains_key(&key.id) || has_ended(it))
     }
 
     /// A launch's output from this byte on, its trace from this entry on, and any outcome.
@@ -304,27 +345,32 @@ impl Home {
         if let Some(launch) = batch.running.get(&key.id) {
             return Some(reply(launch.output(), launch.trace(), None));
         }
-        let outcome = batch.outcomes.get(&key.id)?;
-        Some(reply(&outcome.output, outcome.trace.as_deref(), Some(outcome.clone())))
+        let Some(outcome) = batch.outcomes.get(&key.id) else {
+            return batch.awaited.contains(&key.id).then(|| reply("", None, None));
+        };
+        let shown = batch.is_shown(&key.id).then(|| outcome.clone());
+        Some(reply(&outcome.output, outcome.trace.as_deref(), shown))
     }
 
     pub fn results(&self, batch: &Name, from: u64) -> Results {
         let (may_be_incomplete, era) = (self.may_lack_launches_of(batch), self.era);
         let Some(batch) = self.batches.get(batch) else {
-            let outcomes = Vec::new();
-            return Results { outcomes, ended: 0, checksum: 0, running: 0, may_be_incomplete, era };
+            return Results { may_be_incomplete, era, ..Results::default() };
         };
         let mut bytes = 0;
-        let page = batch.outcomes.starting_at(from).take_while(|outcome| {
+        let shown = batch.outcomes.starting_at(from).take(batch.shown.saturating_sub(from) as usize);
+        let page = shown.take_while(|outcome| {
             let fits = bytes < RESULTS_BYTES_MAX;
             bytes += outcome_bytes(outcome);
             fits
         });
         Results {
             outcomes: page.collect(),
-            ended: batch.outcomes.len(),
-            checksum: batch.outcomes.checksum(from),
-            running: batch.running.len() as u64,
+            ended: batch.shown,
+            checksum: batch.outcomes.checksum(from.min(batch.shown)),
+            running: batch.tally().running,
+            unshown: batch.count_waiting(),
+            awaited: batch.awaited.len() as u64,
             may_be_incomplete,
             era,
         }

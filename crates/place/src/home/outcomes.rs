@@ -1,21 +1,18 @@
-//! The outcomes of one batch at one home, in the order in which the launches ended.
+//! A list of outcomes of one batch. It only grows, and no outcome in it ever changes.
 //!
 //! Millions of outcomes may stay here until the batch is forgotten, and every checkpoint contains them
-//! all. So they are grouped into blocks, and a full block is never modified. The first checkpoint that
-//! includes a full block compresses it in place, for every copy of the state that shares the block.
-//! That happens on the checkpoint's thread, and usually after the owner has read the outcomes, so the
-//! thread that runs the replica rarely has to compress or decompress anything.
-//!
-//! Whether a block is compressed yet differs between replicas, so no behaviour may depend on it.
+//! all. So they are grouped into blocks. A block is compressed once it is full, and then counts at that size.
+//! Another version of the compressor may give another size, so only a leader's decisions may depend on it.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::agent::report::{Outcome, Report, outcome_bytes};
-use crate::ids::{Name, Timestamp};
+use crate::common::sizes;
+use crate::ids::Name;
 
 /// A block is full once it reaches this size. Larger blocks compress hardly any better.
 const BLOCK_BYTES_MIN: usize = 64 << 10;
@@ -26,26 +23,23 @@ const COMPRESSION_LEVEL: i32 = 1;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outcomes {
     /// Each with the position of its first outcome.
-    pub(crate) full_blocks: Vec<(u64, Arc<Block>)>,
-    pub(crate) open: Vec<Arc<Outcome>>,
-    pub(crate) open_bytes: u64,
-    /// Each with the time of day at which its launch ended.
+    full_blocks: Vec<(u64, Arc<Block>)>,
+    full_bytes: usize,
+    open: Vec<Arc<Outcome>>,
+    open_bytes: usize,
+    /// Each with whether any agent of its launch has failed.
     #[serde(deserialize_with = "crate::common::encoding::read_map")]
-    pub(crate) positions: imbl::OrdMap<Name, (u64, Timestamp)>,
+    positions: imbl::OrdMap<Name, (u64, bool)>,
     /// For each position, the checksum of the outcomes up to and including it.
     #[serde(deserialize_with = "crate::common::encoding::read_list")]
-    pub(crate) checksums: imbl::Vector<u32>,
-    pub(crate) bytes: u64,
+    checksums: imbl::Vector<u32>,
+    plain_bytes: u64,
 }
 
-/// The lock is held only to copy or replace what is in it.
-#[derive(Debug)]
-struct Block(Mutex<Contents>);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-enum Contents {
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+enum Block {
     Plain(Vec<Arc<Outcome>>),
-    Compressed(Bytes),
+    Compressed(#[serde(deserialize_with = "read_compressed")] Bytes),
 }
 
 impl Outcomes {
@@ -54,8 +48,13 @@ impl Outcomes {
     }
 
     /// About what they would come to if none were compressed.
-    pub fn size_bytes(&self) -> u64 {
-        self.bytes
+    pub fn plain_bytes(&self) -> u64 {
+        self.plain_bytes
+    }
+
+    /// About how much memory they take.
+    pub fn stored_bytes(&self) -> usize {
+        self.full_bytes + self.open_bytes + self.positions.len() * sizes::OUTCOME_ENTRY
     }
 
     /// The CRC-32 of the ids of the first `count` outcomes, or of all if there are fewer, each with a newline.
@@ -72,8 +71,18 @@ impl Outcomes {
         self.positions.contains_key(id)
     }
 
-    pub fn ended_at(&self, id: &str) -> Option<Timestamp> {
-        Some(self.positions.get(id)?.1)
+    /// The ids of the outcomes from this position on, in no useful order.
+    pub fn ids_from(&self, first: u64) -> impl Iterator<Item = Name> {
+        self.positions.iter().filter(move |(_, it)| it.0 >= first).map(|(id, _)| id.clone())
+    }
+
+    pub fn position(&self, id: &str) -> Option<u64> {
+        Some(self.positions.get(id)?.0)
+    }
+
+    /// Like `get_with_states`, but only if some agent of the launch has failed. Otherwise nothing is decompressed.
+    pub fn get_with_failures(&self, id: &str) -> Option<Arc<Outcome>> {
+        self.positions.get(id).filter(|it| it.1).and_then(|_| self.get_with_states(id))
     }
 
     pub fn get(&self, id: &str) -> Option<Arc<Outcome>> {
@@ -112,49 +121,27 @@ impl Outcomes {
     }
 
     /// Adds an outcome, and returns whether that filled a block.
-    pub fn push(&mut self, outcome: Outcome, time_of_day: Timestamp) -> bool {
-        let bytes = outcome.stored_bytes() as u64;
-        self.bytes += outcome.id.len() as u64 + bytes;
-        self.open_bytes += bytes;
+    pub fn push(&mut self, outcome: Arc<Outcome>) -> bool {
+        self.plain_bytes += (outcome.id.len() + outcome.stored_bytes()) as u64;
+        self.open_bytes += outcome.stored_bytes();
         let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum(u64::MAX));
         hasher.update(outcome.id.as_bytes());
         hasher.update(b"\n");
         self.checksums.push_back(hasher.finalize());
-        self.positions.insert(outcome.id.clone(), (self.len(), time_of_day));
-        self.open.push(Arc::new(outcome));
-        let is_full = self.open_bytes >= BLOCK_BYTES_MIN as u64;
+        self.positions.insert(outcome.id.clone(), (self.len(), outcome.reports().next().is_some()));
+        self.open.push(outcome);
+        let is_full = self.open_bytes >= BLOCK_BYTES_MIN;
         if is_full {
             let start = self.len().saturating_sub(self.open.len() as u64);
-            let contents = Contents::Plain(std::mem::take(&mut self.open));
-            self.full_blocks.push((start, Arc::new(Block(Mutex::new(contents)))));
-            self.open_bytes = 0;
+            let (open, open_bytes) = (take(&mut self.open), take(&mut self.open_bytes));
+            let (bytes, block) = match compress(&open) {
+                Some(compressed) => (compressed.len(), Block::Compressed(compressed)),
+                None => (open_bytes, Block::Plain(open)),
+            };
+            self.full_blocks.push((start, Arc::new(block)));
+            self.full_bytes += bytes;
         }
         is_full
-    }
-
-    /// Puts an outcome where its launch's earlier one was, so that readers' positions stay valid. Returns
-    /// the earlier one.
-    pub fn replace(&mut self, outcome: Arc<Outcome>) -> Option<Arc<Outcome>> {
-        let (position, _) = *self.positions.get(&outcome.id)?;
-        let (bytes, open_start) =
-            (outcome.stored_bytes() as u64, self.len().saturating_sub(self.open.len() as u64));
-        let swap = |all: &mut [Arc<Outcome>], start: u64| {
-            Some(std::mem::replace(all.get_mut((position - start) as usize)?, outcome))
-        };
-        let earlier = if position >= open_start {
-            let earlier = swap(&mut self.open, open_start)?;
-            self.open_bytes =
-                (self.open_bytes + bytes).saturating_sub(earlier.stored_bytes() as u64);
-            earlier
-        } else {
-            let (start, block) = self.full_blocks.iter_mut().rfind(|it| it.0 <= position)?;
-            let mut outcomes = block.outcomes();
-            let earlier = swap(&mut outcomes, *start)?;
-            *block = Arc::new(Block(Mutex::new(Contents::Plain(outcomes))));
-            earlier
-        };
-        self.bytes = (self.bytes + bytes).saturating_sub(earlier.stored_bytes() as u64);
-        Some(earlier)
     }
 
     /// Replaces the newest full blocks with the equal blocks of `earlier`, so that both share the
@@ -181,15 +168,11 @@ impl Outcome {
 }
 
 impl Block {
-    fn contents(&self) -> Contents {
-        self.0.lock().clone()
-    }
-
     /// Decompression cannot fail here, because a block is checked when it is deserialised.
     fn outcomes(&self) -> Vec<Arc<Outcome>> {
-        match self.contents() {
-            Contents::Plain(outcomes) => outcomes,
-            Contents::Compressed(bytes) => decompress(&bytes).unwrap_or_default(),
+        match self {
+            Block::Plain(outcomes) => outcomes.clone(),
+            Block::Compressed(bytes) => decompress(bytes).unwrap_or_default(),
         }
     }
 }
@@ -207,32 +190,9 @@ fn decompress(bytes: &[u8]) -> Option<Vec<Arc<Outcome>>> {
     postcard::from_bytes(&zstd::bulk::decompress(bytes, COMPRESSED_BLOCK_BYTES_MAX).ok()?).ok()
 }
 
-impl PartialEq for Block {
-    fn eq(&self, other: &Block) -> bool {
-        self.outcomes() == other.outcomes()
-    }
-}
-
-impl Serialize for Block {
-    fn serialize<S: Serializer>(&self, bytes: S) -> Result<S::Ok, S::Error> {
-        if let Contents::Plain(outcomes) = self.contents()
-            && let Some(compressed) = compress(&outcomes)
-        {
-            *self.0.lock() = Contents::Compressed(compressed);
-        }
-        self.contents().serialize(bytes)
-    }
-}
-
-impl<'de> Deserialize<'de> for Block {
-    fn deserialize<D: Deserializer<'de>>(bytes: D) -> Result<Block, D::Error> {
-        match Contents::deserialize(bytes)? {
-            Contents::Compressed(bytes) if decompress(&bytes).is_none() => {
-                Err(serde::de::Error::custom("a block of outcomes is garbled"))
-            }
-            contents => Ok(Block(Mutex::new(contents))),
-        }
-    }
+fn read_compressed<'de, D: Deserializer<'de>>(bytes: D) -> Result<Bytes, D::Error> {
+    let bytes = Some(Bytes::deserialize(bytes)?).filter(|it| decompress(it).is_some());
+    bytes.ok_or_else(|| serde::de::Error::custom("a block of outcomes is garbled"))
 }
 
 #[cfg(test)]
@@ -257,7 +217,7 @@ mod tests {
 
     fn filled(count: usize) -> Outcomes {
         let mut outcomes = Outcomes::default();
-        (0..count).for_each(|number| _ = outcomes.push(outcome(number), Timestamp(0)));
+        (0..count).for_each(|number| _ = outcomes.push(outcome(number).into()));
         outcomes
     }
 
@@ -277,16 +237,11 @@ mod tests {
     }
 
     #[test]
-    fn an_outcome_is_replaced_where_it_is_and_only_in_one_copy_of_the_state() {
-        let earlier = filled(300);
-        let checkpoint = postcard::to_stdvec(&earlier).unwrap();
-        let mut outcomes = earlier.clone();
-        let new = |number| Arc::new(Outcome { dead_letters: 1, ..outcome(number) });
-        for number in 0..300 {
-            assert_eq!(outcomes.replace(new(number)).as_deref(), Some(&outcome(number)));
-        }
-        assert!(outcomes.starting_at(0).eq((0..300).map(new)));
-        assert_eq!(postcard::to_stdvec(&earlier).unwrap(), checkpoint);
+    fn outcomes_count_at_about_the_size_of_their_checkpoint() {
+        let outcomes = filled(3000);
+        let checkpoint_bytes = postcard::to_stdvec(&outcomes).unwrap().len();
+        assert!(outcomes.plain_bytes() as usize > 4 * checkpoint_bytes);
+        assert!((checkpoint_bytes..checkpoint_bytes * 5 / 4).contains(&outcomes.stored_bytes()));
     }
 
     #[test]

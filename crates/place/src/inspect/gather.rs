@@ -126,7 +126,10 @@ impl<'a> Inspector<'a> {
         }
         let read = |report: &Report| match report.is_state_left {
             true => View::StateLeft(report.place, report.agent),
-            false => part_of(report.failure.saved.as_deref().cloned(), from),
+            false => {
+                let late = || batch?.left_state(&key.id, report.agent);
+                part_of(report.failure.saved.as_deref().cloned().or_else(late), from)
+            }
         };
         let view = batch.and_then(|it| it.read_report(&key.id, child.map(|it| it as usize), read));
         Ok(view.unwrap_or(View::SavedState(None)))
@@ -191,8 +194,11 @@ impl<'a> Inspector<'a> {
     ) -> Result<View, Rejection> {
         let home: &Home = self.state.home_for(at, &key.batch)?;
         let Some(launch) = home.launch(key) else {
-            let outcome = home.outcome(key).ok_or_else(|| home.no_such_launch(&key.batch))?;
-            return Ok(View::Ended(outcome));
+            return match home.outcome(key) {
+                Some(outcome) => Ok(View::Ended(outcome)),
+                None if home.has_record_of(key) => Ok(View::Unshown),
+                None => Err(home.no_such_launch(&key.batch)),
+            };
         };
         agents.truncate(STOPS_MAX);
         let ended = agents.iter().copied().filter(|agent| launch.has_seen_end_of(*agent)).collect();

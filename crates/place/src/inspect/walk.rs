@@ -101,7 +101,7 @@ impl<'a> Inspector<'a> {
     fn item(self, to: PlaceId, sequence: Sequence, item: &Item) -> Option<(LaunchKey, Seen)> {
         match item {
             // Such a launch is not acknowledged yet, and its client says what it waits for.
-            Item::Hop(_) | Item::Launch(_) => None,
+            Item::Hop(_) | Item::Launch(_) | Item::Outcomes(_) => None,
             Item::Letter(letter) => match &**letter {
                 Letter::Posts(letter) => self.letter(to, sequence, letter),
                 _ => None,

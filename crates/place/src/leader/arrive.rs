@@ -170,11 +170,15 @@ impl Leader {
         }
         // A witness's copies are counted as part of their launches, and not as letters.
         let counted_as = match cargo {
-            Cargo::Letter(letter) if matches!(**letter, Letter::Copies(_)) => CargoKind::Launch,
+            Cargo::Letter(letter) if matches!(**letter, Letter::Copies(_) | Letter::Outcomes(_)) => CargoKind::Launch,
             _ => kind,
         };
         if let Body::Offer { cargo: Cargo::Letter(letter), .. } = &mut message.body {
-            let Some(admitted) = self.admit_letter(context, message.to, letter) else { return };
+            let admitted = match &mut **letter {
+                Letter::Outcomes(copies) => self.admit_copy_letter(context, message.to, copies),
+                letter => self.admit_letter(context, message.to, letter),
+            };
+            let Some(admitted) = admitted else { return };
             verdict = admitted;
         }
         self.record_verdict(&message, floor, counted_as, verdict);

@@ -13,7 +13,7 @@ use crate::handoff::letter::Letter;
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId, owner_of};
 use crate::record::{Change, Lifecycle};
-use crate::state::{Recalled, State};
+use crate::state::{Purpose, Recalled, State};
 use crate::store::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
 /// A long poll gets its reply after this long, even if there is nothing new.
@@ -294,11 +294,14 @@ impl Leader {
             if phase == Phase::Report {
                 copy_leases(&mut self.draft, context.directory, |_| true);
             }
-            // A salvaged outcome is compared with the time at which its launch was reported as lost.
             self.draft.change(Change::Clock(self.clock.now()));
             self.draft.change(Change::LossRecovery(order));
         }
-        let owes_copies = phase == Phase::Judge && !self.has_delivered_copies(context);
+        let owes_copies = match phase {
+            Phase::Report => self.owes_outcomes(context, |it| matches!(it, Purpose::Return { .. })),
+            Phase::Judge => !self.has_delivered_copies(context),
+            _ => false,
+        };
         let state = self.draft.state();
         match state.is_loss_recovery_phase_over(phase) && !owes_copies {
             true => Ok(Reply::Batches {

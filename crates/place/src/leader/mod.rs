@@ -20,6 +20,7 @@ mod launch;
 mod leases;
 mod locks;
 mod outage;
+mod outcome_copies;
 mod rest;
 mod retire;
 mod room;
@@ -86,6 +87,7 @@ pub struct Leader {
     /// With the [`Occupancy::handover_bytes`](crate::Occupancy::handover_bytes) at which it was measured.
     handover_fit: Option<(u64, crate::command::HandoverFit)>,
     intake: salvage::Intake,
+    copier: outcome_copies::Copier,
     blame: Blame,
     admission: Admission,
     /// The owner of the launch that started last.
@@ -156,6 +158,7 @@ impl Leader {
             shortage: Shortage::default(),
             handover_fit: None,
             intake: salvage::Intake::default(),
+            copier: outcome_copies::Copier::default(),
             blame: Blame::default(),
             admission: Admission::default(),
             last_starter: None,
@@ -328,6 +331,7 @@ impl Leader {
         }
         self.survey_holdings(context);
         self.review_witness(context);
+        self.review_outcome_copies(context);
         if self.draft.state().is_ready_to_hand_over() {
             // Update the clock first, so that the time left on each timeout is right even if the place
             // has been idle.
@@ -370,7 +374,8 @@ impl Leader {
             match event {
                 Event::Runnable(id) => self.scheduler.wake(id),
                 Event::Outbound { .. } | Event::News | Event::BlockFull { .. } => {}
-                Event::Ended { .. } | Event::Cancelled(..) => {}
+                Event::Ended { .. } | Event::CopiesOwed => self.copier.note_owed(),
+                Event::Cancelled(..) => {}
             }
         }
     }
@@ -457,6 +462,7 @@ impl Leader {
             self.draft.rests.next_deadline(),
             start.filter(|_| self.can_work()),
             self.announcer.next_deadline(),
+            self.copier.next_deadline(now),
             self.transmitter.next_deadline(now),
             watcher,
             self.inspect_queue.has_work().then_some(now),

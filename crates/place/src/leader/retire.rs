@@ -99,7 +99,7 @@ impl Leader {
                     return Ok(self.close(context, attempt));
                 }
                 // It would stay frozen for as long as one of those places is down.
-                if !state.outbox.has_leases() {
+                if !state.outbox.has_leases() && !self.has_overdue_copies(context) {
                     self.draft.change(Change::Retire(Lifecycle::Frozen { successor, attempt }));
                 }
                 Err(Rejection::Busy)

@@ -1,8 +1,8 @@
-//! Taking in what a replica of a lost place has, as far as there is room. `state/salvage.rs` explains the rest.
+//! Taking in what a witness or a replica of a lost place has, as far as there is room. `state/salvage.rs` explains the rest.
 //!
 //! Loss recovery waits for the outcomes, and nobody can make room until it is over. So they may take the room that the
 //! accounts set aside, and are put off only if the disks could not write them and go on. A disk that filled up would stop
-//! every place of its node, and `forget` too. What is put off comes again later, as if from a replica that was down.
+//! every place of its node, and `forget` too. What is put off comes again later.
 
 use std::time::Duration;
 
@@ -58,7 +58,7 @@ impl Intake {
 }
 
 impl Leader {
-    /// Returns `None` if there is no room for any of it.
+    /// Returns `None` if there is no room for any of it, and nothing has been recorded.
     pub(super) fn take_salvaged(
         &mut self,
         context: Context<'_>,
@@ -72,8 +72,26 @@ impl Leader {
         if state.forgotten.contains(&salvaged.batch) {
             return Ok(Some(Reply::Done));
         }
-        state.drop_known_outcomes(at, &mut salvaged);
-        let bytes = state.new_state_bytes(at, &salvaged);
+        let reply = self.fit_salvaged(context, at, &mut salvaged)?;
+        if reply.is_none() {
+            let Some(promise) = self.draft.state().promise_of(at, &salvaged) else { return Ok(None) };
+            *salvaged = promise;
+        }
+        self.draft.change(Change::Clock(self.clock.now()));
+        self.draft.change(Change::SalvageOutcomes { home: at, salvaged });
+        Ok(reply.or(Some(Reply::DoneInPart)))
+    }
+
+    /// Takes out what is known or does not fit. Returns `None` if there is no room for the rest either.
+    pub(super) fn fit_salvaged(
+        &mut self,
+        context: Context<'_>,
+        at: PlaceId,
+        salvaged: &mut Salvaged,
+    ) -> Result<Option<Reply>, Rejection> {
+        let state = self.draft.state();
+        state.drop_known_outcomes(at, salvaged);
+        let bytes = state.new_state_bytes(at, salvaged);
         let is_partial = match self.lack_for(context, owner_of(&salvaged.batch), bytes) {
             Some(Lack::Memory) => true,
             Some(Lack::Disk) => free_bytes(context) < bytes as u64 + SPARED_BY_STATES_BYTES,
@@ -85,8 +103,6 @@ impl Leader {
         if !self.intake.admit(context, salvaged.size_bytes() as u64)? {
             return Ok(None);
         }
-        self.draft.change(Change::Clock(self.clock.now()));
-        self.draft.change(Change::SalvageOutcomes { home: at, salvaged });
         Ok(Some(if is_partial { Reply::DoneInPart } else { Reply::Done }))
     }
 }

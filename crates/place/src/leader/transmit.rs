@@ -286,6 +286,7 @@ fn cargo(committed: &State, (to, sequence): Key) -> Option<Cargo> {
     Some(match committed.outbox.get(to, sequence)? {
         Item::Letter(letter) => Cargo::Letter(letter.clone()),
         Item::Launch(claimed) => Cargo::Launch(claimed.clone()),
+        Item::Outcomes(consignment) => Cargo::Letter(Box::new(committed.letter_for(consignment))),
         Item::Hop(id) => {
             let resident = committed.residents.get(*id)?;
             let Wait::Hop { traveller, .. } = &resident.wait else { return None };
@@ -353,6 +354,9 @@ impl Leader {
             Some(Item::Launch(claimed)) => {
                 let key = &claimed.launch.terms.launch;
                 self.waiting_clients.handle_verdict(key, verdict, &mut self.outputs)
+            }
+            Some(Item::Outcomes(consignment)) => {
+                self.hear_of_consignment(context, to, (**consignment).clone(), verdict)
             }
             Some(Item::Letter(letter)) if let Letter::Copies(launches) = &**letter => {
                 let keys = launches.iter().map(|launch| &launch.key);

@@ -22,6 +22,7 @@ use crate::home::Verdict;
 use crate::ids::{
     AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp,
 };
+use crate::state::CopyChange;
 use crate::store::tables::Write;
 
 /// One change to a place's state. Most changes are small, and each is moved in memory many times, so
@@ -165,6 +166,8 @@ pub enum Change {
         once: Once,
         answers: Vec<Answer>,
     },
+    /// About the second copies of outcomes.
+    Outcomes(Box<CopyChange>),
 }
 
 impl Change {

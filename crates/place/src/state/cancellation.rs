@@ -47,7 +47,7 @@ impl State {
     pub(crate) fn is_announcing_to(&self, place: PlaceId) -> bool {
         self.outbox.towards(place).any(|(_, item)| match item {
             Item::Letter(letter) => matches!(**letter, Letter::Cancellations { .. }),
-            Item::Hop(_) | Item::Launch(_) => false,
+            Item::Hop(_) | Item::Launch(_) | Item::Outcomes(_) => false,
         })
     }
 

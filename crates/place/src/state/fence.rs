@@ -26,6 +26,9 @@ impl State {
 
     fn shut_out(&mut self, lost: PlaceId, era: Era, events: &mut Vec<Event>) {
         self.homes.remove(&lost);
+        self.discount_witnesses(events);
+        // The lost place may have made some of these. The others are made again.
+        self.homes.values_mut().for_each(|home| home.promised.clear());
         self.cancellations.fence(lost, |batch| self.forgotten.contains(batch));
         for item in self.outbox.begin_again(lost, era) {
             match item {
@@ -46,7 +49,7 @@ impl State {
                     }
                     self.outbox.push(lost, Item::Letter(letter), events)
                 }
-                Item::Letter(_) => {}
+                Item::Letter(_) | Item::Outcomes(_) => {}
             }
         }
         let orphaned = self.residents.iter().filter_map(|(id, resident)| match resident.wait {

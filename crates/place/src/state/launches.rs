@@ -49,8 +49,7 @@ impl State {
         let Some(batch) = self.add_record(home, key, record) else { return };
         batch.programs.insert(launch.terms.program);
         if self.loss_recovery.is_lost(home) && self.loss_recovery.is_lost(registrar) {
-            self.abandon(&launch, ("PlaceLost", MAY_HAVE_RUN), events);
-            self.add_salvaged(home, key, events);
+            self.end_untraced(home, key, Report::bare("PlaceLost", MAY_HAVE_RUN, home), events);
         } else if self.cancellations.cancelled_batches.contains(&key.batch) {
             self.abandon(&launch, Cancellation::Requested.describe(), events);
         } else if self.loss_recovery.is_lost(home) {
@@ -97,7 +96,7 @@ impl State {
 
     /// If `home` is lost and its stand-in has no record of the launch, creates a blank record, and
     /// returns `true`. The launch can then continue, provided that none of its letters were lost.
-    fn rebuild_record(&mut self, home: PlaceId, key: &LaunchKey) -> bool {
+    pub(super) fn rebuild_record(&mut self, home: PlaceId, key: &LaunchKey) -> bool {
         self.homes.get(&home).is_some_and(|home| home.loss != Loss::None)
             && !self.forgotten.contains(&key.batch)
             && self.add_record(home, key, Launch::rebuilt()).is_some()
@@ -290,6 +289,9 @@ impl State {
     /// Shares the full blocks of outcomes with the committed state, so that a leader does not hold them
     /// twice.
     pub(crate) fn share_outcomes_of(&mut self, committed: &State, home: PlaceId, batch: &Name) {
+        if let Some((own, other)) = self.homes.get_mut(&home).zip(committed.homes.get(&home)) {
+            own.witnessed.share_blocks_of(&other.witnessed, batch);
+        }
         let own = self.homes.get_mut(&home).and_then(|home| home.batches.get_mut(batch));
         let other = committed.homes.get(&home).and_then(|home| home.batches.get(batch));
         if let Some((own, other)) = own.zip(other) {
@@ -299,7 +301,8 @@ impl State {
 
     pub(super) fn read_posts(&mut self, home: PlaceId, letter: Posts, events: &mut Vec<Event>) {
         let key = letter.launch.clone();
-        if self.is_running(home, &key) {
+        let record = self.homes.get(&home).and_then(|home| home.launch(&key));
+        if record.is_some_and(|launch| !launch.has_ended()) {
             self.with_launch(home, &key, events, |launch, effects| launch.read(letter, effects));
         } else if matches!(letter.posts.last(), Some(Post::Await { .. })) {
             // An agent outlives its launch's record only when a place has been lost.
@@ -316,7 +319,6 @@ impl State {
         events: &mut Vec<Event>,
         act: impl FnOnce(&mut Launch, &mut Effects),
     ) {
-        let time_of_day = self.time_of_day();
         let Some(batch) =
             self.homes.get_mut(&home).and_then(|home| home.batches.get_mut(&key.batch))
         else {
@@ -326,26 +328,25 @@ impl State {
         let mut effects = Effects::new(self.clock);
         let old_bytes = launch.size_bytes();
         act(launch, &mut effects);
-        let (has_ended, owes_joins) = (launch.has_ended(), launch.owed_places().next().is_some());
-        let (mut new_bytes, mut saved_bytes) = (launch.size_bytes(), 0);
+        // A rebuilt launch waits to be judged, because a witness may have the outcome that it had before.
+        let has_ended = launch.has_ended() && !launch.is_rebuilt();
+        let owes_joins = launch.owed_places().next().is_some();
+        let new_bytes = if has_ended { 0 } else { launch.size_bytes() };
         batch.note_failed_children(&key.id, &effects.failed_children);
-        let mut ended = None;
-        if has_ended && let Some(launch) = batch.running.remove(&key.id) {
-            let arguments = launch.arguments().clone();
-            ended = Some(KnownLaunch { arguments, ..KnownLaunch::new(key.clone(), home) });
-            let outcome = launch.into_outcome(key.id.clone(), self.id);
-            events.push(Event::Ended { has_failed: outcome.result.is_err() });
-            (new_bytes, saved_bytes) = (outcome.stored_bytes(), outcome.saved_bytes());
-            if batch.file(outcome, time_of_day) {
-                events.push(Event::BlockFull { home, batch: key.batch.clone() });
+        let ended = has_ended.then(|| batch.running.remove(&key.id)).flatten();
+        let at = home;
+        if let Some(home) = self.homes.get_mut(&at) {
+            home.recount(&key.batch, old_bytes, new_bytes, 0);
+            if let Some(launch) = ended {
+                // Until the outcome has a second copy, the arguments must outlast the loss of the registrar.
+                let arguments = launch.arguments().clone();
+                home.copies.learn(&KnownLaunch { arguments, ..KnownLaunch::new(key.clone(), at) });
+                let outcome = launch.into_outcome(key.id.clone(), self.id);
+                events.push(Event::Ended { has_failed: outcome.result.is_err() });
+                if home.file(&key.batch, outcome) {
+                    events.push(Event::BlockFull { home: at, batch: key.batch.clone() });
+                }
             }
-        }
-        if let Some(home) = self.homes.get_mut(&home) {
-            // An outcome has no arguments, and they must outlast the loss of the registrar.
-            if let Some(ended) = ended {
-                home.copies.learn(&ended);
-            }
-            home.recount(&key.batch, old_bytes, new_bytes, saved_bytes);
             match owes_joins && !has_ended {
                 true => home.owing.insert(key.clone()),
                 false => home.owing.remove(key),

@@ -22,6 +22,7 @@
 //! A batch may have no trace but on a replica of a lost place, which can return at any time. The launches
 //! that such a replica names therefore bring the doubt with them, to every place that comes to know of them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,15 @@ impl LossRecovery {
 
     pub fn has_losses(&self) -> bool {
         !self.lost.is_empty()
+    }
+
+    /// The places that have been fenced, each with the era of its stand-in.
+    pub fn losses(&self) -> impl Iterator<Item = (PlaceId, Era)> {
+        self.lost.iter().map(|(place, era)| (*place, *era))
+    }
+
+    pub fn era_of(&self, place: PlaceId) -> Era {
+        self.lost.get(&place).copied().unwrap_or_default()
     }
 
     /// That of the latest loss against which this place has fenced.
@@ -232,6 +242,7 @@ impl State {
     }
 
     fn list_living_agents(&mut self) {
+        self.stop_awaiting_outcomes();
         let unstarted: BTreeSet<&LaunchKey> = self.queue.launches().collect();
         for home in self.homes.values_mut() {
             home.for_each_running(|key, launch| launch.list_living_agents(unstarted.contains(key)));
@@ -265,6 +276,7 @@ impl State {
         for (to, letter) in letters {
             self.outbox.push(to, Item::letter(letter), events);
         }
+        self.name_unreturned_outcomes(events);
     }
 
     /// What the stand-ins need from this place to rebuild the lost records and claims.
@@ -302,6 +314,10 @@ impl State {
             home.learn_of_lost_batches(&doubtful);
             home.for_each_running(|key, _| running.push((*id, key.clone())));
         }
+        // The outcomes that have witnesses come first, so that they are shown at once.
+        running.sort_by_cached_key(|(home, key)| {
+            Reverse(self.homes[home].salvaged.get(key).map(|found| found.trust))
+        });
         let latest = order.lost.last().map_or(self.id, |(lost, _)| *lost);
         for (home, key) in running {
             let place = if self.loss_recovery.is_lost(home) { home } else { latest };
@@ -311,6 +327,7 @@ impl State {
             let mut remains = std::mem::take(&mut home.remains);
             remains.retain(|key, _| home.may_yet_learn_of(key));
             home.remains = remains;
+            home.batches.values_mut().for_each(|batch| batch.judged = batch.outcomes.len());
         }
     }
 }

@@ -7,11 +7,13 @@ mod backlog;
 mod cancellation;
 mod claims;
 mod fence;
+mod judgement;
 mod launches;
 mod leases;
 mod left;
 pub mod loss_recovery;
 mod outbox;
+mod outcome_copies;
 mod queue;
 pub mod residents;
 mod retire;
@@ -28,6 +30,7 @@ use waypoint_machine::ProgramHash;
 use backlog::Backlogged;
 use loss_recovery::LossRecovery;
 pub use outbox::{Item, Outbox};
+pub use outcome_copies::{Consignment, CopyChange, CopyLetter, Purpose};
 pub use queue::{Queue, Queued};
 use residents::Residents;
 pub use session::{Recalled, Sessions};
@@ -106,6 +109,8 @@ pub enum Event {
     News,
     /// A launch has ended.
     Ended { has_failed: bool },
+    /// Some outcomes may have lost their second copies.
+    CopiesOwed,
     /// A block of this batch's outcomes is full.
     BlockFull { home: PlaceId, batch: Name },
 }
@@ -228,7 +233,8 @@ impl State {
         let (agent_bytes, waiting_bytes) = (read(self.residents.bytes()), read(self.queue.bytes()));
         let homes = || self.homes.values();
         let of_claims = |home: &Home| read(home.claims.bytes()) + read(home.copies.bytes());
-        let of_homes: u64 = homes().map(|home| read(&home.bytes) + of_claims(home)).sum();
+        let of_records = |home: &Home| read(&home.bytes) + read(home.witnessed.bytes());
+        let of_homes: u64 = homes().map(|home| of_records(home) + of_claims(home)).sum();
         Usage {
             agent_bytes,
             waiting_bytes,
@@ -320,12 +326,16 @@ impl State {
             Change::Settle { to, sequence, verdict } => match self.outbox.remove(to, sequence) {
                 Some(Item::Hop(id)) => self.settle_hop(id, verdict, events),
                 Some(Item::Launch(claimed)) => self.settle_claim(&claimed, verdict),
+                Some(Item::Outcomes(consignment)) if verdict == Verdict::Accepted => {
+                    self.settle_consignment(to, *consignment, events)
+                }
                 Some(Item::Letter(letter)) => match verdict {
                     Verdict::Accepted => self.settle_copies(to, &letter, events),
                     Verdict::Refused(reason) => self.keep_bulk(*letter, reason),
                 },
-                None => {}
+                Some(Item::Outcomes(_)) | None => {}
             },
+            Change::Outcomes(change) => self.apply_copy_change(*change, events),
             Change::Claim { registrar, launch } => self.claim(registrar, launch, events),
             Change::ChooseWitness(place) => self.choose_witness(place, events),
             Change::Salvage { registrar, launches } => self.salvage(registrar, launches, events),
@@ -410,6 +420,7 @@ impl State {
             }
             Letter::Claims(launches) => drop(self.restore_claims(at, launches)),
             Letter::Copies(launches) => self.keep_copies(at, &launches),
+            Letter::Outcomes(letter) => self.read_copy_letter(at, *letter, events),
             Letter::LostRecords(launches) => {
                 launches.into_iter().for_each(|launch| self.read_lost_record(launch, events))
             }
@@ -428,7 +439,7 @@ impl State {
                 transaction.into_writes().into_iter().for_each(|write| tables.write(write));
                 self.answer(reply_to, &launch, Wakeup::Answer(answer), events);
             }
-            Letter::HandoverState(handover_state) => self.receive_handover(from, *handover_state),
+            Letter::HandoverState(handover_state) => self.receive_handover(from, *handover_state, events),
             Letter::Leases { batch, .. } if self.forgotten.contains(&batch) => {}
             Letter::Leases { batch, leases } => {
                 leases.into_iter().for_each(|lease| self.leases.write(batch.clone(), lease))

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, TableOperation};
 
-use super::Event;
+use super::{Consignment, Event};
 use crate::agent::launch::ClaimedLaunch;
 use crate::agent::post::Posts;
 use crate::common::by_place::ByPlace;
@@ -37,6 +37,7 @@ pub enum Item {
     Hop(ResidentId),
     Launch(Box<ClaimedLaunch>),
     Letter(Box<Letter>),
+    Outcomes(Box<Consignment>),
 }
 
 impl Item {
@@ -58,8 +59,8 @@ impl Item {
 impl Outbox {
     pub fn count(&mut self, to: PlaceId, item: &Item, change: fn(&mut Ledger, &str, usize)) {
         let (owner, bytes, is_answer) = match item {
-            // Its agent is counted among the residents.
-            Item::Hop(_) => return,
+            // Its agent is counted among the residents, and outcomes in their lists.
+            Item::Hop(_) | Item::Outcomes(_) => return,
             Item::Launch(it) => (it.launch.terms.launch.owner(), it.launch.size_bytes(), false),
             Item::Letter(it) => {
                 (it.owner(), it.size_bytes(), matches!(**it, Letter::Wakeup { .. }))
@@ -176,7 +177,7 @@ impl Outbox {
         self.items.values().flat_map(|item| match item {
             Item::Launch(claimed) => vec![claimed.launch.terms.program],
             Item::Letter(letter) => letter.programs().collect(),
-            Item::Hop(_) => Vec::new(),
+            Item::Hop(_) | Item::Outcomes(_) => Vec::new(),
         })
     }
 }

@@ -66,7 +66,7 @@ impl State {
     }
 
     /// Stores what a retiring place has handed over, unless a later attempt has overtaken it.
-    pub(super) fn receive_handover(&mut self, from: PlaceId, mut handover_state: HandoverState) {
+    pub(super) fn receive_handover(&mut self, from: PlaceId, mut handover_state: HandoverState, events: &mut Vec<Event>) {
         if self.handovers.get(&from).is_some_and(|it| it.attempt > handover_state.attempt) {
             return;
         }
@@ -82,11 +82,16 @@ impl State {
         timed_holds.for_each(|until| *until = translate(*until));
         self.handovers.insert(from, handover_state);
         self.witness.owe_copies();
+        self.discount_witnesses(events);
     }
 
     /// The homes that the place answers for, and those that it is about to take over.
     pub(crate) fn homes_held(&self) -> impl Iterator<Item = (&PlaceId, &Home)> {
         self.homes.iter().chain(self.handovers.values().flat_map(|handover| &handover.homes))
+    }
+
+    pub(super) fn homes_held_mut(&mut self) -> impl Iterator<Item = (&PlaceId, &mut Home)> {
+        self.homes.iter_mut().chain(self.handovers.values_mut().flat_map(|it| &mut it.homes))
     }
 
     /// The change that ends a stored handover, if the map has decided any.
@@ -112,6 +117,8 @@ impl State {
                 .extend(handover_state.closed.forgotten.iter().filter(is_running_here).cloned());
         }
         self.homes.extend(handover_state.homes);
+        self.drop_own_copies();
+        events.push(Event::CopiesOwed);
         self.alarms.extend(handover_state.alarms);
         self.cancellations.absorb(handover_state.cancellations);
         handover_state.batches.iter().for_each(|batch| self.loss_recovery.note_batch(batch));

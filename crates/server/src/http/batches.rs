@@ -95,7 +95,7 @@ async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
     let (mut running, mut has_begun) = (0, false);
     for reply in replies {
         match reply {
-            Ok(Reply::Results(results)) => running += results.running,
+            Ok(Reply::Results(results)) => running += results.running - results.unshown,
             Ok(_) => return Err(unexpected()),
             // An earlier attempt to forget the batch already reached this home.
             Err(problem) if problem.code == Code::Forgotten => has_begun = true,

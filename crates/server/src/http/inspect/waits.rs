@@ -39,6 +39,7 @@ pub fn title(cause: Cause, towards: Option<&str>) -> String {
         Cause::InDoubt => format!("in doubt towards {place}"),
         Cause::Home => format!("waiting for the launch's home at {place}"),
         Cause::Reporting => format!("ended, and reporting to {place}"),
+        Cause::Copying => format!("ended, and copying the outcome to {place}"),
         Cause::Table => format!("waiting for a table at {place}"),
         Cause::Refused => format!("refused by {place}, and retrying"),
         Cause::NotStarted => format!("waiting to start at {place}"),

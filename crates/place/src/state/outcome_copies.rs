@@ -1,0 +1,339 @@
+//! The second copies of outcomes. An outcome is *shown* to readers only once two places have it, so the loss of
+//! either place changes nothing that anyone has read.
+//!
+//! ```text
+//! home ── copies ──────────▶ witness      the home has committed the outcomes, and shows none of them
+//! home ◀─ verdict ────────── witness      the witness has committed them, so the home shows them
+//! home ── release ─────────▶ registrar    both drop the launches' arguments
+//! ```
+//!
+//! Any other open place can be the witness, and the leader chooses one (`leader/outcome_copies.rs`). Each batch notes
+//! which of its outcomes lie at which witness. If a witness is lost, or it and the home become one place by a
+//! retirement, those outcomes are copied again. So are those that a place showed while it had no witness.
+//!
+//! If the home is lost, each witness fences it and then *returns* its copies to the stand-in. A shown outcome was
+//! committed at its witness before that fence, so the stand-in hears of it before it judges the launch. If it has no
+//! room for the outcome, it is told the id, and the outcome is *awaited*. It is never reported as lost.
+//!
+//! The outbox holds only the positions of the outcomes. They are read from their list whenever they are offered.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
+
+use super::{Event, Item, State};
+use crate::agent::report::Outcome;
+use crate::command::{Found, Salvaged, Trust};
+use crate::handoff::letter::Letter;
+use crate::home::{Home, ListId, Outcomes};
+use crate::ids::{LaunchKey, Name, PlaceId, owner_of};
+
+/// One letter carries outcomes up to about this size, and at least one.
+const LETTER_BYTES_MAX: usize = 1 << 20;
+const IDS_PER_LETTER_MAX: usize = 4096;
+/// If the whole states in an outcome are larger than this, only the rest of it is copied. Such an agent has often
+/// failed for lack of memory, and its report must get through.
+const COPIED_STATES_BYTES_MAX: usize = 4 << 20;
+/// Smaller arguments are not worth a letter to their registrar.
+const RELEASED_BYTES_MIN: usize = 128;
+
+/// Some consecutive outcomes of a list, which another place is to be sent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Consignment {
+    pub list: ListId,
+    pub purpose: Purpose,
+    pub positions: Range<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Purpose {
+    /// They go to a witness, so that they can be shown.
+    Show,
+    /// They are shown already, and go to a witness because they have no second copy.
+    Repair,
+    /// They are the copies that were sent to `witness`, and go to the stand-in of their home.
+    Return { witness: PlaceId },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CopyChange {
+    Send { to: PlaceId, consignment: Consignment },
+    /// Shows the outcomes up to this position, although they have no witness.
+    ShowAlone { list: ListId, end: u64 },
+    /// Drops the arguments of the launches that have these outcomes. So many places are registrars.
+    Release { consignment: Consignment, registrars: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CopyLetter {
+    /// To a witness.
+    Copies { list: ListId, outcomes: Vec<Arc<Outcome>> },
+    /// To a registrar: these launches no longer need their arguments.
+    Release { batch: Name, ids: Vec<Name> },
+    /// From a witness to a stand-in.
+    Returned(Salvaged),
+}
+
+impl CopyLetter {
+    pub fn owner(&self) -> &str {
+        let (CopyLetter::Copies { list: ListId { batch, .. }, .. }
+        | CopyLetter::Release { batch, .. }
+        | CopyLetter::Returned(Salvaged { batch, .. })) = self;
+        owner_of(batch)
+    }
+
+    pub fn programs(&self) -> Vec<ProgramHash> {
+        match self {
+            CopyLetter::Copies { outcomes, .. } => {
+                outcomes.iter().filter_map(|it| it.program()).collect()
+            }
+            CopyLetter::Returned(salvaged) => {
+                salvaged.outcomes.iter().filter_map(|it| it.outcome.program()).collect()
+            }
+            CopyLetter::Release { .. } => Vec::new(),
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            CopyLetter::Copies { outcomes, .. } => outcomes.iter().map(|it| it.size_bytes()).sum(),
+            CopyLetter::Returned(salvaged) => salvaged.size_bytes(),
+            CopyLetter::Release { ids, .. } => {
+                ids.iter().map(|id| id.len()).sum()
+            }
+        }
+    }
+}
+
+impl State {
+    /// The outcomes that wait to be shown.
+    pub(crate) fn outcomes_to_show(&self) -> impl Iterator<Item = Consignment> {
+        self.homes_held().flat_map(|(id, home)| {
+            home.unshown.iter().filter_map(|name| {
+                let positions = home.batch(name)?.unshown();
+                Some(Consignment { list: home.list(*id, name), purpose: Purpose::Show, positions })
+            })
+        })
+    }
+
+    /// Of each batch, the first outcomes that are shown and have no second copy.
+    pub(crate) fn outcomes_to_repair(&self) -> impl Iterator<Item = Consignment> {
+        self.homes_held().flat_map(|(id, home)| {
+            home.uncopied.iter().filter_map(|name| {
+                let (positions, purpose) = (home.batch(name)?.first_uncopied()?, Purpose::Repair);
+                Some(Consignment { list: home.list(*id, name), purpose, positions })
+            })
+        })
+    }
+
+    /// The copies whose homes have been lost, and which their stand-ins lack.
+    pub(crate) fn outcomes_to_return(&self) -> impl Iterator<Item = Consignment> {
+        let all = self.loss_recovery.losses().flat_map(move |(lost, era)| {
+            self.homes.iter().flat_map(move |(&witness, home)| {
+                home.witnessed.before(lost, era).map(move |(id, list)| Consignment {
+                    list: id.clone(),
+                    purpose: Purpose::Return { witness },
+                    positions: list.unreturned(era),
+                })
+            })
+        });
+        all.filter(|it| !it.positions.is_empty())
+    }
+
+    /// Whether a loss recovery gave its launch the outcome at this position, or a later one.
+    pub(crate) fn has_judged(&self, list: &ListId, position: u64) -> bool {
+        let batch = self.home_of(list).and_then(|home| home.batch(&list.batch));
+        batch.is_some_and(|batch| position < batch.judged)
+    }
+
+    fn home_of(&self, list: &ListId) -> Option<&Home> {
+        Some(self.homes_held().find(|(id, home)| (**id, home.era) == (list.home, list.era))?.1)
+    }
+
+    fn home_of_mut(&mut self, list: &ListId) -> Option<&mut Home> {
+        Some(self.homes_held_mut().find(|(id, home)| (**id, home.era) == (list.home, list.era))?.1)
+    }
+
+    fn source_of(&self, Consignment { list, purpose, .. }: &Consignment) -> Option<&Outcomes> {
+        Some(match purpose {
+            Purpose::Return { witness } => &self.homes.get(witness)?.witnessed.get(list)?.outcomes,
+            Purpose::Show | Purpose::Repair => &self.home_of(list)?.batch(&list.batch)?.outcomes,
+        })
+    }
+
+    /// The outcomes as they are sent. There are none if their batch has been forgotten meanwhile.
+    fn outcomes_in(&self, consignment: &Consignment) -> impl Iterator<Item = Arc<Outcome>> {
+        let Range { start, end } = consignment.positions;
+        let source = self.source_of(consignment).into_iter();
+        let outcomes = source.flat_map(move |it| it.with_states_from(start));
+        outcomes.take(end.saturating_sub(start) as usize).map(|mut outcome| {
+            if outcome.saved_bytes() > COPIED_STATES_BYTES_MAX {
+                Arc::make_mut(&mut outcome).drop_states();
+            }
+            outcome
+        })
+    }
+
+    /// Cuts a consignment down to one letter. Returns the first launch's id, and the letter's size.
+    pub(crate) fn fit_to_a_letter(&self, consignment: &mut Consignment) -> Option<(Name, usize)> {
+        let (mut first, mut count, mut bytes) = (None, 0, 0);
+        for outcome in self.outcomes_in(consignment) {
+            if count > 0 && bytes + outcome.size_bytes() > LETTER_BYTES_MAX {
+                break;
+            }
+            first.get_or_insert_with(|| outcome.id.clone());
+            (count, bytes) = (count + 1, bytes + outcome.size_bytes());
+        }
+        consignment.positions.end = consignment.positions.start + count;
+        Some((first?, bytes))
+    }
+
+    pub(crate) fn letter_for(&self, consignment: &Consignment) -> Letter {
+        let (list, outcomes) = (consignment.list.clone(), self.outcomes_in(consignment));
+        Letter::Outcomes(Box::new(match consignment.purpose {
+            Purpose::Show | Purpose::Repair => {
+                CopyLetter::Copies { list, outcomes: outcomes.collect() }
+            }
+            Purpose::Return { witness } => {
+                let found = |outcome| Found { outcome, trust: Trust::Witnessed(witness) };
+                let outcomes = outcomes.map(found).collect();
+                CopyLetter::Returned(Salvaged { batch: list.batch, outcomes, ..Salvaged::default() })
+            }
+        }))
+    }
+
+    pub(super) fn apply_copy_change(&mut self, change: CopyChange, events: &mut Vec<Event>) {
+        match change {
+            CopyChange::Send { to, consignment } => {
+                self.outbox.push(to, Item::Outcomes(Box::new(consignment)), events)
+            }
+            CopyChange::ShowAlone { list, end } => {
+                let now = self.time_of_day();
+                if let Some(home) = self.home_of_mut(&list) {
+                    home.with_outcomes(&list.batch, |batch| batch.show_up_to(end, now));
+                    events.push(Event::News);
+                }
+            }
+            CopyChange::Release { consignment, registrars } => {
+                self.release_arguments(&consignment, registrars, events)
+            }
+        }
+    }
+
+    /// Whether a copy at this place would outlast the loss of our own.
+    pub(crate) fn counts_as_witness(&self, place: PlaceId) -> bool {
+        !self.loss_recovery.is_lost(place) && self.homes_held().all(|(id, _)| *id != place)
+    }
+
+    /// Applies the acceptance of a consignment by the place `to`.
+    pub(super) fn settle_consignment(
+        &mut self,
+        to: PlaceId,
+        Consignment { list, purpose, positions }: Consignment,
+        events: &mut Vec<Event>,
+    ) {
+        let now = self.time_of_day();
+        if let Purpose::Return { witness } = purpose {
+            let (era, is_here) = (self.loss_recovery.era_of(to), self.homes.contains_key(&to));
+            let Some(Home { witnessed, .. }) = self.homes.get_mut(&witness) else { return };
+            witnessed.note_returned(&list, era, positions.end);
+            if is_here && witnessed.get(&list).is_some_and(|it| it.unreturned(era).is_empty()) {
+                witnessed.remove(|id| *id == list);
+            }
+        } else if self.counts_as_witness(to)
+            && let Some(home) = self.home_of_mut(&list)
+        {
+            home.with_outcomes(&list.batch, |batch| batch.note_copies(positions, to, now));
+            events.push(Event::News);
+        }
+    }
+
+    fn release_arguments(
+        &mut self,
+        consignment: &Consignment,
+        registrars: u32,
+        events: &mut Vec<Event>,
+    ) {
+        let ids: Vec<Name> = self.outcomes_in(consignment).map(|it| it.id.clone()).collect();
+        let (batch, mut by_registrar) = (&consignment.list.batch, BTreeMap::<_, Vec<_>>::new());
+        let Some(home) = self.home_of_mut(&consignment.list) else { return };
+        for key in ids.into_iter().map(|id| LaunchKey { batch: batch.clone(), id }) {
+            if home.copies.drop_arguments(batch, &key.id) >= RELEASED_BYTES_MIN {
+                by_registrar.entry(key.registrar(registrars)).or_default().push(key.id);
+            }
+        }
+        for (registrar, ids) in by_registrar {
+            let letter = CopyLetter::Release { batch: batch.clone(), ids };
+            match self.homes.contains_key(&registrar) {
+                true => self.read_copy_letter(registrar, letter, events),
+                false => self.send_copy_letter(registrar, letter, events),
+            }
+        }
+    }
+
+    fn send_copy_letter(&mut self, to: PlaceId, letter: CopyLetter, events: &mut Vec<Event>) {
+        self.outbox.push(to, Item::letter(Letter::Outcomes(Box::new(letter))), events);
+    }
+
+    pub(super) fn read_copy_letter(
+        &mut self,
+        at: PlaceId,
+        letter: CopyLetter,
+        events: &mut Vec<Event>,
+    ) {
+        let Some(home) = self.homes.get_mut(&at) else { return };
+        match letter {
+            CopyLetter::Copies { list, outcomes } => {
+                if outcomes.is_empty() || self.forgotten.contains(&list.batch) {
+                    return;
+                }
+                // This place may be the witness of their claims too.
+                outcomes.iter().for_each(|it| _ = home.copies.drop_arguments(&list.batch, &it.id));
+                if home.witnessed.add(&list, outcomes) {
+                    events.push(Event::BlockFull { home: at, batch: list.batch });
+                }
+            }
+            CopyLetter::Release { batch, ids } => {
+                ids.iter().for_each(|id| _ = home.claims.drop_arguments(&batch, id))
+            }
+            CopyLetter::Returned(salvaged) => self.keep_salvaged(at, salvaged, events),
+        }
+    }
+
+    /// Tells the stand-ins which launches they must not report as lost.
+    pub(super) fn name_unreturned_outcomes(&mut self, events: &mut Vec<Event>) {
+        for owed in self.outcomes_to_return().collect::<Vec<_>>() {
+            let source = self.source_of(&owed).into_iter();
+            let ids = source.flat_map(|it| it.ids_from(owed.positions.start));
+            let all = Vec::from_iter(ids.map(|id| (id, Trust::Witnessed(PlaceId(0)))));
+            for part in all.chunks(IDS_PER_LETTER_MAX) {
+                let (batch, promised) = (owed.list.batch.clone(), part.to_vec());
+                let letter = CopyLetter::Returned(Salvaged { batch, promised, ..Salvaged::default() });
+                self.send_copy_letter(owed.list.home, letter, events);
+            }
+        }
+    }
+
+    /// Stops counting on the witnesses that have been lost, or whose homes are here too.
+    pub(super) fn discount_witnesses(&mut self, events: &mut Vec<Event>) {
+        let lost = self.loss_recovery.losses().map(|(place, _)| place);
+        let gone: Vec<PlaceId> = lost.chain(self.homes_held().map(|(id, _)| *id)).collect();
+        for (_, home) in self.homes_held_mut() {
+            for name in home.batches.keys().cloned().collect::<Vec<_>>() {
+                home.with_outcomes(&name, |batch| batch.coverage.remove(|it| gone.contains(&it)));
+            }
+        }
+        events.push(Event::CopiesOwed);
+    }
+
+    /// Drops the copies of the lists that are now at this place themselves.
+    pub(super) fn drop_own_copies(&mut self) {
+        let own: Vec<_> = self.homes.iter().map(|(id, home)| (*id, home.era)).collect();
+        for home in self.homes.values_mut() {
+            home.witnessed.remove(|list| own.contains(&(list.home, list.era)));
+        }
+    }
+}
