@@ -23,7 +23,7 @@ use std::borrow::Borrow;
 pub use cursors::{Cursors, extend_checksum};
 pub use inspect::{
     Agent, BatchProgress, Batches, FailedChild, FailedLaunch, Failures, Inspection, LaunchStatus,
-    SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
+    Resource, Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
 };
 pub use json::{Json, from_slice};
 pub use launch::{
@@ -31,7 +31,7 @@ pub use launch::{
 };
 pub use lease::{LEASE_TIME, Lease, LeaseState, LeaseStore, LeaseWatch, Leases};
 pub use lines::Lines;
-pub use lost::{DeclareLost, Loss, Losses};
+pub use lost::{DeclareLost, Loss, Losses, awaited_outcomes};
 pub use members::{AtRisk, NewPlace, Removal, Remove};
 pub use outcome::{
     Cursor, Ending, Fault, Frame, Holder, Leftover, LeftoverKind, Leftovers, Memory, Outcome, Page,

@@ -38,8 +38,8 @@ pub use agent::report::{Outcome, Report};
 pub use agent::trace::{Entry, Happening, Note, Trace, Tracing};
 pub use agent::trail::Trail;
 pub use command::view::{
-    AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Seen, Tally, Undelivered, View,
-    WaitGroup, Waited,
+    AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Resource, Seen, Shortfall, Tally,
+    Undelivered, View, WaitGroup, Waited,
 };
 pub use command::{
     ClosedBatches, Command, Document, HandoverFit, Lease, LeaseState, LossRecoveryOrder, Occupancy,

@@ -61,6 +61,7 @@ pub enum View {
         is_full: bool,
         /// Its nodes lack the memory or the disk for it to grow.
         is_short_of_room: bool,
+        refuses_launches: Option<Shortfall>,
         /// Some failed children of launches that still run, each with its batch. Only in the first part.
         failed_children: Vec<(Name, Arc<Failed>)>,
         next: Option<Bookmark>,
@@ -106,6 +107,20 @@ pub enum View {
     StateLeft(PlaceId, AgentId),
     /// A part of their bytes, and how many more come after it.
     Leftovers(Bytes, u64),
+}
+
+/// What a place lacks, and the number of the node that has least of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shortfall {
+    pub resource: Resource,
+    pub node: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    Memory,
+    Disk,
 }
 
 /// An agent, as one place knows it.

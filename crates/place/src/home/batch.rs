@@ -13,8 +13,8 @@ use super::launch::Launch;
 use super::outcomes::Outcomes;
 use crate::agent::leftovers::{Leftovers, Origin};
 use crate::agent::report::{Outcome, Report};
-use crate::command::view::{Failed, Tally, View};
 use crate::command::SalvagedLeftovers;
+use crate::command::view::{Failed, Tally, View};
 use crate::common::sizes;
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 

@@ -142,14 +142,22 @@ impl Home {
     }
 
     /// Changes which of a batch's outcomes are filed, shown or copied.
-    pub fn with_outcomes<T>(&mut self, name: &Name, act: impl FnOnce(&mut Batch) -> T) -> Option<T> {
+    pub fn with_outcomes<T>(
+        &mut self,
+        name: &Name,
+        act: impl FnOnce(&mut Batch) -> T,
+    ) -> Option<T> {
         let batch = self.batches.get_mut(name)?;
         let result = act(batch);
         for (names, is_member) in [
             (&mut self.unshown, !batch.unshown().is_empty()),
             (&mut self.uncopied, batch.first_uncopied().is_some()),
         ] {
-            if is_member { names.insert(name.clone()) } else { names.remove(name) };
+            if is_member {
+                names.insert(name.clone())
+            } else {
+                names.remove(name)
+            };
         }
         Some(result)
     }
@@ -216,7 +224,8 @@ impl Home {
             running.chain(batch.outcomes.ids().chain(&batch.awaited).map(move |id| known(name, id)))
         });
         let claimed = self.claims.launches(true).chain(self.copies.launches(true));
-        recorded.chain(claimed).chain(self.witnessed.launches())
+        let witnessed = self.witnessed.launches().filter(|it| self.copies.get(&it.key).is_none());
+        recorded.chain(claimed).chain(witnessed)
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
@@ -358,7 +367,8 @@ impl Home {
             return Results { may_be_incomplete, era, ..Results::default() };
         };
         let mut bytes = 0;
-        let shown = batch.outcomes.starting_at(from).take(batch.shown.saturating_sub(from) as usize);
+        let shown =
+            batch.outcomes.starting_at(from).take(batch.shown.saturating_sub(from) as usize);
         let page = shown.take_while(|outcome| {
             let fits = bytes < RESULTS_BYTES_MAX;
             bytes += outcome_bytes(outcome);

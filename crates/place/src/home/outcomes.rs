@@ -16,8 +16,10 @@ use crate::ids::Name;
 
 /// A block is full once it reaches this size. Larger blocks compress hardly any better.
 const BLOCK_BYTES_MIN: usize = 64 << 10;
-/// A larger block is not compressed, because decompressing it would hold up the place.
-const COMPRESSED_BLOCK_BYTES_MAX: usize = 1 << 20;
+/// A larger block is not compressed, because that would hold up the place.
+const COMPRESSED_BLOCK_BYTES_MAX: usize = 512 << 10;
+/// A block counts as if it compressed no better than this, because a loss recovery holds the outcomes uncompressed.
+const COUNTED_RATIO_MAX: usize = 4;
 const COMPRESSION_LEVEL: i32 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -135,7 +137,10 @@ impl Outcomes {
             let start = self.len().saturating_sub(self.open.len() as u64);
             let (open, open_bytes) = (take(&mut self.open), take(&mut self.open_bytes));
             let (bytes, block) = match compress(&open) {
-                Some(compressed) => (compressed.len(), Block::Compressed(compressed)),
+                Some(compressed) => (
+                    compressed.len().max(open_bytes / COUNTED_RATIO_MAX),
+                    Block::Compressed(compressed),
+                ),
                 None => (open_bytes, Block::Plain(open)),
             };
             self.full_blocks.push((start, Arc::new(block)));
@@ -237,11 +242,11 @@ mod tests {
     }
 
     #[test]
-    fn outcomes_count_at_about_the_size_of_their_checkpoint() {
+    fn outcomes_count_for_less_once_compressed_but_not_for_less_than_their_checkpoint() {
         let outcomes = filled(3000);
         let checkpoint_bytes = postcard::to_stdvec(&outcomes).unwrap().len();
-        assert!(outcomes.plain_bytes() as usize > 4 * checkpoint_bytes);
-        assert!((checkpoint_bytes..checkpoint_bytes * 5 / 4).contains(&outcomes.stored_bytes()));
+        let plain_bytes = outcomes.plain_bytes() as usize;
+        assert!((checkpoint_bytes..plain_bytes / 2).contains(&outcomes.stored_bytes()));
     }
 
     #[test]

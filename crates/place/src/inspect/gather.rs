@@ -99,7 +99,15 @@ impl<'a> Inspector<'a> {
             if *from == Bookmark::Start { self.failed_children(prefix) } else { Vec::new() };
         let groups = groups.into_values().collect();
         let is_short_of_room = self.is_short_of_room;
-        View::Waits { groups, undelivered, is_full, is_short_of_room, failed_children, next }
+        View::Waits {
+            groups,
+            undelivered,
+            is_full,
+            is_short_of_room,
+            refuses_launches: None,
+            failed_children,
+            next,
+        }
     }
 
     fn failed_children(self, prefix: &str) -> Vec<(Name, Arc<Failed>)> {
@@ -148,6 +156,7 @@ impl<'a> Inspector<'a> {
             undelivered: Vec::new(),
             is_full: false,
             is_short_of_room: false,
+            refuses_launches: None,
             failed_children: Vec::new(),
             next: None,
         }

@@ -170,12 +170,18 @@ impl Leader {
         }
         // A witness's copies are counted as part of their launches, and not as letters.
         let counted_as = match cargo {
-            Cargo::Letter(letter) if matches!(**letter, Letter::Copies(_) | Letter::Outcomes(_)) => CargoKind::Launch,
+            Cargo::Letter(letter)
+                if matches!(**letter, Letter::Copies(_) | Letter::Outcomes(_)) =>
+            {
+                CargoKind::Launch
+            }
             _ => kind,
         };
         if let Body::Offer { cargo: Cargo::Letter(letter), .. } = &mut message.body {
             let admitted = match &mut **letter {
-                Letter::Outcomes(copies) => self.admit_copy_letter(context, message.to, copies),
+                Letter::Outcomes(copies) => {
+                    Some(self.admit_copy_letter(context, message.to, copies))
+                }
                 letter => self.admit_letter(context, message.to, letter),
             };
             let Some(admitted) = admitted else { return };

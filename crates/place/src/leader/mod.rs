@@ -27,6 +27,7 @@ mod room;
 mod salvage;
 mod scan;
 mod schedule;
+mod stuck;
 mod transmit;
 mod window;
 mod witness;

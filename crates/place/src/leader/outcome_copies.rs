@@ -3,6 +3,9 @@
 //! Each list of outcomes has one letter on its way at a time, and what ends meanwhile goes in the next. So the busier a
 //! home is, the larger its letters are. If the witness refuses or stays silent, the next one is asked too, and the
 //! first to accept counts. A new leader may send a letter again, which does no harm.
+//!
+//! Copies must not crowd out a small place's own work. So a witness at first takes them only if half its room is free.
+//! Once a few have refused, the home insists.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +14,7 @@ use std::time::Duration;
 use waypoint_machine::RefusalReason;
 
 use super::Leader;
-use super::room::{self, Priority};
+use super::room::PLACE_BYTES_MAX;
 use super::witness::WITNESS_TIMEOUT;
 use crate::agent::report::Outcome;
 use crate::command::view::{Cause, Example, WaitGroup, Waited};
@@ -21,7 +24,7 @@ use crate::home::{ListId, Verdict};
 use crate::host::Context;
 use crate::ids::{Era, LaunchKey, Moment, Name, PlaceId, owner_of};
 use crate::record::Change;
-use crate::state::{Consignment, CopyChange, CopyLetter, Item, Purpose};
+use crate::state::{Consignment, CopyChange, CopyLetter, Item, Purpose, Urgency};
 
 /// So many lists are repaired or returned at once. Outcomes that wait to be shown never wait for those.
 const BACKLOG_LISTS_MAX: usize = 8;
@@ -29,12 +32,24 @@ const BACKLOG_LISTS_MAX: usize = 8;
 const BYTES_PER_MICROSECOND: usize = 8;
 /// Once every witness has been asked, one is asked again this often.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
-/// For this long, a place that has refused one letter is the last to be asked to take others.
-const SHUNNED_FOR: Duration = Duration::from_secs(5);
+/// For this long, a place that has refused one letter is asked to take others only if the home insists.
+const SHUNNED_FOR: Duration = Duration::from_secs(30);
+const REFUSALS_BEFORE_INSISTING: usize = 4;
 /// While this many have not answered a letter, it goes to no further place that is known to be silent.
 const SILENT_WITNESSES_MAX: usize = 3;
-/// A witness takes the whole states of failed agents only while this many thirty-seconds of its room are free.
-const FREE_FOR_STATES: i64 = 24;
+
+/// How many thirty-seconds of its memory and of its disk a witness leaves free. The accounts hold back much more than
+/// the negative ones take, and the report on a launch that has used up all the room must still get through.
+fn spared(urgency: Urgency) -> [i64; 2] {
+    match urgency {
+        Urgency::Low => [16, 16],
+        Urgency::Medium => [8, 8],
+        Urgency::High => [-16, -1],
+    }
+}
+
+/// The same, if it is to take the whole states of failed agents too.
+const SPARED_BY_STATES: [i64; 2] = [24, 24];
 
 #[derive(Default)]
 pub struct Copier {
@@ -81,7 +96,9 @@ impl Copier {
 
     /// The other open places, with the best witness first.
     pub fn witnesses(&mut self, place: PlaceId, directory: &Arc<Directory>) -> Arc<[PlaceId]> {
-        self.ranking_in(directory).get_or_insert_with(|| directory.witnesses_of(place).into()).clone()
+        self.ranking_in(directory)
+            .get_or_insert_with(|| directory.witnesses_of(place).into())
+            .clone()
     }
 
     fn ranking_in(&mut self, directory: &Arc<Directory>) -> &mut Option<Arc<[PlaceId]>> {
@@ -103,7 +120,10 @@ impl Copier {
             let wait = Waited::at_least(cause, context.now.since(delivery.since));
             let wait = wait.towards(context.directory.resolve(to));
             let launch = LaunchKey { batch: list.batch.clone(), id };
-            Some(WaitGroup { count: delivery.count, longest: vec![Example { launch, place, wait }] })
+            Some(WaitGroup {
+                count: delivery.count,
+                longest: vec![Example { launch, place, wait }],
+            })
         };
         self.deliveries.iter().filter_map(group).collect()
     }
@@ -116,7 +136,8 @@ impl Leader {
         if self.copier.due.take_if(|due| *due <= context.now).is_none() {
             return;
         }
-        let (state, mut earlier) = (self.draft.state(), std::mem::take(&mut self.copier.deliveries));
+        let (state, mut earlier) =
+            (self.draft.state(), std::mem::take(&mut self.copier.deliveries));
         if std::mem::replace(&mut self.copier.era, state.loss_recovery.era()) != self.copier.era {
             earlier.clear();
         }
@@ -150,16 +171,23 @@ impl Leader {
 
     fn deliver(&mut self, context: Context<'_>, delivery: &mut Delivery, mut owed: Consignment) {
         delivery.due = context.now + WITNESS_TIMEOUT * context.slowdown;
+        self.copier.refused_at.retain(|_, at| context.now.since(*at) < SHUNNED_FOR);
         let places = match owed.purpose {
             Purpose::Return { .. } => [owed.list.home].into(),
             _ => self.copier.witnesses(self.draft.state().id, context.directory),
         };
         let unasked = || places.iter().copied().filter(|it| !delivery.asked.contains_key(it));
         let answering = || unasked().filter(|it| self.answers(context, *it));
-        let is_shunned = |place: &PlaceId| {
-            self.copier.refused_at.get(place).is_some_and(|at| context.now.since(*at) < SHUNNED_FOR)
+        let shunned = &self.copier.refused_at;
+        let roomy = answering().find(|it| !shunned.contains_key(it));
+        let roomy = roomy.filter(|_| shunned.len() < REFUSALS_BEFORE_INSISTING);
+        let promising = roomy.or_else(|| answering().next());
+        owed.urgency = match owed.purpose {
+            Purpose::Return { .. } => Urgency::High,
+            _ if roomy.is_some() => Urgency::Low,
+            Purpose::Repair => Urgency::Medium,
+            Purpose::Show => Urgency::High,
         };
-        let promising = answering().find(|it| !is_shunned(it)).or_else(|| answering().next());
         if promising.is_none()
             && owed.purpose == Purpose::Show
             && (places.is_empty() || !context.needs_witnesses)
@@ -222,7 +250,10 @@ impl Leader {
             && let Some((last, _, sending)) = delivery.last
             && delivery.start == consignment.positions.start
         {
-            delivery.asked.insert(to, Some(context.now));
+            match consignment.urgency {
+                Urgency::Low => delivery.asked.remove(&to),
+                _ => delivery.asked.insert(to, Some(context.now)),
+            };
             if last == to {
                 delivery.due = context.now + sending + ASK_AGAIN_AFTER * delivery.lacks_room.into();
             }
@@ -231,7 +262,11 @@ impl Leader {
 
     /// Whether a retirement or a loss recovery must still wait for outcomes to be delivered. Neither waits for
     /// room, because nobody can make any until it is over.
-    pub(super) fn owes_outcomes(&mut self, context: Context<'_>, counts: fn(Purpose) -> bool) -> bool {
+    pub(super) fn owes_outcomes(
+        &mut self,
+        context: Context<'_>,
+        counts: fn(Purpose) -> bool,
+    ) -> bool {
         self.copier.note_owed();
         self.review_outcome_copies(context);
         let state = self.draft.state();
@@ -249,44 +284,54 @@ impl Leader {
         })
     }
 
-    /// The verdict on a letter for the home `at`, or `None` if it is too soon to tell. The letter may be made smaller.
+    /// The verdict on a letter for the home `at`. The letter may be made smaller.
     pub(super) fn admit_copy_letter(
         &mut self,
         context: Context<'_>,
         at: PlaceId,
         letter: &mut CopyLetter,
-    ) -> Option<Verdict> {
+    ) -> Verdict {
         // A letter that is refused is read all the same, so it must be emptied.
         let fits = match letter {
-            CopyLetter::Copies { list, outcomes } => {
-                let fits = self.fit_copies(context, owner_of(&list.batch), outcomes);
+            CopyLetter::Copies { list, outcomes, urgency } => {
+                let fits = self.fit_copies(context, owner_of(&list.batch), outcomes, *urgency);
                 outcomes.retain(|_| fits);
                 fits
             }
             CopyLetter::Returned(salvaged) => {
-                let fits = self.fit_salvaged(context, at, salvaged).ok()?.is_some();
+                let fits = matches!(self.fit_salvaged(context, at, salvaged), Ok(Some(_)));
                 salvaged.outcomes.retain(|_| fits);
                 fits
             }
             CopyLetter::Release { .. } => true,
         };
-        Some(if fits { Verdict::Accepted } else { Verdict::Refused(RefusalReason::Full) })
+        if fits { Verdict::Accepted } else { Verdict::Refused(RefusalReason::Full) }
     }
 
     /// Whether there is room for these copies. Their whole states are dropped unless there is plenty.
-    fn fit_copies(&self, context: Context<'_>, owner: &str, outcomes: &mut [Arc<Outcome>]) -> bool {
-        let size_bytes = |all: &[Arc<Outcome>]| all.iter().map(|it| it.size_bytes() as u64).sum();
-        let (state, whole_bytes): (_, u64) = (self.draft.state(), size_bytes(outcomes));
-        let mut rooms = context.room.memory.into_iter().chain(context.room.disk);
-        if context.is_short_of_disk
-            || rooms.any(|it| it.free_bytes(FREE_FOR_STATES) < whole_bytes as i64)
-        {
+    fn fit_copies(
+        &self,
+        context: Context<'_>,
+        owner: &str,
+        outcomes: &mut [Arc<Outcome>],
+        urgency: Urgency,
+    ) -> bool {
+        let (state, room) = (self.draft.state(), context.room);
+        let bytes = |all: &[Arc<Outcome>]| all.iter().map(|it| it.size_bytes() as u64).sum::<u64>();
+        let uncounted_bytes = state.size_bytes().saturating_sub(room.counted_bytes);
+        let fit = |bytes: u64, spared: [i64; 2]| {
+            let mut rooms = [room.memory, room.disk].into_iter().zip(spared);
+            let wanted = (uncounted_bytes + bytes) as i64;
+            state.size_bytes() + bytes < PLACE_BYTES_MAX
+                && rooms.all(|(room, spared)| room.is_none_or(|it| it.free_bytes(spared) >= wanted))
+        };
+        if !fit(bytes(outcomes), SPARED_BY_STATES) {
             let with_states = outcomes.iter_mut().filter(|it| it.saved_bytes() > 0);
             with_states.for_each(|it| Arc::make_mut(it).drop_states());
         }
-        // The owner's agents are not held against its copies, because those are what lets it read and forget.
-        let held_bytes = state.homes.values().map(|it| it.witnessed.bytes().of(owner)).sum();
+        let held_bytes: u64 = state.homes.values().map(|it| it.witnessed.bytes().of(owner)).sum();
         outcomes.is_empty()
-            || room::check(state, context, Priority::Small, held_bytes, size_bytes(outcomes)).is_ok()
+            || held_bytes + bytes(outcomes) <= room.share_bytes
+            || fit(bytes(outcomes), spared(urgency))
     }
 }

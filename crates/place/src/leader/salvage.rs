@@ -74,7 +74,9 @@ impl Leader {
         }
         let reply = self.fit_salvaged(context, at, &mut salvaged)?;
         if reply.is_none() {
-            let Some(promise) = self.draft.state().promise_of(at, &salvaged) else { return Ok(None) };
+            let Some(promise) = self.draft.state().promise_of(at, &salvaged) else {
+                return Ok(None);
+            };
             *salvaged = promise;
         }
         self.draft.change(Change::Clock(self.clock.now()));

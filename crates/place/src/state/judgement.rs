@@ -132,7 +132,8 @@ impl State {
     /// Makes sure that a launch is judged, if the outcome that has come for it is awaited or is a witness's.
     fn hear_of_outcome(&mut self, at: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
         let Some(home) = self.homes.get_mut(&at) else { return };
-        let was_awaited = home.batches.get_mut(&key.batch).is_some_and(|it| it.awaited.remove(&key.id));
+        let was_awaited =
+            home.batches.get_mut(&key.batch).is_some_and(|it| it.awaited.remove(&key.id));
         if (was_awaited || home.salvaged.get(key).and_then(Found::witness).is_some())
             && self.rebuild_record(at, key)
             && !self.loss_recovery.is_judgement_due()
@@ -177,7 +178,8 @@ impl State {
     ) {
         let Some(home) = self.homes.get_mut(&at) else { return };
         let is_awaited = home.promised.get(key) > home.salvaged.get(key).map(|it| &it.trust);
-        let (found, remains) = if is_awaited { Default::default() } else { take_salvaged(home, key) };
+        let (found, remains) =
+            if is_awaited { Default::default() } else { take_salvaged(home, key) };
         let witness = found.as_ref().and_then(Found::witness);
         // An earlier loss recovery has reported these.
         for copy in remains.agents.values() {
@@ -202,7 +204,8 @@ impl State {
                 }
             }
         });
-        let (now, elsewhere) = (self.time_of_day(), witness.filter(|it| self.counts_as_witness(*it)));
+        let (now, elsewhere) =
+            (self.time_of_day(), witness.filter(|it| self.counts_as_witness(*it)));
         let Some(home) = self.homes.get_mut(&at) else { return };
         if is_awaited {
             let batch = home.batches.entry(key.batch.clone()).or_default();

@@ -439,7 +439,9 @@ impl State {
                 transaction.into_writes().into_iter().for_each(|write| tables.write(write));
                 self.answer(reply_to, &launch, Wakeup::Answer(answer), events);
             }
-            Letter::HandoverState(handover_state) => self.receive_handover(from, *handover_state, events),
+            Letter::HandoverState(handover_state) => {
+                self.receive_handover(from, *handover_state, events)
+            }
             Letter::Leases { batch, .. } if self.forgotten.contains(&batch) => {}
             Letter::Leases { batch, leases } => {
                 leases.into_iter().for_each(|lease| self.leases.write(batch.clone(), lease))

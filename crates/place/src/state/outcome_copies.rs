@@ -46,6 +46,24 @@ pub struct Consignment {
     pub list: ListId,
     pub purpose: Purpose,
     pub positions: Range<u64>,
+    pub urgency: Urgency,
+}
+
+impl Consignment {
+    fn new(list: ListId, purpose: Purpose, positions: Range<u64>) -> Consignment {
+        Consignment { list, purpose, positions, urgency: Urgency::Low }
+    }
+}
+
+/// How much of its room a witness is asked to give up for some copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Urgency {
+    /// Another place may have more.
+    Low,
+    /// No place has plenty, and the outcomes are shown already.
+    Medium,
+    /// No place has plenty, and nobody can read the outcomes until one takes them.
+    High,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,17 +78,26 @@ pub enum Purpose {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum CopyChange {
-    Send { to: PlaceId, consignment: Consignment },
+    Send {
+        to: PlaceId,
+        consignment: Consignment,
+    },
     /// Shows the outcomes up to this position, although they have no witness.
-    ShowAlone { list: ListId, end: u64 },
+    ShowAlone {
+        list: ListId,
+        end: u64,
+    },
     /// Drops the arguments of the launches that have these outcomes. So many places are registrars.
-    Release { consignment: Consignment, registrars: u32 },
+    Release {
+        consignment: Consignment,
+        registrars: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum CopyLetter {
     /// To a witness.
-    Copies { list: ListId, outcomes: Vec<Arc<Outcome>> },
+    Copies { list: ListId, outcomes: Vec<Arc<Outcome>>, urgency: Urgency },
     /// To a registrar: these launches no longer need their arguments.
     Release { batch: Name, ids: Vec<Name> },
     /// From a witness to a stand-in.
@@ -101,9 +128,7 @@ impl CopyLetter {
         match self {
             CopyLetter::Copies { outcomes, .. } => outcomes.iter().map(|it| it.size_bytes()).sum(),
             CopyLetter::Returned(salvaged) => salvaged.size_bytes(),
-            CopyLetter::Release { ids, .. } => {
-                ids.iter().map(|id| id.len()).sum()
-            }
+            CopyLetter::Release { ids, .. } => ids.iter().map(|id| id.len()).sum(),
         }
     }
 }
@@ -114,7 +139,7 @@ impl State {
         self.homes_held().flat_map(|(id, home)| {
             home.unshown.iter().filter_map(|name| {
                 let positions = home.batch(name)?.unshown();
-                Some(Consignment { list: home.list(*id, name), purpose: Purpose::Show, positions })
+                Some(Consignment::new(home.list(*id, name), Purpose::Show, positions))
             })
         })
     }
@@ -124,7 +149,7 @@ impl State {
         self.homes_held().flat_map(|(id, home)| {
             home.uncopied.iter().filter_map(|name| {
                 let (positions, purpose) = (home.batch(name)?.first_uncopied()?, Purpose::Repair);
-                Some(Consignment { list: home.list(*id, name), purpose, positions })
+                Some(Consignment::new(home.list(*id, name), purpose, positions))
             })
         })
     }
@@ -133,10 +158,8 @@ impl State {
     pub(crate) fn outcomes_to_return(&self) -> impl Iterator<Item = Consignment> {
         let all = self.loss_recovery.losses().flat_map(move |(lost, era)| {
             self.homes.iter().flat_map(move |(&witness, home)| {
-                home.witnessed.before(lost, era).map(move |(id, list)| Consignment {
-                    list: id.clone(),
-                    purpose: Purpose::Return { witness },
-                    positions: list.unreturned(era),
+                home.witnessed.before(lost, era).map(move |(id, list)| {
+                    Consignment::new(id.clone(), Purpose::Return { witness }, list.unreturned(era))
                 })
             })
         });
@@ -194,13 +217,19 @@ impl State {
     pub(crate) fn letter_for(&self, consignment: &Consignment) -> Letter {
         let (list, outcomes) = (consignment.list.clone(), self.outcomes_in(consignment));
         Letter::Outcomes(Box::new(match consignment.purpose {
-            Purpose::Show | Purpose::Repair => {
-                CopyLetter::Copies { list, outcomes: outcomes.collect() }
-            }
+            Purpose::Show | Purpose::Repair => CopyLetter::Copies {
+                list,
+                outcomes: outcomes.collect(),
+                urgency: consignment.urgency,
+            },
             Purpose::Return { witness } => {
                 let found = |outcome| Found { outcome, trust: Trust::Witnessed(witness) };
                 let outcomes = outcomes.map(found).collect();
-                CopyLetter::Returned(Salvaged { batch: list.batch, outcomes, ..Salvaged::default() })
+                CopyLetter::Returned(Salvaged {
+                    batch: list.batch,
+                    outcomes,
+                    ..Salvaged::default()
+                })
             }
         }))
     }
@@ -232,7 +261,7 @@ impl State {
     pub(super) fn settle_consignment(
         &mut self,
         to: PlaceId,
-        Consignment { list, purpose, positions }: Consignment,
+        Consignment { list, purpose, positions, .. }: Consignment,
         events: &mut Vec<Event>,
     ) {
         let now = self.time_of_day();
@@ -286,7 +315,7 @@ impl State {
     ) {
         let Some(home) = self.homes.get_mut(&at) else { return };
         match letter {
-            CopyLetter::Copies { list, outcomes } => {
+            CopyLetter::Copies { list, outcomes, .. } => {
                 if outcomes.is_empty() || self.forgotten.contains(&list.batch) {
                     return;
                 }
@@ -311,7 +340,8 @@ impl State {
             let all = Vec::from_iter(ids.map(|id| (id, Trust::Witnessed(PlaceId(0)))));
             for part in all.chunks(IDS_PER_LETTER_MAX) {
                 let (batch, promised) = (owed.list.batch.clone(), part.to_vec());
-                let letter = CopyLetter::Returned(Salvaged { batch, promised, ..Salvaged::default() });
+                let letter =
+                    CopyLetter::Returned(Salvaged { batch, promised, ..Salvaged::default() });
                 self.send_copy_letter(owed.list.home, letter, events);
             }
         }

@@ -66,7 +66,12 @@ impl State {
     }
 
     /// Stores what a retiring place has handed over, unless a later attempt has overtaken it.
-    pub(super) fn receive_handover(&mut self, from: PlaceId, mut handover_state: HandoverState, events: &mut Vec<Event>) {
+    pub(super) fn receive_handover(
+        &mut self,
+        from: PlaceId,
+        mut handover_state: HandoverState,
+        events: &mut Vec<Event>,
+    ) {
         if self.handovers.get(&from).is_some_and(|it| it.attempt > handover_state.attempt) {
             return;
         }

@@ -25,9 +25,6 @@ use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp};
 /// One command carries outcomes up to about this size, and at least one.
 const PART_BYTES_MAX: usize = 1 << 20;
 
-/// Two times of day that are further apart than this cannot both be right.
-const CLOCK_ERROR_SECONDS_MAX: f64 = 2.0;
-
 /// Divides what is salvaged among commands, each for one home, one batch and one program.
 struct Parts {
     era: Era,
