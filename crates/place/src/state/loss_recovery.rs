@@ -212,7 +212,7 @@ impl State {
         self.loss_recovery.reached = (order.era, order.phase);
         match order.phase {
             Phase::Fence => {}
-            Phase::Watch => self.watch(&order),
+            Phase::Watch => self.watch(&order, events),
             Phase::List => self.list_living_agents(),
             Phase::Part => self.note_partings(),
             Phase::Report => self.report_live_agents(&order, events),
@@ -224,12 +224,13 @@ impl State {
         };
     }
 
-    fn watch(&mut self, order: &LossRecoveryOrder) {
+    fn watch(&mut self, order: &LossRecoveryOrder, events: &mut Vec<Event>) {
         // Only now that every place has fenced is it safe for anyone to answer in a lost one's name.
         for (lost, _) in order.lost.iter().filter(|(_, successor)| *successor == self.id) {
             let era = self.loss_recovery.lost.get(lost).copied().unwrap_or(order.era);
             self.homes.entry(*lost).or_insert_with(|| Home::in_place_of_a_lost_one(era));
         }
+        self.drop_own_copies(events);
         self.loss_recovery.seen = Some(BTreeMap::new());
         for (_, resident) in self.residents.iter() {
             // The callers of an agent in doubt are here whatever its verdict.

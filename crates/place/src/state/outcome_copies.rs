@@ -266,11 +266,8 @@ impl State {
     ) {
         let now = self.time_of_day();
         if let Purpose::Return { witness } = purpose {
-            let (era, is_here) = (self.loss_recovery.era_of(to), self.homes.contains_key(&to));
-            let Some(Home { witnessed, .. }) = self.homes.get_mut(&witness) else { return };
-            witnessed.note_returned(&list, era, positions.end);
-            if is_here && witnessed.get(&list).is_some_and(|it| it.unreturned(era).is_empty()) {
-                witnessed.remove(|id| *id == list);
+            if let Some(home) = self.homes.get_mut(&witness) {
+                home.witnessed.note_returned(&list, self.loss_recovery.era_of(to), positions.end);
             }
         } else if self.counts_as_witness(to)
             && let Some(home) = self.home_of_mut(&list)
@@ -359,11 +356,16 @@ impl State {
         events.push(Event::CopiesOwed);
     }
 
-    /// Drops the copies of the lists that are now at this place themselves.
-    pub(super) fn drop_own_copies(&mut self) {
-        let own: Vec<_> = self.homes.iter().map(|(id, home)| (*id, home.era)).collect();
+    /// Drops the copies whose homes are now at this place too. A stand-in takes its own first, which needs no letter,
+    /// and so no room on the disks.
+    pub(super) fn drop_own_copies(&mut self, events: &mut Vec<Event>) {
+        let own = self.outcomes_to_return().filter(|it| self.homes.contains_key(&it.list.home));
+        for owed in own.collect::<Vec<_>>() {
+            self.read(owed.list.home, self.id, self.letter_for(&owed), events);
+        }
+        let own: Vec<PlaceId> = self.homes.keys().copied().collect();
         for home in self.homes.values_mut() {
-            home.witnessed.remove(|list| own.contains(&(list.home, list.era)));
+            home.witnessed.remove(|list| own.contains(&list.home));
         }
     }
 }

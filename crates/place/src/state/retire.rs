@@ -122,7 +122,7 @@ impl State {
                 .extend(handover_state.closed.forgotten.iter().filter(is_running_here).cloned());
         }
         self.homes.extend(handover_state.homes);
-        self.drop_own_copies();
+        self.drop_own_copies(events);
         events.push(Event::CopiesOwed);
         self.alarms.extend(handover_state.alarms);
         self.cancellations.absorb(handover_state.cancellations);

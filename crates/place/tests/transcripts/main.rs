@@ -14,6 +14,7 @@ mod inspection;
 mod launches;
 mod leftovers;
 mod messages;
+mod outcome_copies;
 mod reports;
 mod retirement;
 mod room;

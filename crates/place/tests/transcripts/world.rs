@@ -36,6 +36,8 @@ pub struct World {
     pub loses_hints: bool,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
+    /// What is sent from it is lost.
+    pub mute: Option<PlaceId>,
     /// What is sent from the first to the second is lost.
     pub severed: Option<(PlaceId, PlaceId)>,
     /// All that have been committed, oldest first.
@@ -140,6 +142,7 @@ impl World {
             parked: Vec::new(),
             loses_hints: false,
             unreachable: None,
+            mute: None,
             severed: None,
             records: Vec::new(),
             room: |_, _| Room::default(),
@@ -269,6 +272,7 @@ impl World {
         while let Some(output) = place.poll_output() {
             match output {
                 Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
+                Output::Send { .. } if Some(at) == self.mute => {}
                 Output::Send { message, .. } if Some((at, message.to)) == self.severed => {}
                 Output::Send { message, .. } => self.wire.push_back(message),
                 Output::Reply { ticket, reply } => drop(self.replies.insert(ticket, reply)),
