@@ -118,6 +118,9 @@ const FORGERIES: &[Forgery] = &[
     ("an outcome lost with a place that it never went near", Promise::LossIsContained, |runs| {
         stdout(runs, RESULTS_AGAIN).remove(0);
     }),
+    ("an outcome that changes after the loss of its home alone", Promise::OneOutcome, |runs| {
+        stdout(runs, RESULTS_AGAIN)[2]["state"]["step"] = json!("1");
+    }),
     ("no report on an agent that visited a lost place", Promise::LossIsContained, |runs| {
         stdout(runs, RESULTS).remove(1);
     }),

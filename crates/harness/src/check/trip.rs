@@ -56,7 +56,7 @@ pub fn check(
             if earlier == outcome {
                 continue;
             }
-            require(launch.may_have_lost_record(changes, by_us), Promise::OneOutcome, || {
+            require(launch.may_be_hidden(changes, by_us), Promise::OneOutcome, || {
                 format!("its outcome changed from {earlier} to {outcome}")
             })?;
         }

@@ -9,8 +9,11 @@ use waypoint_place::{
     Terms, View,
 };
 
+use crate::leftovers::leftovers_of;
+use crate::outcome_copies::lose_next;
 use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
 
+const ARGUMENTS: &str = r#"["order 17"]"#;
 const COUNT_A_RUN: &str = "def main(*_): return stock.add('runs', 1)";
 
 fn starting_at(world: &mut World, home: PlaceId, id: &str, source: &str) -> NewLaunch {
@@ -163,6 +166,7 @@ fn each_launch_whose_first_place_is_lost_gets_its_result_or_is_named() {
     launch(&mut world, A, "ends while it is down", &leaves(2));
     launch(&mut world, A, "goes on", &leaves(40));
     launch(&mut world, A, "has talked", talks);
+    launch(&mut world, A, "stays", "def main(_): sleep(3600)");
     world.pass(1.0);
     world.unreachable = Some(A);
     world.pass(5.0);
@@ -170,12 +174,13 @@ fn each_launch_whose_first_place_is_lost_gets_its_result_or_is_named() {
     lose(&mut world, &[A]);
     let mut outcomes = outcomes(&mut world, A);
     outcomes.sort_by(|a, b| a.id.cmp(&b.id));
-    let [ended, ends_meanwhile, goes_on, has_talked] = &outcomes[..] else {
+    let [ended, ends_meanwhile, goes_on, has_talked, stays] = &outcomes[..] else {
         panic!("{outcomes:?}")
     };
     assert_eq!([result(ends_meanwhile), result(goes_on)], [json!("b"), json!("b")]);
+    assert_eq!(result(ended), json!(1));
     for (outcome, variable) in
-        [(ended, ("arguments", r#"["order 17"]"#)), (has_talked, ("findings", "[17]"))]
+        [(stays, ("arguments", r#"["order 17"]"#)), (has_talked, ("findings", "[17]"))]
     {
         assert_eq!(failures(outcome), ["PlaceLost"]);
         let variables = &outcome.result.as_ref().unwrap_err().failure.frames[0].variables;
@@ -190,8 +195,12 @@ fn each_launch_whose_first_place_is_lost_gets_its_result_or_is_named() {
 #[test]
 fn a_launch_whose_registrar_and_first_place_are_both_lost_does_not_run_again() {
     let mut world = World::new();
-    let source = "def main(_):\n    travel('b')\n    return stock.add('runs', 1)\n";
+    let source =
+        "def main(_):\n    travel('b')\n    stock.add('runs', 1)\n    travel('a')\n    sleep(2)\n";
     launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    // So the outcome's witness is lost too.
+    world.unreachable = Some(B);
     world.pass(5.0);
     lose(&mut world, &[REGISTRAR, A]);
     assert_eq!(outcomes(&mut world, A), []);
@@ -205,6 +214,7 @@ fn a_launch_whose_registrar_and_first_place_are_both_lost_does_not_run_again() {
 #[test]
 fn a_batch_that_left_no_trace_does_not_run_again_if_its_input_is_repeated() {
     let mut world = World::new();
+    world.unreachable = Some(B);
     launch(&mut world, A, "a", COUNT_A_RUN);
     world.pass(5.0);
     lose(&mut world, &[REGISTRAR, A]);
@@ -759,7 +769,7 @@ pub fn salvage(world: &mut World, replica: &State, term: u64) {
 }
 
 #[test]
-fn a_replica_that_returns_after_the_loss_recovery_restores_its_outcomes_and_states() {
+fn a_replica_that_returns_after_the_loss_recovery_changes_no_outcome_and_leaves_its_states() {
     let mut world = World::new();
     launch(&mut world, A, "done", "def main(_):\n    print('hi')\n    return 17\n");
     launch(&mut world, A, "failed", "def main(order):\n    order = 18\n    raise ValueError\n");
@@ -773,11 +783,15 @@ fn a_replica_that_returns_after_the_loss_recovery_restores_its_outcomes_and_stat
     let replica = world.state(A).clone();
     lose(&mut world, &[A]);
     let lost = outcomes(&mut world, A);
-    assert!(lost.iter().all(|outcome| failures(outcome) == ["PlaceLost"]));
+    assert_eq!((&lost[..2], failures(&lost[2])), (&before[..], vec!["PlaceLost"]));
     for _ in 0..2 {
         salvage(&mut world, &replica, 1);
-        assert_eq!(outcomes(&mut world, A), [&before[..], &lost[2..]].concat());
-        assert_eq!(["failed", "waits"].map(|id| saved_text(&mut world, A, id, None)), ["18", "19"]);
+        assert_eq!(outcomes(&mut world, A), lost);
+        assert_eq!(
+            ["failed", "waits"].map(|id| saved_text(&mut world, A, id, None)),
+            ["18", ARGUMENTS]
+        );
+        assert_eq!(leftovers_of(&mut world, A, "waits"), ["State 19"]);
     }
     let query = InspectQuery::Failures("batch".into());
     let Reply::View(view) = world.ask(A, Command::Inspect(Box::new(query))) else { panic!() };
@@ -838,25 +852,33 @@ def main(_):
     assert_eq!(world.summary(B).launches_running, 1);
     world.pass(100.0);
     assert_eq!(failures(&outcomes(&mut world, B)[0]), ["PlaceLost"]);
-    assert_eq!(saved_text(&mut world, B, "a", Some(0)), "17");
+    assert_eq!(leftovers_of(&mut world, B, "a"), ["State 17"]);
 }
 
 #[test]
-fn an_ending_that_may_not_have_been_committed_is_a_report_until_another_replica_confirms_it() {
-    let mut world = World::new();
-    launch(&mut world, A, "a", "def main(_):\n    sleep(5)\n    return 17\n");
-    world.pass(1.0);
-    let (earlier, known) = (world.state(A).clone(), world.elided(A).len());
-    let real = outcomes(&mut world, A);
-    let unsure = earlier.with_doubtful_records(world.elided(A)[known..].iter());
-    let sure = world.state(A).clone();
-    lose(&mut world, &[A]);
-    salvage(&mut world, &unsure, 2);
-    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
-    assert_eq!(saved_text(&mut world, A, "a", None), "17");
-    for (replica, term) in [(&sure, 1), (&unsure, 2)] {
-        salvage(&mut world, replica, term);
-        assert_eq!(outcomes(&mut world, A), real);
+fn an_ending_that_may_not_have_been_committed_is_a_report_unless_another_replica_confirms_it() {
+    for sure_at in [None, Some(0), Some(1)] {
+        let mut world = World::new();
+        launch(&mut world, A, "a", "def main(_):\n    sleep(5)\n    return 17\n");
+        world.pass(1.0);
+        let (earlier, known) = (world.state(A).clone(), world.elided(A).len());
+        world.mute = Some(A);
+        world.pass(5.0);
+        let mut replicas =
+            vec![(earlier.with_doubtful_records(world.elided(A)[known..].iter()), 2)];
+        sure_at.into_iter().for_each(|at| replicas.insert(at, (world.state(A).clone(), 1)));
+        lose_with(&mut world, &[A], |world, phase| {
+            if phase == Phase::List {
+                replicas.iter().for_each(|(replica, term)| salvage(world, replica, *term));
+            }
+        });
+        let outcome = outcomes(&mut world, A).remove(0);
+        if sure_at.is_some() {
+            assert_eq!(result(&outcome), json!(17));
+        } else {
+            assert_eq!(failures(&outcome), ["PlaceLost"]);
+            assert_eq!(saved_text(&mut world, A, "a", None), "17");
+        }
     }
 }
 
@@ -912,20 +934,30 @@ def main(turn):
                 }
             });
             late.iter().for_each(|replica| salvage(&mut world, replica, 1));
-            let state = saved_text(&mut world, home, "a", None);
-            assert_eq!(state, "2", "{home:?}, {is_newest_first}, {in_time}");
+            let (state, left) =
+                (saved_text(&mut world, home, "a", None), leftovers_of(&mut world, home, "a"));
+            let expected = match (in_time, is_newest_first) {
+                (0, _) => (ARGUMENTS, "State 2"),
+                (1, false) => ("1", "State 2"),
+                _ => ("2", ""),
+            };
+            assert_eq!(
+                (&*state, &*left.concat()),
+                expected,
+                "{home:?}, {is_newest_first}, {in_time}"
+            );
         }
     }
 }
 
 #[test]
-fn the_arguments_of_a_launch_that_has_ended_outlast_its_registrar() {
+fn the_outcome_of_a_launch_outlasts_its_registrar_and_then_its_home() {
     let mut world = World::new();
     launch(&mut world, A, "a", COUNT_A_RUN);
-    outcomes(&mut world, A);
+    let before = outcomes(&mut world, A);
     lose(&mut world, &[REGISTRAR]);
-    let known: Vec<_> = world.state(B).known_launches().collect();
-    assert!(matches!(&known[..], [launch] if launch.arguments == r#"["order 17"]"#), "{known:?}");
+    lose_next(&mut world, &[A], B);
+    assert_eq!(outcomes(&mut world, A), before);
 }
 
 #[test]
@@ -1210,7 +1242,14 @@ fn an_end_that_a_lost_place_had_yet_to_deliver_is_salvaged_and_no_image_replaces
         });
         [&behind, &replica, &behind].into_iter().for_each(|it| salvage(&mut world, it, 1));
         assert_eq!(failures(&outcomes(&mut world, B)[0]), ["PlaceLost"]);
-        assert_eq!(saved_text(&mut world, B, "a", None), "17", "{ending}, {is_in_time}");
+        let (state, left) =
+            (saved_text(&mut world, B, "a", None), leftovers_of(&mut world, B, "a"));
+        let expected = match (is_in_time, ending) {
+            (true, _) => ("17", ""),
+            (false, "return 17") => (ARGUMENTS, "Result 17"),
+            (false, _) => (ARGUMENTS, "State 17"),
+        };
+        assert_eq!((&*state, &*left.concat()), expected, "{ending}, {is_in_time}");
     }
 }
 
@@ -1289,7 +1328,7 @@ def main(_):
     launch(&mut world, A, "a", source);
     let outcome = outcomes(&mut world, A).remove(0);
     assert_eq!((failures(&outcome)[0], outcome.dead_letters), ("ZeroDivisionError", 1));
-    assert!(world.state(A).usage().total_bytes > 200_000, "the findings are nowhere");
+    assert!(leftovers_of(&mut world, A, "a").concat().len() > 200_000, "the findings are nowhere");
 }
 
 #[test]
@@ -1642,9 +1681,7 @@ def main(_):
     assert_eq!(outcome.output_around_gap().0, "", "the output has a hole");
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "the outcome has changed"]
 fn an_outcome_does_not_change_while_the_last_replica_of_its_lost_home_is_down() {
     let mut world = World::new();
     launch(&mut world, A, "a", COUNT_A_RUN);

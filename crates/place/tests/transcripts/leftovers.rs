@@ -11,15 +11,15 @@ use crate::launches::{
 use crate::room::little_memory;
 use crate::world::{A, B, HOME, World, failures, the_launch};
 
-fn key() -> LaunchKey {
-    LaunchKey { id: "a".into(), ..the_launch() }
-}
-
-fn read(world: &mut World, home: PlaceId) -> Leftovers {
+fn read(world: &mut World, home: PlaceId, id: &str) -> Leftovers {
     let mut bytes = Vec::new();
     loop {
         let (child, from) = (Some(InspectQuery::LEFTOVERS), bytes.len() as u64);
-        let query = InspectQuery::SavedState { launch: key(), child, from };
+        let query = InspectQuery::SavedState {
+            launch: LaunchKey { id: id.into(), ..the_launch() },
+            child,
+            from,
+        };
         let Reply::View(view) = world.ask(home, Command::Inspect(Box::new(query))) else {
             panic!()
         };
@@ -31,10 +31,14 @@ fn read(world: &mut World, home: PlaceId) -> Leftovers {
     }
 }
 
-/// The kind and the first variable of each.
 fn leftovers(world: &mut World, home: PlaceId) -> Vec<String> {
+    leftovers_of(world, home, "a")
+}
+
+/// The kind and the first variable of each.
+pub fn leftovers_of(world: &mut World, home: PlaceId, id: &str) -> Vec<String> {
     world.pass(30.0);
-    let (all, keeper) = (read(world, home), world.directory().resolve(home));
+    let (all, keeper) = (read(world, home, id), world.directory().resolve(home));
     let texts = all.items().iter().map(|item| {
         let saved = item.state();
         let frames = saved.needed_program().map_or_else(
@@ -88,14 +92,14 @@ def main(_):
         );
         let mut world = launched(A, &source);
         world.pass(10.0);
-        world.ask(A, Command::Cancel(key()));
+        world.ask(A, Command::Cancel(LaunchKey { id: "a".into(), ..the_launch() }));
         let outcome = outcomes(&mut world, A).remove(0);
         assert_eq!((failures(&outcome), outcome.dead_letters), (vec![kind], 3));
         assert!(outcome.leftovers.is_none() && !outcome.may_lack_output());
         world.fail_over(A);
         let large = format!("Message '{}'", "m".repeat(1_000_000));
         assert!(leftovers(&mut world, A) == ["Message 1", "Message 2", &large, "Result 18"]);
-        assert!(!read(&mut world, A).is_partial);
+        assert!(!read(&mut world, A, "a").is_partial);
         assert!(world.state(A).usage().saved_bytes > 1_000_000);
         assert_all_is_freed(&mut world, A);
     }
@@ -183,7 +187,8 @@ def main(_):
         let before = outcomes(&mut world, B);
         assert!(before[0].result.is_ok() && before[0].may_lack_output());
         salvage(&mut world, &replica, 1);
-        assert_eq!(leftovers(&mut world, B), ["Output a finding\n", "Message 17"]);
+        let all = ["Output a finding\n", "Message 17", "State <Handle main>"];
+        assert_eq!(leftovers(&mut world, B), all[..if is_in_time { 2 } else { 3 }]);
         assert_eq!(outcomes(&mut world, B), before);
     }
 }
@@ -216,17 +221,22 @@ def main(_):
     let before = outcomes(&mut world, A);
     for _ in 0..2 {
         salvage(&mut world, &replica, 1);
-        assert_eq!(leftovers(&mut world, A), ["Message 18", "State 17", "Output a finding\n"]);
+        assert_eq!(
+            leftovers(&mut world, A),
+            ["Message 18", "State 'order 17'", "State 17", "Output a finding\n"]
+        );
     }
     assert_eq!(outcomes(&mut world, A), before);
     assert_all_is_freed(&mut world, B);
 }
 
-/// The home's clock is a minute ahead, so its launch seems to have ended after it was reported as lost.
-fn salvage_with_a_wrong_clock() -> World {
+/// The home's clock is a minute ahead, so its launch seems to have ended after the loss recovery.
+fn salvage_with_a_wrong_clock(was_shown: bool) -> World {
     let mut world = World::new();
     world.set_clock_ahead(A, 60);
-    launch(&mut world, A, "a", "def main(_):\n    print('hi')\n    return 17\n");
+    launch(&mut world, A, "a", "def main(_):\n    sleep(1)\n    print('hi')\n    return 17\n");
+    world.mute = (!was_shown).then_some(A);
+    assert_eq!(outcomes(&mut world, A).len(), usize::from(was_shown));
     let replica = world.state(A).clone();
     lose(&mut world, &[A]);
     world.pass(100.0);
@@ -235,15 +245,15 @@ fn salvage_with_a_wrong_clock() -> World {
 }
 
 #[test]
-fn an_outcome_that_is_not_believed_because_of_a_wrong_clock_is_kept() {
-    assert_eq!(leftovers(&mut salvage_with_a_wrong_clock(), A), ["Result 17", "Output hi\n"]);
+fn an_outcome_that_was_never_shown_and_comes_late_is_kept_beside_the_report() {
+    let mut world = salvage_with_a_wrong_clock(false);
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
+    assert_eq!(leftovers(&mut world, A), ["Result 17", "Output hi\n"]);
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "the outcome has not come back"]
-fn an_outcome_is_restored_although_the_clock_of_its_home_was_a_little_ahead() {
-    let outcome = outcomes(&mut salvage_with_a_wrong_clock(), A).remove(0);
+fn an_outcome_survives_although_the_clock_of_its_home_was_a_little_ahead() {
+    let outcome = outcomes(&mut salvage_with_a_wrong_clock(true), A).remove(0);
     assert!(outcome.result.is_ok(), "the outcome has not come back");
 }
 
@@ -270,10 +280,8 @@ fn a_stand_in_takes_whole_states_only_once_it_has_room() {
     assert!(world.state(B).size_bytes() < 100_000);
     world.room = |_, _| Room::default();
     salvage(&mut world, &replica, 1);
-    assert_eq!(
-        ["failed", "waits"].map(|id| saved_text(&mut world, A, id, None).len()),
-        [400_002; 2]
-    );
+    assert_eq!(saved_text(&mut world, A, "failed", None).len(), 400_002);
+    assert_eq!(leftovers_of(&mut world, A, "waits"), [format!("State '{}'", "x".repeat(400_000))]);
     assert_eq!(outcomes(&mut world, A), after);
     assert_all_is_freed(&mut world, B);
 }
@@ -295,6 +303,6 @@ def main(_):
         let mut world = launched(A, &source);
         let expected = Vec::from_iter(kept.then_some("Message (True, 'xxxxx')"));
         assert_eq!(leftovers(&mut world, A), expected);
-        assert_eq!(read(&mut world, A).is_partial, !kept);
+        assert_eq!(read(&mut world, A, "a").is_partial, !kept);
     }
 }

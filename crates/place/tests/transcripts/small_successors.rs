@@ -3,25 +3,27 @@
 use std::sync::Arc;
 
 use waypoint_place::{
-    Command, FreeDisk, Occupancy, Outcome, Phase, PlaceId, Rejection, Reply, Room, State,
+    Command, FreeDisk, Occupancy, Outcome, Phase, PlaceId, Rejection, Reply, Room, Standing, State,
 };
 
 use crate::launches::{launch, lose_with, salvage};
 use crate::room::little_memory;
-use crate::world::{A, B, World, failures};
+use crate::world::{A, B, World};
 
 fn free_disk<const MIB: u64>(_: PlaceId, _: u64) -> Room {
     let free_disk = Some(FreeDisk { majority_bytes: MIB << 20, least_bytes: MIB << 20 });
     Room { free_disk, ..Room::default() }
 }
 
-/// The launches at `A` have ended with results of these sizes.
+/// The launches at `A` have ended with results of these sizes. Their witness is not `B`, the successor.
 fn with_results(sizes: &[usize]) -> World {
     let mut world = World::new();
+    world.set_standing(B, Standing::Retiring);
     for (id, size) in sizes.iter().enumerate() {
         launch(&mut world, A, &id.to_string(), &format!("def main(_): return 'x' * {size}"));
         world.pass(1.0);
     }
+    world.set_standing(B, Standing::Open);
     world
 }
 
@@ -89,12 +91,22 @@ fn a_stand_in_takes_the_outcomes_that_fit_and_the_rest_once_it_has_room() {
     world.room = free_disk::<20>;
     lose_beside(&mut world, &replica);
     assert!(world.state(B).size_bytes() < 3_000_000, "it has taken what does not fit");
-    let after = outcomes(&mut world);
-    assert_eq!(failures(&after[0]), ["PlaceLost"]);
-    assert!(after[1] == before[1]);
+    assert!(outcomes(&mut world) == before[1..]);
     world.room = free_disk::<100>;
     salvage(&mut world, &replica, 1);
     assert!(outcomes(&mut world) == before);
+}
+
+#[test]
+fn a_stand_in_that_is_the_witness_needs_no_more_room() {
+    let mut world = World::new();
+    launch(&mut world, A, "a", "def main(_): return 'x' * 6_000_000");
+    let (before, replica) = (outcomes(&mut world), world.state(A).clone());
+    let stored_bytes = world.stored_bytes();
+    world.room = free_disk::<0>;
+    lose_beside(&mut world, &replica);
+    assert!(outcomes(&mut world) == before);
+    assert!(world.stored_bytes() < stored_bytes + 10_000);
 }
 
 #[test]
@@ -135,9 +147,7 @@ fn a_replica_is_released_from_outcomes_that_do_not_fit_once_their_batch_is_forgo
     salvage(&mut world, &replica, 1);
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "a launch that ended is reported as lost"]
 fn an_outcome_for_which_the_stand_in_has_no_room_is_not_reported_as_lost() {
     let mut world = with_results(&[6_000_000]);
     let replica = world.state(A).clone();

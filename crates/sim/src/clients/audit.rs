@@ -14,6 +14,7 @@ use super::inspector::inspect_at_rest;
 use super::table_client::read_counter;
 use super::{Client, Ledger};
 use crate::check::launch::Mark;
+use crate::check::outcomes::have_two_copies;
 use crate::check::{Checked, losses, require};
 use crate::sim::Sim;
 use crate::world::Stop;
@@ -29,6 +30,10 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
     }
     if sim.scenario.has_losses {
         check_salvage(sim, ledger).await?;
+    }
+    sim.tell(format_args!("the audit waits for every outcome to have two copies"));
+    wait_until(sim, |_| have_two_copies(sim)).await;
+    if sim.scenario.has_losses {
         stop_orphans(sim).await?;
     }
     wait_until(sim, |_| sim.map().down.is_empty() && !sim.map().needs_arranging()).await;
@@ -91,7 +96,8 @@ async fn forget_batches(client: &mut Client<'_>, place: PlaceId) -> Checked {
 }
 
 /// Once every replica of a lost home has been salvaged, its launches must have the outcomes that were read
-/// before the loss. An outcome that has replaced a report is audited in its stead.
+/// before the loss. Only losses that overlap excuse a change. An outcome that has then replaced a report is audited in
+/// its stead.
 async fn check_salvage(sim: &Sim, ledger: &Ledger) -> Checked {
     sim.tell(format_args!("the audit waits for the replicas of lost places to be salvaged"));
     let is_salvaged = |place: &PlaceId| {
@@ -101,13 +107,13 @@ async fn check_salvage(sim: &Sim, ledger: &Ledger) -> Checked {
         is_dropped(sim, *place) && !sim.nodes().into_iter().any(has_copy)
     };
     wait_until(sim, |_| sim.scenario.retiring.iter().all(is_salvaged)).await;
-    let are_clocks_right = sim.map().node_ids().all(|node| sim.world().host(node).clock.is_right());
+    let have_overlapped = sim.map().places.iter().any(|place| place.hides_launches);
     let mut client = Client::new(sim);
     for (launch, (home, is_early)) in ledger.at_risk.take() {
         let id = launch.id.clone();
         let follow = Command::Follow { launch, from: u64::MAX, notes_from: u64::MAX };
         let reply = client.command(home, follow).await;
-        if reply == Reply::Rejected(Rejection::Lost) && sim.has_lost_remains() {
+        if reply == Reply::Rejected(Rejection::Lost) && have_overlapped && sim.has_lost_remains() {
             continue;
         }
         let Reply::Progress { outcome: Some(last), .. } = reply else {
@@ -115,11 +121,11 @@ async fn check_salvage(sim: &Sim, ledger: &Ledger) -> Checked {
         };
         let mut outcomes = ledger.outcomes.borrow_mut();
         let Some(first) = outcomes.get_mut(&id).filter(|first| **first != last) else { continue };
-        if losses::has_lost_its_home(first) {
-            sim.reach("loss: a replica that came late has corrected an outcome");
+        if have_overlapped && losses::has_lost_its_home(first) {
+            sim.reach("loss: a report was lost with its witness");
             *first = last;
         } else {
-            let is_safe = is_early && are_clocks_right && !sim.has_lost_remains();
+            let is_safe = !have_overlapped || (is_early && !sim.has_lost_remains());
             let is_excused = losses::has_lost_its_home(&last) && !is_safe;
             require!(is_excused, "the outcome of {id} has changed from {first:?} to {last:?}");
         }

@@ -107,7 +107,7 @@ async fn results_of(sim: &Sim, home: PlaceId) -> Vec<Arc<Outcome>> {
 
 /// The power goes at the moment when the owner has the outcome, which a long poll gives without a record.
 #[test]
-fn an_outcome_that_was_read_comes_back_with_the_leader_whenever_that_returns() {
+fn an_outcome_that_was_read_stays_whenever_the_leader_returns() {
     for is_late in [false, true] {
         let script = async |sim: &Sim| {
             lose(sim, PlaceId(3)).await?;
@@ -133,7 +133,7 @@ fn an_outcome_that_was_read_comes_back_with_the_leader_whenever_that_returns() {
             }
             if is_late {
                 lose(sim, DOOMED).await?;
-                require!(results_of(sim, DOOMED).await[0].result.is_err(), "it is not lost");
+                require!(results_of(sim, DOOMED).await == real, "it is lost with the replicas");
             }
             sim.world().start(LEADER)?;
             lose(sim, DOOMED).await?;
