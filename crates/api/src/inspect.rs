@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Cause, Frame, Memory, Outcome, Path, Problem, Report};
+use super::{Cause, Frame, Memory, Outcome, Path, Problem, Report, Resource};
 
 /// Batches that have not been forgotten, by name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -23,7 +23,7 @@ use std::borrow::Borrow;
 pub use cursors::{Cursors, extend_checksum};
 pub use inspect::{
     Agent, BatchProgress, Batches, FailedChild, FailedLaunch, Failures, Inspection, LaunchStatus,
-    Resource, Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
+    Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
 };
 pub use json::{Json, from_slice};
 pub use launch::{
@@ -47,7 +47,7 @@ pub use token::{
     owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
-pub use waypoint_place::{Cause, Tracing};
+pub use waypoint_place::{Cause, Resource, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";

@@ -11,7 +11,6 @@ mod arrive;
 mod blame;
 mod clock;
 mod command;
-mod confirm;
 mod data_loss;
 mod draft;
 mod fair;
@@ -44,17 +43,17 @@ use self::blame::Blame;
 use self::clock::Clock;
 pub use self::clock::SteadyClock;
 use self::command::Watcher;
-use self::confirm::Unconfirmed;
 use self::draft::{Draft, Held};
 use self::fair::{FairQueue, Tenant};
 use self::inspect::{Asker, InspectQueue};
 use self::launch::WaitingClients;
 use self::locks::Locks;
 use self::room::Shortage;
-use self::schedule::Scheduler;
+use self::schedule::{BlockedSteps, Scheduler};
 use self::transmit::Transmitter;
 use crate::agent::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
+use crate::common::encoding::FORMAT_VERSION;
 use crate::handoff::message::{Body, Cargo, Message};
 use crate::home::Known;
 use crate::host::{Context, Counters, Output, Proposal};
@@ -98,7 +97,7 @@ pub struct Leader {
     /// The long steps whose readings of `now()` have outrun real time, and when it will have caught up. They
     /// count as running until then.
     early_steps: Vec<(Moment, AgentStepped)>,
-    unconfirmed: Unconfirmed,
+    blocked: BlockedSteps,
     waiting_clients: WaitingClients,
     announcer: Announcer,
     transmitter: Transmitter,
@@ -140,6 +139,9 @@ impl Leader {
         heard: Option<SteadyClock>,
     ) -> Leader {
         let mut draft = Draft::new(committed.clone(), !context.transit.is_zero());
+        if committed.version < FORMAT_VERSION {
+            draft.change(Change::Version(FORMAT_VERSION));
+        }
         // A leader lacks a resident's image only if it also lacks the committed record in which that
         // resident left. So the place has lost committed data.
         if committed.lacks_payload_for(committed) {
@@ -166,7 +168,7 @@ impl Leader {
             scheduler: Scheduler::new(committed, seed),
             locks: Locks::default(),
             early_steps: Vec::new(),
-            unconfirmed: Unconfirmed::default(),
+            blocked: BlockedSteps::default(),
             waiting_clients: WaitingClients::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
@@ -194,6 +196,7 @@ impl Leader {
         self.draft.repack(committed);
         self.queued_offers = self.queued_offers.clone();
         self.scheduler = self.scheduler.clone();
+        self.blocked = self.blocked.clone();
         self.shortage.repack();
         self.waiting_clients = self.waiting_clients.clone();
         self.transmitter = self.transmitter.clone();
@@ -304,15 +307,8 @@ impl Leader {
             self.draft.change(Change::Clock(self.clock.now()));
         }
         self.take_events();
-        let state = self.draft.state();
-        let must_stop =
-            |id| state.residents.get(id).is_some_and(|it| state.cancellation_of(it).is_some());
-        for id in self.unconfirmed.release(context.now, context.map_freshness, must_stop) {
-            self.scheduler.wake(id);
-        }
-        self.review_held_steps(context);
-        self.review_steps(context);
-        self.locks.advance(context.now);
+        self.review_blocked(context);
+        self.review_long_steps(context);
         self.draft.rests.expire(context.now);
         self.draft.step_bytes_max = room::bulk_bytes_max(context);
         self.draft.roomy_bytes_max = room::roomy_bytes_max(context);
@@ -441,7 +437,7 @@ impl Leader {
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
         let has_work = self.inputs.len() > 0
             || self.locks.has_work()
-            || self.scheduler.can_start(&self.draft)
+            || self.has_step_to_run()
             || self.has_answer_to_give();
         let alarm =
             self.clock.next_record(self.draft.state()).map(|due| self.clock.next_deadline(due));
@@ -456,9 +452,8 @@ impl Leader {
         let deadlines = [
             work.filter(|_| self.can_work()),
             self.draft.next_deadline(now),
-            self.unconfirmed.next_deadline(),
-            self.shortage.next_deadline(),
-            self.scheduler.next_deadline(),
+            self.blocked.next_deadline(),
+            self.shortage.next_deadline(&self.blocked),
             self.locks.next_deadline(),
             self.draft.rests.next_deadline(),
             start.filter(|_| self.can_work()),
