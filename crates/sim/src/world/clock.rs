@@ -27,11 +27,6 @@ impl Clock {
         }
     }
 
-    /// Whether its time of day has always been within a second of the true one.
-    pub fn is_right(&self) -> bool {
-        self.rate_percent == 100 && !self.has_jumped
-    }
-
     pub fn make_true(&mut self) {
         (self.rate_percent, self.wall_offset_us) = (100, WALL_CLOCK_AT_START_US);
     }

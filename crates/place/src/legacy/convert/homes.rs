@@ -1,7 +1,5 @@
 //! Homes, their batches, and the outcomes in those.
 
-use std::sync::Arc;
-
 use super::Convert;
 use crate::agent::report::Outcome;
 use crate::command::view::Failed;

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{self as api, Code, Problem, Stuck, Waiting};
-use waypoint_map::NodeId;
+use waypoint_node::NodeId;
 use waypoint_place::{
     Cause, Example, InspectQuery, PlaceId, Shortfall, Undelivered, View, WaitGroup, Waited,
 };
