@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use waypoint_model::{check, handoff, outcomes, recovery};
+use waypoint_model::{check, cut, handoff, outcomes, recovery};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,6 +20,7 @@ struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Protocol {
+    Cut(cut::Cut),
     Handoff(handoff::Handoff),
     Outcomes(outcomes::Outcomes),
     #[command(alias = "rejoin")]
@@ -38,6 +39,7 @@ enum Protocol {
 fn main() -> ExitCode {
     let (Arguments { protocol, threads }, began) = (Arguments::parse(), Instant::now());
     let report = match protocol {
+        Protocol::Cut(model) => check(model, threads),
         Protocol::Handoff(model) => check(model, threads),
         Protocol::Outcomes(model) => check(model, threads),
         Protocol::Recovery(model) => check(model, threads),

@@ -5,6 +5,7 @@
 
 mod agents;
 mod backstop;
+mod backups;
 mod bad_input;
 mod batches;
 mod console;

@@ -36,6 +36,22 @@ pub enum Standing {
     },
 }
 
+/// The backup that is under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupOrder {
+    /// Each backup has a higher number than the last.
+    pub number: u64,
+    /// Whether the places are to cut now.
+    pub is_cut: bool,
+}
+
+/// How far a cluster that was made from a backup has got, until its agents may run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Restoration {
+    Loading,
+    Paused,
+}
+
 // The alignment keeps the fields out of the cache line of the `Arc`'s counts, which every step on every
 // thread changes.
 #[derive(Debug)]
@@ -46,8 +62,10 @@ pub struct Directory {
     era: Era,
     by_name: HashMap<String, PlaceId>,
     open_names_json: String,
+    pub backup: Option<BackupOrder>,
+    pub restoration: Option<Restoration>,
     /// For each place, the numbers of the nodes that have its replicas.
-    nodes: Vec<Vec<u32>>,
+    pub nodes: Vec<Vec<u32>>,
 }
 
 impl Directory {
@@ -60,12 +78,17 @@ impl Directory {
         open_names.sort_unstable();
         let open_names_json = serde_json::Value::from(open_names).to_string();
         let era = losses(&listings).map(|(_, era)| era).max().unwrap_or_default();
-        let (registrars, nodes) = (registrars.max(1), Vec::new());
-        Directory { listings, era, registrars, by_name, open_names_json, nodes }
-    }
-
-    pub fn with_nodes(self, nodes: Vec<Vec<u32>>) -> Directory {
-        Directory { nodes, ..self }
+        let (registrars, backup, restoration, nodes) = (registrars.max(1), None, None, Vec::new());
+        Directory {
+            listings,
+            era,
+            registrars,
+            by_name,
+            open_names_json,
+            backup,
+            restoration,
+            nodes,
+        }
     }
 
     pub fn find(&self, name: &str) -> Option<PlaceId> {

@@ -123,7 +123,11 @@ impl Leader {
     ) {
         let Message { from, to: at, sequence, .. } = *offer;
         self.draft.change(Change::Decide { at, from, sequence, floor, verdict });
-        let advice = Advice { is_crowded: is_crowded(self.draft.state()), ..Advice::default() };
+        let advice = Advice {
+            is_crowded: is_crowded(self.draft.state()),
+            free_mib: self.copier.free_mib,
+            ..Advice::default()
+        };
         self.draft.hold(Held::Verdict(answer(offer, Body::Verdict { verdict, advice })));
         let counters = self.draft.counters();
         match (kind, verdict) {

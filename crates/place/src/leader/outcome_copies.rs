@@ -5,8 +5,9 @@
 //! first to accept counts. A new leader may send a letter again, which does no harm.
 //!
 //! Copies must not crowd out a small place's own work. So a witness at first takes them only if half its room is free.
-//! Once a few have refused, the home insists.
+//! Once a few have refused, the home insists at the one that has most room.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,7 +59,10 @@ pub struct Copier {
     due: Option<Moment>,
     /// What [`Directory::witnesses_of`] gave for this directory, once that has been needed.
     ranking: Option<(Arc<Directory>, Option<Arc<[PlaceId]>>)>,
-    refused_at: BTreeMap<PlaceId, Moment>,
+    /// The places that have refused lately, each with when, and with the room that it has last reported.
+    shunned: BTreeMap<PlaceId, (Moment, i32)>,
+    /// See [`Advice::free_mib`](crate::Advice::free_mib).
+    pub free_mib: i32,
     /// A fence drops letters without a verdict, so every delivery begins again in a new era.
     era: Era,
 }
@@ -171,17 +175,18 @@ impl Leader {
 
     fn deliver(&mut self, context: Context<'_>, delivery: &mut Delivery, mut owed: Consignment) {
         delivery.due = context.now + WITNESS_TIMEOUT * context.slowdown;
-        self.copier.refused_at.retain(|_, at| context.now.since(*at) < SHUNNED_FOR);
+        self.copier.shunned.retain(|_, (at, _)| context.now.since(*at) < SHUNNED_FOR);
         let places = match owed.purpose {
             Purpose::Return { .. } => [owed.list.home].into(),
             _ => self.copier.witnesses(self.draft.state().id, context.directory),
         };
         let unasked = || places.iter().copied().filter(|it| !delivery.asked.contains_key(it));
         let answering = || unasked().filter(|it| self.answers(context, *it));
-        let shunned = &self.copier.refused_at;
+        let shunned = &self.copier.shunned;
         let roomy = answering().find(|it| !shunned.contains_key(it));
         let roomy = roomy.filter(|_| shunned.len() < REFUSALS_BEFORE_INSISTING);
-        let promising = roomy.or_else(|| answering().next());
+        let roomiest = || answering().min_by_key(|it| Reverse(shunned.get(it).map(|(_, mib)| mib)));
+        let promising = roomy.or_else(roomiest);
         owed.urgency = match owed.purpose {
             Purpose::Return { .. } => Urgency::High,
             _ if roomy.is_some() => Urgency::Low,
@@ -236,15 +241,17 @@ impl Leader {
         to: PlaceId,
         consignment: Consignment,
         verdict: Verdict,
+        free_mib: i32,
     ) {
         self.copier.note_owed();
         if verdict == Verdict::Accepted {
+            self.copier.shunned.entry(to).and_modify(|it| it.1 = free_mib);
             if self.draft.state().counts_as_witness(to) {
                 self.release_arguments(context, consignment);
             }
             return;
         }
-        self.copier.refused_at.insert(to, context.now);
+        self.copier.shunned.insert(to, (context.now, free_mib));
         if let Some(delivery) =
             self.copier.deliveries.get_mut(&(consignment.list, consignment.purpose))
             && let Some((last, _, sending)) = delivery.last
@@ -291,6 +298,8 @@ impl Leader {
         at: PlaceId,
         letter: &mut CopyLetter,
     ) -> Verdict {
+        let rooms = context.room.memory.into_iter().chain(context.room.disk);
+        self.copier.free_mib = rooms.map(|it| it.free_mib).min().unwrap_or(i32::MAX);
         // A letter that is refused is read all the same, so it must be emptied.
         let fits = match letter {
             CopyLetter::Copies { list, outcomes, urgency } => {

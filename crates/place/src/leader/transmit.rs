@@ -355,9 +355,13 @@ impl Leader {
                 let key = &claimed.launch.terms.launch;
                 self.waiting_clients.handle_verdict(key, verdict, &mut self.outputs)
             }
-            Some(Item::Outcomes(consignment)) => {
-                self.hear_of_consignment(context, to, (**consignment).clone(), verdict)
-            }
+            Some(Item::Outcomes(consignment)) => self.hear_of_consignment(
+                context,
+                to,
+                (**consignment).clone(),
+                verdict,
+                advice.free_mib,
+            ),
             Some(Item::Letter(letter)) if let Letter::Copies(launches) = &**letter => {
                 let keys = launches.iter().map(|launch| &launch.key);
                 let witness = &self.draft.state().witness;
