@@ -96,6 +96,13 @@ pub enum Trust {
     Witnessed(PlaceId),
 }
 
+impl Trust {
+    /// For an outcome that the home of this era has certainly committed.
+    pub(crate) fn committed(era: Era) -> Trust {
+        Trust::Logged { era, term: u64::MAX }
+    }
+}
+
 impl Salvaged {
     pub(crate) fn size_bytes(&self) -> usize {
         let agents = self.agents.iter().map(|(_, it)| it.size_bytes() + it.saved_bytes());

@@ -97,7 +97,7 @@ impl Batch {
     }
 
     /// Shows the newest outcome, which the lost home may have shown already, unless others wait before it. There is no
-    /// `witness` if this very place has returned it.
+    /// `witness` unless another place has returned it.
     pub fn show_returned(&mut self, witness: Option<PlaceId>, clock: Timestamp) {
         let newest = self.outcomes.len().saturating_sub(1)..self.outcomes.len();
         match witness {

@@ -18,6 +18,7 @@ use super::Leader;
 use super::room::PLACE_BYTES_MAX;
 use super::witness::WITNESS_TIMEOUT;
 use crate::agent::report::Outcome;
+use crate::command::Salvaged;
 use crate::command::view::{Cause, Example, WaitGroup, Waited};
 use crate::common::directory::Directory;
 use crate::handoff::letter::Letter;
@@ -309,7 +310,9 @@ impl Leader {
             }
             CopyLetter::Returned(salvaged) => {
                 let fits = matches!(self.fit_salvaged(context, at, salvaged), Ok(Some(_)));
-                salvaged.outcomes.retain(|_| fits);
+                if !fits {
+                    *salvaged = Salvaged::default();
+                }
                 fits
             }
             CopyLetter::Release { .. } => true,

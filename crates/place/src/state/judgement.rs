@@ -30,18 +30,26 @@ impl State {
         found.map(|it| it.outcome.size_bytes() as u64).sum()
     }
 
-    /// Takes out the outcomes that would add nothing to what the home `at` has from other sources.
+    /// Takes out the outcomes that the home `at` has from other sources. Of those that come too late, it leaves what
+    /// can be kept beside the launch's outcome.
     pub(crate) fn drop_known_outcomes(&self, at: PlaceId, given: &mut Salvaged) {
         let Some(home) = self.homes.get(&at) else { return };
-        given.outcomes.retain(|Found { outcome, trust }| {
-            let key = LaunchKey { batch: given.batch.clone(), id: outcome.id.clone() };
+        for found in std::mem::take(&mut given.outcomes) {
+            let key = LaunchKey { batch: given.batch.clone(), id: found.outcome.id.clone() };
             if let Some(batch) = home.batch(&key.batch).filter(|it| it.outcomes.contains(&key.id)) {
-                return batch.outcomes.get_with_failures(&key.id).is_some_and(|it| it != *outcome);
+                if let Some(kept) = batch.outcomes.get_with_failures(&key.id) {
+                    add_late_outcome(given, &found.outcome, &kept);
+                }
+                continue;
             }
-            let kept = home.salvaged.get(&key).filter(|kept| kept.outcome == *outcome);
-            given.confirmed.extend(kept.filter(|it| it.trust < *trust).map(|_| (key.id, *trust)));
-            kept.is_none()
-        });
+            match home.salvaged.get(&key).filter(|kept| kept.outcome == found.outcome) {
+                Some(kept) if kept.trust < found.trust => {
+                    given.confirmed.push((key.id, found.trust))
+                }
+                Some(_) => {}
+                None => given.outcomes.push(found),
+            }
+        }
     }
 
     /// The size of the whole states and leftovers of which the home `at` has no copy from another replica.
@@ -178,9 +186,12 @@ impl State {
     ) {
         let Some(home) = self.homes.get_mut(&at) else { return };
         let is_awaited = home.promised.get(key) > home.salvaged.get(key).map(|it| &it.trust);
+        let is_promised_by_witness =
+            matches!(home.promised.get(key), Some(Trust::Logged { term: u64::MAX, .. }));
         let (found, remains) =
             if is_awaited { Default::default() } else { take_salvaged(home, key) };
         let witness = found.as_ref().and_then(Found::witness);
+        let may_have_been_shown = witness.is_some() || is_promised_by_witness;
         // An earlier loss recovery has reported these.
         for copy in remains.agents.values() {
             if home.launch(key).is_some_and(|it| it.has_seen_end_of(copy.agent)) {
@@ -188,7 +199,7 @@ impl State {
             }
         }
         self.with_launch(at, key, events, |launch, effects| {
-            let is_known_to_have_ended = is_awaited || witness.is_some();
+            let is_known_to_have_ended = is_awaited || may_have_been_shown;
             // A launch that an earlier loss has stopped can leave agents behind.
             if is_known_to_have_ended && launch.was_seen_alive() {
                 launch.stop_after_gap(Cancellation::HomeLost, effects);
@@ -212,7 +223,7 @@ impl State {
             batch.awaited.insert(key.id.clone());
             let record = batch.running.remove(&key.id);
             home.recount(&key.batch, record.map_or(0, |it| it.size_bytes()), 0, 0);
-        } else if witness.is_some() {
+        } else if may_have_been_shown {
             home.copies.drop_arguments(&key.batch, &key.id);
             home.with_outcomes(&key.batch, |batch| batch.show_returned(elsewhere, now));
         }
@@ -241,9 +252,7 @@ impl State {
 
 fn is_promise_news(home: &Home, key: &LaunchKey, trust: Trust) -> bool {
     let known = home.promised.get(key).max(home.salvaged.get(key).map(|it| &it.trust));
-    known < Some(&trust)
-        && home.launch(key).is_none_or(Launch::is_rebuilt)
-        && home.batch(&key.batch).is_none_or(|it| !it.outcomes.contains(&key.id))
+    known < Some(&trust) && is_unjudged(home, key)
 }
 
 fn take_salvaged(home: &mut Home, key: &LaunchKey) -> (Option<Found>, Remains) {
@@ -255,13 +264,14 @@ fn take_salvaged(home: &mut Home, key: &LaunchKey) -> (Option<Found>, Remains) {
     (home.salvaged.remove(key), remains)
 }
 
-/// Keeps an outcome until its launch is judged. After that, it keeps only what the launch's outcome lacks.
+fn is_unjudged(home: &Home, key: &LaunchKey) -> bool {
+    home.launch(key).is_none_or(Launch::is_rebuilt)
+        && home.batch(&key.batch).is_none_or(|it| !it.outcomes.contains(&key.id))
+}
+
+/// Keeps an outcome until its launch is judged.
 fn keep_outcome(home: &mut Home, key: LaunchKey, found: Found) {
-    if let Some(batch) = home.batch(&key.batch).filter(|it| it.outcomes.contains(&key.id)) {
-        if let Some(kept) = batch.outcomes.get_with_failures(&key.id) {
-            keep_late_outcome(home, key, &found.outcome, &kept);
-        }
-    } else if home.launch(&key).is_none_or(Launch::is_rebuilt) {
+    if is_unjudged(home, &key) {
         let kept = home.salvaged.entry(key).or_insert_with(|| found.clone());
         let is_better = match without_states(&found.outcome) == without_states(&kept.outcome) {
             true => found.outcome.saved_bytes() > kept.outcome.saved_bytes(),
@@ -274,20 +284,20 @@ fn keep_outcome(home: &mut Home, key: LaunchKey, found: Found) {
     }
 }
 
-fn keep_late_outcome(home: &mut Home, key: LaunchKey, late: &Outcome, kept: &Outcome) {
+fn add_late_outcome(given: &mut Salvaged, late: &Outcome, kept: &Outcome) {
     let leftovers = if without_states(late) != without_states(kept) {
         kept.has_suffered_a_loss().then(|| Arc::new(all_in(late)))
     } else if kept.saved_bytes() == 0 {
         for Report { agent, failure, .. } in late.reports() {
-            failure.saved.iter().for_each(|saved| home.keep_left(&key, *agent, (**saved).clone()));
+            given.left.extend(failure.saved.clone().map(|saved| (late.id.clone(), *agent, *saved)));
         }
         late.leftovers.clone()
     } else {
         None
     };
     if let Some(leftovers) = leftovers {
-        let (id, origin, age) = (key.id, Origin::Outcome, leftovers.size_bytes() as u64);
-        home.keep_salvaged(&key.batch, SalvagedLeftovers { id, origin, age, leftovers });
+        let (id, origin, age) = (late.id.clone(), Origin::Outcome, leftovers.size_bytes() as u64);
+        given.leftovers.push(SalvagedLeftovers { id, origin, age, leftovers });
     }
 }
 

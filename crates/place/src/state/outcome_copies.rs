@@ -118,7 +118,10 @@ impl CopyLetter {
                 outcomes.iter().filter_map(|it| it.program()).collect()
             }
             CopyLetter::Returned(salvaged) => {
-                salvaged.outcomes.iter().filter_map(|it| it.outcome.program()).collect()
+                let of_outcomes = salvaged.outcomes.iter().map(|it| it.outcome.program());
+                let of_states = salvaged.left.iter().map(|(.., saved)| saved.needed_program());
+                let of_leftovers = salvaged.leftovers.iter().map(|it| it.leftovers.program());
+                of_outcomes.chain(of_states).chain(of_leftovers).flatten().collect()
             }
             CopyLetter::Release { .. } => Vec::new(),
         }
@@ -334,7 +337,7 @@ impl State {
         for owed in self.outcomes_to_return().collect::<Vec<_>>() {
             let source = self.source_of(&owed).into_iter();
             let ids = source.flat_map(|it| it.ids_from(owed.positions.start));
-            let all = Vec::from_iter(ids.map(|id| (id, Trust::Witnessed(PlaceId(0)))));
+            let all = Vec::from_iter(ids.map(|id| (id, Trust::committed(owed.list.era))));
             for part in all.chunks(IDS_PER_LETTER_MAX) {
                 let (batch, promised) = (owed.list.batch.clone(), part.to_vec());
                 let letter =

@@ -19,7 +19,7 @@ use crate::agent::report::{Outcome, Report};
 use crate::agent::resident::{Form, Resident};
 use crate::command::{Command, Found, Printed, Salvaged, SalvagedLeftovers, Trust};
 use crate::common::directory::{Directory, Standing};
-use crate::home::{Home, Launch, Outcomes};
+use crate::home::{Home, Launch};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp};
 
 /// One command carries outcomes up to about this size, and at least one.
@@ -82,8 +82,8 @@ impl State {
         let lists = self.homes_held().flat_map(|(_, home)| home.witnessed.iter());
         lists.filter(move |(id, _)| is_wanted(id.home)).flat_map(|(id, list)| {
             // A home sends only what it has committed.
-            let trust = Trust::Logged { era: id.era, term: u64::MAX };
-            all_found(&list.outcomes, trust).map(|found| (id.home, &id.batch, found))
+            let found = |outcome| Found { outcome, trust: Trust::committed(id.era) };
+            list.outcomes.with_states_from(0).map(move |it| (id.home, &id.batch, found(it)))
         })
     }
 
@@ -323,15 +323,17 @@ fn mail_in(machine: AgentId, posts: &[Post]) -> impl Iterator<Item = Leftover> {
 fn outcomes_of(home: &Home, term: u64) -> impl Iterator<Item = (&Name, Found)> {
     let trust = Trust::Logged { era: home.era, term };
     let ended = home.batches.iter().flat_map(move |(name, batch)| {
-        all_found(&batch.outcomes, trust).map(move |found| (name, found))
+        batch.outcomes.with_states_from(0).zip(0..).map(move |(outcome, position)| {
+            let was_sent = batch.coverage.first_gap(position..position + 1).is_none();
+            (
+                name,
+                Found { outcome, trust: if was_sent { Trust::committed(home.era) } else { trust } },
+            )
+        })
     });
     // The witness of one of these may have been lost since.
     let unjudged = home.salvaged.iter().map(move |(key, found)| {
         (&key.batch, Found { outcome: found.outcome.clone(), trust: found.trust.min(trust) })
     });
     ended.chain(unjudged)
-}
-
-fn all_found(outcomes: &Outcomes, trust: Trust) -> impl Iterator<Item = Found> {
-    outcomes.with_states_from(0).map(move |outcome| Found { outcome, trust })
 }
