@@ -34,11 +34,10 @@ def declare_lost(stage, place):
 
 
 def lose_home(stage, note):
-    """Launches end at depot-6, which is then lost with all its replicas. Returns the `PlaceLost` outcomes that they get."""
+    """Launches wait at depot-6, which is then lost with all its replicas. Returns the `PlaceLost` outcomes that they get."""
     launches = [{"id": f"a{index}", "place": "depot-6", "args": ["depot-0", note]} for index in range(30)]
-    stage.launch(ERRAND, "night", launches)
-    require_all_done(stage.results("night"), [launch["id"] for launch in launches])
-    stage.kill(*stage.place_status()["depot-6"]["replicas"])  # A surviving replica would keep the outcomes.
+    stage.launch(AGENTS / "promises" / "waiter.py", "night", launches)
+    stage.kill(*stage.place_status()["depot-6"]["replicas"])  # A surviving replica would have their states.
     declare_lost(stage, "depot-6")
     time.sleep(2)
     outcomes = from_lines(stage.attempt("results", "night", "--wait").stdout)

@@ -2,7 +2,8 @@
 //! replicas of a lost place.
 
 use waypoint_place::{
-    Command, InspectQuery, LaunchKey, Leftovers, Limits, Phase, PlaceId, Reply, Room, View,
+    Command, InspectQuery, LaunchKey, Leftovers, Limits, Phase, PlaceId, Reply, Room, Standing,
+    View,
 };
 
 use crate::launches::{
@@ -260,6 +261,8 @@ fn an_outcome_survives_although_the_clock_of_its_home_was_a_little_ahead() {
 #[test]
 fn a_stand_in_takes_whole_states_only_once_it_has_room() {
     let mut world = World::new();
+    // So the stand-in is not the witness.
+    world.set_standing(B, Standing::Retiring);
     for (id, ending) in [("failed", "1 / 0"), ("waits", "sleep(3600)")] {
         let source = format!(
             "def main(cargo):\n    cargo = 'x' * 400_000\n    {ending}\n    return cargo\n"
@@ -267,6 +270,7 @@ fn a_stand_in_takes_whole_states_only_once_it_has_room() {
         launch(&mut world, A, id, &source);
     }
     let (before, replica) = (outcomes(&mut world, A), world.state(A).clone());
+    world.set_standing(B, Standing::Open);
     world.room = |at, size_bytes| little_memory(at, size_bytes + (16 << 20));
     lose_with(&mut world, &[A], |world, phase| {
         if phase == Phase::List {

@@ -993,7 +993,8 @@ fn a_launch_is_stopped_if_its_result_leaves_no_room_for_its_own_delivery() {
 fn a_launch_ends_although_the_results_of_its_batch_fill_other_places_of_its_nodes() {
     let mut world = World::new();
     (world.room, world.shares_nodes) = (little_memory, true);
-    for id in 0..12 {
+    // With their second copies, they take 12 MB.
+    for id in 0..6 {
         launch_as(&mut world, "batch", id, "def main(): return 'x' * 10**6");
         world.pass(0.1);
     }

@@ -102,11 +102,10 @@ fn a_stand_in_that_is_the_witness_needs_no_more_room() {
     let mut world = World::new();
     launch(&mut world, A, "a", "def main(_): return 'x' * 6_000_000");
     let (before, replica) = (outcomes(&mut world), world.state(A).clone());
-    let stored_bytes = world.stored_bytes();
     world.room = free_disk::<0>;
     lose_beside(&mut world, &replica);
     assert!(outcomes(&mut world) == before);
-    assert!(world.stored_bytes() < stored_bytes + 10_000);
+    assert!(world.elided(B).concat().len() < 6_010_000, "it has written the outcome twice");
 }
 
 #[test]
