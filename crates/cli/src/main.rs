@@ -15,6 +15,7 @@ mod output;
 mod program;
 mod progress;
 mod report;
+mod saved_tables;
 mod table;
 
 use std::process::ExitCode;
