@@ -8,11 +8,10 @@ use crate::programs::{release, source};
 /// It is at n4, n5 and n6, and its successor is at n0, n1 and n2.
 const LAST: PlaceId = PlaceId(4);
 
-/// Leaves a result of 3 MB at the last place, and 2 MiB free on these disks.
+/// Leaves a result of 3 MB at the last place, and 2 MiB free on these disks. So the successor is not its witness.
 async fn crowd(sim: &Sim, nodes: &[NodeId]) -> Arc<Outcome> {
-    let outcome = run_agent(sim, LAST, &release(source!("hoarder"), 0), "[3000000]").await;
     set_free_disk(sim, nodes, 2 << 20).await;
-    outcome
+    run_agent(sim, LAST, &release(source!("hoarder"), 0), "[3000000]").await
 }
 
 async fn set_free_disk(sim: &Sim, nodes: &[NodeId], bytes: u64) {
