@@ -16,6 +16,7 @@ use waypoint_machine::RefusalReason;
 
 use super::Leader;
 use super::room::PLACE_BYTES_MAX;
+use super::salvage;
 use super::witness::WITNESS_TIMEOUT;
 use crate::agent::report::Outcome;
 use crate::command::Salvaged;
@@ -53,13 +54,15 @@ fn spared(urgency: Urgency) -> [i64; 2] {
 /// The same, if it is to take the whole states of failed agents too.
 const SPARED_BY_STATES: [i64; 2] = [24, 24];
 
+type Ranking = Arc<[PlaceId]>;
+
 #[derive(Default)]
 pub struct Copier {
     deliveries: BTreeMap<(ListId, Purpose), Delivery>,
     /// When to look at what is owed. Most turns have no need to.
     due: Option<Moment>,
     /// What [`Directory::witnesses_of`] gave for this directory, once that has been needed.
-    ranking: Option<(Arc<Directory>, Option<Arc<[PlaceId]>>)>,
+    ranking: Option<(Arc<Directory>, Option<Ranking>)>,
     /// The places that have refused lately, each with when, and with the room that it has last reported.
     shunned: BTreeMap<PlaceId, (Moment, i32)>,
     /// See [`Advice::free_mib`](crate::Advice::free_mib).
@@ -100,13 +103,13 @@ impl Copier {
     }
 
     /// The other open places, with the best witness first.
-    pub fn witnesses(&mut self, place: PlaceId, directory: &Arc<Directory>) -> Arc<[PlaceId]> {
+    pub fn witnesses(&mut self, place: PlaceId, directory: &Arc<Directory>) -> Ranking {
         self.ranking_in(directory)
             .get_or_insert_with(|| directory.witnesses_of(place).into())
             .clone()
     }
 
-    fn ranking_in(&mut self, directory: &Arc<Directory>) -> &mut Option<Arc<[PlaceId]>> {
+    fn ranking_in(&mut self, directory: &Arc<Directory>) -> &mut Option<Ranking> {
         self.ranking.take_if(|(known, _)| !Arc::ptr_eq(known, directory));
         if self.ranking.is_none() {
             self.note_owed();
@@ -335,6 +338,7 @@ impl Leader {
             let mut rooms = [room.memory, room.disk].into_iter().zip(spared);
             let wanted = (uncounted_bytes + bytes) as i64;
             state.size_bytes() + bytes < PLACE_BYTES_MAX
+                && salvage::fits(context, bytes)
                 && rooms.all(|(room, spared)| room.is_none_or(|it| it.free_bytes(spared) >= wanted))
         };
         if !fit(bytes(outcomes), SPARED_BY_STATES) {

@@ -28,7 +28,8 @@ fn free_bytes(context: Context<'_>) -> u64 {
     context.room.free_disk.map_or(u64::MAX, |it| it.majority_bytes)
 }
 
-fn fits(context: Context<'_>, bytes: u64) -> bool {
+/// Whether the disks could write this much now, and go on.
+pub fn fits(context: Context<'_>, bytes: u64) -> bool {
     let spared_bytes = (SPARED_PER_BYTE * bytes).clamp(SPARED_BYTES_MIN, SPARED_BYTES_MAX);
     bytes + spared_bytes <= free_bytes(context)
 }
