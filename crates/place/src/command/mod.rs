@@ -16,6 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, TableOperation};
 
+use crate::agent::cancellation::{Cancellation, Kill};
 use crate::agent::launch::{KnownLaunch, NewLaunch};
 use crate::command::view::InspectQuery;
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
@@ -134,7 +135,7 @@ pub enum Command {
         from: u64,
         notes_from: u64,
     },
-    /// `Done`, once no agent of the launch can go on from a wait. Until then `Unheard`, and the command
+    /// `Done`, once every agent of the launch is bound to get `Cancelled`. Until then `Unheard`, and the command
     /// may be repeated. The launch is cancelled in either case.
     Cancel(LaunchKey),
     /// `Done`. Every place must be told, not only the homes.
@@ -156,6 +157,8 @@ pub enum Command {
     Glance(Box<InspectQuery>),
 
     Backup(BackupCommand),
+    /// Like `Cancel` or `CancelBatch`, but the agents end without unwinding.
+    Kill(Kill),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the
@@ -210,13 +213,18 @@ pub struct Document {
 pub struct ClosedBatches {
     /// False if the sender was added lately, and still waits for these names itself.
     pub is_complete: bool,
-    pub cancelled: Vec<Name>,
+    pub cancelled: Vec<(Name, Cancellation)>,
     pub forgotten: Vec<Name>,
     /// The batches in which a loss may have hidden launches, if the sender has that list.
     pub doubtful: Option<Vec<Name>>,
 }
 
 impl Command {
+    /// The command that unwinds or kills one launch, as this reason does.
+    pub fn cancelling(launch: LaunchKey, reason: Cancellation) -> Command {
+        if reason.kills() { Command::Kill(Kill::Launch(launch)) } else { Command::Cancel(launch) }
+    }
+
     /// The program that the node must have before it passes this command to the place.
     pub fn program(&self) -> Option<ProgramHash> {
         match self {

@@ -10,6 +10,7 @@ mod answers;
 mod arrive;
 mod backup;
 mod blame;
+mod cancel;
 mod clock;
 mod command;
 mod data_loss;
