@@ -84,10 +84,15 @@ fn two_places_are_lost_together_and_every_launch_is_accounted_for() {
 }
 
 const ERRAND: &str = "
-from waypoint import rebind, travel
+from waypoint import here, rebind, sleep, travel
 def main(number):
+    goes_back = here() == 'depot-1' and number % 2 == 0
     travel('depot-5')
-    return rebind('inventory').add('runs', 1)
+    runs = rebind('inventory').add('runs', 1)
+    if goes_back:
+        travel('depot-1')
+        sleep(3600)
+    return runs
 ";
 
 fn ids(lines: &[Value]) -> BTreeSet<String> {
@@ -99,7 +104,18 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
     let mut cluster = Cluster::start(7, 7);
     cluster.launch(ERRAND, "far", &launches(COUNT, "depot-6"));
     cluster.launch(ERRAND, "near", &launches(COUNT, "depot-1"));
-    let (before, _) = (cluster.outcomes("far"), cluster.outcomes("near"));
+    let (before, ended) =
+        (cluster.outcomes("far"), || cluster.run(&["results", "near"], "").lines());
+    wait_until("half have ended, and half have gone back", || {
+        ended().len() == COUNT / 2
+            && cluster.stock("depot-5", "runs") == 2 * COUNT
+            && place(&cluster, "depot-5")["agents"] == 0
+    });
+    let ended = ended();
+    let count_lost = |outcomes: &[Value]| {
+        assert!(ended.iter().all(|it| outcomes.contains(it)), "{outcomes:?}");
+        outcomes.iter().filter(|it| it["error"]["type"] == "PlaceLost").count()
+    };
     // No replica of depot-1 is left to say which launches it had.
     cluster.kill_nodes([1, 2, 3]);
     for place in ["depot-0", "depot-1", "depot-2"] {
@@ -112,9 +128,7 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
     // One replica each of depot-0 and depot-2 is left, and names the ids that were claimed or witnessed there.
     wait_until("every launch is named", || results("near").lines().len() == COUNT);
     let named = results("near").lines();
-    for outcome in &named {
-        assert_eq!(outcome["error"]["type"], "PlaceLost", "{outcome}");
-    }
+    assert_eq!(count_lost(&named), COUNT / 2);
     // The arguments are not all that such an agent held.
     let inspected = cluster.run(&["inspect", "near", "a0", "--full", "--json"], "").succeeds();
     assert_eq!(inspected.lines()[0]["outcome"]["state"]["complete"], false);
@@ -151,7 +165,7 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
     assert_eq!(repeat("near", "depot-1").succeeds().lines().len(), COUNT);
     let all = results("near").lines();
     assert_eq!((all.len(), ids(&all).len()), (COUNT, COUNT));
-    assert!(all.iter().all(|outcome| outcome["error"]["type"] == "PlaceLost"), "{all:?}");
+    assert_eq!(count_lost(&all), COUNT / 2);
     assert_eq!(cluster.stock("depot-5", "runs"), COUNT + accepted.len());
 }
 
