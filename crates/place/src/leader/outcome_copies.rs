@@ -346,8 +346,12 @@ impl Leader {
             with_states.for_each(|it| Arc::make_mut(it).drop_states());
         }
         let held_bytes: u64 = state.homes.values().map(|it| it.witnessed.bytes().of(owner)).sum();
+        let share_bytes = match salvage::fits(context, bytes(outcomes)) {
+            true => room.share_bytes,
+            false => room.share_bytes.min(salvage::UNCHECKED_BYTES_MAX),
+        };
         outcomes.is_empty()
-            || held_bytes + bytes(outcomes) <= room.share_bytes
+            || held_bytes + bytes(outcomes) <= share_bytes
             || fit(bytes(outcomes), spared(urgency))
     }
 }

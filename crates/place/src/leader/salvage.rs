@@ -20,7 +20,7 @@ const SPARED_BYTES_MAX: u64 = 16 << 20;
 /// Whole states that are beyond the account of the disks leave this much free, for outcomes.
 const SPARED_BY_STATES_BYTES: u64 = 64 << 20;
 /// A leader takes this much however full the disks are, since the reports of a loss would need room too.
-const UNCHECKED_BYTES_MAX: u64 = 1 << 20;
+pub const UNCHECKED_BYTES_MAX: u64 = 1 << 20;
 /// How long to wait for room. A checkpoint takes some for a moment, and then frees the entries that it replaces.
 const PATIENCE: Duration = Duration::from_secs(5);
 
