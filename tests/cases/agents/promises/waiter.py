@@ -1,0 +1,5 @@
+from waypoint import sleep
+
+
+def main(place, note):
+    sleep(3600)
