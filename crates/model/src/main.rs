@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use waypoint_model::{check, cut, handoff, recovery};
+use waypoint_model::{check, cut, handoff, outcomes, recovery};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,6 +22,7 @@ struct Arguments {
 enum Protocol {
     Cut(cut::Cut),
     Handoff(handoff::Handoff),
+    Outcomes(outcomes::Outcomes),
     #[command(alias = "rejoin")]
     Recovery(recovery::RecoveryModel),
     /// Takes random walks through the model of recovery, on one thread, instead of visiting every state.
@@ -40,6 +41,7 @@ fn main() -> ExitCode {
     let report = match protocol {
         Protocol::Cut(model) => check(model, threads),
         Protocol::Handoff(model) => check(model, threads),
+        Protocol::Outcomes(model) => check(model, threads),
         Protocol::Recovery(model) => check(model, threads),
         Protocol::Walk { walks, from, model } => model.walk(from..from.saturating_add(walks)),
     };

@@ -47,6 +47,8 @@ pub struct Advice {
     pub is_crowded: bool,
     /// The destination is slow, and fewer launches would not make it faster.
     pub is_impaired: bool,
+    /// How much room the destination had when it last judged copies of outcomes.
+    pub free_mib: i32,
 }
 
 /// What a handoff delivers. The variants are boxed, or they would set the size of every item in a

@@ -83,6 +83,9 @@ pub struct Room {
     pub counted_bytes: u64,
     /// Whether a node has as many bytes on their way to its disk or its peers as its memory allows.
     pub is_busy: bool,
+    /// The numbers of the nodes that set the limits, for display.
+    pub node_with_least_memory: u32,
+    pub node_with_least_disk: u32,
 }
 
 /// What the disks of a place could write now, with nothing set aside for checkpoints. It limits what the place takes

@@ -69,9 +69,10 @@ impl Leader {
             _ => None,
         };
         let is_isolated = launch.as_ref().is_some_and(|it| context.backstop.is_isolated(it));
-        let pending_dump =
-            inspector.inspect(at, query).map(|pending_dump| pending_dump.of_launch(launch.clone()));
-        let reply = match pending_dump {
+        let pending_dump = inspector
+            .inspect(at, query.clone())
+            .map(|pending_dump| pending_dump.of_launch(launch.clone()));
+        let mut reply = match pending_dump {
             // The client will retry, and the successor will answer once it has taken over.
             _ if committed.lifecycle.is_frozen() => Reply::Rejected(Rejection::Busy),
             Ok(pending_dump) if pending_dump.is_quick() && !is_isolated => {
@@ -92,6 +93,9 @@ impl Leader {
             Ok(_) => Reply::Rejected(Rejection::Busy),
             Err(rejection) => Reply::Rejected(rejection),
         };
+        if let Reply::View(view) = &mut reply {
+            self.complete_waits(context, &query, view);
+        }
         self.reply_to_query(asker, reply);
     }
 

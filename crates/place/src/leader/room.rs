@@ -55,7 +55,7 @@ use crate::step::Effects;
 use crate::store::tables::Write;
 
 /// A snapshot is one packet of at most 4,000 MiB. The rest is for what is admitted without a check.
-const PLACE_BYTES_MAX: u64 = 3584 << 20;
+pub const PLACE_BYTES_MAX: u64 = 3584 << 20;
 /// A holder that is alone takes six sevenths of the room.
 const HELD_PER_FREE_BYTE: i64 = 6;
 /// Growth up to this size is small. An agent that leaves or ends may always grow by this much.

@@ -15,6 +15,7 @@ mod inspection;
 mod launches;
 mod leftovers;
 mod messages;
+mod outcome_copies;
 mod reads;
 mod reports;
 mod retirement;

@@ -41,6 +41,8 @@ pub struct World {
     pub builds_without_cancelled: bool,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
+    /// What is sent from it is lost.
+    pub mute: Option<PlaceId>,
     /// What is sent from the first to the second is lost.
     pub severed: Option<(PlaceId, PlaceId)>,
     /// All that have been committed, oldest first.
@@ -148,6 +150,7 @@ impl World {
             lacks_quorums: false,
             builds_without_cancelled: false,
             unreachable: None,
+            mute: None,
             severed: None,
             records: Vec::new(),
             room: |_, _| Room::default(),
@@ -281,6 +284,7 @@ impl World {
         while let Some(output) = place.poll_output() {
             match output {
                 Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
+                Output::Send { .. } if Some(at) == self.mute => {}
                 Output::Send { message, .. } if Some((at, message.to)) == self.severed => {}
                 Output::Send { message, .. } => self.wire.push_back(message),
                 Output::ReplyIfLeading { .. } if self.lacks_quorums => {}

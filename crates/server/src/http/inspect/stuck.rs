@@ -12,7 +12,10 @@ use futures_util::future::join_all;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{self as api, Code, Problem, Stuck, Waiting};
-use waypoint_place::{Cause, Example, InspectQuery, PlaceId, Undelivered, View, WaitGroup, Waited};
+use waypoint_node::NodeId;
+use waypoint_place::{
+    Cause, Example, InspectQuery, PlaceId, Shortfall, Undelivered, View, WaitGroup, Waited,
+};
 
 use super::{Sweep, waits};
 use crate::http::body::json;
@@ -56,11 +59,28 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     sweep.silent.dedup();
     let unreachable = call.place_names(&sweep.silent);
     let failed_children = list_failed_children(&call, &sweep);
+    let shortages = list_shortages(&call, &sweep);
     let (groups, troubles) = merge(sweep);
     let groups = rank(groups, &troubles).into_iter();
     let groups = groups.filter_map(|ranked| publish(&call, ranked, &troubles)).collect();
     let error = super::incomplete(&unreachable);
-    Ok(json(&Stuck { older_than: seconds, groups, failed_children, unreachable, error }))
+    Ok(json(&Stuck { older_than: seconds, groups, shortages, failed_children, unreachable, error }))
+}
+
+fn list_shortages(call: &Call, sweep: &Sweep) -> Vec<api::Shortage> {
+    let mut all: BTreeMap<Shortfall, Vec<PlaceId>> = BTreeMap::new();
+    for (place, view) in &sweep.views {
+        if let View::Waits { refuses_launches: Some(shortfall), .. } = view {
+            all.entry(*shortfall).or_default().push(*place);
+        }
+    }
+    let map = call.gateway.node.map();
+    let publish = |(Shortfall { resource, node }, mut places): (_, Vec<PlaceId>)| {
+        places.sort_unstable();
+        let node = map.node(NodeId(node)).map_or("?", |node| &node.name).to_owned();
+        api::Shortage { node, lacks: resource, places: call.place_names(&places) }
+    };
+    all.into_iter().map(publish).collect()
 }
 
 /// Earliest first.
