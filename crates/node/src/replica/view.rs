@@ -86,6 +86,12 @@ impl View {
         members.filter(|(node, it)| *node == self.me || !it.is_short_of_disk).map(|it| it.1.account)
     }
 
+    /// Whether every majority of the replicas has one that is known to be short of disk.
+    fn needs_short_disk(&self, place: PlaceId) -> bool {
+        let short = self.living_members(place).filter(|(_, it)| it.is_short_of_disk).count();
+        2 * short >= self.topology.map.members(place).count().max(1)
+    }
+
     /// The free space that a majority of the replicas have, and the same if every disk that limits the place counts.
     fn free_disk(&self, place: PlaceId) -> Option<FreeDisk> {
         let bytes = |it: Account| it.free_disk_mib.map_or(u64::MAX, |mib| u64::from(mib) << 20);
@@ -124,6 +130,7 @@ impl View {
             share_bytes: self.pressure.share_bytes,
             counted_bytes,
             is_busy: accounts().any(|it| it.is_busy),
+            has_short_disk: self.needs_short_disk(place),
             node_with_least_memory: self
                 .node_with_least(place, self.pressure.is_short_of_room, |it| it.memory)
                 .0,

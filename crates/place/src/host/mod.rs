@@ -83,6 +83,8 @@ pub struct Room {
     pub counted_bytes: u64,
     /// Whether a node has as many bytes on their way to its disk or its peers as its memory allows.
     pub is_busy: bool,
+    /// Whether a commit needs a disk that is nearly full, so that any record may be the place's last.
+    pub has_short_disk: bool,
     /// The numbers of the nodes that set the limits, for display.
     pub node_with_least_memory: u32,
     pub node_with_least_disk: u32,
