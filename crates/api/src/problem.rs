@@ -85,16 +85,22 @@ codes! {
         "move and delete the rows, or give `--drop-tables`, which saves them to files first";
     HoldsResults, 409, "The place has more results than it can hand to a successor.",
         "read the largest batches' results, and `waypoint forget` them first";
+    OutcomeUnknown, 409, "A write without `once` was not answered. **It may have applied, or may yet apply.**",
+        "do not repeat it unless it is safe to apply twice; a write with `once` can always be repeated";
     Forgotten, 410, "The batch has been forgotten, and its name cannot be used again.",
         "use another name for the batch";
     SessionExpired, 410, "Whether the write applied cannot be known.",
         "read the rows to see whether the write applied";
+    AnswersGone, 410, "**The write has applied,** but its answers are no longer kept.",
+        "go on with the session's next write, and read the rows if you need their values";
     PlaceLost, 410, "A place that held some of the batch's launches has been declared lost.",
         "repeat the original launch, which runs nothing twice and gives every lost launch an outcome";
     PlaceRetired, 410, "The place has retired or is lost, and its tables are gone.",
         "`waypoint status` lists the places that remain";
     BackupGone, 410, "The backup has ended, or this replica no longer has its copy for it.",
         "read another replica, or begin a new backup";
+    ConditionFailed, 412, "A condition on a row does not hold. Nothing was done.",
+        "read the row again, and decide from its current value";
     TooLarge, 413, "A body, a value or a list is over its limit. Nothing was done.",
         "send less at a time";
     WrongCluster, 421, "The request names a cluster that is not this node's.",

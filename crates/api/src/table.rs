@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use waypoint_machine::row_bytes;
 
-use super::{Json, Problem, check_size, parse_object};
+use super::{Code, Json, Problem, check_size, parse_object};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -37,6 +37,25 @@ pub enum Operation {
         key: String,
         #[schema(value_type = f64)]
         amount: Json,
+        /// Add to this field of the row, which is an object, and leave the others as they are.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        field: Option<String>,
+        /// The transaction fails if the sum would be less.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<f64>)]
+        min: Option<Json>,
+        /// The transaction fails if the sum would be more.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<f64>)]
+        max: Option<Json>,
+    },
+    /// The transaction fails unless this holds. It needs either `equals` or `absent`.
+    Check {
+        key: String,
+        #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "even_null")]
+        equals: Option<Json>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        absent: Option<bool>,
     },
     Delete {
         key: String,
@@ -92,6 +111,10 @@ pub struct RowPage {
     pub error: Option<Problem>,
 }
 
+fn even_null<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Json>, D::Error> {
+    Json::deserialize(from).map(Some)
+}
+
 impl Row {
     pub fn parse(line: &[u8]) -> Result<Row, Problem> {
         let row: Row = parse_object(line)?;
@@ -110,10 +133,18 @@ impl Row {
 }
 
 impl Operation {
+    /// An addition to the whole row, with no bounds.
+    pub fn add(key: String, amount: Json) -> Operation {
+        Operation::Add { key, amount, field: None, min: None, max: None }
+    }
+
     pub fn check(&self) -> Result<(), Problem> {
         match self {
-            Operation::Put { key, value } | Operation::Add { key, amount: value } => {
+            Operation::Put { key, value } | Operation::Add { key, amount: value, .. } => {
                 check_size("a row", row_bytes(key, value.text()))
+            }
+            Operation::Check { equals, absent, .. } if equals.is_some() == absent.is_some() => {
+                Err(Problem::new(Code::Invalid, "a `check` needs either `equals` or `absent`"))
             }
             _ => Ok(()),
         }

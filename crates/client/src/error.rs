@@ -47,6 +47,8 @@ impl Error {
             Some(
                 StillRunning
                     | SessionExpired
+                    | Code::AnswersGone
+                    | Code::ConditionFailed
                     | Superseded
                     | StaleCursor
                     | LeaseExpired

@@ -53,7 +53,8 @@ impl Client {
         self.tell(Route::anywhere(), Request::new(Method::PUT, &["tables", table])).await
     }
 
-    /// Runs the operations as one atomic step, which is applied exactly once.
+    /// Runs the operations as one atomic step, which is applied exactly once. If one of their conditions does
+    /// not hold, nothing is applied, and the error's code is `ConditionFailed`.
     pub async fn transact(
         &self,
         place: &str,
@@ -70,12 +71,15 @@ impl Client {
         };
         let request = Request::new(Method::POST, &["places", place, "tables", table])
             .with(&Transaction { operations, once });
-        let Answers { answers } = self.call(&mut route, &request).await?;
-        if let Some(once) = once {
+        let answered: Result<Answers> = self.call(&mut route, &request).await;
+        // After any other error the session is dropped, since its write might still be under way.
+        let is_over =
+            answered.as_ref().err().is_none_or(|it| it.code() == Some(Code::ConditionFailed));
+        if let Some(once) = once.filter(|_| is_over) {
             let next = Once { number: once.number + 1, ..once };
             self.sessions.lock().0.entry(id).or_default().push((next, Instant::now()));
         }
-        Ok(answers)
+        Ok(answered?.answers)
     }
 
     pub async fn get(&self, place: &str, table: &str, key: &str) -> Result<Option<Json>> {
@@ -88,7 +92,7 @@ impl Client {
 
     /// Adds `amount` to a row's value, and returns the sum.
     pub async fn add(&self, place: &str, table: &str, key: &str, amount: Json) -> Result<Json> {
-        let sum = self.perform(place, table, Operation::Add { key: key.to_owned(), amount });
+        let sum = self.perform(place, table, Operation::add(key.to_owned(), amount));
         sum.await?.ok_or_else(no_answer)
     }
 

@@ -247,6 +247,7 @@ impl World {
         match operation {
             TableOperation::Check => {}
             TableOperation::Put { key, value } => drop(rows.insert(key, value)),
+            TableOperation::Clause { .. } => unreachable!("only clients have these"),
             TableOperation::Delete { key } => drop(rows.remove(&key)),
             TableOperation::Get { key } => {
                 return rows.get(&key).cloned().map_or(Answer::Missing, Answer::Json);

@@ -60,7 +60,7 @@ async fn transact(stage: &Stage, cell: &Cell, tag: Option<String>) -> Result<Rep
     let mut operations =
         vec![Operation::Get { key: count_key.clone() }, Operation::Get { key: tag_key.clone() }];
     if let Some(tag) = tag {
-        operations.push(Operation::Add { key: count_key, amount: Json::of(&1)? });
+        operations.push(Operation::add(count_key, Json::of(&1)?));
         operations.push(Operation::Put { key: tag_key, value: Json::of(&tag)? });
     }
     let answers = stage.client.transact(&cell.place, &stage.name, operations).await?;

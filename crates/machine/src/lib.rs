@@ -21,9 +21,9 @@ mod types;
 mod value;
 
 pub use agent::{
-    Answer, BUDGET_EXCEEDED, Encoding, Ending, Extent, Failure, FrameReport, Holder, MemoryReport,
-    Problem, ROW_BYTES_MAX, RefusalReason, Request, SavedState, Site, TableOperation, add_json,
-    row_bytes,
+    Answer, BUDGET_EXCEEDED, Clause, Encoding, Ending, Extent, Failure, FrameReport, Holder,
+    MemoryReport, Problem, ROW_BYTES_MAX, RefusalReason, Request, SavedState, Site, TableOperation,
+    Tags, add_json, row_bytes,
 };
 pub use cpython::cpython_module_lacks;
 pub use heap::{fuel_spent_in_this_process, fuel_spent_on_this_thread};

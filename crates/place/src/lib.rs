@@ -66,3 +66,4 @@ pub use place::Place;
 pub use record::stored::Elided;
 pub use state::{State, Summary};
 pub use store::base::{Base, MemoryBase, Visitor};
+pub use store::clauses::entity_tag;

@@ -11,6 +11,8 @@ it is held up, it says what for through the logger `waypoint`.
 
 from .client import Client
 from .errors import (
+    AnswersGone,
+    ConditionFailed,
     Error,
     Forbidden,
     Forgotten,
@@ -44,5 +46,5 @@ __all__ = [
     "Launch", "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
     "NoSuchPlace", "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem",
     "Program", "Row", "SessionExpired", "StaleCursor", "StillRunning", "Table", "TooLarge", "Unauthorized",
-    "Unavailable", "WrongCluster",
+    "Unavailable", "WrongCluster", "AnswersGone", "ConditionFailed",
 ]  # fmt: skip

@@ -112,6 +112,18 @@ class SessionExpired(Problem):
     code = "session_expired"
 
 
+class AnswersGone(Problem):
+    """The write has applied, but its answers are no longer kept."""
+
+    code = "answers_gone"
+
+
+class ConditionFailed(Problem):
+    """A `check`, `min` or `max` does not hold, so nothing was written."""
+
+    code = "condition_failed"
+
+
 class PlaceLost(Problem):
     """A place that may have held launches of the batch has been declared lost."""
 

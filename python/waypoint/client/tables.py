@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from .errors import PlaceRetired, Problem, Silent, TooLarge, parse_problem
+from .errors import ConditionFailed, PlaceRetired, Problem, Silent, TooLarge, parse_problem
 from .forks import keep_from_children
 from .nodes import Nodes, Request, Response
 from .route import TIMEOUT_SECONDS_MAX, Route, check_place, refresh_map
@@ -29,6 +29,8 @@ WRITE_ROWS_MAX = 4096
 WRITE_BYTES_MAX = 1 << 20
 # A dump escapes these, because they would steer a terminal.
 _STEERING = re.compile("[\x80-\x9f\u202a-\u202e\u2066-\u2069]")
+# `None` is a value that a row may have.
+_NOT_GIVEN = object()
 
 
 class Row(NamedTuple):
@@ -54,8 +56,23 @@ class Operation:
         return Operation(b'{"put":{"key":%s,"value":%s}}' % _row(key, value), True)
 
     @staticmethod
-    def add(key: str, n: float) -> "Operation":
-        return Operation(b'{"add":{"key":%s,"amount":%s}}' % _row(key, n), True)
+    def add(
+        key: str,
+        n: float,
+        *,
+        field: str | None = None,
+        min: float | None = None,
+        max: float | None = None,
+    ) -> "Operation":
+        options = {b"field": field, b"min": min, b"max": max}.items()
+        given = b"".join(b',"%s":%s' % (name, encode(it)) for name, it in options if it is not None)
+        return Operation(b'{"add":{"key":%s,"amount":%s%s}}' % (*_row(key, n), given), True)
+
+    @staticmethod
+    def check(key: str, equals: object = _NOT_GIVEN, *, absent: bool | None = None) -> "Operation":
+        """Makes its transaction raise `ConditionFailed` unless the row is as one of these says."""
+        value = b"" if equals is _NOT_GIVEN else b',"equals":' + encode(equals)
+        return Operation(b'{"check":{"key":%s,"absent":%s%s}}' % (_key(key), encode(absent), value))
 
     @staticmethod
     def delete(key: str) -> "Operation":
@@ -107,13 +124,20 @@ class Sessions:
         once = self._take(place, route) if any(each._is_write for each in operations) else None
         texts = b",".join(each._text for each in operations)
         body = b'{"operations":[%s],"once":%s}' % (texts, dump(once))
-        answered = route.call(Request("POST", path("places", place, "tables", table), body))
-        # After an error the session is dropped, since its write might still be under way.
+        try:
+            answered = route.call(Request("POST", path("places", place, "tables", table), body))
+        except ConditionFailed:
+            # After any other error the session is dropped, since its write might still be under way.
+            self._give_back(place, once)
+            raise
+        self._give_back(place, once)
+        return list(answered["answers"])
+
+    def _give_back(self, place: str, once: dict[str, int] | None) -> None:
         if once is not None:
             following = {**once, "number": once["number"] + 1}
             with self._lock:
                 self._idle.setdefault(place, []).append((following, time.monotonic()))
-        return list(answered["answers"])
 
     def _take(self, place: str, route: Route) -> dict[str, int]:
         with self._lock:
@@ -146,9 +170,20 @@ class Table:
         """Sets the value of `key`."""
         self.transact(Operation.put(key, value))
 
-    def add(self, key: str, n: float) -> Any:
-        """Adds `n` to the row, which counts from 0, and returns the sum."""
-        return self.transact(Operation.add(key, n))[0]
+    def add(
+        self,
+        key: str,
+        n: float,
+        *,
+        field: str | None = None,
+        min: float | None = None,
+        max: float | None = None,
+    ) -> Any:
+        """Adds `n` to the row, or to one field of it, which counts from 0. Returns the sum.
+
+        Raises `ConditionFailed`, and changes nothing, if the sum would be beyond `min` or `max`.
+        """
+        return self.transact(Operation.add(key, n, field=field, min=min, max=max))[0]
 
     def delete(self, key: str) -> None:
         """Deletes the row, if there is one."""

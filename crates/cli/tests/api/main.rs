@@ -1,6 +1,7 @@
 //! The HTTP API and its client, against real processes.
 
 mod client;
+mod conditions;
 mod errors;
 mod fuzz;
 mod greedy;

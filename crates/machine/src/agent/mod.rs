@@ -6,6 +6,7 @@
 
 mod cancel;
 mod changes;
+mod clause;
 mod departure;
 mod held;
 mod help;
@@ -20,6 +21,7 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 
+pub use clause::{Clause, Tags};
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
 pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};

@@ -56,15 +56,33 @@ pub enum TableOperation {
     /// `Done`, if there is such a table.
     Check,
     /// `Json`, or `Missing`.
-    Get { key: String },
+    Get {
+        key: String,
+    },
     /// `Done`.
-    Put { key: String, value: String },
+    Put {
+        key: String,
+        value: String,
+    },
     /// `Json`: the sum, by [`add_json`].
-    Add { key: String, amount: String },
+    Add {
+        key: String,
+        amount: String,
+    },
     /// `Done`.
-    Delete { key: String },
+    Delete {
+        key: String,
+    },
     /// `Json`: an array of `[key, value]`.
-    Scan { prefix: String, after: Option<String>, limit: Option<u64> },
+    Scan {
+        prefix: String,
+        after: Option<String>,
+        limit: Option<u64>,
+    },
+    Clause {
+        key: String,
+        clause: Box<super::Clause>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,6 +137,7 @@ pub enum Problem {
     TypeError,
     ValueError,
     Cancelled,
+    ConditionFailed,
 }
 
 impl Problem {
@@ -129,7 +148,7 @@ impl Problem {
             Problem::Deadlock => Type::Deadlock,
             Problem::Gone => Type::Gone,
             Problem::TypeError => Type::TypeError,
-            Problem::ValueError => Type::ValueError,
+            Problem::ValueError | Problem::ConditionFailed => Type::ValueError,
             Problem::Cancelled => Type::Cancelled,
         }
     }

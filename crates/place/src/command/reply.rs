@@ -165,4 +165,10 @@ pub enum Rejection {
     /// Begin the dump again.
     #[error("its snapshot of the table is gone, perhaps because it has a new leader")]
     SnapshotGone,
+    #[error("{0}")]
+    ConditionFailed(String),
+    #[error(
+        "the write has applied, but its answers were dropped to make room for those of later writes"
+    )]
+    AnswersGone,
 }

@@ -338,9 +338,7 @@ impl Leader {
                 return Err(Rejection::Busy);
             }
             None | Some(Recalled::New) => {}
-            Some(Recalled::Applied(answers)) if answers.is_empty() && !operations.is_empty() => {
-                return Err(Rejection::SessionExpired);
-            }
+            Some(Recalled::AnswersGone) => return Err(Rejection::AnswersGone),
             Some(Recalled::Applied(answers)) => return answered(answers),
             Some(Recalled::Superseded) => return Err(Rejection::Superseded),
             Some(Recalled::Expired) => return Err(Rejection::SessionExpired),
@@ -352,7 +350,10 @@ impl Leader {
         let error = answers.iter().find(|answer| matches!(answer, Answer::Error(..))).cloned();
         if !self.draft.tables().exists(&name) {
             (answers, writes) = (
-                vec![Answer::Error(waypoint_machine::Problem::NoSuchResource, name.to_string())],
+                vec![Answer::Error(
+                    waypoint_machine::Problem::NoSuchResource,
+                    format!("{name:.80}"),
+                )],
                 Vec::new(),
             );
         } else if let Some(error) = error {
@@ -389,6 +390,9 @@ pub(super) fn answered(answers: Vec<Answer>) -> CommandResult {
     match answers.first() {
         Some(Answer::Error(waypoint_machine::Problem::NoSuchResource, name)) => {
             Err(Rejection::NoSuchTable(name.as_str().into()))
+        }
+        Some(Answer::Error(waypoint_machine::Problem::ConditionFailed, message)) => {
+            Err(Rejection::ConditionFailed(message.clone()))
         }
         Some(Answer::Error(_, message)) => Err(Rejection::Invalid(message.clone())),
         _ => Ok(Reply::Answers(answers)),

@@ -29,7 +29,7 @@ use crate::handoff::letter::Letter;
 use crate::handoff::message::{Body, Cargo, Message};
 use crate::ids::{LaunchKey, Moment, Name, ResidentId};
 use crate::store::footprint::Footprint;
-use crate::store::tables::Write;
+use crate::store::tables::{Write, written_key};
 
 /// Beyond this, an input that should wait goes ahead, and the step that it disturbs runs again.
 const WAITING_INPUT_BYTES_MAX: usize = 64 << 20;
@@ -208,12 +208,7 @@ impl Locks {
     /// Gives the input back, unless it must wait.
     pub fn admit(&mut self, input: Input) -> Option<Input> {
         let (launch, table, operations) = table_operations(&input);
-        let mut keys = operations.iter().filter_map(|operation| match operation {
-            TableOperation::Put { key, .. }
-            | TableOperation::Add { key, .. }
-            | TableOperation::Delete { key } => Some(key),
-            _ => None,
-        });
+        let mut keys = operations.iter().filter_map(written_key);
         if self.held.is_empty() || self.waiting_input_bytes > WAITING_INPUT_BYTES_MAX {
             return Some(input);
         }

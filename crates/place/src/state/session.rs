@@ -41,13 +41,15 @@ pub struct Session {
     pub(crate) last_number: u64,
     /// Run-length encoded, since a bulk load's are all alike.
     pub(crate) last_answers: Vec<(Answer, u32)>,
+    pub(crate) has_dropped_answers: bool,
     pub(crate) last_use: u64,
 }
 
 pub enum Recalled {
     New,
-    /// There are no answers if they have been dropped to make room.
     Applied(Vec<Answer>),
+    /// The write has applied, and its answers have been dropped to make room.
+    AnswersGone,
     Superseded,
     Expired,
 }
@@ -67,10 +69,15 @@ impl Sessions {
     /// Drops the answers of the session that has been idle longest, among those with answers of at least
     /// this size. Returns whether there were any.
     fn drop_idlest_answers(&mut self, bytes_min: u64) -> bool {
-        let large = self.all.values_mut().filter(|it| it.answer_bytes() >= bytes_min);
+        // A failure is short, and must not be taken for a write that has applied.
+        let applied = self
+            .all
+            .values_mut()
+            .filter(|it| !matches!(it.last_answers[..], [(Answer::Error(..), _)]));
+        let large = applied.filter(|it| it.answer_bytes() >= bytes_min);
         let Some(idlest) = large.min_by_key(|session| session.last_use) else { return false };
         self.answer_bytes = self.answer_bytes.saturating_sub(idlest.answer_bytes());
-        idlest.last_answers = Vec::new();
+        (idlest.last_answers, idlest.has_dropped_answers) = (Vec::new(), true);
         true
     }
 
@@ -116,7 +123,12 @@ impl Sessions {
         self.uses += 1;
         let runs = answers.chunk_by(|left, right| left == right);
         let last_answers = runs.map(|run| (run[0].clone(), run.len() as u32)).collect();
-        let session = Session { last_number: once.number, last_answers, last_use: self.uses };
+        let session = Session {
+            last_number: once.number,
+            last_answers,
+            has_dropped_answers: false,
+            last_use: self.uses,
+        };
         let (old_total, new_bytes) = (self.answer_bytes, session.answer_bytes());
         let old_bytes = self.all.insert(once.session, session).map_or(0, |it| it.answer_bytes());
         self.answer_bytes = (old_total + new_bytes).saturating_sub(old_bytes);
@@ -129,6 +141,7 @@ impl Sessions {
         let Some(session) = self.all.get(&once.session) else { return Recalled::Expired };
         match once.number.cmp(&session.last_number) {
             std::cmp::Ordering::Greater => Recalled::New,
+            std::cmp::Ordering::Equal if session.has_dropped_answers => Recalled::AnswersGone,
             std::cmp::Ordering::Equal if once.number > 0 => {
                 let expand =
                     |(answer, count): &(Answer, u32)| vec![answer.clone(); *count as usize];

@@ -37,7 +37,9 @@ impl Footprint {
     pub fn add(&mut self, table: &str, operation: &TableOperation) {
         let rows = self.tables.entry(table.to_owned()).or_default();
         match operation {
-            TableOperation::Get { key } | TableOperation::Add { key, .. } => {
+            TableOperation::Get { key }
+            | TableOperation::Add { key, .. }
+            | TableOperation::Clause { key, .. } => {
                 rows.keys.insert(key.clone());
             }
             TableOperation::Scan { prefix, .. } => rows.add_prefix(prefix),

@@ -5,6 +5,7 @@
 //! where a row is.
 
 pub mod base;
+pub mod clauses;
 pub mod footprint;
 pub mod keys;
 pub mod rows;

@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{Answer, Problem, TableOperation, add_json};
+use waypoint_machine::{Answer, Clause, Problem, TableOperation, add_json};
 
 use crate::common::sizes;
 use crate::ids::Name;
 use crate::store::base::{Base, Setter};
+use crate::store::clauses;
 use crate::store::table::{Table, Totals};
 
 /// The most that one scan may return.
@@ -183,11 +184,19 @@ pub struct Transaction<'a> {
     /// and no fuel pays for that.
     scanned: BTreeMap<Name, Table>,
     written_bytes: usize,
+    /// The size of the row that the last clause has read.
+    examined_bytes: usize,
 }
 
 impl<'a> Transaction<'a> {
     pub fn new(tables: &'a Tables) -> Transaction<'a> {
-        Transaction { tables, changed: BTreeMap::new(), scanned: BTreeMap::new(), written_bytes: 0 }
+        Transaction {
+            tables,
+            changed: BTreeMap::new(),
+            scanned: BTreeMap::new(),
+            written_bytes: 0,
+            examined_bytes: 0,
+        }
     }
 
     pub fn written_bytes(&self) -> usize {
@@ -200,7 +209,7 @@ impl<'a> Transaction<'a> {
 
     /// Performs a client's operations. Returns `None` if their scans would together return more than
     /// `scan_bytes_max`. A small request can ask for one large row many times, so the transaction also
-    /// fails if another operation follows very large answers.
+    /// fails if another operation follows very large reads. A failure is its only answer.
     pub fn perform_all(
         &mut self,
         name: &str,
@@ -214,7 +223,10 @@ impl<'a> Transaction<'a> {
             }
             let answer =
                 self.perform_within(name, operation, scan_bytes_max.saturating_sub(scan_bytes))?;
-            bytes += answer_bytes(&answer);
+            if matches!(answer, Answer::Error(..)) {
+                return Some(vec![answer]);
+            }
+            bytes += answer_bytes(&answer) + std::mem::take(&mut self.examined_bytes);
             if matches!(operation, TableOperation::Scan { .. }) {
                 scan_bytes += answer_bytes(&answer);
             }
@@ -260,6 +272,13 @@ impl<'a> Transaction<'a> {
                     }
                     Err((problem, message)) => Answer::Error(problem, message),
                 }
+            }
+            TableOperation::Clause { key, clause } => {
+                let row = self.get(name, rows, key);
+                let (answer, changed) = clauses::apply(clause, key, row.as_deref());
+                self.examined_bytes = row.map_or(0, |row| row.len());
+                changed.inspect(|row| _ = self.set(name, key, Some(row)));
+                answer
             }
             TableOperation::Scan { prefix, after, limit } => {
                 let rows = self.current_rows(name, rows);
@@ -353,15 +372,25 @@ pub fn no_such_table(name: &str) -> Answer {
 }
 
 pub fn is_write(operation: &TableOperation) -> bool {
-    matches!(
-        operation,
-        TableOperation::Put { .. } | TableOperation::Add { .. } | TableOperation::Delete { .. }
-    )
+    written_key(operation).is_some()
+}
+
+pub fn written_key(operation: &TableOperation) -> Option<&String> {
+    match operation {
+        TableOperation::Put { key, .. }
+        | TableOperation::Add { key, .. }
+        | TableOperation::Delete { key } => Some(key),
+        TableOperation::Clause { key, clause } => {
+            matches!(**clause, Clause::Add { .. }).then_some(key)
+        }
+        TableOperation::Check | TableOperation::Get { .. } | TableOperation::Scan { .. } => None,
+    }
 }
 
 pub fn operation_bytes(operation: &TableOperation) -> usize {
     let contents = match operation {
         TableOperation::Check => 0,
+        TableOperation::Clause { key, clause } => key.len() + clause.size_bytes(),
         TableOperation::Get { key } | TableOperation::Delete { key } => key.len(),
         TableOperation::Put { key, value } | TableOperation::Add { key, amount: value } => {
             key.len() + value.len()

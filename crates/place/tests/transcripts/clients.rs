@@ -57,17 +57,32 @@ fn a_session_outlasts_the_large_answers_of_others() {
     let mut world = World::new();
     let (session, first, reply) = crowd_out_large_answers(&mut world);
     let again = world.ask(A, first);
-    assert!(again == reply || again == Reply::Rejected(Rejection::SessionExpired));
+    assert!(again == reply || again == Reply::Rejected(Rejection::AnswersGone));
     let next = world.ask(A, write(session, 3, vec![add_one()]));
     assert_eq!(next, Reply::Answers(vec![Answer::Json("42".into())]));
 }
 
 #[test]
-#[should_panic = "C16c"]
-fn a_repeated_write_gets_its_answers_however_large_those_of_others_are() {
+fn a_repeated_write_whose_answers_are_gone_is_told_that_it_has_applied() {
     let mut world = World::new();
-    let (_, first, reply) = crowd_out_large_answers(&mut world);
-    assert!(world.ask(A, first) == reply, "C16c");
+    let (_, first, _) = crowd_out_large_answers(&mut world);
+    world.fail_over(A);
+    assert_eq!(world.ask(A, first), Reply::Rejected(Rejection::AnswersGone));
+}
+
+#[test]
+fn a_stray_copy_of_a_write_whose_condition_failed_does_not_apply_once_that_holds() {
+    let mut world = World::new();
+    let (session, other) = (open_session(&mut world), open_session(&mut world));
+    let clause = Box::new(waypoint_machine::Clause::Equals("1".into()));
+    let checked =
+        write(session, 1, vec![TableOperation::Clause { key: "count".into(), clause }, add_one()]);
+    let reply = world.ask(A, checked.clone());
+    assert!(matches!(reply, Reply::Rejected(Rejection::ConditionFailed(_))));
+    world.ask(A, write(other, 1, vec![add_one()]));
+    world.fail_over(A);
+    assert_eq!(world.ask(A, checked), reply);
+    assert_eq!(world.row(A, "count"), Some(1.into()));
 }
 
 /// A session keeps its last answers, at every replica.

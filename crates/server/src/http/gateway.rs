@@ -346,6 +346,8 @@ pub fn rejected(place: &str, rejection: Rejection) -> Problem {
         Rejection::Forgotten(_) => return Problem::new(Code::Forgotten, rejection.to_string()),
         Rejection::StillRunning(_) => Code::StillRunning,
         Rejection::SessionExpired => Code::SessionExpired,
+        Rejection::AnswersGone => Code::AnswersGone,
+        Rejection::ConditionFailed(_) => Code::ConditionFailed,
         Rejection::Lost => Code::PlaceLost,
         Rejection::Retired => Code::PlaceRetired,
         Rejection::Superseded => Code::Superseded,

@@ -83,7 +83,7 @@ pub async fn keep_shape(request: Request, next: Next) -> Answered {
 
 async fn in_our_shape(response: Response, method: Method, uri: Uri) -> Answered {
     let is_ours = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == JSON);
-    if is_ours || response.status().is_success() {
+    if is_ours || response.status().is_success() || response.status() == StatusCode::NOT_MODIFIED {
         return Ok(response);
     }
     // The router and its extractors report errors in plain text.

@@ -33,6 +33,7 @@ mod openapi;
 mod outcomes;
 mod overview;
 mod pauses;
+mod preconditions;
 mod probes;
 mod programs;
 mod recent;

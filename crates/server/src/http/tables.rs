@@ -9,6 +9,8 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use axum::extract::{Path, Query};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -18,9 +20,9 @@ use waypoint_api::{
     self as api, Answers, Code, Json, Operation, Problem, RowPage, Session, Transaction,
     check_new_name,
 };
-use waypoint_machine::{Answer, TableOperation};
+use waypoint_machine::{Answer, Clause, TableOperation, Tags};
 use waypoint_node::Edit;
-use waypoint_place::{Command, Name, Once, PlaceId, Read, Reply, RowCursor, SessionId};
+use waypoint_place::{Command, Name, Once, PlaceId, Read, Reply, RowCursor, SessionId, entity_tag};
 
 use super::allowance::FREE_BYTES_MAX;
 use super::body::{
@@ -29,6 +31,7 @@ use super::body::{
 use super::caller::check_seal;
 use super::gateway::{Call, Held, unexpected};
 use super::guard::Answered;
+use super::preconditions::{Preconditions, etag_header, refuse_preconditions};
 
 /// A place keeps a session for far longer than this.
 const SESSION_IDLE_MAX: Duration = Duration::from_secs(1);
@@ -79,8 +82,15 @@ pub async fn open_session(call: Call, Path(place): Path<String>) -> Answered {
 /// Perform operations on a table as one atomic step.
 #[utoipa::path(post, path = "/v1/places/{place}/tables/{table}", operation_id = "transact",
     tag = "tables", request_body = Transaction, responses((status = OK, body = Answers)))]
-pub async fn transact(call: Call, Path((place, table)): TablePath, mut body: Payload) -> Answered {
-    let (answers, held) = perform(&call, &place, &table, body.parse_list().await?).await?;
+pub async fn transact(
+    call: Call,
+    Path((place, table)): TablePath,
+    headers: HeaderMap,
+    mut body: Payload,
+) -> Answered {
+    refuse_preconditions(&headers)?;
+    let (answers, held) =
+        perform(&call, &place, &table, Vec::new(), body.parse_list().await?).await?;
     Ok(large_json(held, || Ok(Answers { answers })).await?)
 }
 
@@ -90,7 +100,7 @@ pub async fn transact(call: Call, Path((place, table)): TablePath, mut body: Pay
 pub async fn scan(call: Call, Path((place, table)): TablePath, range: Query<Range>) -> Answered {
     let Query(Range { prefix, after, limit }) = range;
     let scan = Operation::Scan { prefix, after, limit };
-    let (rows, held) = perform_one(&call, &place, &table, scan).await?;
+    let (rows, held) = perform_one(&call, &place, &table, Vec::new(), scan).await?;
     Ok(large_json(held, || Ok(rows)).await?)
 }
 
@@ -127,33 +137,61 @@ async fn read_page(
     .await
 }
 
-/// Read a row's value.
+/// Read a row's value, with its `ETag`.
 #[utoipa::path(get, path = "/v1/places/{place}/tables/{table}/{*key}", operation_id = "get_row",
-    tag = "tables", responses((status = OK, body = Json)))]
-pub async fn get(call: Call, Path((place, table, key)): RowPath) -> Answered {
+    tag = "tables", params(Preconditions),
+    responses((status = OK, body = Json), (status = NOT_MODIFIED, description = "The row has a tag of `If-None-Match`.")))]
+pub async fn get(
+    call: Call,
+    Path((place, table, key)): RowPath,
+    conditions: Preconditions,
+) -> Answered {
     let missing = Problem::new(Code::NoSuchRow, format!("{place} has no `{key}` in `{table}`"));
-    let (value, held) = perform_one(&call, &place, &table, Operation::Get { key }).await?;
-    Ok(large_json(held, || value.ok_or(missing)).await?)
+    let (value, held) =
+        perform_one(&call, &place, &table, Vec::new(), Operation::Get { key }).await?;
+    let value = value.ok_or(missing)?;
+    let (tag, value) = in_proportion(held.bytes, || Ok((entity_tag(value.text()), value))).await?;
+    let matches = |tags: Tags| tags.include(|| tag.clone());
+    if !conditions.if_match.is_none_or(matches) {
+        return Err(Problem::new(Code::ConditionFailed, "the row has another value").into());
+    }
+    let response = match conditions.if_none_match.is_some_and(matches) {
+        true => StatusCode::NOT_MODIFIED.into_response(),
+        false => large_json(held, || Ok(value)).await?,
+    };
+    Ok((etag_header(&tag), response).into_response())
 }
 
 /// Write a row. Sending this again is a new write.
 #[utoipa::path(put, path = "/v1/places/{place}/tables/{table}/{*key}", operation_id = "put_row",
-    tag = "tables", request_body = Json, responses((status = OK, body = Done)))]
-pub async fn put(call: Call, Path((place, table, key)): RowPath, body: Payload) -> Answered {
+    tag = "tables", params(Preconditions), request_body = Json, responses((status = OK, body = Done)))]
+pub async fn put(
+    call: Call,
+    Path((place, table, key)): RowPath,
+    conditions: Preconditions,
+    body: Payload,
+) -> Answered {
     let Payload { bytes, room: _room, .. } = body;
     let value = in_proportion(bytes.len(), move || match str::from_utf8(&bytes) {
-        Ok(text) => Json::parse(text),
+        Ok(text) => Json::parse(text).map(|value| (entity_tag(value.text()), value)),
         Err(error) => Err(Problem::new(Code::Invalid, error.to_string())),
     });
-    perform_one(&call, &place, &table, Operation::Put { key, value: value.await? }).await?;
-    Ok(done())
+    let ((tag, value), checks) = (value.await?, conditions.into_checks(&key));
+    perform_one(&call, &place, &table, checks, Operation::Put { key, value }).await?;
+    Ok((etag_header(&tag), done()).into_response())
 }
 
 /// Delete a row. Sending this again is a new write.
 #[utoipa::path(delete, path = "/v1/places/{place}/tables/{table}/{*key}",
-    operation_id = "delete_row", tag = "tables", responses((status = OK, body = Done)))]
-pub async fn delete(call: Call, Path((place, table, key)): RowPath) -> Answered {
-    perform_one(&call, &place, &table, Operation::Delete { key }).await?;
+    operation_id = "delete_row", tag = "tables", params(Preconditions),
+    responses((status = OK, body = Done)))]
+pub async fn delete(
+    call: Call,
+    Path((place, table, key)): RowPath,
+    conditions: Preconditions,
+) -> Answered {
+    perform_one(&call, &place, &table, conditions.into_checks(&key), Operation::Delete { key })
+        .await?;
     Ok(done())
 }
 
@@ -161,17 +199,20 @@ async fn perform_one(
     call: &Call,
     place: &str,
     table: &str,
+    checks: Vec<TableOperation>,
     operation: Operation,
 ) -> Result<(Option<Json>, Held), Problem> {
     let transaction = Transaction { operations: vec![operation], once: None };
-    let (mut answers, held) = perform(call, place, table, transaction).await?;
+    let (mut answers, held) = perform(call, place, table, checks, transaction).await?;
     Ok((answers.pop().ok_or_else(unexpected)?.value, held))
 }
 
+/// `checks` come before the operations, and have answers too.
 async fn perform(
     call: &Call,
     place: &str,
     table: &str,
+    checks: Vec<TableOperation>,
     Transaction { operations, once }: Transaction,
 ) -> Result<(Vec<api::Answer>, Held), Problem> {
     let place = call.place(place).await?;
@@ -194,29 +235,20 @@ async fn perform(
         }
         None => None,
     };
-    let reads = operations.iter().any(|each| !each.is_write());
-    let (name, operations) = (Name::from(table), operations.into_iter().map(lower).collect());
+    let reads =
+        operations.iter().any(|it| matches!(it, Operation::Get { .. } | Operation::Scan { .. }));
+    let (name, operations) =
+        (Name::from(table), checks.into_iter().chain(operations.into_iter().map(lower)).collect());
     let (reply, held) = match once {
         None => call.read(place, Read::Table { name, operations }, FREE_BYTES_MAX).await?,
         Some(once) => {
             let room = call.reserve(if reads { PAGE_BYTES } else { 0 }).await;
-            let write =
-                |operations| Command::Table { name: name.clone(), operations, once: Some(once) };
-            let reply = match call.ask(place, write(operations)).await {
-                // `busy` promises that nothing is done. So an empty write uses up the number, unless a stray
-                // copy of this one has come first.
-                Err(busy) if is_lent && busy.code == Code::Busy => {
-                    match call.ask(place, write(Vec::new())).await? {
-                        Reply::Answers(answers) if answers.is_empty() => return Err(busy),
-                        reply => reply,
-                    }
+            let reply = match is_lent {
+                true => write_in_lent_session(call, place, name, operations, once).await?,
+                false => {
+                    call.ask(place, Command::Table { name, operations, once: Some(once) }).await?
                 }
-                reply => reply?,
             };
-            // After an error the session is dropped, since its write might still be under way.
-            if is_lent {
-                call.gateway.sessions.give_back(place, Once { number: once.number + 1, ..once });
-            }
             let bytes = reply.read_bytes();
             (reply, Held { bytes, room })
         }
@@ -224,6 +256,36 @@ async fn perform(
     let Reply::Answers(answers) = reply else { return Err(unexpected()) };
     let publishing = in_proportion(held.bytes, || answers.into_iter().map(publish).collect());
     Ok((publishing.await?, held))
+}
+
+/// The client cannot repeat such a write safely, so no error may advise that unless nothing was done.
+async fn write_in_lent_session(
+    call: &Call,
+    place: PlaceId,
+    name: Name,
+    operations: Vec<TableOperation>,
+    once: Once,
+) -> Result<Reply, Problem> {
+    use Code::{AnswersGone, Busy, ConditionFailed, Invalid, NoSuchTable, OutcomeUnknown};
+    let write = |operations| Command::Table { name: name.clone(), operations, once: Some(once) };
+    let answered = match call.ask(place, write(operations)).await {
+        // `busy` promises that nothing is done. So an empty write uses up the number, unless a stray
+        // copy of this one has come first.
+        Err(busy) if busy.code == Busy => match call.ask(place, write(Vec::new())).await {
+            Ok(Reply::Answers(answers)) if answers.is_empty() => return Err(busy),
+            answered => answered,
+        },
+        answered => answered,
+    };
+    // Only these errors are the session's own record of the write.
+    if let Err(problem) = &answered
+        && !matches!(problem.code, Invalid | NoSuchTable | ConditionFailed | AnswersGone)
+    {
+        let message = format!("the write may have applied, or may yet apply: {problem}");
+        return Err(Problem::new(OutcomeUnknown, message));
+    }
+    call.gateway.sessions.give_back(place, Once { number: once.number + 1, ..once });
+    answered
 }
 
 impl IdleSessions {
@@ -262,7 +324,19 @@ fn lower(operation: Operation) -> TableOperation {
     match operation {
         Operation::Get { key } => TableOperation::Get { key },
         Operation::Put { key, value } => TableOperation::Put { key, value: value.into_text() },
-        Operation::Add { key, amount } => TableOperation::Add { key, amount: amount.into_text() },
+        Operation::Add { key, amount, field, min, max } => {
+            let (min, max) = (min.map(Json::into_text), max.map(Json::into_text));
+            let clause = Clause::Add { amount: amount.into_text(), field, min, max };
+            TableOperation::Clause { key, clause: Box::new(clause) }
+        }
+        Operation::Check { key, equals, absent } => {
+            let clause = match equals {
+                Some(value) => Clause::Equals(value.into_text()),
+                None if absent == Some(true) => Clause::MatchesNone(Tags::Any),
+                None => Clause::Matches(Tags::Any),
+            };
+            TableOperation::Clause { key, clause: Box::new(clause) }
+        }
         Operation::Delete { key } => TableOperation::Delete { key },
         Operation::Scan { prefix, after, limit } => TableOperation::Scan { prefix, after, limit },
     }

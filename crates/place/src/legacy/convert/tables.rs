@@ -64,6 +64,7 @@ impl Convert for v10::state::session::Session {
     fn convert(self) -> Session {
         Session {
             last_number: self.last_number,
+            has_dropped_answers: self.last_number > 0 && self.last_answers.is_empty(),
             last_answers: self.last_answers,
             last_use: self.last_use,
         }

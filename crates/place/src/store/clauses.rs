@@ -1,0 +1,161 @@
+//! Clients' conditions on a row, and their additions to one field of it.
+//!
+//! Rows are never decoded into values, so every number that is not added to keeps its digits.
+
+use std::collections::BTreeMap;
+
+use bigdecimal::BigDecimal;
+use serde_json::value::RawValue;
+use waypoint_machine::{Answer, Clause, Problem, ROW_BYTES_MAX, Tags, add_json, row_bytes};
+
+/// Each level of a comparison reads its text again, so deeper parts must be the same text.
+const COMPARED_DEPTH_MAX: usize = 16;
+/// Reading a number takes quadratic time. No integer in a row is as long as this.
+const NUMBER_BYTES_MAX: usize = 4400;
+
+type Failure = (Problem, String);
+type Members<'a> = BTreeMap<String, &'a RawValue>;
+
+/// The `ETag` of a row, without its quotes. It depends only on the row's text, so it needs no storage, and
+/// follows agents' writes too.
+pub fn entity_tag(row: &str) -> String {
+    blake3::hash(row.as_bytes()).to_hex()[..32].to_owned()
+}
+
+/// Returns the answer, and the new row if it is to change.
+pub fn apply(clause: &Clause, key: &str, row: Option<&str>) -> (Answer, Option<String>) {
+    try_apply(clause, key, row).unwrap_or_else(|(problem, reason)| {
+        (Answer::Error(problem, format!("the row `{key:.60}`: {reason}")), None)
+    })
+}
+
+fn try_apply(
+    clause: &Clause,
+    key: &str,
+    row: Option<&str>,
+) -> Result<(Answer, Option<String>), Failure> {
+    let matches = |tags: &Tags| row.is_some_and(|row| tags.include(|| entity_tag(row)));
+    let differs = if row.is_some() { "it has another value" } else { "it does not exist" };
+    match clause {
+        Clause::Equals(value) => {
+            require(row.is_some_and(|row| are_equal(row, value, COMPARED_DEPTH_MAX)), differs)?
+        }
+        Clause::Matches(tags) => require(matches(tags), differs)?,
+        Clause::MatchesNone(tags) => require(!matches(tags), "it exists")?,
+        Clause::Add { amount, field, min, max } => {
+            let (sum, row) = match field {
+                Some(field) => add_to_field(row.unwrap_or("{}"), field, amount)?,
+                None => add_json(row.unwrap_or("0"), amount).map(|sum| (sum.clone(), sum))?,
+            };
+            check_bounds(&sum, min.as_deref(), max.as_deref())?;
+            if row_bytes(key, &row) > ROW_BYTES_MAX {
+                return Err((Problem::ValueError, "it would be too large".to_owned()));
+            }
+            return Ok((Answer::Json(sum), Some(row)));
+        }
+    }
+    Ok((Answer::Done, None))
+}
+
+fn require(holds: bool, reason: &str) -> Result<(), Failure> {
+    if holds { Ok(()) } else { Err((Problem::ConditionFailed, reason.to_owned())) }
+}
+
+fn number(json: &str) -> Option<BigDecimal> {
+    (json.len() <= NUMBER_BYTES_MAX).then(|| json.parse().ok())?
+}
+
+fn check_bounds(sum: &str, min: Option<&str>, max: Option<&str>) -> Result<(), Failure> {
+    let not_numbers = || (Problem::TypeError, "`min` and `max` must be numbers".to_owned());
+    let read = |json| number(json).ok_or_else(not_numbers);
+    let (min, max, value) = (min.map(read).transpose()?, max.map(read).transpose()?, read(sum)?);
+    let is_within = min.is_none_or(|min| min <= value) && max.is_none_or(|max| value <= max);
+    require(is_within, &format!("the sum {sum:.60} would be beyond `min` or `max`"))
+}
+
+/// Numbers are compared by their exact value. Escapes and the order of keys do not matter.
+fn are_equal(left: &str, right: &str, depth: usize) -> bool {
+    fn read<'a, T: serde::Deserialize<'a>>(left: &'a str, right: &'a str) -> Option<(T, T)> {
+        Some((serde_json::from_str(left).ok()?, serde_json::from_str(right).ok()?))
+    }
+    let parts = |left: &RawValue, right: &RawValue| are_equal(left.get(), right.get(), depth - 1);
+    match left.as_bytes().first() {
+        _ if left == right => true,
+        Some(b'{') if depth > 0 => read::<Members<'_>>(left, right).is_some_and(|(a, b)| {
+            a.keys().eq(b.keys()) && a.values().zip(b.values()).all(|(a, b)| parts(a, b))
+        }),
+        Some(b'[') if depth > 0 => read::<Vec<&RawValue>>(left, right)
+            .is_some_and(|(a, b)| a.len() == b.len() && a.iter().zip(b).all(|(a, b)| parts(a, b))),
+        Some(b'"') => read::<String>(left, right).is_some_and(|(a, b)| a == b),
+        _ => number(left).zip(number(right)).is_some_and(|(a, b)| a.cmp(&b).is_eq()),
+    }
+}
+
+/// Returns the sum and the new row. A missing field counts from 0, and is added last.
+fn add_to_field(row: &str, field: &str, amount: &str) -> Result<(String, String), Failure> {
+    let not_an_object = |_| (Problem::TypeError, "only an object has fields".to_owned());
+    let members: Members<'_> = serde_json::from_str(row).map_err(not_an_object)?;
+    let old = members.get(field).map(|value| value.get());
+    let sum = add_json(old.unwrap_or("0"), amount)?;
+    let changed = match old {
+        Some(old) => {
+            let start = old.as_ptr().addr() - row.as_ptr().addr();
+            [&row[..start], &sum, &row[start + old.len()..]].concat()
+        }
+        None => {
+            let (unclosed, name) = (&row[..row.trim_end().len() - 1], serde_json::json!(field));
+            format!("{unclosed}{}{name}:{sum}}}", if members.is_empty() { "" } else { "," })
+        }
+    };
+    Ok((sum, changed))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_are_equal_however_they_are_spelled() {
+        let equal = |left, right| are_equal(left, right, COMPARED_DEPTH_MAX);
+        assert!(equal(
+            r#"{"a":[19.90,3,-0.0],"é":"é"}"#,
+            r#"{"\u00e9":"\u00e9","a":[199e-1,3.0,0]}"#
+        ));
+        for (left, right) in [
+            ("1234567890123.4567", "1234567890123.4568"),
+            ("9007199254740993", "9007199254740992"),
+            ("1e-999999999999", "1"),
+            ("0e999999999999", "1e-99999999999999999999999"),
+            ("1", "true"),
+            ("1", r#""1""#),
+            ("[1]", "[1,1]"),
+            (r#"{"a":null}"#, "{}"),
+        ] {
+            assert!(!equal(left, right) && !equal(right, left), "{left} and {right}");
+        }
+    }
+
+    #[test]
+    fn adding_to_a_field_changes_no_other_byte() {
+        for (row, changed) in [
+            (r#"{"price":19.90,"qty":3,"n":1E3}"#, r#"{"price":19.90,"qty":5,"n":1E3}"#),
+            (r#"{"in":{"qty":1},"q\u0074y":1}"#, r#"{"in":{"qty":1},"q\u0074y":3}"#),
+            (r#"{"qty":1,"qty":7}"#, r#"{"qty":1,"qty":9}"#),
+            (r#"{"note":"\"qty\":1"}"#, r#"{"note":"\"qty\":1","qty":2}"#),
+            (
+                r#"{"$serde_json::private::RawValue":1}"#,
+                r#"{"$serde_json::private::RawValue":1,"qty":2}"#,
+            ),
+            (
+                r#"{"a":{"$serde_json::private::RawValue":1}}"#,
+                r#"{"a":{"$serde_json::private::RawValue":1},"qty":2}"#,
+            ),
+            ("{}", r#"{"qty":2}"#),
+        ] {
+            assert_eq!(add_to_field(row, "qty", "2").unwrap().1, changed);
+        }
+        for row in ["3", "[3]", r#"{"qty":"3"}"#, r#"{"qty":null}"#] {
+            assert_eq!(add_to_field(row, "qty", "2").unwrap_err().0, Problem::TypeError);
+        }
+    }
+}
