@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use bigdecimal::BigDecimal;
-use serde_json::value::RawValue;
+use serde::de::IgnoredAny;
 use waypoint_machine::{Answer, Clause, Problem, ROW_BYTES_MAX, Tags, add_json, row_bytes};
 
 /// Each level of a comparison reads its text again, so deeper parts must be the same text.
@@ -14,7 +14,6 @@ const COMPARED_DEPTH_MAX: usize = 16;
 const NUMBER_BYTES_MAX: usize = 4400;
 
 type Failure = (Problem, String);
-type Members<'a> = BTreeMap<String, &'a RawValue>;
 
 /// The `ETag` of a row, without its quotes. It depends only on the row's text, so it needs no storage, and
 /// follows agents' writes too.
@@ -73,29 +72,53 @@ fn check_bounds(sum: &str, min: Option<&str>, max: Option<&str>) -> Result<(), F
     require(is_within, &format!("the sum {sum:.60} would be beyond `min` or `max`"))
 }
 
+/// The text of each item of an array, or of each key and value of an object, whichever `opening` begins.
+/// `serde_json`'s `RawValue` would not do, because it refuses objects with one reserved key.
+fn parts(json: &str, opening: char) -> Option<Vec<&str>> {
+    let (mut rest, mut parts) = (json.strip_prefix(opening)?, Vec::new());
+    loop {
+        rest = rest.trim_start_matches([',', ':', ' ', '\t', '\n', '\r']);
+        if rest.starts_with([']', '}']) {
+            return Some(parts);
+        }
+        let mut values = serde_json::Deserializer::from_str(rest).into_iter::<IgnoredAny>();
+        values.next()?.ok()?;
+        let (part, later) = rest.split_at(values.byte_offset());
+        parts.push(part);
+        rest = later;
+    }
+}
+
+fn text(json: &str) -> Option<String> {
+    serde_json::from_str(json).ok()
+}
+
+/// If a key is there twice, the last one counts, as it does for an agent.
+fn members(json: &str) -> Option<BTreeMap<String, &str>> {
+    parts(json, '{')?.chunks_exact(2).map(|pair| Some((text(pair[0])?, pair[1]))).collect()
+}
+
 /// Numbers are compared by their exact value. Escapes and the order of keys do not matter.
 fn are_equal(left: &str, right: &str, depth: usize) -> bool {
-    fn read<'a, T: serde::Deserialize<'a>>(left: &'a str, right: &'a str) -> Option<(T, T)> {
-        Some((serde_json::from_str(left).ok()?, serde_json::from_str(right).ok()?))
-    }
-    let parts = |left: &RawValue, right: &RawValue| are_equal(left.get(), right.get(), depth - 1);
+    let within = |(left, right)| are_equal(left, right, depth - 1);
     match left.as_bytes().first() {
         _ if left == right => true,
-        Some(b'{') if depth > 0 => read::<Members<'_>>(left, right).is_some_and(|(a, b)| {
-            a.keys().eq(b.keys()) && a.values().zip(b.values()).all(|(a, b)| parts(a, b))
+        Some(b'{') if depth > 0 => members(left).zip(members(right)).is_some_and(|(a, b)| {
+            a.keys().eq(b.keys()) && a.into_values().zip(b.into_values()).all(within)
         }),
-        Some(b'[') if depth > 0 => read::<Vec<&RawValue>>(left, right)
-            .is_some_and(|(a, b)| a.len() == b.len() && a.iter().zip(b).all(|(a, b)| parts(a, b))),
-        Some(b'"') => read::<String>(left, right).is_some_and(|(a, b)| a == b),
+        Some(b'[') if depth > 0 => parts(left, '[')
+            .zip(parts(right, '['))
+            .is_some_and(|(a, b)| a.len() == b.len() && a.into_iter().zip(b).all(within)),
+        Some(b'"') => text(left).zip(text(right)).is_some_and(|(a, b)| a == b),
         _ => number(left).zip(number(right)).is_some_and(|(a, b)| a.cmp(&b).is_eq()),
     }
 }
 
 /// Returns the sum and the new row. A missing field counts from 0, and is added last.
 fn add_to_field(row: &str, field: &str, amount: &str) -> Result<(String, String), Failure> {
-    let not_an_object = |_| (Problem::TypeError, "only an object has fields".to_owned());
-    let members: Members<'_> = serde_json::from_str(row).map_err(not_an_object)?;
-    let old = members.get(field).map(|value| value.get());
+    let not_an_object = || (Problem::TypeError, "only an object has fields".to_owned());
+    let members = members(row).ok_or_else(not_an_object)?;
+    let old = members.get(field).copied();
     let sum = add_json(old.unwrap_or("0"), amount)?;
     let changed = match old {
         Some(old) => {
