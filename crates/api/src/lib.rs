@@ -26,7 +26,7 @@ pub use backup::{BackupCut, Loaded, PieceHead};
 pub use cursors::{Cursors, extend_checksum};
 pub use inspect::{
     Agent, BatchProgress, Batches, FailedChild, FailedLaunch, Failures, Inspection, LaunchStatus,
-    SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
+    Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
 };
 pub use json::{Json, from_slice};
 pub use launch::{
@@ -34,7 +34,7 @@ pub use launch::{
 };
 pub use lease::{LEASE_TIME, Lease, LeaseState, LeaseStore, LeaseWatch, Leases};
 pub use lines::Lines;
-pub use lost::{DeclareLost, Loss, Losses};
+pub use lost::{DeclareLost, Loss, Losses, awaited_outcomes};
 pub use members::{AtRisk, NewPlace, Removal, Remove};
 pub use names::{check_new_name, look_alike};
 pub use outcome::{
@@ -51,7 +51,7 @@ pub use token::{
     owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
-pub use waypoint_place::{Cause, Tracing};
+pub use waypoint_place::{Cause, Resource, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";

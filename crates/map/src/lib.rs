@@ -314,6 +314,8 @@ impl ClusterMap {
         let mut directory = Directory::new(self.listings().cloned().collect(), self.registrars);
         directory.backup = self.backup.map(|backup| backup.order);
         directory.restoration = self.restoration;
+        let nodes = self.places.iter().map(|it| it.replicas.iter().map(|node| node.0).collect());
+        directory.nodes = nodes.collect();
         directory
     }
 

@@ -3,6 +3,7 @@
 //! ```text
 //! lost/depot-3/tables/inventory.jsonl   a table's rows, as `waypoint table dump` prints them
 //! lost/depot-3/results/monday.jsonl     a batch's outcomes, as `waypoint results` prints them
+//! lost/depot-3/copies/monday.jsonl      the same for the outcomes that it kept as a witness
 //! ```
 //!
 //! The node keeps the replica's state in its log until the files are durable, and never deletes them.
@@ -26,7 +27,9 @@ const FILE_NAME_BYTES_MAX: usize = 100;
 pub fn set_aside(data_path: &Path, directory: &Directory, place: PlaceId, state: &State) {
     let name = directory.name(place);
     let path = data_path.join("lost").join(file_name(name));
-    if state.summary().rows == 0 && state.outcomes().next().is_none() {
+    if state.summary().rows == 0
+        && state.outcomes().chain(state.witnessed_outcomes()).next().is_none()
+    {
         return;
     }
     while let Err(error) = write_all(&path, directory, name, state) {
@@ -56,9 +59,12 @@ fn write_all(path: &Path, directory: &Directory, name: &str, state: &State) -> i
         let (file, key) = (files.get("tables", table)?, Value::from(key));
         writeln!(file, r#"{{"place":{place},"key":{key},"value":{value}}}"#)
     })?;
-    for (_, batch, outcome) in state.outcomes() {
+    let own = state.outcomes().map(|it| ("results", it));
+    for (kind, (_, batch, outcome)) in
+        own.chain(state.witnessed_outcomes().map(|it| ("copies", it)))
+    {
         if let Ok(outcome) = publish_outcome(directory, &outcome) {
-            writeln!(files.get("results", batch)?, "{}", serde_json::to_string(&outcome)?)?;
+            writeln!(files.get(kind, batch)?, "{}", serde_json::to_string(&outcome)?)?;
         }
     }
     files.close()?;

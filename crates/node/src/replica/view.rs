@@ -103,6 +103,18 @@ impl View {
         (least_bytes < u64::MAX).then_some(FreeDisk { majority_bytes, least_bytes })
     }
 
+    /// The place's node that has least of some room. It is this one if this one `is_short` by a measure of its own.
+    fn node_with_least(
+        &self,
+        place: PlaceId,
+        is_short: bool,
+        room: fn(Account) -> Option<Headroom>,
+    ) -> NodeId {
+        let all = self.living_members(place).filter(|_| !is_short);
+        let least = all.filter_map(|(node, it)| Some((room(it.account)?.free_mib, node))).min();
+        least.map_or(self.me, |(_, node)| node)
+    }
+
     pub fn has_cramped_disk(&self, place: PlaceId) -> bool {
         self.disk_accounts(place).any(|account| account.is_disk_cramped)
     }
@@ -119,6 +131,12 @@ impl View {
             counted_bytes,
             is_busy: accounts().any(|it| it.is_busy),
             has_short_disk: self.needs_short_disk(place),
+            node_with_least_memory: self
+                .node_with_least(place, self.pressure.is_short_of_room, |it| it.memory)
+                .0,
+            node_with_least_disk: self
+                .node_with_least(place, self.pressure.disk != Room::Plenty, |it| it.disk)
+                .0,
         };
         Context { room, ..self.context() }
     }

@@ -21,6 +21,7 @@ mod launch;
 mod leases;
 mod locks;
 mod outage;
+mod outcome_copies;
 mod rest;
 mod restore;
 mod retire;
@@ -29,6 +30,7 @@ mod salvage;
 mod saving;
 mod scan;
 mod schedule;
+mod stuck;
 mod transmit;
 mod window;
 mod witness;
@@ -92,6 +94,7 @@ pub struct Leader {
     /// With the [`Occupancy::handover_bytes`](crate::Occupancy::handover_bytes) at which it was measured.
     handover_fit: Option<(u64, crate::command::HandoverFit)>,
     intake: salvage::Intake,
+    copier: outcome_copies::Copier,
     blame: Blame,
     admission: Admission,
     /// The owner of the launch that started last.
@@ -169,6 +172,7 @@ impl Leader {
             shortage: Shortage::default(),
             handover_fit: None,
             intake: salvage::Intake::default(),
+            copier: outcome_copies::Copier::default(),
             blame: Blame::default(),
             admission: Admission::default(),
             last_starter: None,
@@ -359,6 +363,7 @@ impl Leader {
         }
         self.survey_holdings(context);
         self.review_witness(context);
+        self.review_outcome_copies(context);
         if self.draft.state().is_ready_to_hand_over() {
             // Update the clock first, so that the time left on each timeout is right even if the place
             // has been idle.
@@ -401,7 +406,8 @@ impl Leader {
             match event {
                 Event::Runnable(id) => self.scheduler.wake(id),
                 Event::Outbound { .. } | Event::News | Event::BlockFull { .. } => {}
-                Event::Ended { .. } | Event::Cancelled(..) => {}
+                Event::Ended { .. } | Event::CopiesOwed => self.copier.note_owed(),
+                Event::Cancelled(..) => {}
             }
         }
     }
@@ -491,6 +497,7 @@ impl Leader {
             start.filter(|_| self.can_work() && self.may_run_agents()),
             self.cutter.next_deadline(),
             self.announcer.next_deadline(),
+            self.copier.next_deadline(now),
             self.transmitter.next_deadline(now),
             watcher,
             self.inspect_queue.has_work().then_some(now),

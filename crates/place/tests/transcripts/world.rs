@@ -39,6 +39,8 @@ pub struct World {
     pub builds_without_cancelled: bool,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
+    /// What is sent from it is lost.
+    pub mute: Option<PlaceId>,
     /// What is sent from the first to the second is lost.
     pub severed: Option<(PlaceId, PlaceId)>,
     /// All that have been committed, oldest first.
@@ -145,6 +147,7 @@ impl World {
             loses_hints: false,
             builds_without_cancelled: false,
             unreachable: None,
+            mute: None,
             severed: None,
             records: Vec::new(),
             room: |_, _| Room::default(),
@@ -278,6 +281,7 @@ impl World {
         while let Some(output) = place.poll_output() {
             match output {
                 Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
+                Output::Send { .. } if Some(at) == self.mute => {}
                 Output::Send { message, .. } if Some((at, message.to)) == self.severed => {}
                 Output::Send { message, .. } => self.wire.push_back(message),
                 Output::Reply { ticket, reply } => drop(self.replies.insert(ticket, reply)),
