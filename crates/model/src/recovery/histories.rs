@@ -8,6 +8,7 @@ const BOUNDS: RecoveryModel = RecoveryModel {
     terms: 2,
     campaigns: None,
     writes: 1,
+    reads: 0,
     crashes: 0,
     bad_disks: 2,
     rollbacks: true,
