@@ -1,6 +1,4 @@
 //! Counts of the bytes that a place holds, by owner. `leader/room.rs` uses them to decide what may grow.
-//!
-//! The counts are estimates of memory. They are never much below the size of a checkpoint.
 
 use std::collections::BTreeMap;
 

@@ -1,12 +1,4 @@
 //! The rows of one table: an ordered map from text to text that is cheap to copy.
-//!
-//! Most rows are a few dozen bytes, and an entry in a tree would take several times that. So
-//! neighbouring rows are packed end to end into a *page*, and pages are listed in *volumes* of some
-//! thousands of rows. Copies of the map share their volumes and pages. A copy costs one pointer per
-//! volume, and a write to a copy duplicates one page and one volume's list. Large rows are stored
-//! separately, so that a write to a neighbouring row never has to move them.
-//!
-//! The boundaries between pages depend on the order of the writes, and have no meaning.
 
 use std::ops::Bound;
 use std::sync::Arc;

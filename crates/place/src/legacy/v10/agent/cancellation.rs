@@ -1,9 +1,4 @@
 //! Cancellation: stopping agents that may be at any place.
-//!
-//! An agent does not tell its home when it hops, so a home that wants an agent stopped must tell every
-//! place. The home sends its whole list of cancellations with a version number, and each list replaces
-//! the previous one. A burst of failures therefore costs one letter to each place, and a launch that
-//! has ended is simply missing from the next list.
 
 use std::collections::{BTreeMap, BTreeSet};
 

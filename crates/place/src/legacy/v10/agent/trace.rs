@@ -1,10 +1,5 @@
 //! Tracing. The agents of a traced launch send *notes* to their home about where they go and what they
 //! wait for.
-//!
-//! Notes travel in the same letters as a step's output. They are therefore seen only after the step is
-//! committed, exactly once, and in causal order. They do not count against any budget. The home keeps
-//! only the latest notes but numbers all of them, so a reader that falls behind knows how many it
-//! missed.
 
 use std::collections::VecDeque;
 

@@ -1,20 +1,4 @@
 //! Claims: how the cluster makes sure that one id of a batch is launched only once.
-//!
-//! A launch's record lives at its *home*, which is the place where it starts. A repeat of the launch
-//! may name another first place, so the home alone cannot recognise a repeat. Every launch therefore
-//! goes first to its *registrar*, a place that is chosen by a hash of the batch and the id:
-//!
-//! ```text
-//! client ── launch ──▶ registrar ── offer ──▶ home     the registrar commits a claim on the id
-//! client ◀── done ──── registrar ◀─ verdict ─ home     the home commits the launch's record
-//! ```
-//!
-//! The client is answered only once the home has the launch, so an acknowledged launch no longer
-//! needs its registrar. If the home refuses it, the claim is dropped and the client tries again.
-//!
-//! The claim and the record are two traces of one launch. When either place is lost, the loss recovery
-//! rebuilds its half from the other. If one place holds both, a second place keeps a copy of the claim
-//! (`state/witness.rs`).
 
 use std::collections::BTreeMap;
 

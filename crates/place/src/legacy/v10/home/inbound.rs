@@ -1,9 +1,6 @@
 //! The receiving end of the channels between places. It stores the verdicts that a source may still ask
 //! for. Storing only the highest number seen would not be enough: the place would forget which offers
 //! it refused, and could then lose or duplicate an agent.
-//!
-//! Nearly every verdict accepts a number just above its source's floor, and is stored as one bit in a
-//! 64-bit window that starts at the floor. All other verdicts go into a tree, which is usually empty.
 
 use std::collections::BTreeMap;
 

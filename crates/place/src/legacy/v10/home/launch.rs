@@ -1,10 +1,4 @@
 //! The launch record: what a home stores about one running launch.
-//!
-//! Everything that the launch's agents send to each other or to their owner passes through the home.
-//! Letters can arrive in any order, so each machine numbers its letters, and the home reads them in
-//! that order, whichever places they came from. The home reads a new machine's letters only after the
-//! post that announced the machine. The home therefore sees events in causal order, and can tell that
-//! the launch has ended by counting the agents that were born and the agents that ended.
 
 use std::cmp::max_by_key;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

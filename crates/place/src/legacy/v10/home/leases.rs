@@ -1,8 +1,4 @@
 //! Leases, by which a client says that it is still sending launches to a batch.
-//!
-//! A place only stores leases, and never expires them. The launcher writes its lease again every second
-//! with a higher number, and whoever waits for the batch checks whether that number is still rising. So
-//! a lease survives a change of leader, and no node's clock can end it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,8 +1,4 @@
 //! Mailboxes, calls and joins, which are all handled at the launch's home.
-//!
-//! A handle names an agent, but does not say where the agent is. An agent that wants a message, a reply
-//! or another agent's result asks its home and gives its own address, and it cannot move until the home
-//! answers. So messages never have to be forwarded to a moving agent, and a hop costs the home nothing.
 
 use std::collections::VecDeque;
 

@@ -1,12 +1,4 @@
 //! The outcomes of one batch at one home, in the order in which the launches ended.
-//!
-//! Millions of outcomes may stay here until the batch is forgotten, and every checkpoint contains them
-//! all. So they are grouped into blocks, and a full block is never modified. The first checkpoint that
-//! includes a full block compresses it in place, for every copy of the state that shares the block.
-//! That happens on the checkpoint's thread, and usually after the owner has read the outcomes, so the
-//! thread that runs the replica rarely has to compress or decompress anything.
-//!
-//! Whether a block is compressed yet differs between replicas, so no behaviour may depend on it.
 
 use std::sync::Arc;
 

@@ -1,10 +1,5 @@
 //! Records, which are the entries of a place's Raft log. A record is a list of changes, which are
 //! applied in order and atomically.
-//!
-//! When an agent passes through a place, the place commits one record with the verdict on the arrival,
-//! the writes that the agent made, and the agent's state when it asked to leave. The agent's image is
-//! therefore stored only once per visit. If a large agent waits at a place more than once, it is stored
-//! whole the first time, and as a [`ResidentDelta`] after that.
 
 pub mod stored;
 

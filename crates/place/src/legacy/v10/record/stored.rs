@@ -1,19 +1,4 @@
 //! A record as it is sent and stored: the changes first, and the images of its agents after them.
-//!
-//! ```text
-//! version | for each image, its resident and its length | the changes, without images | the images
-//! ```
-//!
-//! Most images are no longer needed after a few milliseconds, because their agents have been accepted
-//! at another place. So a replica that receives a record late can be sent an *elided* copy, which lacks
-//! the images of the residents that have left since. The layout above allows that without decoding the
-//! changes.
-//!
-//! Such a replica holds a *hollow* resident, which has no image, until it applies the later record that
-//! removes the resident. That later record was committed before the image was elided, so every future
-//! leader has applied it. A leader therefore never has a hollow resident, and only leaders read images.
-//! Applying a change must never depend on an image, not even on its length, or replicas would come to
-//! differ in more than their images.
 
 use bytes::Bytes;
 use serde::Deserialize;

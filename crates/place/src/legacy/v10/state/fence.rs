@@ -1,9 +1,4 @@
 //! Fencing: ignoring a place that has been declared lost, because its replicas may still come back.
-//!
-//! A place fences a lost place as soon as its directory shows the loss. From then on it accepts nothing
-//! from the lost place, and its unsettled offers to that place will never get a verdict. An agent that
-//! was in doubt towards the lost place is *stranded*. It is never resumed, because the lost place may
-//! have accepted it and passed it on. Its copy here is used only for a failure report.
 
 use waypoint_machine::{Answer, Problem};
 

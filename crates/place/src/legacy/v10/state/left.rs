@@ -1,12 +1,4 @@
 //! The whole states that a home has no room for, which stay where their agents ended.
-//!
-//! A home must read the news of an agent's end, or the launch could never end and be forgotten. If the
-//! letter does not fit, the home reads it without its bulk, and its verdict is a refusal. The source, which
-//! held those bytes already, then keeps them until the batch is forgotten. Both places find the bulk with
-//! [`Posts::take_bulk`], so they agree on what it is.
-//!
-//! A place that is short of disk does not even write the letter with the states. It keeps each as a delta from
-//! the image that it has stored already, so a cancel needs next to no room.
 
 use bytes::Bytes;
 use waypoint_machine::{RefusalReason, SavedState};

@@ -1,26 +1,4 @@
 //! Loss recovery: finding out which agents were lost with a place that has been declared lost.
-//!
-//! Nothing tracks where agents are, and the surviving agents keep moving while they are counted. So the
-//! coordinator takes every surviving place through the [`Phase`]s, and each phase finishes everywhere
-//! before the next begins. Every living agent is seen at some place between `Watch` and `Report`,
-//! because each place first waits for the verdicts on everything that it had in flight. Each home then
-//! reports as lost those of its agents that no place saw.
-//!
-//! Letters are lost with a place too, and a home must distinguish lost letters from late ones. So the
-//! home is told only how many letters each machine had sent before `List`. By `Judge`, each of those
-//! letters has arrived or never will, and the same holds for the post that announces each machine.
-//!
-//! The place that answers for a lost one is its *stand-in*. Every surviving place tells the stand-in
-//! which launches had their launch records or claims at the lost place, and the stand-in rebuilds them.
-//! Every launch is known at two places (`witness.rs`), so one loss hides none. If two places are lost
-//! together, a launch may have run without leaving any trace. In the batches that existed then, the
-//! stand-in therefore refuses ids that it does not know. To find those batches, each place keeps the
-//! name of every batch that has taken a step there, until the batch is forgotten, and reports those with
-//! every other batch of which it has a trace. Every place also keeps the list that results, and a place
-//! that is added is sent it, so that a later loss of that stand-in alone puts no newer batch in doubt.
-//!
-//! A batch may have no trace but on a replica of a lost place, which can return at any time. The launches
-//! that such a replica names therefore bring the doubt with them, to every place that comes to know of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,4 @@
 //! The replicated state of a place, and how each change applies to it.
-//!
-//! Applying a change is deterministic and cannot fail. It also reports [`Event`]s, which only a leader
-//! uses.
 
 pub mod cancellation;
 pub mod claims;

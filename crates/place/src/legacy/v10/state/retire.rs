@@ -1,18 +1,4 @@
 //! Retirement: closing a place so that everything that refers to it keeps working. It has three stages:
-//!
-//! - The place *closes*. It refuses arrivals, and waits until its agents and servers have left, and until the
-//!   successor's disks have room. It cannot wait for room later, because a frozen place forgets nothing.
-//! - The place is *frozen*. It decides no more offers, so its outbox drains and its state stops
-//!   changing.
-//! - The place *hands over* to a successor a copy of everything that others may still need. The
-//!   handover is one ordinary letter, so it arrives exactly once.
-//!
-//! As in a two-phase commit, the cluster map then decides. The successor only stores the copy, and
-//! *takes over* once the map says that the place has retired. Until then the attempt can be given up,
-//! as it is when any place is lost: the place *thaws*, and still has all that it had.
-//!
-//! Senders that got no answer from the frozen place keep retrying. Once the successor has taken over,
-//! it answers in the retired place's name, using the same floors and verdicts.
 
 use super::{Item, State};
 use crate::ids::{Name, PlaceId, Timestamp};

@@ -1,23 +1,4 @@
 //! Salvage: saving what a surviving replica of a lost place still has.
-//!
-//! The replica's node turns its state into commands for other places (`node/src/node/salvage.rs`). The
-//! stand-in keeps the outcomes that it is sent, and gives each to its launch when the loss recovery
-//! judges that launch. An outcome alone never creates a launch, because it may come from an entry that
-//! was never committed. In the same way, each home keeps the last states that the lost place had of its
-//! agents, and their output. A launch that no other place knew of is named, and so judged, only after the
-//! loss recovery. Its outcome and its states wait for that. The stand-in also takes over the states that
-//! were left at the lost place (`left.rs`).
-//!
-//! Loss recovery cannot wait for a node that is down, because it may never return. So an outcome that it
-//! gives in the name of a lost home is *provisional*: a replica that comes later may correct it to the
-//! outcome that the launch had first. Replicas that are cut off may also run on, and end a launch that has
-//! already been reported as lost. That report came first, so it stays. Only the time of day can tell the
-//! two cases apart, and a wrong clock can at worst make the cluster keep the other of the two. The
-//! time of the first report is salvaged with it, so all this still holds if the stand-in is lost in turn.
-//!
-//! What a replica has and no outcome can show is kept as leftovers (`leftovers.rs`): messages, output and agents
-//! that come too late, and the outcome that was not believed. If the home has no room, it takes only what
-//! `results` shows, or nothing at all (`leader/salvage.rs`), and the node sends the command again later.
 
 use std::sync::Arc;
 

@@ -1,8 +1,4 @@
 //! Client sessions, which make a write apply only once even if the client sends it again.
-//!
-//! The place assigns the session ids and never reuses one. It can therefore tell an expired session
-//! from a new one, and answer that the session has expired instead of applying a write twice. The ids follow the
-//! time of day, so that this holds even if the place goes on from an old copy of its data.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

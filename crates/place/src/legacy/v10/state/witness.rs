@@ -1,18 +1,4 @@
 //! Witnesses, which make sure that every acknowledged launch is known at two places.
-//!
-//! Usually the two are the launch's registrar and its home. But one place may be both, by chance or
-//! because it answers for a place that has retired or been lost. It then sends a copy of the claim to
-//! another open place, its *witness*, and accepts the launch only once the witness has the copy:
-//!
-//! ```text
-//! client ── launch ──▶ registrar and home ── copy ──────▶ witness
-//! client ◀── done ──── registrar and home ◀─ verdict ──── witness
-//! ```
-//!
-//! Any place will do, because a loss recovery asks them all. So the leader chooses another witness when
-//! one falls silent (`leader/witness.rs`). A retirement or a loss can bring both traces of a launch
-//! together, or destroy one. The place then *owes* its witness a copy of every launch that only it
-//! may know of, and the retirement or the loss recovery is not over until they have arrived.
 
 use std::collections::BTreeMap;
 
