@@ -35,6 +35,11 @@ struct Access {
     grants: Vec<Grant>,
 }
 
+/// The version to which a cluster of the first release is converted as its nodes start.
+pub fn cluster_version() -> u8 {
+    13
+}
+
 impl From<ClusterMap> for crate::ClusterMap {
     fn from(old: ClusterMap) -> crate::ClusterMap {
         crate::ClusterMap {
@@ -55,6 +60,7 @@ impl From<ClusterMap> for crate::ClusterMap {
             milestones: old.milestones,
             backup: None,
             restoration: None,
+            cluster_version: cluster_version(),
         }
     }
 }

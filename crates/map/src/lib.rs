@@ -29,9 +29,8 @@ pub use ids::{Incarnation, NodeId, Position};
 pub use lineage::Milestone;
 pub use slots::SlotAssignment;
 
-/// Two processes, whether nodes or clients, talk only if they have the same version. It changes whenever
-/// the map, packets, frames or the code in them do. It is the first byte of an encoded packet.
-pub const PROTOCOL_VERSION: u8 = 12;
+/// The first byte of an encoded packet. A node and a client talk only if they have the same one.
+pub const PROTOCOL_VERSION: u8 = waypoint_place::VERSION;
 
 /// An encoded map begins with 0, and then the number of its format. A map of release 0.1.0 begins with
 /// its version, which is never 0.
@@ -91,6 +90,9 @@ pub struct ClusterMap {
     pub backup: Option<Backup>,
     #[serde(default)]
     pub restoration: Option<Restoration>,
+    /// The version in which the cluster stores and sends everything. See [`waypoint_place::SUPPORTED_VERSIONS`].
+    #[serde(default = "legacy::cluster_version")]
+    pub cluster_version: u8,
 }
 
 /// A retiring place that is empty, and is handing over to its successor.
@@ -193,6 +195,7 @@ impl ClusterMap {
         ClusterMap {
             version: 1,
             directory_version: 0,
+            cluster_version: waypoint_place::VERSION,
             nodes,
             places,
             registrars,
@@ -313,6 +316,7 @@ impl ClusterMap {
     pub fn directory(&self) -> Directory {
         let mut directory = Directory::new(self.listings().cloned().collect(), self.registrars);
         directory.backup = self.backup.map(|backup| backup.order);
+        directory.cluster_version = self.cluster_version;
         directory.restoration = self.restoration;
         let nodes = self.places.iter().map(|it| it.replicas.iter().map(|node| node.0).collect());
         directory.nodes = nodes.collect();

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
 pub use waypoint_map::{Incarnation, PROTOCOL_VERSION};
 use waypoint_map::{NodeId, Report};
-use waypoint_place::{Body, Command, Hint, Message, Moment, PlaceId, Reply, Timestamp};
+use waypoint_place::{Body, Command, Hint, Message, Moment, Options, PlaceId, Reply, Timestamp};
 
 use crate::disk::{Entry, GroupId};
 use crate::exclusion::{Pledge, Stance};
@@ -144,6 +144,7 @@ pub struct Envelope {
     pub age: u64,
     /// The highest such count that the sender has seen from any incarnation of the receiver.
     pub age_seen: u64,
+    pub options: Options,
 }
 
 /// What a node tells its neighbours so that they can balance leadership. See `balance`.

@@ -167,7 +167,15 @@ fn main() {
         let route = Vec::from_iter((0..STOPS).map(&mut stop)).join(",");
         let launch = LaunchKey { batch: "night".into(), id: number.to_string().into() };
         let (limits, tracing) = Default::default();
-        let terms = Terms { launch, home, program: program.hash(), limits, tables: None, tracing };
+        let terms = Terms {
+            launch,
+            home,
+            program: program.hash(),
+            limits,
+            tables: None,
+            tracing,
+            options: waypoint_place::Options,
+        };
         let arguments = format!(r#"[[{route}], "blob", {cargo_bytes}, {number}]"#).into();
         NewLaunch { terms: Arc::new(terms), arguments }
     };

@@ -30,7 +30,7 @@ const RELEASE_FILE: &str = "release";
 const LOG_DIRECTORY: &str = "log";
 
 /// The version of the layout and of the log's contents.
-pub const FORMAT: u32 = 13;
+pub const FORMAT: u32 = waypoint_place::VERSION as u32;
 /// That of the first release. Every format from this one on is opened.
 pub const FORMAT_MIN: u32 = 12;
 

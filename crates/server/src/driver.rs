@@ -366,6 +366,7 @@ mod tests {
                             limits: Limits::default(),
                             tables: None,
                             tracing: Default::default(),
+                            options: waypoint_place::Options,
                         });
                         let command = Command::Launch(NewLaunch { terms, arguments: "[]".into() });
                         node.handle_request(now, RequestId(1), Request::Command { place, command });

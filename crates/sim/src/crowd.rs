@@ -114,6 +114,7 @@ impl Crowd {
             limits: Default::default(),
             tables: None,
             tracing: Default::default(),
+            options: waypoint_place::Options,
         };
         let launch = NewLaunch {
             terms: Arc::new(terms),

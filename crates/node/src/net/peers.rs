@@ -591,6 +591,7 @@ impl Peers {
             appends_seen: neighbour.window.seen,
             age: self.age,
             age_seen: neighbour.age_seen,
+            options: waypoint_place::Options,
         });
         Packet {
             envelope,

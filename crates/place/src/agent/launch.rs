@@ -9,6 +9,7 @@ use waypoint_machine::{Budget, ProgramHash};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::trace::Tracing;
 use crate::common::sizes;
+use crate::common::version::Options;
 use crate::ids::{LaunchKey, Name, PlaceId};
 
 pub(crate) const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
@@ -25,6 +26,7 @@ pub struct Terms {
     /// The only tables that the launch may use, if its owner is restricted to some.
     pub tables: Option<Vec<Name>>,
     pub tracing: Tracing,
+    pub options: Options,
 }
 
 /// The budget of each agent of a launch.

@@ -13,6 +13,7 @@ use crate::agent::resident::Boundary;
 use crate::agent::trace::{Trace, memory_bytes};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
+use crate::common::version::Options;
 use crate::ids::{AgentId, Name, PlaceId};
 
 /// How a launch ended.
@@ -32,6 +33,7 @@ pub struct Outcome {
     pub has_dropped_output: bool,
     /// Only if an agent has failed. Like the whole states, they are sent only on request.
     pub leftovers: Option<Arc<Leftovers>>,
+    pub options: Options,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::{NewLaunch, Terms};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
+use crate::common::version::Options;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Timestamp};
 
 /// Two hosts' clocks are taken to agree if they are no further apart than this.
@@ -40,6 +41,7 @@ pub struct Resident {
     /// record need not carry it. This field and `refusals` are for display only.
     pub since: Option<Timestamp>,
     pub refusals: Option<Box<Refusals>>,
+    pub options: Options,
 }
 
 /// A series of consecutive hops that were refused as full, with at most one sleep after each.
@@ -226,6 +228,7 @@ impl Resident {
             wait: Wait::Over(Wakeup::Start),
             since: None,
             refusals: None,
+            options: Options,
         }
     }
 
@@ -370,6 +373,7 @@ impl Traveller {
             wait: Wait::Over(Wakeup::Answer(Answer::Arrived)),
             since: None,
             refusals: None,
+            options: Options,
         }
     }
 }

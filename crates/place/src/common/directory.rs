@@ -64,6 +64,8 @@ pub struct Directory {
     open_names_json: String,
     pub backup: Option<BackupOrder>,
     pub restoration: Option<Restoration>,
+    /// The version in which the cluster stores and sends everything.
+    pub cluster_version: u8,
     /// For each place, the numbers of the nodes that have its replicas.
     pub nodes: Vec<Vec<u32>>,
 }
@@ -81,6 +83,7 @@ impl Directory {
         let (registrars, backup, restoration, nodes) = (registrars.max(1), None, None, Vec::new());
         Directory {
             listings,
+            cluster_version: super::version::VERSION,
             era,
             registrars,
             by_name,

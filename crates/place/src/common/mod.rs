@@ -7,3 +7,4 @@ pub mod directory;
 pub mod encoding;
 pub mod ledger;
 pub mod sizes;
+pub mod version;

@@ -14,6 +14,7 @@ use waypoint_machine::ProgramHash;
 
 use crate::agent::launch::ClaimedLaunch;
 use crate::agent::resident::Traveller;
+use crate::common::version::Options;
 use crate::handoff::letter::Letter;
 use crate::home::Verdict;
 use crate::ids::{PlaceId, Sequence};
@@ -25,6 +26,7 @@ pub struct Message {
     pub to: PlaceId,
     pub sequence: Sequence,
     pub body: Body,
+    pub options: Options,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ use crate::agent::trace::{Happening, Note, Trace};
 use crate::command::view::Failed;
 use crate::command::{LettersPrinted, Printed};
 use crate::common::sizes;
+use crate::common::version::Options;
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 
 const OUTPUT_BYTES_MAX: usize = 64 << 20;
@@ -93,6 +94,7 @@ pub struct Launch {
     /// The agents that have joined one with a large result, and have yet to be given it. They are
     /// listed by the place where they wait, each with the agent that it has joined.
     pub(crate) owed: BTreeMap<PlaceId, VecDeque<(AgentId, AgentId)>>,
+    pub(crate) options: Options,
 }
 
 /// A machine, as its home knows it.
@@ -191,6 +193,7 @@ impl Launch {
             kept_bytes: 0,
             mail_bytes: 0,
             owed: BTreeMap::new(),
+            options: Options,
         }
     }
 
@@ -406,6 +409,7 @@ impl Launch {
             trace,
             has_dropped_output,
             leftovers,
+            options: Options,
         }
     }
 

@@ -217,6 +217,7 @@ mod tests {
             after_gap_bytes: 0,
             has_dropped_output: false,
             leftovers: None,
+            options: Default::default(),
         }
     }
 

@@ -7,6 +7,7 @@ use super::admission::is_crowded;
 use super::draft::Held;
 use super::room::Lack;
 use super::{Input, Leader};
+use crate::common::version::Options;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::home::{Inbound, Known, Verdict};
@@ -27,7 +28,7 @@ pub(super) fn inbound<'a>(state: &'a State, offer: &Message) -> Option<&'a Inbou
 }
 
 pub(super) fn answer(to: &Message, body: Body) -> Message {
-    Message { from: to.to, to: to.from, sequence: to.sequence, body }
+    Message { from: to.to, to: to.from, sequence: to.sequence, body, options: Options }
 }
 
 impl Leader {

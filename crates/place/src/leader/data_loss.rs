@@ -12,6 +12,7 @@
 use super::arrive::inbound;
 use super::{Input, Leader};
 use crate::command::{Rejection, Reply};
+use crate::common::version::Options;
 use crate::handoff::message::{Body, Message};
 use crate::home::Known;
 use crate::host::Output;
@@ -43,7 +44,7 @@ pub(super) fn reminder(committed: &State, offer: &Message) -> Option<Output> {
     let is_settled = inbound.known(offer.from, offer.sequence) == Known::Settled;
     let (sequence, verdict) = is_settled.then(|| inbound.latest(offer.from))??;
     let body = Body::Verdict { verdict, advice: Default::default() };
-    let message = Message { from: offer.to, to: offer.from, sequence, body };
+    let message = Message { from: offer.to, to: offer.from, sequence, body, options: Options };
     Some(Output::Send { message, is_retry: false })
 }
 

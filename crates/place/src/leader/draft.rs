@@ -219,6 +219,13 @@ impl Draft {
         self.apply(change);
     }
 
+    /// Switches the place to the cluster's version, unless it has that already.
+    pub fn raise_version(&mut self, version: u8) {
+        if self.state.version < version {
+            self.change(Change::Version(version));
+        }
+    }
+
     /// Makes a change that nobody waits for. It does not cause a proposal at once, so it usually shares
     /// a record with a later change.
     pub fn change_without_urgency(&mut self, change: Change, context: Context<'_>) {

@@ -58,7 +58,6 @@ use self::schedule::{BlockedSteps, Scheduler};
 use self::transmit::Transmitter;
 use crate::agent::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
-use crate::common::encoding::FORMAT_VERSION;
 use crate::handoff::message::{Body, Cargo, Message};
 use crate::home::Known;
 use crate::host::{Context, Counters, Output, Proposal};
@@ -149,9 +148,7 @@ impl Leader {
         heard: Option<SteadyClock>,
     ) -> Leader {
         let mut draft = Draft::new(committed.clone(), !context.transit.is_zero());
-        if committed.version < FORMAT_VERSION {
-            draft.change(Change::Version(FORMAT_VERSION));
-        }
+        draft.raise_version(context.directory.cluster_version);
         // A leader lacks a resident's image only if it also lacks the committed record in which that
         // resident left. So the place has lost committed data.
         if committed.lacks_payload_for(committed) {
@@ -315,6 +312,7 @@ impl Leader {
             return;
         }
         self.advance_backup(context);
+        self.draft.raise_version(context.directory.cluster_version);
         self.waiting_clients.advance(context.now, &mut self.outputs);
         if self.is_halted() {
             self.answer_watchers(committed, context.now, false);

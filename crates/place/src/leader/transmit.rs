@@ -18,6 +18,7 @@ use super::clock::SteadyClock;
 use super::outage::Outages;
 use super::window::Windows;
 use crate::agent::resident::{Clocks, Wait};
+use crate::common::version::Options;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::home::Verdict;
@@ -304,6 +305,7 @@ fn offer(committed: &State, (to, sequence): Key, mut cargo: Cargo, clocks: Clock
         to,
         sequence,
         body: Body::Offer { floor: committed.outbox.floor(to), cargo },
+        options: Options,
     }
 }
 
@@ -314,6 +316,7 @@ fn probe(committed: &State, (to, sequence): Key, cargo: &Cargo, attempt: u32) ->
         to,
         sequence,
         body: Body::Probe { floor, kind: cargo.kind(), cargo_bytes, attempt },
+        options: Options,
     }
 }
 

@@ -46,6 +46,7 @@ use crate::command::Document;
 use crate::common::encoding;
 use crate::common::encoding::Malformed;
 use crate::common::ledger::{Ledger, Usage};
+use crate::common::version::Options;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::leases::Leases;
 use crate::home::{Home, Launch, Verdict};
@@ -100,6 +101,7 @@ pub struct State {
     pub(crate) leases: Leases,
     pub(crate) document: Document,
     pub(crate) backup: backup::BackupState,
+    pub(crate) options: Options,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -172,6 +174,7 @@ impl State {
             leases: Leases::default(),
             document: Document::default(),
             backup: Default::default(),
+            options: Options,
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
         state

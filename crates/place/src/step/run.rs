@@ -14,6 +14,7 @@ use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::common::directory::Standing;
+use crate::common::version::Options;
 use crate::ids::{AgentId, Timestamp};
 use crate::store::tables::{
     QUICK_SCAN_BYTES_MAX, TABLE_NAME_BYTES_MAX, Transaction, answer_bytes, no_such_table,
@@ -449,6 +450,7 @@ impl Run<'_> {
             wait: Wait::Over(wakeup),
             since: None,
             refusals: None,
+            options: Options,
         });
         Ok(agent)
     }

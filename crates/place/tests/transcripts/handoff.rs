@@ -170,7 +170,16 @@ fn a_successor_does_not_take_its_predecessors_verdict_for_its_own() {
     let mut world = launched(ONE_TRY);
     let lost = world.intercept(A, B);
     let body = Body::Verdict { verdict: Verdict::Accepted, advice: Default::default() };
-    world.hand(A, &Message { from: B, to: PlaceId(7), sequence: lost.sequence, body });
+    world.hand(
+        A,
+        &Message {
+            from: B,
+            to: PlaceId(7),
+            sequence: lost.sequence,
+            body,
+            options: waypoint_place::Options,
+        },
+    );
     assert_eq!(result(&world.finish()), json!([true, "b"]));
 }
 

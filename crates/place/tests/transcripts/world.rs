@@ -246,6 +246,7 @@ impl World {
             limits,
             tables: None,
             tracing: Default::default(),
+            options: waypoint_place::Options,
         });
         NewLaunch { terms, arguments: arguments.into() }
     }

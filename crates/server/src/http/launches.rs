@@ -131,6 +131,7 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>,
                 limits,
                 tables: tables.cloned(),
                 tracing,
+                options: waypoint_place::Options,
             });
             let launch = NewLaunch { terms, arguments: launch.args.into_text().into() };
             distinct.push(Distinct { launch, positions: Vec::new() });

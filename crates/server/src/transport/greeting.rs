@@ -1,26 +1,28 @@
 //! The greeting, which is the first thing that each end sends inside TLS. It names the sender's
-//! protocol version, cluster and node, and the connection's lane.
+//! supported versions, cluster and node, and the connection's lane.
 //!
 //! The dialling node greets first, and sends no packet until it has received a greeting in return.
 //! The accepting node does not trust the node id in a greeting, and checks it against the
 //! certificate.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use waypoint_config::ClusterId;
-use waypoint_node::{Lane, NodeId, PROTOCOL_VERSION};
+use waypoint_node::{Lane, NodeId};
+use waypoint_place::SUPPORTED_VERSIONS;
 
-/// The version of the peer protocol. The greeting's own layout never changes, so that any two
-/// releases can report a mismatch.
-pub(super) const VERSION: u32 = PROTOCOL_VERSION as u32;
+/// The greeting's own layout never changes, so that any two releases can report a mismatch.
 const MAGIC: u64 = u64::from_be_bytes(*b"waypoint");
 const GREETING_BYTES: usize = 8 + 4 + 16 + 4 + 1;
 
 #[derive(Clone, Copy)]
 pub(super) struct Greeting {
-    pub version: u32,
+    /// How many versions before its newest the sender also supports.
+    pub earlier_versions: u16,
+    pub version: u16,
     pub cluster: ClusterId,
     pub from: NodeId,
     pub lane: Lane,
@@ -28,13 +30,21 @@ pub(super) struct Greeting {
 
 impl Greeting {
     pub fn new(cluster: ClusterId, from: NodeId, lane: Lane) -> Greeting {
-        Greeting { version: VERSION, cluster, from, lane }
+        let (oldest, newest) = SUPPORTED_VERSIONS.into_inner();
+        Greeting {
+            earlier_versions: (newest - oldest).into(),
+            version: newest.into(),
+            cluster,
+            from,
+            lane,
+        }
     }
 
     pub async fn write(self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
         let mut bytes = Vec::with_capacity(GREETING_BYTES);
         bytes.put_u64(MAGIC);
-        bytes.put_u32(self.version);
+        bytes.put_u16(self.earlier_versions);
+        bytes.put_u16(self.version);
         bytes.put_u128(self.cluster.0);
         bytes.put_u32(self.from.0);
         bytes.put_u8(self.lane as u8);
@@ -49,20 +59,25 @@ impl Greeting {
         if bytes.get_u64() != MAGIC {
             return Err(refusal("it does not speak Waypoint's peer protocol".to_owned()));
         }
-        let version = bytes.get_u32();
+        let (earlier_versions, version) = (bytes.get_u16(), bytes.get_u16());
         let cluster = ClusterId(bytes.get_u128());
         let from = NodeId(bytes.get_u32());
         match Lane::ALL.get(usize::from(bytes.get_u8())) {
-            Some(&lane) => Ok(Greeting { version, cluster, from, lane }),
+            Some(&lane) => Ok(Greeting { earlier_versions, version, cluster, from, lane }),
             None => Err(refusal("it names a lane that does not exist".to_owned())),
         }
     }
 
+    fn versions(self) -> RangeInclusive<u16> {
+        self.version.saturating_sub(self.earlier_versions)..=self.version
+    }
+
     pub fn check(self, ours: ClusterId) -> io::Result<()> {
         let Greeting { version, cluster, .. } = self;
-        if version != VERSION {
+        let newest = *SUPPORTED_VERSIONS.end();
+        if !SUPPORTED_VERSIONS.map(u16::from).any(|it| self.versions().contains(&it)) {
             return Err(refusal(format!(
-                "it speaks version {version} of the peer protocol and this node speaks {VERSION}; \
+                "it speaks version {version} of the peer protocol and this node speaks {newest}; \
                  run the same release on both"
             )));
         }
@@ -77,4 +92,17 @@ impl Greeting {
 /// end is misconfigured, and not merely down.
 pub(super) fn refusal(reason: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_release_is_accepted_if_it_still_supports_this_version() {
+        let own = Greeting::new(ClusterId(7), NodeId(0), Lane::Normal);
+        let later =
+            |earlier_versions| Greeting { earlier_versions, version: own.version + 2, ..own };
+        assert_eq!([1, 2].map(|it| later(it).check(own.cluster).is_ok()), [false, true]);
+    }
 }

@@ -141,6 +141,7 @@ async fn launch(sim: &Sim, order: &Order, home: PlaceId, version: u64) -> Reply 
         limits: plan.limits,
         tables: None,
         tracing: order.tracing(sim),
+        options: waypoint_place::Options,
     };
     let rest = plan.arguments.as_array().into_iter().flatten().cloned();
     let arguments: Value = std::iter::once(Value::from(&*key.id)).chain(rest).collect();

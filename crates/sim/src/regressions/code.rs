@@ -131,7 +131,15 @@ fn an_emptied_replica_fetches_each_of_many_programs_once_over_a_long_link() {
                 let launch = LaunchKey { batch: "batch".into(), id: version.to_string().into() };
                 let (program, limits, tracing) =
                     (code.manifest.hash(), Limits::default(), Default::default());
-                let terms = Terms { launch, home: PLACE, program, limits, tables: None, tracing };
+                let terms = Terms {
+                    launch,
+                    home: PLACE,
+                    program,
+                    limits,
+                    tables: None,
+                    tracing,
+                    options: waypoint_place::Options,
+                };
                 let arguments = "[]".into();
                 let launch = Command::Launch(NewLaunch { terms: Arc::new(terms), arguments });
                 Client::new(sim).command_with_code(PLACE, launch, Some(&code)).await;

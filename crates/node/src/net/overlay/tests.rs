@@ -151,7 +151,13 @@ fn an_answer_returns_by_the_path_of_its_question_and_leaves_nothing_to_do() {
 #[test]
 fn neither_its_sender_nor_its_relay_holds_a_verdict() {
     let body = Body::Verdict { verdict: Verdict::Accepted, advice: Default::default() };
-    let message = Message { from: PlaceId(4), to: PlaceId(0), sequence: Sequence(1), body };
+    let message = Message {
+        from: PlaceId(4),
+        to: PlaceId(0),
+        sequence: Sequence(1),
+        body,
+        options: waypoint_place::Options,
+    };
     let verdict = Item::Place { term: 1, message };
     let square = &mut Square::new();
     let path = square.ask();

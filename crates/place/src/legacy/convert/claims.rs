@@ -4,6 +4,7 @@ use super::Convert;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::{ClaimedLaunch, KnownLaunch, Limits, NewLaunch, Terms};
 use crate::common::ledger::Ledger;
+use crate::common::version::Options;
 use crate::home::claims::{Claim, Claims};
 use crate::ids::LaunchKey;
 use crate::legacy::v10;
@@ -21,6 +22,7 @@ impl Convert for v10::agent::launch::Terms {
             limits: self.limits.convert(),
             tables: self.tables,
             tracing: self.tracing.convert(),
+            options: Options,
         }
     }
 }

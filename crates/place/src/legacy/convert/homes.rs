@@ -6,6 +6,7 @@ use crate::command::view::Failed;
 use crate::command::{Found, Trust};
 use crate::common::ledger::Ledger;
 use crate::common::sizes;
+use crate::common::version::Options;
 use crate::home::outcomes::Outcomes;
 use crate::home::{Batch, Home, Launch};
 use crate::ids::{LaunchKey, Name, owner_of};
@@ -129,6 +130,7 @@ impl Convert for v10::agent::report::Outcome {
             trace: self.trace.convert(),
             has_dropped_output: self.has_dropped_output,
             leftovers: self.leftovers.convert(),
+            options: Options,
         }
     }
 }

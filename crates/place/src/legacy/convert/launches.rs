@@ -2,6 +2,7 @@
 
 use super::Convert;
 use crate::command::{LettersPrinted, Printed};
+use crate::common::version::Options;
 use crate::home::launch::{Correspondent, Launch, Unread};
 use crate::home::mailbox::{Member, Waiter, Wants};
 use crate::legacy::v10;
@@ -41,6 +42,7 @@ impl Convert for v10::home::launch::Launch {
             kept_bytes: self.kept_bytes,
             mail_bytes: self.mail_bytes,
             owed: self.owed,
+            options: Options,
         }
     }
 }

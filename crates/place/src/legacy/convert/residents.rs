@@ -2,6 +2,7 @@
 
 use super::Convert;
 use crate::agent::resident::{Alarm, Backoff, Boundary, Form, Refusals, Resident, Wait, Wakeup};
+use crate::common::version::Options;
 use crate::legacy::v10;
 use crate::state::residents::{Residents, Totals};
 
@@ -29,6 +30,7 @@ impl Convert for v10::agent::resident::Resident {
             wait: self.wait.convert(),
             since: self.since,
             refusals: self.refusals.convert(),
+            options: Options,
         }
     }
 }

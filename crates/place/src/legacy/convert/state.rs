@@ -3,6 +3,7 @@
 use super::Convert;
 use crate::command::Document;
 use crate::common::ledger::{Ledger, name_bytes};
+use crate::common::version::Options;
 use crate::ids::owner_of;
 use crate::legacy::v10;
 use crate::record::Lifecycle;
@@ -41,6 +42,7 @@ impl Convert for v10::state::State {
             leases: self.leases.convert(),
             document: self.document.convert(),
             backup: Default::default(),
+            options: Options,
         };
         *state.tables.catch_up() = self.tables.convert();
         let cancelled = state.cancellations.cancelled_batches.iter();
