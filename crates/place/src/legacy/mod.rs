@@ -7,11 +7,13 @@
 //! therefore convert the same state, and the live code never sees an old record.
 //!
 //! ```text
-//! log     checkpoint 10 | record 10 | record 10 | a new term | record 11 | record 11
+//! log     checkpoint 10 | record 10 | record 10 | a new term | record 13 | record 13
 //! state   frozen ────────────────────────────────────────────▶ converted ──────────▶
 //! ```
 
 mod convert;
+#[cfg(test)]
+mod tests;
 mod v10;
 
 use std::borrow::Cow;
