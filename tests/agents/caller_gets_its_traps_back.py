@@ -32,13 +32,10 @@ def show():
 
 def main():
     for arguments in (trapping, True), (by_a_copy, True), (for_good,):
-        child = agent(*arguments)
+        agent(*arguments).join()
         show()
-        child.join()
-        show()
-    child = agent(trapping, True)
     getcontext().traps[Rounded] = True
-    child.join()
+    agent(trapping, True).join()
     show()
     for function in trapping, by_a_copy:
         agent(function, False).join()

@@ -31,8 +31,8 @@ def main():
     getcontext().prec = 6
     filters = list(warnings.filters)
     child = agent(estimate)
-    print(Decimal(2) / 3, DEPOT.get(), LOCK.locked(), warnings.filters == filters)
-    print(child.join())
+    print(Decimal(2) / 3, LOCK.locked(), warnings.filters == filters)
+    print(child.join(), DEPOT.get())
     # One that does not hop is a plain call.
     agent(DEPOT.set, "south")
     print(DEPOT.get())

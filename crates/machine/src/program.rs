@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 
-use crate::bytecode::{Code, Constant, Op, Origin, Unit, verify};
+use crate::bytecode::{CAUGHT, Code, Constant, Op, Origin, Unit, verify};
 use crate::heap::{Changed, Complex, Id, Object, Region};
 use crate::interpreter::{Fused, fuse, plain_arity};
 use crate::library::{self, is_public};
@@ -97,6 +97,14 @@ pub struct Routine {
 }
 
 impl Routine {
+    /// The exceptions that a frame has caught must learn of its views when it ends, and the fast tier would not tell them.
+    fn return_slowly_if_it_catches(&mut self) {
+        if self.code.locals.iter().any(|name| name == CAUGHT) {
+            let is_return = |it: &&mut Fused| matches!(it, Fused::Return | Fused::ReturnLocal(_));
+            self.fused.iter_mut().filter(is_return).for_each(|it| *it = Fused::Other);
+        }
+    }
+
     /// The op at `pc`, and how many locals and operands a frame has before it; or `None` if no frame
     /// can be there.
     pub(crate) fn slots_before(&self, pc: u32) -> Option<(Op, usize)> {
@@ -172,6 +180,7 @@ impl Program {
     pub(crate) fn add_unit(&mut self, unit: Unit) -> Result<ModuleId, String> {
         let depths = verify(&unit).map_err(|error| error.to_string())?;
         let module = ModuleId(self.modules.len() as u32);
+        let had_views = self.names_views;
         let is_view = |name: &String| name == "memoryview" || name == "getbuffer";
         self.names_views |= unit.origin == Origin::Program && unit.globals.iter().any(is_view);
         let first_global = self.global_names.len() as u32;
@@ -210,6 +219,10 @@ impl Program {
                 plain_arity,
                 is_builtin,
             });
+        }
+        if self.names_views {
+            let first = if had_views { first_routine as usize } else { 0 };
+            self.routines[first..].iter_mut().for_each(Routine::return_slowly_if_it_catches);
         }
         self.modules_by_name.insert(unit.name.clone(), module);
         self.modules.push(LinkedModule {

@@ -1,6 +1,8 @@
 //! Boundaries, `go` and the binding rules, in the machine alone.
 
 mod json;
+mod lending;
+mod lifetimes;
 mod module_state;
 mod oracle;
 
@@ -43,93 +45,6 @@ fn each_agent_prints_what_the_reference_says() {
             assert_eq!(world.output, expected, "{} {mode:?}\n{tracebacks}", path.display());
         }
     }
-}
-
-#[test]
-fn join_stops_a_caller_that_has_acted_on_a_wrong_guess() {
-    let top_level = "import contextvars, random
-from waypoint import agent, travel
-RATE = contextvars.ContextVar('rate', default=19)
-def in_a_branch(count):
-    travel('depot-1')
-    if count: random.random()
-def in_a_loop(count):
-    travel('depot-1')
-    for _ in range(count + 0): random.random()
-def reset_if(undoes, rate=7):
-    token = RATE.set(rate)
-    travel('depot-1')
-    if undoes: RATE.reset(token)
-";
-    for (body, stops) in [
-        ("agent(in_a_branch, 1), agent(in_a_branch, 1)", true),
-        ("agent(in_a_branch, 1), agent(in_a_loop, 1)", true),
-        ("agent(in_a_branch, 1), random.random(), random.seed(2)", true),
-        ("agent(in_a_loop, 0), random.random()", true),
-        ("agent(reset_if, False), RATE.get()", true),
-        ("agent(in_a_branch, 0), agent(in_a_branch, 1)", false),
-        ("agent(in_a_branch, 0), random.random()", false),
-        ("agent(in_a_loop, 1), agent(in_a_branch, 1)", false),
-        ("agent(in_a_loop, 1), random.random(), agent(in_a_loop, 0), random.random()", false),
-        ("agent(reset_if, True), RATE.get()", false),
-        ("agent(reset_if, False, 19), RATE.get()", false),
-    ] {
-        let main = format!("random.seed(1); [it.join() for it in ({body}) if hasattr(it, 'join')]");
-        for mode in Mode::ALL {
-            let world =
-                run(&Sources::single("test.py", &format!("{top_level}def main(): {main}")), mode);
-            let kinds = Vec::from_iter(world.failures.iter().map(|it| it.kind.as_str()));
-            assert_eq!(kinds, ["Unsupported"][..usize::from(stops)], "{body}");
-        }
-    }
-}
-
-#[test]
-fn a_setting_that_is_restored_outside_a_localcontext_block_goes_back_before_the_join() {
-    let top_level = "import contextlib, decimal
-from decimal import getcontext, localcontext
-from waypoint import agent, travel
-def widen(): getcontext().prec = 50
-@contextlib.contextmanager
-def local():
-    with localcontext(): yield
-def leave(): getcontext().prec = 3; travel('depot-1')
-def restores():
-    try:
-        leave()
-        with localcontext() as context: context.prec = 50
-    finally: getcontext().prec = 28
-def restores_first():
-    leave(); getcontext().prec = 28
-    with contextlib.nullcontext(), decimal.localcontext(prec=9): widen()
-def keeps():
-    leave()
-    for _ in range(2):
-        with localcontext() as context:
-            with localcontext(): widen()
-            try: widen()
-            finally: context.prec = 9
-def keeps_by_a_helper():
-    leave()
-    with local(): widen()
-def keeps_by_a_copy():
-    leave(); own = getcontext().copy(); own.prec = 50
-    with localcontext(own): pass
-def keeps_from_inside():
-    getcontext().prec = 3
-    with localcontext(): travel('depot-1'); widen()
-    with localcontext(): pass
-def precision(f): agent(f); return getcontext().prec
-def main():
-";
-    let bodies = [
-        "assert precision(restores) == precision(restores_first) == 28",
-        "assert precision(keeps) == 3",
-        "assert precision(keeps_by_a_helper) == 3",
-        "assert precision(keeps_by_a_copy) == 3",
-        "assert precision(keeps_from_inside) == 3",
-    ];
-    assert_each_succeeds(top_level, &bodies);
 }
 
 /// This is not in the corpus, because CPython's answer depends on the version of the C library. It is that of glibc 2.36.
@@ -605,7 +520,6 @@ def main():
     for body in [
         "it = Lease('it'); weak = follow(it); travel('depot-1'); del it; assert ENDED == ['method', 'it']",
         "spawn(len, KEPT).join()",
-        "many = [Lease(n) for n in range(5000)]; [Lease(n) and 0 for n in range(30_000)]",
         "many = [Lease(n) for n in range(3000)]; del many[2000]; many.pop(1500); travel('depot-1')
     many[1000] = None; del many[500:502]; assert ENDED == [2000, 1500, 1000, 501, 500], ENDED
     many = None; assert len(ENDED) == 3000",
@@ -617,10 +531,10 @@ def main():
 }
 
 #[test]
-fn a_finalizer_that_is_unsupported_after_main_has_returned_leaves_its_result() {
-    let package = "import collections, os, weakref
+fn a_finalizer_that_runs_after_main_has_returned_cannot_change_its_result() {
+    let package = "import collections, weakref
 RESULT = [collections.OrderedDict(rows=1.5)]
-def tidy(): RESULT.clear(); print('tidying'); os.remove('scratch')
+def tidy(): RESULT.clear(); print('tidying')
 weakref.finalize(RESULT[0], tidy)
 ";
     let main = "import leases
@@ -698,7 +612,8 @@ fn the_searches_that_find_a_callback_due_use_little_of_a_steps_fuel() {
 }
 
 #[test]
-fn a_view_prevents_a_resize_wherever_it_was_made_and_a_parser_pays_nothing_for_that() {
+fn a_view_prevents_a_resize_wherever_it_was_made_and_a_parser_that_releases_its_views_pays_nothing()
+{
     let top_level = "from waypoint import spawn, travel
 DATA = bytearray(b'ab')
 VIEWS = [memoryview(DATA)]
@@ -717,7 +632,9 @@ def main():
             "data = bytearray(1); held = {0: memoryview(data)}; travel('depot-1'); assert not grows(data)
     del held[0]; travel('depot-0'); assert grows(data)",
             "data, rows = bytearray(100_000), []
-    while data: rows.append(memoryview(data)[:1].tolist()); del data[0]
+    while data:
+        with memoryview(data) as view: rows.append([view[0]])
+        del data[0]
     view = memoryview(data); assert not grows(data)",
         ],
     );
@@ -1085,23 +1002,6 @@ def main():
     let world = run(&with_late_module(main, late), Mode::Plain);
     assert_eq!(world.output, "0 3099\n", "{:?}", world.failures);
     assert!(world.hop_bytes[0] < 4 << 20, "{:?}", world.hop_bytes);
-}
-
-#[test]
-fn a_caller_keeps_its_seed_beside_an_empty_loop_in_a_file_that_imports_a_star() {
-    let world = run_text(
-        "from waypoint import *
-import random
-def draw(count):
-    travel('depot-1')
-    for _ in range(count): random.random()
-def main():
-    random.seed(1)
-    agent(draw, 0)
-    print(random.random() == random.Random(1).random())
-",
-    );
-    assert_eq!(world.output, "True\n");
 }
 
 #[test]

@@ -8,6 +8,8 @@ mod changes;
 mod departure;
 mod held;
 mod help;
+pub(crate) mod legacy;
+mod lending;
 mod memory;
 mod natives;
 mod report;

@@ -38,10 +38,14 @@ pub const NATIVES: &[Native] = &[
     Native::function("agent.move", mark_to_move),
     Native::function("agent.go", go),
     Native::function("agent.me", me),
-    Native::function("agent.enclose", enclose),
-    Native::function("agent.instances_reached", super::departure::instances_reached),
-    Native::function("agent.uses_ahead", super::departure::uses_ahead),
-    Native::function("agent.globals_ahead", super::departure::globals_ahead),
+    Native::function("agent.enter", enter),
+    Native::function("agent.handles", |machine, _| {
+        let handles = machine.boundaries()?.into_iter().map(|it| machine.anchor(it)).collect();
+        machine.heap.new_list(handles)
+    }),
+    Native::function("agent.books", super::lending::books),
+    Native::function("agent.own_book", super::lending::own_book),
+    Native::function("agent.digest", super::lending::digest),
     Native::function("agent.imports_ahead", super::departure::imports_ahead),
     Native::function("agent.spawn", spawn),
     Native::function("agent.serve", serve),
@@ -57,7 +61,12 @@ pub const NATIVES: &[Native] = &[
         let text = json::encode(machine, args.exactly::<1>()?[0])?;
         machine.heap.new_str(text)
     }),
+    Native::function("agent.pack", |machine, args| {
+        let parcel = machine.pack(args.exactly::<1>()?[0])?;
+        machine.heap.new_bytes(parcel)
+    }),
     Native::function("agent.end", end),
+    Native::function("agent.end_with_parcel", end_with_parcel),
     Native::function("agent.end_with_json", end_with_json),
     Native::function("agent.end_with_text", end_with_text),
     Native::function("agent.fail", report::fail),
@@ -75,6 +84,19 @@ impl Machine {
         self.require_agent()?;
         if !matches!(request, Here | Now | SteadyClock | Random { .. }) {
             self.check_resting_generators()?;
+        }
+        use Request::{Call, Go, Join, Receive, RemoteTable, TakeCall};
+        if matches!(
+            request,
+            Go { .. }
+                | Sleep { .. }
+                | Receive { .. }
+                | Join { .. }
+                | Call { .. }
+                | TakeCall
+                | RemoteTable { .. }
+        ) {
+            self.check_no_callback_is_overdue()?;
         }
         Err(Cause::Stop(Stop::Request(request)).into())
     }
@@ -209,12 +231,14 @@ fn me(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     Ok(machine.anchor(machine.frames[machine.innermost_boundary()]))
 }
 
-/// `enclose(handle, function, arguments)`: runs the call inside a new boundary, and gives `handle` when it
+/// `enter(handle, function, arguments, book)`: runs the call inside a new boundary, and gives `handle` when it
 /// has ended. If it hops away instead, this gives what it had yet to do: see `departure.rs`.
-fn enclose(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [handle, function, arguments] = args.exactly()?;
+pub(super) fn enter(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [handle, ref arguments @ ..] = *args.any_number()? else {
+        return Err(args.error("got too few arguments"));
+    };
     machine.require_agent()?;
-    let arguments = vec![function, arguments];
+    let arguments = arguments.to_vec();
     Err(Cause::Boundary { function: machine.helper("_enclose")?, arguments, handle }.into())
 }
 
@@ -345,6 +369,13 @@ fn end(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [value] = args.exactly()?;
     machine.check_no_generator_was_dropped()?;
     Err(Cause::Stop(Stop::Ended(Ending::Parcel(machine.pack(value)?))).into())
+}
+
+/// Ends the agent with what `agent.pack` gave.
+fn end_with_parcel(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [parcel] = args.exactly()?;
+    machine.check_no_generator_was_dropped()?;
+    Err(Cause::Stop(Stop::Ended(Ending::Parcel(machine.bytes(parcel)?))).into())
 }
 
 /// Ends the agent with what `agent.to_json` gave.

@@ -56,7 +56,7 @@ pub struct Failure {
     pub memory: Option<Box<MemoryReport>>,
     /// The whole of the state that `frames` shows the start of. The host fills this in too.
     pub saved: Option<Box<SavedState>>,
-    /// A parcel with the state in which an inner agent left what its caller had to guess at its hop.
+    /// A parcel with the state in which an inner agent left what was lent to it.
     pub parting: Option<Bytes>,
 }
 
@@ -195,9 +195,14 @@ impl Machine {
         let frames = self.report_frames(self.live_frames().chain(left).collect());
         let state = self.heap.new_bytes(postcard::to_stdvec(&frames).unwrap_or_default())?;
         let flat = self.flatten_unwound(exception)?;
-        let is_inner = self.program().routine(self.frame().routine).code.name == "_enclose";
+        let entry = &self.program().routine(self.frame().routine).code.name;
+        let book = self.book_slot(self.frame()).map_or(Value::NONE, |slot| self.stack[slot]);
+        let last = match self.program().is_legacy() {
+            false => vec![book, Value::bool(entry == "_launch")],
+            true => vec![Value::bool(entry == "_enclose")],
+        };
         let arguments =
-            [self.heap.new_list(chain)?, state, self.heap.new_tuple(flat)?, Value::bool(is_inner)];
+            [vec![self.heap.new_list(chain)?, state, self.heap.new_tuple(flat)?], last].concat();
         let reporter = match self.helper("_uncaught") {
             Err(error) if matches!(*error.0, Cause::Fault(_)) => {
                 let class = self.heap.bare_type_name(exception);

@@ -17,17 +17,11 @@ _go = _native("agent.go")
 _steady_clock = _native("agent.steady_clock")
 _table = _native("agent.table")
 _new_handle = _native("agent.new_handle")
-_enter = _native("agent.enclose")
-_reached = _native("agent.instances_reached")
-_uses_ahead = _native("agent.uses_ahead")
+_enter = _native("agent.enter")
 _start_server = _native("agent.serve")
 
 _BACKOFF_FIRST_SECONDS = 0.02
 _BACKOFF_LONGEST_SECONDS = 2.0
-# The library's context managers that change module state only for the length of a block.
-_SCOPED = (("_thread", "lock"), ("_thread", "RLock"), ("warnings", "catch_warnings"), ("decimal", "_ContextManager"),
-           ("contextlib", "redirect_stdout"), ("contextlib", "redirect_stderr"), ("_contextvars", "_Running"),
-           ("threading", "Condition"), ("threading", "Semaphore"), ("threading", "BoundedSemaphore"))
 
 
 def random():
@@ -117,9 +111,6 @@ class _Token:
 class Handle(_Token):
     """An agent, wherever it is."""
 
-    # If the agent hopped away with a seeded generator, the id of its caller's handle and what `_random` then noted.
-    _loan = None
-
     def __class_getitem__(cls, result):
         return _generic_alias(cls, result)
 
@@ -127,59 +118,14 @@ class Handle(_Token):
         if self._token == _native("agent.me")():
             raise Deadlock("an agent cannot wait for its own end")
         result = _native("agent.join")(self._token)
-        try:
-            kind = _class_of(result)
-        except Moved:
-            return result
-        if kind is tuple and len(result) == 3 and result[0] is _EXHAUSTED:
-            self._correct_guesses(result[2])
+        if _has_class(result, tuple) and len(result) == 3 and result[0] is _EXHAUSTED:
+            _collect_loans(self._token, result[2])
             raise AgentFailed(result[1])
-        if kind is not _Parting:
+        if not _has_class(result, _Parting):
+            _collect_loans(self._token, _NOTHING_CHANGED)
             return result
-        self._correct_guesses(result)
+        _collect_loans(self._token, result)
         return result.value
-
-    def _correct_guesses(self, parting):
-        if self._loan and self._loan[0] == id(self) and parting.generator:
-            _modules["_random"].after_join(*self._loan[1], parting.generator)
-            object.__setattr__(self, "_loan", None)
-        if "_contextvars" in _modules:
-            _modules["_contextvars"].after_join(self._token, parting.settings)
-        for name, count in parting.assignments.items():
-            traveller, stream, at_hop, since = _stream_doubts.get(name, (None,) * 4)
-            if traveller == self._token:
-                del _stream_doubts[name]
-                if at_hop == count and since == _assignments()[name]:
-                    setattr(_modules["sys"], name, stream)
-
-
-class _Parting:
-    """An inner agent's result, with the state in which it left what its caller had to guess at its hop."""
-
-    def __init__(self, value, settings, generator, assignments):
-        self.value, self.settings, self.generator, self.assignments = value, settings, generator, assignments
-
-
-# For each stream that was put back: the traveller, its stream, and the counts of assignments at the hop and just after it.
-_stream_doubts = {}
-
-
-def _assignments():
-    """How often `sys.stdout` and `sys.stderr` have been assigned, if either ever was."""
-    system = _modules.get("sys")
-    if system and (system._stdout_assignments or system._stderr_assignments):
-        return {"stdout": system._stdout_assignments, "stderr": system._stderr_assignments}
-    return {}
-
-
-def _parting(value):
-    variables, generator = _modules.get("_contextvars"), "_random" in _modules and _modules["_random"].shared_state()
-    settings = variables.value_ids() if variables else {}
-    context, decimals = _decimal_settings()
-    if settings and context:
-        settings[id(context)] = settings["current"] = decimals
-    assignments = _assignments()
-    return _Parting(value, settings, generator, assignments) if settings or generator or assignments else value
 
 
 def me():
@@ -188,133 +134,17 @@ def me():
 
 def agent(f, /, *args):
     _name_before_fork()
-    surroundings = _surroundings()
-    token = _new_handle()
-    unfinished = _enter(token, f, args)
-    handle = Handle(token)
+    call = _Call()
+    token, book = _new_handle(), {None: call.note()}
+    unfinished = _enter(token, f, args, book)
+    del book[None]
     if unfinished is not token:
-        _take_back(handle, unfinished, *surroundings)
-    return handle
-
-
-def _surroundings():
-    variables, system = _modules.get("_contextvars"), _modules.get("sys")
-    return variables and variables.snapshot(), system and (system.stdout, system.stderr), _decimal_settings(), _locks()
-
-
-def _locks():
-    return _modules["_thread"]._held.copy() if "_thread" in _modules else {}
-
-
-def _decimal_settings():
-    """The decimal context if there is one yet, and the settings that it has or will have, in the order of `SETTINGS`."""
-    module = _modules.get("_pydecimal")
-    context = module and module._current_context_var.get(None)
-    source = context or module and module.DefaultContext
-    return context, _modules["_contextvars"].settings_of(source) if source else ()
-
-
-def _take_back(handle, unfinished, variables, streams, decimals, locks):
-    """An agent that has hopped away undoes its temporary changes at another place. Its caller must not be left with them."""
-    blocks, exits, assignments = unfinished.copy(), [], _assignments()
-    while blocks:
-        _list_exits(blocks.pop(0)[2], blocks, exits)
-    for method in reversed(exits):
-        if _kind_of(method) in _SCOPED and method.__func__ is type(method.__self__).__exit__:
-            method(None, None, None)
-    for module, names in _native("agent.imports_ahead")(unfinished[0][1]):
-        _give_up_import(module, names)
-
-    def may_use(name, owner=None, outside=None):
-        ahead = [position for _, positions, _, _, _ in unfinished for position in positions]
-        ahead += _reached(unfinished, type(agent), False) + _reached(unfinished, type(me().join), False)
-        return _is_among(owner, _uses_ahead(ahead, name, outside))
-
-    def holds_setter(name):
-        """Whether a call such as `setattr(owner, name, old)` may be stored, as in an `ExitStack` or a `partial`."""
-        return (any([it.__name__ in ("setattr", "__setattr__") for it in _reached(unfinished, type(setattr), True)])
-                and name in [it for it in _reached(unfinished, str, True) if type(it) is str])
-
-    for lock in _locks():
-        if lock not in locks and lock.locked() and (may_use("release", lock) or may_use("__exit__", lock)):
-            lock.release()
-    if "_random" in _modules and (loan := _modules["_random"].after_departure(unfinished[0][1], unfinished[0][4], may_use)):
-        object.__setattr__(handle, "_loan", (id(handle), loan))
-    if variables and variables[0]._sets != variables[2]:
-        _take_back_variables(handle, unfinished, may_use, *variables)
-    (earlier, settings), (context, changed) = decimals, _decimal_settings()
-    if context and (earlier is None or earlier is context):
-        # An assignment in a `localcontext` block is to another context. The blocks that can be told apart are left out.
-        block = None if ("decimal", "_ContextManager") in [_kind_of(it) for it in exits] else "localcontext"
-
-        def may_use_outside(name):
-            return may_use(name, None, block)
-
-        for name, value, at_hop in zip(_modules["_contextvars"].SETTINGS, settings, changed):
-            if at_hop != value:
-                may_set = (may_use_outside(name + "=") or may_use_outside(name) and (name == "traps" or may_use_outside("setattr"))
-                           or holds_setter(name) or name == "traps" and may_use_outside("clear_traps") or may_use_outside("setcontext"))
-                if may_set and not may_use_outside("localcontext"):
-                    _modules["_contextvars"].change_setting(context, name, value)
-                _modules["_contextvars"].Doubt(handle._token, context, name, at_hop)
-    for name, stream in zip(("stdout", "stderr"), streams or ()):
-        if (at_hop := getattr(_modules["sys"], name)) is not stream and (
-                may_use(name + "=") or may_use("setattr") or any([it._old_targets for it in _held(unfinished, "contextlib", f"redirect_{name}")])
-                or _held(unfinished, "unittest.mock", "_patch") or holds_setter(name)):
-            setattr(_modules["sys"], name, stream)
-            _stream_doubts[name] = handle._token, at_hop, assignments.get(name), _assignments()[name]
-
-
-def _is_among(owner, uses):
-    return any([owner is None or it is None or it is owner for it in uses])
-
-
-def _held(unfinished, module, name):
-    """The instances of one of the library's classes that the traveller could use."""
-    return _reached(unfinished, getattr(_modules[module], name), True) if module in _modules else []
-
-
-def _kind_of(method):
-    try:
-        return type(method.__self__).__module__, type(method.__self__).__name__
-    except Moved:
-        return None
-
-
-def _list_exits(methods, generators, exits):
-    """Adds the methods to `exits`, the outermost first, with the blocks that `contextlib` holds open in place of its own."""
-    for method in methods:
-        kind = _kind_of(method)
-        if kind == ("contextlib", "_GeneratorContextManager"):
-            for at in [at for at, each in enumerate(generators) if each[0] is method.__self__.gen]:
-                _list_exits(generators.pop(at)[2], generators, exits)
-        elif kind == ("contextlib", "ExitStack") and method.__func__ is type(method.__self__).__exit__:
-            _list_exits([it for _, it in method.__self__._exit_callbacks if type(it) is type(method)], generators, exits)
-        else:
-            exits.append(method)
-
-
-def _take_back_variables(handle, unfinished, may_use, context, before, sets_before):
-    """A context variable goes back if the traveller holds a token for that, or if it may still set the variable."""
-    at_hop = context._values.copy()
-    tokens = [it for it in _held(unfinished, "_contextvars", "Token") if it._context is context and it._sets >= sets_before]
-    resets = tokens and _uses_ahead(None, "reset")
-    tokens = [token for token in tokens if _is_among(token.var, resets)]
-    for token in sorted(tokens, key=lambda token: -token._sets):
-        context._put(token.var, token.old_value)
-    for variable, value in list(context._values.items()):
-        earlier = before.get(variable, _modules["_contextvars"].Token.MISSING)
-        if value is earlier or any([token.var is variable for token in tokens]):
-            continue
-        if variable.name != "decimal_context":
-            is_temporary = may_use("set", variable)
-        else:
-            is_temporary = may_use("setcontext") or any([it.new_context is value for it in _held(unfinished, "_pydecimal", "_ContextManager")])
-        if is_temporary:
-            context._put(variable, earlier)
-    for variable, value in at_hop.items():
-        if context._values.get(variable, context) is not value:
-            _modules["_contextvars"].Doubt(handle._token, context, variable, value)
+        _leave_blocks(unfinished)
+        if loans := call.lend():
+            book[token] = loans
+    if book:
+        _own_book().update(book)
+    return Handle(token)
 
 
 def spawn(f, /, *args):

@@ -8,7 +8,6 @@ use bytes::Buf;
 
 use super::{ByteArray, Heap, MemoryView, Object, View};
 use crate::error::{Result, fault, raise, type_error, unsupported, value_error};
-use crate::stack::Frame;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -64,10 +63,9 @@ impl Heap {
         range: std::ops::Range<usize>,
         new: &[u8],
         stack: &[Value],
-        frames: &[Frame],
     ) -> Result<()> {
         if new.len() != range.len() {
-            self.check_resizable(array, stack, frames)?;
+            self.check_resizable(array, stack)?;
         }
         let length = self.byte_array_mut(array)?.bytes.len();
         let shrinks_at_front = range.start == 0 && new.len() <= range.len();

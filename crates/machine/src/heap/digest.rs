@@ -27,7 +27,7 @@ impl Digest {
 
 impl Heap {
     /// The digests of what these objects hold, down to the next objects that have names.
-    pub(super) fn digests_of_contents(&self, objects: &[Id]) -> Result<HashMap<Id, Digest>> {
+    pub fn digests_of_contents(&self, objects: &[Id]) -> Result<HashMap<Id, Digest>> {
         self.digests(objects, |id| {
             self.named(id).is_some()
                 && !matches!(self.peek(Value::object(id)), Some(Object::Generator(_)))

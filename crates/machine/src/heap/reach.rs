@@ -22,9 +22,6 @@ const PARTS_PER_TURN: usize = 64;
 /// A search of what is near starts from so many slots at the top of the stack, and ends after so much work.
 const NEAR_SLOTS: usize = 64;
 const NEAR_WORK_MAX: usize = 1024;
-/// A glimpse finds about so many objects, and takes so many values from the end of each.
-const GLIMPSE_OBJECTS_MAX: usize = 96;
-const GLIMPSE_PARTS_MAX: usize = 24;
 /// Work is counted in values that are looked at. Opening an object, or following a path through it, counts for more.
 const WORK_PER_FUEL: usize = 16;
 const OPENING_WORK: usize = 8;
@@ -506,25 +503,6 @@ impl Heap {
             reach.has_old = scope != Scope::All;
         }
         Ok(work / WORK_PER_FUEL)
-    }
-
-    /// A *glimpse* of the agent's own objects that these values hold. It takes constant time, and may list one twice.
-    pub(super) fn objects_near(&self, values: &[Value]) -> Result<Vec<Id>> {
-        let is_own = |id: &Id| id.region() != Region::Frozen;
-        let mut near = Vec::from_iter(values.iter().rev().filter_map(|it| it.as_object()));
-        let mut next = 0;
-        while let Some(&holder) = near.get(next).filter(|_| near.len() < GLIMPSE_OBJECTS_MAX) {
-            next += 1;
-            if is_own(&holder)
-                && let Some(object) = self.strong_holder(holder)?
-                && !matches!(object, Object::Class(_))
-            {
-                let count = part_count(object);
-                let last = count.saturating_sub(GLIMPSE_PARTS_MAX)..count;
-                parts(object, last, |_, id| near.extend(Some(id).filter(is_own)));
-            }
-        }
-        Ok(near)
     }
 
     /// The object, unless it holds nothing or is the box of a weak reference.

@@ -16,7 +16,6 @@ use crate::error::{Result, unsupported};
 use crate::heap::{Dict, GeneratorState, Heap, Id, Object, Region, VALUE_BYTES, Watch, Watched};
 use crate::library::container::position;
 use crate::library::container::slice::Selection;
-use crate::library::modules::json;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::program::{ModuleId, Routine, RoutineId};
@@ -38,6 +37,18 @@ pub const NATIVES: &[Native] = &[
     }),
     Native::function("_check_dropped_generators", |machine, _| {
         machine.check_no_generator_was_dropped().map(|()| Value::NONE)
+    }),
+    Native::function("_check_callbacks", |machine, _| {
+        machine.check_no_callback_is_overdue().map(|()| Value::NONE)
+    }),
+    // `_clear_frames(module, number)`, for the ended frames of one of the module's functions.
+    Native::function("_clear_frames", |machine, args| {
+        let [module, number] = args.exactly()?;
+        if let (Unpacked::Module(module), Some(number)) = (module.unpack(), number.as_int()) {
+            let first = machine.program().module(module).top_level.0;
+            machine.heap.release_ghosts_from(RoutineId(first.wrapping_add(number as u32)))?;
+        }
+        Ok(Value::NONE)
     }),
     Native::function("_unheld_references", unheld_references),
     // For a context manager's `__enter__`. Only a `with` statement is sure to call `__exit__`.
@@ -74,7 +85,7 @@ const VALUES_MAX: usize = 256;
 /// Of a larger variable, a caught exception keeps only the generators.
 const KEPT_BYTES_MAX: usize = 64 << 10;
 /// So many of the build's generators are watched, and as many of its other objects.
-const LOOSE_MAX: usize = 256;
+pub(super) const LOOSE_MAX: usize = 256;
 /// The work after an instruction can grow with the number of loose generators. Watching has become *dear* once a step has
 /// checked on a generator so often and has over `LOOSE_MAX`, or has wasted `WASTE_MAX`. Only a few then stay loose.
 const CHECKS_MAX: usize = 10_000_000;
@@ -185,13 +196,13 @@ impl Machine {
     }
 
     /// The prelude's table of the weak references that have callbacks.
-    fn awaited(&self) -> impl Iterator<Item = &Dict> {
+    pub(super) fn awaited(&self) -> impl Iterator<Item = &Dict> {
         let table = self.program().global(ModuleId::PRELUDE, "_awaited");
         table.and_then(|table| self.heap.dict(table).ok()).into_iter()
     }
 
     /// The object of an entry in that table, unless it has ended or is a class, which never ends.
-    fn awaited_by(&self, boxes: Value) -> Option<Id> {
+    pub(super) fn awaited_by(&self, boxes: Value) -> Option<Id> {
         let mut references =
             self.heap.items(boxes).ok()?.iter().filter_map(|it| self.heap.weakly_held(*it));
         let target = references.find_map(|it| target_of(&self.heap, Value::object(it)));
@@ -296,6 +307,37 @@ impl Machine {
         Ok(())
     }
 
+    /// For when an exception is about to leave the top frame. See `heap/exports.rs`.
+    pub(super) fn unwind_views(&mut self, exception: Value) -> Result<()> {
+        let mut kept = self.ghosts_of_views_in_frame()?;
+        if !kept.is_empty() {
+            kept.push(self.exception_mut(exception)?.generators);
+            self.exception_mut(exception)?.generators = self.heap.new_tuple(kept)?;
+        }
+        Ok(())
+    }
+
+    fn ghosts_of_views_in_frame(&mut self) -> Result<Vec<Value>> {
+        let (frame, program) = (self.frame(), self.heap.program());
+        let module = program.module_of(frame.routine);
+        let is_c_in_cpython = || match module.origin {
+            Origin::Standard => {
+                matches!(&*module.name, "pickle" | "_pyio" | "_pydecimal" | "datetime")
+            }
+            origin => origin == Origin::Library,
+        };
+        // A stored program's `frame.clear` would not release the ghosts.
+        if !program.names_views || is_c_in_cpython() || program.is_legacy() {
+            return Ok(Vec::new());
+        }
+        let (code, slots) =
+            (&program.routine(frame.routine).code, &self.stack[frame.base as usize..]);
+        // In CPython, a comprehension has its iterator in a variable.
+        let is_comprehension = code.name.ends_with("comp>") || code.name == "<genexpr>";
+        let count = slots.len().min(code.locals.len() + if is_comprehension { 2 } else { 0 });
+        self.heap.ghosts_of_views_in(frame.routine, &slots[..count])
+    }
+
     /// The slot of the top frame that stands for the frame in the exceptions that it has caught.
     fn caught_slot(&self) -> Option<usize> {
         let frame = self.frame();
@@ -305,7 +347,8 @@ impl Machine {
 
     /// CPython's traceback also holds the frame that catches. The exception gets a list, which is filled when that frame ends.
     pub(super) fn note_catcher(&mut self, exception: Value) -> Result<()> {
-        let Some(slot) = self.caught_slot().filter(|_| self.program().has_cleanups) else {
+        let matters = self.program().has_cleanups || self.program().names_views;
+        let Some(slot) = self.caught_slot().filter(|_| matters) else {
             return Ok(());
         };
         if self.stack[slot].as_object().is_none() {
@@ -316,9 +359,11 @@ impl Machine {
         Ok(())
     }
 
-    /// For the end of the top frame. The exceptions that it has caught keep those of its variables that hold generators.
+    /// For the end of the top frame. The exceptions that it has caught keep those of its variables that hold generators,
+    /// and ghosts of its views.
     pub(super) fn leave_generators_to_caught(&mut self) -> Result<()> {
-        if !self.has_loose_generators() {
+        let has_generators = self.has_loose_generators();
+        if !has_generators && !self.program().names_views {
             return Ok(());
         }
         let Some(slot) = self.caught_slot().filter(|it| self.stack[*it].as_object().is_some())
@@ -329,7 +374,7 @@ impl Machine {
         let count = self.program().routine(self.frame().routine).code.locals.len();
         let variables = self.stack[self.frame().base as usize..][..count].iter().rev().copied();
         let mut kept = Vec::new();
-        for variable in variables {
+        for variable in variables.filter(|_| has_generators) {
             let inside = self.watched_in(&[variable]);
             if !inside.is_empty() && self.is_small(variable) {
                 kept.push(variable);
@@ -338,6 +383,7 @@ impl Machine {
                 kept.extend(inside.iter().rev().map(|(id, _)| Value::object(*id)));
             }
         }
+        kept.extend(self.ghosts_of_views_in_frame()?);
         self.heap.grow(kept.len() * VALUE_BYTES)?;
         *self.heap.list_mut(self.stack[slot])? = kept;
         Ok(())
@@ -536,24 +582,9 @@ impl Machine {
 
     /// To show that an old object was dropped takes a search of the whole heap. The limit on those must not depend on the
     /// fuel that is left, because a host first tries a step with only a little.
-    fn are_callbacks_too_dear(&self) -> bool {
+    pub(super) fn are_callbacks_too_dear(&self) -> bool {
         let watched = &self.heap.identities.borrow().generators;
         watched.callback_fuel > if watched.is_dear { WASTE_MAX } else { CALLBACK_FUEL_MAX }
-    }
-
-    /// The result of `main`, if that has returned and its finalizers are running.
-    pub(super) fn result_before_finalizers(&mut self) -> Option<String> {
-        let frame = self.frames.get(2).filter(|_| !self.has_caller())?;
-        let program = self.program();
-        (program.module_of(frame.routine).name == "_weakref"
-            && program.routine(frame.routine).code.name == "finalize_at_exit")
-            .then_some(())?;
-        let [_, result, text] = *self.stack.get(frame.base as usize..)?.first_chunk()?;
-        self.check_no_generator_was_dropped().ok()?;
-        if !text.is_none() {
-            return json::encoded_earlier(self, text).ok();
-        }
-        json::encode_plain(self, result).ok()?
     }
 
     fn unwatch_all_but_generators(&mut self) -> &mut Watched {
@@ -606,6 +637,13 @@ impl Machine {
         let is_for_callbacks =
             !open.is_empty() && !open.iter().filter_map(|it| it.as_object()).any(is_open);
         let spent = if is_for_callbacks { fuel.saturating_sub(self.fuel_left()) } else { 0 };
+        let waits_for_collector = |id: &Id| {
+            open.is_empty()
+                && id.region() != Region::Frozen
+                && !is_open(*id)
+                && self.is_awaited(*id)
+        };
+        let uncollected = Vec::from_iter(unheld.iter().copied().filter(waits_for_collector));
         let watched = &mut self.heap.identities.get_mut().generators;
         if watched.callback_fuel > WASTE_MAX {
             self.heap.fuel.rest.update(|rest| rest + spent);
@@ -613,6 +651,7 @@ impl Machine {
         watched.callback_fuel += spent;
         watched.remove_all(&if open.is_empty() { is_unheld } else { HashSet::from_iter(freed) });
         watched.remove_all(&of_cycles);
+        uncollected.into_iter().for_each(|id| watched.insert(id, Watch::Late));
         if is_for_callbacks && self.are_callbacks_too_dear() {
             self.unwatch_all_but_generators();
         }

@@ -91,7 +91,8 @@ class _Frame:
         return self.f_globals if variables is None else variables
 
     def clear(self):
-        pass
+        module, *_, number = self._frames[self._index]
+        _clear_frames(module, number)
 
 
 def _frame_of_traceback(frame):

@@ -22,6 +22,7 @@ mod inheritance;
 mod members;
 mod modules;
 mod operator;
+mod overdue;
 mod parameters;
 mod price;
 mod slots;
@@ -199,7 +200,7 @@ impl Machine {
             }
             Cause::CustomKey => Err(unsupported("a key with its own `__hash__` in this operation")),
             fatal @ (Cause::Unsupported(_) | Cause::Exhausted(_) | Cause::Fault(_)) => {
-                // A finalizer that tidies up the host has nothing to tidy, and must not cost the result.
+                // Only a program of `agent/legacy.rs` keeps its result if a finalizer is `Unsupported`.
                 if matches!(fatal, Cause::Unsupported(_))
                     && let Some(result) = self.result_before_finalizers()
                 {

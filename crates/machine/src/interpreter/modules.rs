@@ -174,6 +174,9 @@ impl Machine {
         if !name.starts_with("__") || name == "__all__" {
             self.check_not_half_imported(id, name)?;
         }
+        if module.name == "sys" {
+            self.check_stream_is_not_lent(id, name)?;
+        }
         let may_be_a_gap = module.origin == Origin::Library
             && !matches!(name, "__path__" | "__warningregistry__" | "__wrapped__")
             // CPython's own modules try for what a private module may lack.
@@ -203,12 +206,13 @@ impl Machine {
             return Err(self.no_attribute(Value::module(id), name));
         }
         if let Some(&slot) = module.globals.get(text) {
-            let is_stream = module.name == "sys" && matches!(text, "stdout" | "stderr");
-            let counter =
-                is_stream.then(|| module.globals.get(&*format!("_{text}_assignments")).copied());
-            if let Some(counter) = counter.flatten() {
-                let count = self.heap.global_mut(counter)?;
-                *count = Value::int(count.as_int().unwrap_or(0).wrapping_add(1));
+            if module.name == "sys" && matches!(text, "stdout" | "stderr") {
+                // An id that is given before a hop is the same on both sides, which `join` relies on.
+                value
+                    .and_then(Value::as_object)
+                    .into_iter()
+                    .for_each(|it| _ = self.heap.identity(it));
+                self.count_assignment(id, name)?;
             }
             return self.set_global(slot, value.unwrap_or(Value::UNBOUND)).map(drop);
         }
@@ -309,7 +313,20 @@ impl Machine {
     pub(crate) fn redirected_output(&self) -> Result<Option<Value>> {
         let Some(sys) = self.program().module_named("sys") else { return Ok(None) };
         let original = self.global_by_name(sys, "__stdout__")?;
-        Ok(self.global_by_name(sys, "stdout")?.filter(|now| original.is_some_and(|it| it != *now)))
+        let Some(stream) = self.global_by_name(sys, "stdout")? else {
+            return self.check_stream_is_not_lent(sys, "stdout").map(|()| None);
+        };
+        Ok(original.is_some_and(|it| it != stream).then_some(stream))
+    }
+
+    /// For a global that `sys` lacks.
+    fn check_stream_is_not_lent(&self, sys: ModuleId, name: &str) -> Result<()> {
+        if self.global_by_name(sys, &format!("_lent_{name}"))?.is_some_and(|it| !it.is_none()) {
+            return Err(unsupported(format!(
+                "using `sys.{name}` before joining the inner agent that has hopped away with it"
+            )));
+        }
+        Ok(())
     }
 
     pub(super) fn module_of_routine(&mut self, routine: RoutineId) -> Result<Value> {

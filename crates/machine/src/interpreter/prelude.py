@@ -13,7 +13,7 @@ _classes = []  # Every class that has been made, for `__subclasses__`.
 _made_late = {}  # It keeps alive what the top levels of late modules have named.
 _twins = {}  # For each late module that made much data in its rehearsal, that data.
 _property_docs = {}
-_collector = {"runs": 0, "spared": [], "owes_a_generator": False}  # What `gc.collect` has done, and would have to do.
+_collector = {"runs": 0, "spared": [], "owes_a_generator": False, "is_running": False}  # What `gc.collect` has done, and would have to do.
 _awaited = {}  # By the id of an object, the boxes of those weak references to it that have callbacks.
 _finders = []  # This is `sys.meta_path`.
 
@@ -274,6 +274,7 @@ def _call_back(references, has_ended):
 
 def _end_top_levels():
     _check_dropped_generators()
+    _check_callbacks()
 
 
 def _send_onward(iterator, value):
@@ -308,45 +309,76 @@ def _throw_onward(iterator, error):
 
 # The ends of an agent. Each of these is the frame that marks a boundary. That frame travels, so it
 # lets go of its variables as it makes the call, by `(name, name := None)[0]`: an argument that the
-# agent has dropped must not be captured.
+# agent has dropped must not be captured. The machine keeps the agent's loans in its variable `book`.
 
 
-def _launch(module, arguments):
+def _launch(module, arguments, book=None):
     arguments = _native("agent.from_json")(arguments)
     result = module.main(*(arguments, arguments := None)[0])
-    if _awaited and "weakref" in _modules:
-        result = _modules["weakref"]._exit_with(result)
+    if _has_finalizers(True):
+        text = _native("agent.to_json")(result)
+        _run_finalizers(True)
+        _native("agent.end_with_text")(text)
     _native("agent.end_with_json")(result)
 
 
-def _enclose(function, arguments):
+def _enclose(function, arguments, book):
     result = (function, function := None)[0](*(arguments, arguments := None)[0])
-    if ("_contextvars" in _modules or "_random" in _modules or "sys" in _modules) and "waypoint" in _modules:
-        result = _modules["waypoint"]._parting(result)
-    _native("agent.end")(result)
+    _end_child(_modules["waypoint"]._parting(book, result))
 
 
-def _spawned(task):
+def _spawned(task, book=None):
     function, task = _native("agent.unpack")(task)
     if "_random" in _modules:
         _modules["_random"].after_fork()
     result = (function, function := None)[0](*(task, task := None)[0])
+    _end_child(result)
+
+
+def _end_child(result):
+    if _has_finalizers(False):
+        parcel = _native("agent.pack")(result)
+        _run_finalizers(False)
+        _native("agent.end_with_parcel")(parcel)
     _native("agent.end")(result)
 
 
-def _uncaught(chain, state, frames, is_inner):
+def _has_finalizers(is_main):
+    """Whether any are left for the end of this agent. One that has never hopped leaves its own to its caller."""
+    if not _awaited or _is_building():
+        return False
+    _check_callbacks()
+    *callers, ending = _native("agent.handles")()
+    if callers:
+        return _modules["_weakref"].bequeath(ending, callers[-1])
+    return bool(_modules["_weakref"].finalizers_left(is_main))
+
+
+def _run_finalizers(is_main):
+    while left := _modules["_weakref"].finalizers_left(is_main):
+        for each in reversed(left):
+            try:
+                each()
+            except BaseException:
+                pass
+
+
+def _uncaught(chain, state, frames, book, is_main):
     # `frames` is not used here: the host reads it from this frame to save the agent's whole state.
-    messages = []
+    messages, parting = [], None
     for error in chain:
         try:
             messages.append(str(error))
         except BaseException:
             messages.append("<exception str() failed>")
     try:
-        parting = _modules["waypoint"]._parting(None) if is_inner else None
+        if book and None in book:
+            parting = _modules["waypoint"]._parting(book, None) or _modules["waypoint"]._NOTHING_CHANGED
+        if _has_finalizers(is_main):
+            _run_finalizers(is_main)
     except BaseException:
         # The stack may be too deep for another call.
-        parting = None
+        pass
     _native("agent.fail")(chain, messages, state, parting)
 
 

@@ -265,6 +265,7 @@ impl Machine {
             }
             self.remember_frame();
             self.unwind_generators(exception, self.frame().base as usize)?;
+            self.unwind_views(exception)?;
             self.leave_generators_to_caught()?;
             if let (Role::Generator, generator) = self.pop_frame() {
                 self.finish_generator(generator)?;

@@ -35,6 +35,7 @@ pub const PRELUDE: &str = concat!(
     include_str!("../interpreter/frames.py"),
     include_str!("../interpreter/evaluate.py"),
     include_str!("../interpreter/pickling.py"),
+    include_str!("../agent/lent.py"),
 );
 
 /// Every table of natives.
@@ -45,7 +46,8 @@ fn tables() -> impl Iterator<Item = &'static [Native]> {
         container::NATIVES,
         modules::NATIVES,
         crate::interpreter::NATIVES,
-        &[crate::agent::NATIVES, crate::image::NATIVES, crate::module::NATIVES],
+        &[crate::agent::NATIVES, crate::agent::legacy::NATIVES],
+        &[crate::image::NATIVES, crate::module::NATIVES],
     ]
     .into_iter()
     .flatten()

@@ -83,7 +83,9 @@ pub fn source(name: &str) -> Option<&'static str> {
         "pkgutil" => include_str!("importlib/pkgutil.py"),
         "sys" => include_str!("system/sys.py"),
         "time" => include_str!("system/time.py"),
-        "waypoint" => include_str!("../../agent/waypoint.py"),
+        "waypoint" => {
+            concat!(include_str!("../../agent/waypoint.py"), include_str!("../../agent/lending.py"))
+        }
         "zoneinfo._tzpath" => include_str!("system/tzpath.py"),
         _ => return None,
     })

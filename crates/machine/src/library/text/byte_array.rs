@@ -70,7 +70,7 @@ pub fn like_bytes(
 }
 
 fn splice(machine: &mut Machine, array: Value, range: Range<usize>, new: &[u8]) -> Result<()> {
-    machine.heap.splice_bytes(array, range, new, &machine.stack, &machine.frames)
+    machine.heap.splice_bytes(array, range, new, &machine.stack)
 }
 
 fn append(machine: &mut Machine, array: Value, more: &[u8]) -> Result<Value> {

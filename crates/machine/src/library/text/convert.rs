@@ -173,7 +173,11 @@ fn print(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let options = Args { positional: &[], ..args };
     let ([], [separator, end, file, flush]) =
         options.bind([], ["*sep", "*end", "*file", "*flush"])?;
-    if let Some(file) = file.filter(|file| !file.is_none()).or(machine.redirected_output()?) {
+    let file = match file.filter(|file| !file.is_none()) {
+        None => machine.redirected_output()?,
+        given => given,
+    };
+    if let Some(file) = file {
         let values = machine.heap.new_tuple(args.positional)?;
         let (separator, end) =
             (option_text(machine, separator, " ")?, option_text(machine, end, "\n")?);

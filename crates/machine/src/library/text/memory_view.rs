@@ -94,9 +94,7 @@ fn release(heap: &mut Heap, view: Value) -> Result<Value> {
     {
         return Err(error);
     }
-    if let Some(Object::MemoryView(view)) = heap.object_mut(view)? {
-        view.owner = Value::NONE;
-    }
+    view.as_object().map(|id| heap.release_view(id)).transpose()?;
     Ok(Value::NONE)
 }
 

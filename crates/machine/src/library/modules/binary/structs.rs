@@ -261,6 +261,6 @@ fn put(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         .ok_or_else(|| raise(Type::OverflowError, "the number is out of range for this array"))?;
     machine
         .heap
-        .splice_bytes(bytes, range, &packing.write(bits), &machine.stack, &machine.frames)
+        .splice_bytes(bytes, range, &packing.write(bits), &machine.stack)
         .map(|()| Value::NONE)
 }

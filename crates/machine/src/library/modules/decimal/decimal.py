@@ -183,9 +183,14 @@ class SignalDict(dict):
     __module__ = "abc"
     __slots__ = ()
 
+    def __missing__(self, signal):
+        if not self:
+            _refuse_lent("a decimal context")
+        raise KeyError("valid values for signals are: " + ", ".join([it.__name__ for it in self]))
+
     def __setitem__(self, signal, value):
         if signal not in self:
-            raise KeyError("valid values for signals are: " + ", ".join([it.__name__ for it in self]))
+            self.__missing__(signal)
         _plain(self)[signal] = bool(value)
 
     def __delitem__(self, *_):
@@ -329,12 +334,17 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
             if name in ("prec", "Emin", "Emax") and isinstance(value, int) and abs(value) > _EXPONENT_MAX:
                 raise (ValueError if abs(value) < 2**63 else OverflowError)(f"{name} is out of range")
             general(self, name, value)
-            if _contextvars.doubts:
-                _contextvars.doubts.pop((id(self), name), None)
             if name in ("flags", "traps"):
                 object.__setattr__(self, name, SignalDict({signal: bool(value[signal]) for signal in by_priority}))
 
         return method
+
+    def missing_attribute(self, name):
+        if name in Context.__c_slots__ and "_ignored_flags" in _slots_of(self) and name not in _slots_of(self):
+            _refuse_lent("a decimal context")
+        raise AttributeError(f"'decimal.Context' object has no attribute {name!r}")
+
+    Context.__getattr__ = missing_attribute
 
     @_replaces(Context)
     def _shallow_copy(general):

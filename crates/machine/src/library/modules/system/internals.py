@@ -17,3 +17,12 @@ def with_lasting_name(value):
     if _running_top_level() is None:
         _name_object(value, None, None)
     return value
+
+
+class NoTime:
+    """The time of a record that a top level logs."""
+
+
+for _name in ("getattr repr str format bool hash float int index round trunc neg abs eq ne lt le gt ge "
+              "add radd sub rsub mul rmul truediv rtruediv floordiv mod divmod").split():
+    setattr(NoTime, f"__{_name}__", refusal("using the time of a record that a top level has logged"))

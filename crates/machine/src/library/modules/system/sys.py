@@ -105,8 +105,8 @@ class _Output:
 
 stdout = __stdout__ = _Output("<stdout>")
 stderr = __stderr__ = _Output("<stderr>")
-# The machine counts these, so that `join` can tell who has assigned a stream since a hop.
-_stdout_assignments = _stderr_assignments = 0
+# While a stream is lent to an inner agent, its global is unbound, and this stands for it.
+_lent_stdout = _lent_stderr = None
 stdin = __stdin__ = _stub_getattr("sys")("stdin")
 
 _recursion_limit = 1000

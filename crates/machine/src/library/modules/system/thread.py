@@ -2,21 +2,29 @@
 
 error = RuntimeError
 TIMEOUT_MAX = 9223372036.0
-# The locks that are held, other than those which can be acquired twice. `agent` looks here.
-_held = {}
+# By id, the locks that are held, or lent to inner agents. `agent` looks here.
+_busy = {}
 
 
 class LockType:
-    __c_slots__ = ("_count", "__weakref__")
+    __c_slots__ = ("_count", "_loans", "__weakref__")
 
     def __init__(self):
-        self._count = 0
+        self._count = self._loans = 0
+
+    def _change(self, count, loans=0):
+        self._count += count
+        self._loans += loans
+        if self._count or self._loans:
+            _busy[id(self)] = self
+        else:
+            _busy.pop(id(self), None)
 
     def acquire(self, blocking=True, timeout=-1):
         if timeout != -1 and (timeout < 0 or not blocking):
             raise ValueError("timeout value must be positive" if blocking else "can't specify a timeout for a non-blocking call")
-        if not self._count:
-            self._count, _held[self] = 1, None
+        if not self.locked():
+            self._change(1)
             return True
         if blocking and timeout == -1:
             _unsupported("waiting for a lock that only another thread could release")
@@ -25,12 +33,13 @@ class LockType:
         return False
 
     def release(self):
-        if not self._count:
+        if not self.locked():
             raise RuntimeError("release unlocked lock")
-        _held.pop(self, None)
-        self._count -= 1
+        self._change(-1)
 
     def locked(self):
+        if self._loans and not self._count:
+            _refuse_lent("a lock")
         return bool(self._count)
 
     def __exit__(self, *_):
@@ -44,25 +53,23 @@ class LockType:
 
 
 class RLock:
-    __c_slots__ = ("_count", "__weakref__")
+    __c_slots__ = ("_count", "_loans", "__weakref__")
     __init__, __exit__, __reduce__ = LockType.__init__, LockType.__exit__, LockType.__reduce__
-    _at_fork_reinit, _is_owned = __init__, LockType.locked
+    _at_fork_reinit, _is_owned, _change = __init__, LockType.locked, LockType._change
+    _acquire_restore = _change
 
     def acquire(self, blocking=True, timeout=-1):
-        self._count += 1
+        self._change(1)
         return True
 
     def release(self):
-        if not self._count:
+        if not self._is_owned():
             raise RuntimeError("cannot release un-acquired lock")
-        self._count -= 1
+        self._change(-1)
 
     def _release_save(self):
-        count, self._count = self._count, 0
+        self._change(-(count := self._count))
         return count
-
-    def _acquire_restore(self, count):
-        self._count = count
 
     __enter__ = acquire
 

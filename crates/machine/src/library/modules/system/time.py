@@ -103,7 +103,7 @@ class _ThisYear(int):
     """When it is imported, `dateutil` notes the year. It adds to that and subtracts from it to guess the century of two digits."""
 
     def __add__(self, years):
-        return (int(self) if _is_building() else localtime().tm_year) + years
+        return gmtime().tm_year + years
 
     def __sub__(self, years):
         return self + -years

@@ -22,36 +22,32 @@ def refuse_callback():
 
 def watch(reference):
     """Makes the reference's callback run as soon as its object ends."""
-    _awaited.setdefault(id(reference._box__[1]), []).append(("<weak>", reference))
+    key = id(reference._box__[1])
+    _awaited[key] = boxes = _awaited.pop(key, [])
+    boxes.append(("<weak>", reference))
     _watch_for_end(reference._box__[1])
 
 
-def finalize_at_exit(finalize, result, text=None):
-    """Runs any finalizers that are left when `main` has returned, and then ends the agent with its result as it was before that.
+def finalizers_left(is_main):
+    """Those that run at the end of this agent. The top levels' are left to `main`."""
+    registry = _modules["weakref"].finalize._registry if "weakref" in _modules else {}
+    makers = (_current_agent(), None) if is_main else (_current_agent(),)
+    return [each for each, info in registry.items() if info.atexit and info.weakref._made__[0] in makers]
 
-    If one of them is `Unsupported`, the machine reads the result's JSON `text` from this frame, and ends the agent with it.
-    """
-    def pending():
-        return [each for each, info in finalize._registry.items() if info.atexit and _is_ours(info.weakref)]
 
-    if not pending():
-        return result
-    try:
-        text = _native("agent.to_json")(result)
-    except Exception:
-        return result
-    while left := pending():
-        for each in reversed(left):
-            try:
-                each()
-            except BaseException:
-                pass
-    _native("agent.end_with_text")(text)
+def bequeath(maker, heir):
+    """Gives an agent's callbacks to another. They are the latest."""
+    for boxes in reversed(_awaited.values()):
+        own = [reference for _, reference in boxes if reference._made__[0] == maker]
+        if not own:
+            break
+        for reference in own:
+            reference._made__ = heir, reference._made__[1]
 
 
 def _is_ours(reference):
-    """Another agent's callback is left to that agent."""
-    return reference._made__[0] in (None, _current_agent())
+    """Another agent's callback is left to that agent, unless it is a caller that shares our heap."""
+    return reference._made__[0] in (None, *_native("agent.handles")())
 
 
 def _unheld(references):
@@ -64,9 +60,9 @@ def _has_ended(reference):
 
 
 def _can_end(reference, is_freed_by_counting):
-    maker, collections = reference._made__
+    collections = reference._made__[1]
     # The object's holder may have stayed behind with the agent that made the reference.
-    if maker is not None and maker != _current_agent():
+    if not _is_ours(reference):
         return _is_called_by_own_code() and _unsupported("another agent's weak reference to an object that nothing else holds")
     if is_freed_by_counting or collections < _collector["runs"]:
         return True
@@ -87,6 +83,8 @@ def _expire(reference, is_freed_by_counting):
 
 def _follow(reference):
     for _, is_freed_by_counting in _unheld(reference._box__):
+        if is_freed_by_counting and reference.__callback__ is not None and not _collector["is_running"]:
+            _check_callbacks()
         _expire(reference, is_freed_by_counting)
     return reference._box__[1]
 

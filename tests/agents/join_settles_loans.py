@@ -1,4 +1,4 @@
-"""After `join`, the caller has what a plain call would have left it, whatever it had to guess at the hop."""
+"""After `join`, the caller has what a plain call would have left it."""
 
 import contextvars
 import io
@@ -85,7 +85,7 @@ def main():
     for change in variable, precision:
         child = agent(change, False)
         RATE.set(19)
-        getcontext().prec = 7
+        setcontext(Context(prec=7))
         child.join()
         print(RATE.get(), getcontext().prec)
     agent(redirected).join()

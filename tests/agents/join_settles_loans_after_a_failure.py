@@ -1,4 +1,4 @@
-"""Joining an inner agent that has failed leaves the caller what a plain call that raised would have left it. Streams are corrected too."""
+"""Joining an inner agent that has failed leaves the caller what a plain call that raised would have left it."""
 
 import contextvars
 import io

@@ -1,0 +1,83 @@
+//! Callbacks that CPython would have run already.
+//!
+//! `dropping.rs` runs the callback of a weak reference as soon as its object ends, but cannot afford to
+//! watch thousands. An agent that has others searches its heap once before each commit, and stops if one
+//! of their objects has ended. So nobody sees what it did without that callback.
+
+use foldhash::HashSet;
+
+use super::dropping::LOOSE_MAX;
+use crate::error::{Result, unsupported};
+use crate::heap::{Id, Region, Watch};
+use crate::machine::Machine;
+use crate::stack::Role;
+use crate::value::Value;
+
+impl Machine {
+    pub(crate) fn check_no_callback_is_overdue(&mut self) -> Result<()> {
+        // An interlude is running the callbacks of some objects, and has yet to reach the others.
+        if self.awaited().all(|table| table.is_empty())
+            || self.frames.iter().any(|frame| frame.role == Role::Interlude)
+        {
+            return Ok(());
+        }
+        let pairs = self.unwatched_references()?;
+        if pairs.is_empty() {
+            return Ok(());
+        }
+        let unheld =
+            HashSet::from_iter(self.heap.unheld(None, pairs.as_flattened(), &self.stack)?);
+        self.heap.forget_proof();
+        let due = pairs
+            .iter()
+            .filter(|[reference, it]| unheld.contains(it) && !unheld.contains(reference));
+        let due = Vec::from_iter(due.map(|[_, object]| *object));
+        // CPython too waits for a collection if the object is in a cycle.
+        if self.heap.freed_by_counting(&due, |_| false)?.is_empty() {
+            return Ok(());
+        }
+        Err(unsupported(
+            "dropping an object that has a finalizer or a callback, among too many to watch,",
+        ))
+    }
+
+    /// This agent's weak references whose callbacks could be missed, each with its object.
+    fn unwatched_references(&self) -> Result<Vec<[Id; 2]>> {
+        let entries = self.awaited().flat_map(|table| table.iter());
+        let awaited =
+            Vec::from_iter(entries.filter_map(|(_, boxes)| Some((self.awaited_by(boxes)?, boxes))));
+        self.heap.charge(awaited.len().saturating_sub(LOOSE_MAX))?;
+        let is_built = |id: Id| id.region() == Region::Frozen;
+        let watched = &self.heap.identities.borrow().generators;
+        let watches_built = awaited.iter().filter(|(id, _)| is_built(*id)).count() <= LOOSE_MAX
+            && !watched.is_dear
+            && !self.are_callbacks_too_dear();
+        let loose = HashSet::from_iter(watched.loose());
+        let boundaries = self.frames.iter().filter(|frame| frame.role == Role::Boundary);
+        let makers = Vec::from_iter(boundaries.map(|frame| self.anchor(*frame)));
+        let mut pairs = Vec::new();
+        for (object, boxes) in awaited {
+            // A late one was seen to be dropped, and only a cycle holds it.
+            let is_late = watched.all().get(&object) == Some(&Watch::Late);
+            if !(is_late || loose.contains(&object) || watches_built && is_built(object)) {
+                let references =
+                    self.heap.items(boxes)?.iter().filter_map(|it| self.heap.weakly_held(*it));
+                let own = references.filter(|it| self.was_made_by(*it, &makers) == Some(true));
+                pairs.extend(own.map(|reference| [reference, object]));
+            }
+        }
+        Ok(pairs)
+    }
+
+    /// Whether a top level made this weak reference, or an agent with one of these handles.
+    fn was_made_by(&self, reference: Id, handles: &[Value]) -> Option<bool> {
+        let heap = &self.heap;
+        let slots = heap.dict(heap.instance(Value::object(reference)).ok()??.attributes).ok()?;
+        let made = heap.lookup_bits(slots, const { Value::name("_made__") })?;
+        let maker = *heap.items(made).ok()?.first()?;
+        Some(
+            maker.is_none()
+                || handles.iter().any(|it| heap.buffer(*it).ok() == heap.buffer(maker).ok()),
+        )
+    }
+}
