@@ -82,7 +82,7 @@ codes! {
     StillServing, 409, "The place still serves, so it was not declared lost.",
         "close it with `waypoint place retire`, which loses nothing, or give it up with --force";
     HoldsRows, 409, "The place cannot retire without dropping rows.",
-        "move and delete the rows, or give `--drop-tables`";
+        "move and delete the rows, or give `--drop-tables`, which saves them to files first";
     HoldsResults, 409, "The place has more results than it can hand to a successor.",
         "read the largest batches' results, and `waypoint forget` them first";
     Forgotten, 410, "The batch has been forgotten, and its name cannot be used again.",
@@ -93,6 +93,8 @@ codes! {
         "repeat the original launch, which runs nothing twice and gives every lost launch an outcome";
     PlaceRetired, 410, "The place has retired or is lost, and its tables are gone.",
         "`waypoint status` lists the places that remain";
+    BackupGone, 410, "The backup has ended, or this replica no longer has its copy for it.",
+        "read another replica, or begin a new backup";
     TooLarge, 413, "A body, a value or a list is over its limit. Nothing was done.",
         "send less at a time";
     WrongCluster, 421, "The request names a cluster that is not this node's.",

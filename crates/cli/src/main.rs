@@ -13,7 +13,9 @@ mod input;
 mod narrator;
 mod output;
 mod program;
+mod progress;
 mod report;
+mod saved_tables;
 mod table;
 
 use std::process::ExitCode;

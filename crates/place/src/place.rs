@@ -1,5 +1,7 @@
 //! One replica of a place, as its node drives it.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
 
@@ -15,7 +17,8 @@ use crate::leader::{Leader, SteadyClock};
 use crate::legacy::{self, VersionedState};
 use crate::record::stored;
 use crate::record::stored::Elided;
-use crate::state::Summary;
+use crate::state::{State, Summary};
+use crate::store::base::Base;
 
 /// About as much as the queues of a link hold.
 const MAIL_BYTES_MAX: u64 = 64 << 20;
@@ -49,6 +52,14 @@ impl Place {
         self.committed.clone()
     }
 
+    /// Frees the memory of all that the flush of `copy` has put in `base`. See `state/flush.rs`.
+    pub fn handle_flushed(&mut self, copy: &State, base: &Arc<dyn Base>) {
+        self.committed.current_mut().expect("the copy came from it").rebase(copy, base);
+        if let Some(leader) = &mut self.leader {
+            leader.rebase(copy, base);
+        }
+    }
+
     /// Copies long-lived data into new memory, and changes nothing else. Call it when the place is
     /// idle.
     ///
@@ -79,6 +90,11 @@ impl Place {
     /// The size of the changes that this replica has made as a leader, and that are not committed yet.
     pub fn uncommitted_bytes(&self) -> usize {
         self.leader.as_ref().map_or(0, |leader| leader.uncommitted_bytes())
+    }
+
+    /// Whether this replica leads, and began to while its cluster was loading a backup.
+    pub fn is_loading(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.is_loading())
     }
 
     pub fn is_leading(&self) -> bool {

@@ -5,6 +5,7 @@
 
 mod agents;
 mod backstop;
+mod backups;
 mod bad_input;
 mod batches;
 mod console;
@@ -19,6 +20,7 @@ mod inspect_edges;
 mod lifetime;
 mod lost;
 mod members;
+mod names;
 mod night;
 mod overload;
 mod parking;
@@ -26,9 +28,11 @@ mod paths;
 mod references;
 mod regions;
 mod release;
+mod released;
 mod reports;
 mod restarts;
 mod retire;
+mod saved_tables;
 mod scripts;
 mod stale_maps;
 mod storm;

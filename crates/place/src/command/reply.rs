@@ -16,6 +16,7 @@ use crate::store::tables::answer_bytes;
 pub enum Reply {
     Done,
     Occupancy(Occupancy),
+    Saving(super::Saving),
     Batches {
         /// The batches that the place knows of. The list is complete only after `Phase::Report`.
         known: Vec<Name>,
@@ -49,6 +50,7 @@ pub enum Reply {
     DoneInPart,
     /// The launch is cancelled, but its agents may be at these places, which have yet to hear of that.
     Unheard(Vec<PlaceId>),
+    Backup(super::BackupReply),
 }
 
 impl Reply {
