@@ -1,4 +1,4 @@
-//! Cancellations.
+//! Cancellations. In version 10 every one of them kills.
 
 use super::Convert;
 use crate::agent::cancellation::{Cancellation, Cancellations, Target};
@@ -9,6 +9,7 @@ impl Convert for v10::agent::cancellation::Cancellations {
 
     fn convert(self) -> Cancellations {
         Cancellations {
+            killed_batches: self.cancelled_batches.clone(),
             cancelled_batches: self.cancelled_batches,
             issued: self.issued.convert(),
             version: self.version,
@@ -32,8 +33,8 @@ impl Convert for v10::agent::cancellation::Cancellation {
 
     fn convert(self) -> Cancellation {
         match self {
-            Self::Requested => Cancellation::Requested,
-            Self::MainFailed => Cancellation::MainFailed,
+            Self::Requested => Cancellation::Killed,
+            Self::MainFailed => Cancellation::KilledWithMain,
             Self::LaunchEnded => Cancellation::LaunchEnded,
             Self::PlaceLost => Cancellation::PlaceLost,
             Self::TooManyAgents => Cancellation::TooManyAgents,
