@@ -307,37 +307,6 @@ impl Machine {
         Ok(())
     }
 
-    /// For when an exception is about to leave the top frame. See `heap/exports.rs`.
-    pub(super) fn unwind_views(&mut self, exception: Value) -> Result<()> {
-        let mut kept = self.ghosts_of_views_in_frame()?;
-        if !kept.is_empty() {
-            kept.push(self.exception_mut(exception)?.generators);
-            self.exception_mut(exception)?.generators = self.heap.new_tuple(kept)?;
-        }
-        Ok(())
-    }
-
-    fn ghosts_of_views_in_frame(&mut self) -> Result<Vec<Value>> {
-        let (frame, program) = (self.frame(), self.heap.program());
-        let module = program.module_of(frame.routine);
-        let is_c_in_cpython = || match module.origin {
-            Origin::Standard => {
-                matches!(&*module.name, "pickle" | "_pyio" | "_pydecimal" | "datetime")
-            }
-            origin => origin == Origin::Library,
-        };
-        // A stored program's `frame.clear` would not release the ghosts.
-        if !program.names_views || is_c_in_cpython() || program.is_legacy() {
-            return Ok(Vec::new());
-        }
-        let (code, slots) =
-            (&program.routine(frame.routine).code, &self.stack[frame.base as usize..]);
-        // In CPython, a comprehension has its iterator in a variable.
-        let is_comprehension = code.name.ends_with("comp>") || code.name == "<genexpr>";
-        let count = slots.len().min(code.locals.len() + if is_comprehension { 2 } else { 0 });
-        self.heap.ghosts_of_views_in(frame.routine, &slots[..count])
-    }
-
     /// The slot of the top frame that stands for the frame in the exceptions that it has caught.
     fn caught_slot(&self) -> Option<usize> {
         let frame = self.frame();

@@ -18,6 +18,7 @@ mod exception;
 mod fast;
 mod frames;
 mod generator;
+mod ghosts;
 mod inheritance;
 mod members;
 mod modules;

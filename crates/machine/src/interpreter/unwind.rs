@@ -295,6 +295,7 @@ impl Machine {
             pc = handler.target;
         };
         self.unwind_generators(exception, height)?;
+        self.unwind_views_of_comprehension(exception, handler.target, height)?;
         self.note_catcher(exception)?;
         let operands = &mut self.unwound.latest.operands;
         let room = OPERANDS_KEPT - operands.len();

@@ -38,6 +38,8 @@ pub enum Cancellation {
     LettersLost,
     /// Every agent that is left waits for another, after one was lost with a place.
     WaitsForLostAgent,
+    /// The same, after one was stopped with `Unsupported`.
+    WaitsForStoppedAgent,
     /// The launch record was lost with its home, and cannot be rebuilt from the surviving agents.
     HomeLost,
     /// Only servers are left, but an agent that made or called one has failed. They may hold its work, so they
@@ -107,6 +109,10 @@ impl Cancellation {
             Cancellation::WaitsForLostAgent => (
                 "PlaceLost",
                 "another agent of the launch was lost with a place, and all those that were left waited for each other with no timeout, so they were stopped",
+            ),
+            Cancellation::WaitsForStoppedAgent => (
+                "Unsupported",
+                "another agent of the launch did something that is not supported, and all those that were left waited for each other with no timeout, so they were stopped",
             ),
             Cancellation::HomeLost => (
                 "PlaceLost",

@@ -201,6 +201,12 @@ impl Launch {
         let all_wait = self.untimed_waiters == self.machines.len() as u64 && self.owed.is_empty();
         if self.has_lost_an_agent && all_wait {
             self.cancel(Cancellation::WaitsForLostAgent, effects);
+        } else if all_wait && self.result.is_none() {
+            // Such a stop runs no handler, so the agent could not tell the others either.
+            let reason = Cancellation::WaitsForStoppedAgent;
+            if self.failures.iter().any(|report| report.kind == reason.describe().0) {
+                self.cancel(reason, effects);
+            }
         }
     }
 }

@@ -95,3 +95,11 @@ def main():
         assert_no_transfer(&mut world, stop);
     }
 }
+
+#[test]
+fn an_agent_does_not_wait_for_ever_for_a_child_that_was_unsupported() {
+    let main = "def main():\n    spawn(transfer, False)\n    return receive()";
+    let (stop, kind) = STOPS.into_iter().find(|(_, kind)| *kind == "Unsupported").unwrap();
+    let outcome = launched(stop, main).finish();
+    assert_eq!(failures(&outcome), [kind, kind]);
+}
