@@ -85,17 +85,7 @@ impl Machine {
         if !matches!(request, Here | Now | SteadyClock | Random { .. }) {
             self.check_resting_generators()?;
         }
-        use Request::{Call, Go, Join, Receive, RemoteTable, TakeCall};
-        if matches!(
-            request,
-            Go { .. }
-                | Sleep { .. }
-                | Receive { .. }
-                | Join { .. }
-                | Call { .. }
-                | TakeCall
-                | RemoteTable { .. }
-        ) {
+        if request.is_wait() {
             self.check_no_callback_is_overdue()?;
         }
         Err(Cause::Stop(Stop::Request(request)).into())

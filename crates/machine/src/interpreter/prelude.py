@@ -323,9 +323,9 @@ def _launch(module, arguments, book=None):
     _native("agent.end_with_json")(result)
 
 
-def _enclose(function, arguments, book):
+def _enclose(function, arguments, book=None):
     result = (function, function := None)[0](*(arguments, arguments := None)[0])
-    _end_child(_modules["waypoint"]._parting(book, result))
+    _end_child(_modules["waypoint"]._parting(book, result) if book else result)
 
 
 def _spawned(task, book=None):

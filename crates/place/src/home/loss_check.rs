@@ -204,7 +204,7 @@ impl Launch {
         } else if all_wait && self.result.is_none() {
             // Such a stop runs no handler, so the agent could not tell the others either.
             let reason = Cancellation::WaitsForStoppedAgent;
-            if self.failures.iter().any(|report| report.kind == reason.describe().0) {
+            if self.failures.iter().any(|report| report.failure.kind == reason.describe().0) {
                 self.cancel(reason, effects);
             }
         }
