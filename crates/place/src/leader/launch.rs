@@ -216,7 +216,16 @@ impl Leader {
 
 /// Whether the place has room to record one more launch of this owner's.
 fn check_room(state: &State, context: Context<'_>, launch: &NewLaunch) -> Result<(), Rejection> {
-    let (usage, bytes) = (state.usage_of(launch.terms.launch.owner()), launch.size_bytes() as u64);
+    check_room_of(state, context, launch.terms.launch.owner(), launch.size_bytes() as u64)
+}
+
+pub fn check_room_of(
+    state: &State,
+    context: Context<'_>,
+    owner: &str,
+    bytes: u64,
+) -> Result<(), Rejection> {
+    let usage = state.usage_of(owner);
     let is_overloaded =
         context.is_short_of_room && usage.load_bytes() + bytes > context.room.share_bytes;
     let held_bytes = usage.total_bytes + usage.name_bytes;

@@ -2,9 +2,10 @@
 
 use super::Convert;
 use crate::agent::post::LiveAgent;
-use crate::command::{Evidence, Found, Phase, Trust};
+use crate::command::{Found, Phase, Trust};
 use crate::home::loss_check::LossCheck;
 use crate::home::{Loss, Remains};
+use crate::ids::Era;
 use crate::legacy::v10;
 use crate::state::loss_recovery::LossRecovery;
 
@@ -90,15 +91,7 @@ impl Convert for v10::command::Found {
     type New = Found;
 
     fn convert(self) -> Found {
-        Found { outcome: self.outcome.convert(), evidence: self.evidence.convert() }
-    }
-}
-
-impl Convert for v10::command::Evidence {
-    type New = Evidence;
-
-    fn convert(self) -> Evidence {
-        Evidence { trust: self.trust.convert(), ended_at: self.ended_at, judged_at: self.judged_at }
+        Found { outcome: self.outcome.convert(), trust: self.evidence.trust.convert() }
     }
 }
 
@@ -107,10 +100,9 @@ impl Convert for v10::command::Trust {
 
     fn convert(self) -> Trust {
         match self {
-            Self::Unknown => Trust::Unknown,
-            Self::Doubtful => Trust::Doubtful,
-            Self::Logged(it) => Trust::Logged(it),
-            Self::Continued(it) => Trust::Continued(it),
+            Self::Unknown | Self::Doubtful => Trust::Doubtful,
+            Self::Logged(term) => Trust::Logged { era: Era(0), term },
+            Self::Continued(term) => Trust::Logged { era: Era(1), term },
         }
     }
 }
