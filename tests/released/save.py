@@ -77,12 +77,13 @@ class Cluster:
         assert child.returncode == 0, arguments
         return output
 
-    def post(self, path, body):
+    def call(self, path, body):
         nodes = json.loads((self.root / "cluster.json").read_text())["map"]["nodes"]
         address = next(node["http_address"] for node in nodes if node["name"] in self.living)
         token = (self.root / "credentials/operator.token").read_text().strip()
         headers = {"Authorization": f"Bearer {token}"}
-        request = urllib.request.Request(f"http://{address}/v1/{path}", json.dumps(body).encode(), headers)
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(f"http://{address}/v1/{path}", data, headers)
         return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request))
 
     def plan(self, batch, agents):
@@ -100,7 +101,7 @@ class Cluster:
 
     def await_the_gate(self):
         read = {"operations": [{"get": {"key": "at the gate"}}]}
-        while self.post("places/depot-0/tables/inventory", read)["answers"] != [{"value": self.gated}]:
+        while self.call("places/depot-0/tables/inventory", read)["answers"] != [{"value": self.gated}]:
             time.sleep(0.05)
 
     def kill(self, nodes):
@@ -138,9 +139,9 @@ def settle(cluster):
     cluster.run("token", "revoke", "bob")
     cluster.launch("@ann/own", [("mail", 0, 3)], "--token", cluster.facts["token"])
 
-    session = cluster.post("places/depot-1/sessions", {})["session"]
+    session = cluster.call("places/depot-1/sessions", {})["session"]
     write = {"operations": [{"add": {"key": "once", "amount": 5}}], "once": {"session": session, "number": 1}}
-    cluster.post("places/depot-1/tables/inventory", write)
+    cluster.call("places/depot-1/tables/inventory", write)
     cluster.facts["write"] = write
     cluster.run("table", "create", "prices")
     rows = [{"place": f"depot-{n % 5}", "key": f"sku-{n:03}", "value": {"note": "é" * n}} for n in range(200)]
@@ -200,9 +201,9 @@ def retiring(cluster):
     cluster.launch("homed", [*homed, ("stay", 8, 1)])
     cluster.await_the_gate()
     cluster.run("place", "retire", "depot-6")
-    assert cluster.post("places/depot-8/retire", {})["stage"] == "occupied"
+    assert cluster.call("places/depot-8/retire", {})["stage"] == "occupied"
     stir(cluster)
-    while (stage := cluster.post("places/depot-7/retire", {})["stage"]) == "occupied":
+    while (stage := cluster.call("places/depot-7/retire", {})["stage"]) == "occupied":
         pass
     assert stage == "handing_over", stage
     cluster.facts["retired"] = ["depot-6", "depot-7", "depot-8"]
@@ -214,11 +215,13 @@ def handing_over(cluster):
     cluster.await_the_gate()
     pair = cluster.pair_that_stops_a_place(among=[8], spared=7)
     stir(cluster)
-    while (reply := cluster.post("places/depot-7/retire", {}))["stage"] == "occupied":
+    while (reply := cluster.call("places/depot-7/retire", {}))["stage"] == "occupied":
         pass
     assert reply["successor"] == "depot-8", reply
+    assert any(cluster.call("map", None)["handover"] for _ in range(2000)), "it was missed: try again"
     cluster.kill(pair)
     time.sleep(2)
+    assert cluster.call("map", None)["handover"], "it has ended: try again"
     cluster.facts["retired"] = ["depot-7"]
 
 
@@ -237,7 +240,7 @@ def losing(cluster):
     cluster.run("place", "declare-lost", "depot-7", "--force")
 
 
-SCENES = [logs, checkpoints, alone, retiring, handing_over, losing]
+SCENES = [logs, checkpoints, alone, retiring, losing, handing_over]
 
 
 def save(binary, folder, scene):
