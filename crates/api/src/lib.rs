@@ -3,6 +3,7 @@
 
 mod backup;
 mod cursors;
+mod founding;
 mod inspect;
 mod json;
 mod launch;
@@ -23,6 +24,7 @@ use std::borrow::Borrow;
 
 pub use backup::{BackupCut, Loaded, PieceHead};
 pub use cursors::{Cursors, extend_checksum};
+pub use founding::{Found, Founding};
 pub use inspect::{
     Agent, BatchProgress, Batches, FailedChild, FailedLaunch, Failures, Inspection, LaunchStatus,
     SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,

@@ -9,7 +9,7 @@ use waypoint_client::Client;
 use waypoint_config::Token;
 
 use crate::error::Error;
-use crate::output;
+use crate::progress::Bar;
 
 /// The main thread may block on standard output, so connections have threads of their own.
 const RUNTIME_THREADS: usize = 2;
@@ -46,7 +46,7 @@ impl ClusterOption {
         self.token.as_ref().map(parse).transpose()
     }
 
-    /// Runs `work` with a client of the named cluster.
+    /// Runs `work` with a client of the named cluster, and meanwhile founds that if it is new.
     pub fn with_client(
         &self,
         work: impl AsyncFnOnce(Client) -> Result<(), Error>,
@@ -54,7 +54,14 @@ impl ClusterOption {
         let unnamed = "no cluster is named: give --cluster DIR, or set WAYPOINT_CLUSTER. \
                        `waypoint cluster up DIR` starts one";
         let directory = self.directory().ok_or_else(|| Error::Input(unnamed.to_owned()))?;
-        block_on(async { work(connect_as(directory, self.token()?).await?).await })
+        block_on(async {
+            let client = connect_as(directory, self.token()?).await?;
+            client.found_if_nodes_are_up().await?;
+            tokio::select! {
+                Err(error) = client.found() => Err(error.into()),
+                outcome = work(client.clone()) => outcome,
+            }
+        })
     }
 }
 
@@ -67,15 +74,9 @@ pub async fn connect(directory: &Path) -> Result<Client, Error> {
 pub async fn connect_as(directory: &Path, token: Option<Token>) -> Result<Client, Error> {
     // It may have several connections to each of hundreds of nodes.
     waypoint_server::raise_open_file_limit();
-    let is_operator = token.is_none();
-    let client = Client::connect_as(directory, token).await?.on_waiting(output::note);
-    let cluster = waypoint_config::Cluster::open(directory)?;
-    if is_operator && let Some(backup) = cluster.backup_to_load()? {
-        let bar = crate::progress::Bar::new("restoring");
-        client.load_backup(&backup, &|it| bar.show_places(it)).await?;
-        cluster.discard_backup();
-    }
-    Ok(client)
+    let bar = Bar::new("restoring");
+    let client = Client::connect_as(directory, token).await?.on_waiting(bar.notes());
+    Ok(client.on_loading(move |copied| bar.show_places(copied)))
 }
 
 pub fn block_on<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {

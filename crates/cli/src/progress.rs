@@ -21,6 +21,9 @@ impl Bar {
         self.0.set_position(places as u64);
         let bytes = HumanBytes(bytes);
         self.0.set_message(format!("{places}/{places_total} places, {bytes}, {rate}/s"));
+        if places == places_total {
+            self.0.finish_and_clear();
+        }
     }
 
     pub fn add_bytes(&self, bytes: u64, total: u64) {
@@ -32,7 +35,7 @@ impl Bar {
     /// Writes lines above the bar.
     pub fn notes(&self) -> impl Fn(&str) + Send + Sync + use<> {
         let bar = self.0.clone();
-        move |line| bar.suspend(|| note(line))
+        move |line| if bar.length().is_some() { bar.suspend(|| note(line)) } else { note(line) }
     }
 }
 

@@ -17,6 +17,7 @@ mod batch;
 mod console;
 mod due_queue;
 mod error;
+mod founding;
 mod health;
 mod inspect;
 mod launch;
@@ -60,6 +61,8 @@ pub struct Client {
     token: Arc<Token>,
     sessions: Arc<Mutex<Sessions>>,
     reporter: Option<Arc<Reporter>>,
+    ticket_holder: founding::TicketHolder,
+    on_loading: founding::LoadingHook,
 }
 
 impl Client {
@@ -74,6 +77,8 @@ impl Client {
         let token = token.map_or_else(|| cluster.token(), Ok)?;
         Ok(Client {
             nodes: Arc::new(Nodes::new(&cluster, &token)?),
+            ticket_holder: Arc::new(token.owner().is_none().then_some(cluster).into()),
+            on_loading: Arc::new(|_| ()),
             token: Arc::new(token),
             sessions: Arc::default(),
             reporter: None,

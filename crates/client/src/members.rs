@@ -68,9 +68,12 @@ impl Client {
         self.nodes.ask_for_map(id).await
     }
 
-    /// Gives a map that lists the node, which is not running yet.
+    /// Gives a map that lists the node, which is not running yet. To add a cluster's second node, the
+    /// client's token must be [a pair](waypoint_config::Token::with_successor).
     pub async fn add_node(&self, node: &NodeEntry) -> Result<ClusterMap> {
-        let request = Request::new(Method::PUT, &["nodes", &node.name]).with(node);
+        let mut request = Request::new(Method::PUT, &["nodes", &node.name]).with(node);
+        request.path +=
+            &format!("?token_hash={}", blake3::Hash::from(self.token.halves().1.hash().0));
         self.call(&mut Route::anywhere(), &request).await
     }
 

@@ -21,7 +21,7 @@ use crate::{Client, Error, Program, Result};
 const PLACES_AT_ONCE: usize = 8;
 
 impl Client {
-    pub async fn load_backup(
+    pub(crate) async fn load_backup(
         &self,
         backup: &Backup,
         report: &(dyn Fn(Copied) + Sync),

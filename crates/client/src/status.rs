@@ -94,9 +94,10 @@ impl Client {
         Ok(by_node)
     }
 
-    /// Returns once every place has shown that it can commit.
+    /// Returns once every place has shown that it can commit. It [founds](Client::found) a new cluster.
     pub async fn wait_for_service(&self) -> Result<()> {
-        self.tell(Route::anywhere(), Request::new(Method::GET, &["ready"])).await
+        let ready = self.tell(Route::anywhere(), Request::new(Method::GET, &["ready"]));
+        tokio::try_join!(self.found(), ready).map(drop)
     }
 
     pub async fn set_capacity(&self, place: &str, capacity: u64) -> Result<()> {

@@ -57,16 +57,6 @@ impl Cluster {
         Cluster::create(dir, map.map_err(|it| Error::BadOptions(it.to_string()))?, Some(backup))
     }
 
-    /// The backup that the nodes have yet to load, if there is one.
-    pub fn backup_to_load(&self) -> Result<Option<Backup>, Error> {
-        let path = self.layout.restore();
-        path.exists().then(|| Backup::open(&path)).transpose()
-    }
-
-    pub fn discard_backup(&self) {
-        let _ = fs::remove_dir_all(self.layout.restore());
-    }
-
     fn create(dir: &Path, map: ClusterMap, backup: Option<&Backup>) -> Result<Cluster, Error> {
         let id = ClusterId(credentials::random_bits()?);
         let layout = Layout { root: dir.to_owned() };
@@ -76,7 +66,7 @@ impl Cluster {
             // Leaves the directory empty, so that `init` can be tried again.
             let _ = fs::remove_file(cluster.layout.description());
             let _ = fs::remove_dir_all(cluster.layout.credentials());
-            cluster.discard_backup();
+            let _ = fs::remove_dir_all(cluster.layout.restore());
         })?;
         Ok(cluster)
     }
@@ -117,8 +107,8 @@ impl Cluster {
         self.description.id
     }
 
-    /// The map as `init` made it, or as it was last recorded here. It has no tokens, so a node uses a
-    /// later map than the first only to find its peers.
+    /// The map as `init` made it, or as it was last recorded here. It has no tokens, so a node uses
+    /// it only to find its peers.
     pub fn map(&self) -> &ClusterMap {
         &self.description.map
     }
@@ -132,13 +122,7 @@ impl Cluster {
             return Ok(());
         }
         self.description = Description::new(self.id(), map);
-        let path = self.layout.description();
-        let draft = path.with_extension("json.new");
-        // The lock is ours, so any draft was left by a writer that died.
-        let _ = fs::remove_file(&draft);
-        files::create(&draft, PUBLIC, &self.description.to_json())?;
-        fs::rename(&draft, &path).map_err(|cause| Error::io("replace", &path, cause))?;
-        files::sync_directory(self.dir())
+        files::replace(&self.layout.description(), PUBLIC, &self.description.to_json())
     }
 
     pub fn find_node(&self, name: &str) -> Result<NodeId, Error> {
@@ -171,6 +155,11 @@ impl Cluster {
         token.ok_or_else(|| Error::damaged(&path, "it holds no token"))
     }
 
+    /// Call this while holding [`Cluster::lock_credentials`].
+    pub fn replace_token(&self, token: &Token) -> Result<(), Error> {
+        files::replace(&self.layout.token(), files::SECRET, &format!("{}\n", token.expose()))
+    }
+
     fn listen_address(&self, host: &str, address: &str) -> Result<SocketAddr, Error> {
         address::to_listen_on(host, address).ok_or_else(|| {
             Error::damaged(&self.layout.description(), format!("{address:?} has no port"))
@@ -199,6 +188,7 @@ impl Cluster {
     /// `cluster.json` comes last, so a directory that has it is complete.
     fn write(&self, backup: Option<&Backup>) -> Result<(), Error> {
         backup.map_or(Ok(()), |backup| backup.copy_to(&self.layout.restore()))?;
+        self.write_ticket()?;
         credentials::write(&self.layout, self.id(), self.map())?;
         files::create(&self.layout.description(), PUBLIC, &self.description.to_json())?;
         files::sync_directory(self.dir())

@@ -9,7 +9,7 @@ use rcgen::{
 use waypoint_map::{ClusterMap, NodeEntry, NodeId};
 
 use crate::files::{self, Layout, PUBLIC, SECRET};
-use crate::{ClusterId, Error, tls};
+use crate::{ClusterId, Error, Token, tls};
 
 /// Each node's file is synced. Several threads write them, because a disk can combine concurrent
 /// syncs.
@@ -22,8 +22,7 @@ pub(crate) fn random_bits() -> Result<u128, Error> {
 }
 
 pub(crate) fn write(layout: &Layout, id: ClusterId, map: &ClusterMap) -> Result<(), Error> {
-    let token = format!("{:032x}{:032x}\n", random_bits()?, random_bits()?);
-    files::create(&layout.token(), SECRET, &token)?;
+    Token::for_operator()?.write(&layout.token())?;
     write_nodes(layout, &write_authority(layout, id)?, map)?;
     files::sync_directory(&layout.credentials())
 }

@@ -43,6 +43,10 @@ impl Layout {
         self.root.join("restore")
     }
 
+    pub(crate) fn ticket(&self) -> PathBuf {
+        self.credentials().join("founding.ticket")
+    }
+
     pub(crate) fn token(&self) -> PathBuf {
         self.credentials().join("operator.token")
     }
@@ -61,6 +65,15 @@ pub(crate) fn create(path: &Path, mode: u32, text: &str) -> Result<(), Error> {
         file.sync_all()
     };
     write().map_err(|cause| Error::io("write", path, cause))
+}
+
+/// Replaces a file atomically and durably. The caller holds a lock, so any draft was left by a writer that died.
+pub(crate) fn replace(path: &Path, mode: u32, text: &str) -> Result<(), Error> {
+    let draft = path.with_added_extension("new");
+    let _ = fs::remove_file(&draft);
+    create(&draft, mode, text)?;
+    fs::rename(&draft, path).map_err(|cause| Error::io("replace", path, cause))?;
+    sync_directory(&path.with_file_name("."))
 }
 
 /// Makes the directory if there is none. The root of a fresh file system counts as empty.

@@ -6,6 +6,7 @@
 //! DIR/credentials/ca.key             secret: signs the nodes' certificates
 //! DIR/credentials/n0.pem, n1.pem, …  secret: each node's certificate and key
 //! DIR/credentials/operator.token     secret: the bearer token of the HTTP API
+//! DIR/credentials/founding.ticket    lets the first command found the cluster, and is then deleted
 //! DIR/restore/                       a backup, until a restored cluster has loaded it
 //! DIR/waypoint.toml                  optional: the operator's settings, which the server reads
 //! DIR/n0.started, …                  each node's watermark, which the server keeps
@@ -24,6 +25,7 @@ mod error;
 mod files;
 mod members;
 mod options;
+mod ticket;
 mod tls;
 mod token;
 
@@ -33,5 +35,6 @@ pub use cluster::{Cluster, ClusterId};
 pub use error::Error;
 pub use members::check_node;
 pub use options::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions};
+pub use ticket::Ticket;
 pub use tls::{PeerTls, certificate_names, server_name};
 pub use token::Token;

@@ -30,11 +30,6 @@ impl Cluster {
         files::lock(&self.layout.credentials())
     }
 
-    /// Whether nodes are added from this directory, so that its map knows of any growth.
-    pub fn is_the_operators_own(&self) -> bool {
-        self.layout.authority_key().exists()
-    }
-
     pub fn has_certificate(&self, node: NodeId) -> bool {
         self.layout.identity(node).exists()
     }

@@ -32,6 +32,15 @@ pub struct Owner {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     pub grants: Vec<Grant>,
+    #[serde(default)]
+    pub operator: Option<Succession>,
+}
+
+/// A node whose file has the operator's `old` token accepts the `new` one in its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    pub old: TokenHash,
+    pub new: TokenHash,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +80,16 @@ impl Access {
     /// them.
     pub fn find(&self, hash: TokenHash) -> Option<&Grant> {
         self.grants.iter().find(|grant| grant.hash == hash)
+    }
+
+    /// The operator's token, at a node whose file has this one.
+    pub fn operators(&self, in_file: TokenHash) -> TokenHash {
+        self.operator.filter(|it| it.old == in_file).map_or(in_file, |it| it.new)
+    }
+
+    pub(super) fn replace_all(&mut self, succession: Succession) {
+        self.grants.iter_mut().for_each(|grant| grant.owner = None);
+        self.operator = Some(succession);
     }
 
     pub(super) fn edit(&mut self, edit: &AccessEdit) -> Result<(), AccessError> {

@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::PlaceId;
 
 use super::{
-    Arrival, ClusterMap, Configuration, METADATA_GROUP, Membership, NodeId, REPLICAS_MAX,
-    SlotAssignment, Stage,
+    Arrival, ClusterMap, Configuration, DiskId, Incarnation, METADATA_GROUP, Membership, NodeId,
+    REPLICAS_MAX, SlotAssignment, Stage,
 };
 
 /// The most slots that move at once, not counting moves that wait for a node that is down. Repairs have a
@@ -41,6 +41,8 @@ const FOUNDING_VERSION_GAP: u64 = 1000;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub map_version: u64,
+    pub incarnation: Incarnation,
+    pub disk: DiskId,
     pub removed: BTreeSet<NodeId>,
     /// The groups in which the node has a replica that has not finished recovery.
     pub unsettled: BTreeSet<PlaceId>,
@@ -102,6 +104,7 @@ impl ClusterMap {
         };
         let is_passing = |it: Membership| it == Membership::Joining || it.is_leaving();
         self.arrivals().next().is_some()
+            || !self.founding.unborn.is_empty()
             || self.nodes.iter().any(|node| is_passing(node.membership))
             || self.groups().any(is_amiss)
     }
@@ -112,6 +115,7 @@ impl ClusterMap {
         self.mark_removed(&exiting);
         self.note_returns(survey);
         self.note_long_outages(survey);
+        self.found_places(survey);
         self.note_fillings(survey);
         for (place, arrival) in self.arrivals().collect::<Vec<_>>() {
             self.advance_move(survey, place, arrival);
@@ -143,11 +147,13 @@ impl ClusterMap {
     pub fn with_metadata_group_refounded(
         &self,
         at: NodeId,
+        disk: DiskId,
         removed: &BTreeSet<NodeId>,
     ) -> ClusterMap {
         let version = self.version + FOUNDING_VERSION_GAP;
         let mut next = ClusterMap { version, metadata_replicas: vec![at], ..self.clone() };
         next.mark_removed(removed);
+        next.founding.name(METADATA_GROUP, at, disk);
         next.slot_assignments.insert(
             METADATA_GROUP.0,
             SlotAssignment { epoch: version, founded: version, ..SlotAssignment::default() },
@@ -249,6 +255,7 @@ impl ClusterMap {
     ) -> Option<&'a Report> {
         survey.reports.get(&node).filter(|report| {
             self.membership(node) != Membership::Removed
+                && self.founding.is_born(place)
                 && report.map_version >= self.slot_assignment(place).epoch
         })
     }

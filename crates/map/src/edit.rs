@@ -1,14 +1,11 @@
 //! The edits that can be made to the cluster map. Each is idempotent, so it is safe to retry.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Era, Listing, Name, PlaceId, Standing};
 
-use super::{
-    ClusterMap, Handover, Membership, NodeEntry, NodeId, PlaceEntry, SlotAssignment, Survey,
-};
-use crate::Incarnation;
+use super::{ClusterMap, Handover, Membership, NodeEntry, NodeId, PlaceEntry, Survey};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
@@ -45,8 +42,8 @@ pub enum Edit {
     AddPlace {
         name: String,
         region: Option<String>,
-        /// The nodes that have answered since the command was given, each with its current run.
-        up: BTreeMap<NodeId, Incarnation>,
+        /// The nodes that have answered since the command was given.
+        up: BTreeSet<NodeId>,
     },
     /// Adds a table to the places that are added later. Existing places must be sent a command of their
     /// own.
@@ -68,6 +65,9 @@ pub enum Edit {
     },
 
     Backup(super::BackupEdit),
+    /// Like `AddNode`, and replaces every token if the node is the cluster's second. An image of the first
+    /// from before then would serve alone, and must find no client that it accepts.
+    Grow(NodeEntry, super::Succession),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -152,6 +152,12 @@ impl ClusterMap {
             Edit::Retire { place, drops_tables } => next.retire(place, drops_tables)?,
             Edit::DeclareLost(place) => next.declare_lost(place)?,
             Edit::AddNode(ref node) => next.add_node(node)?,
+            Edit::Grow(ref node, succession) => {
+                next.add_node(node)?;
+                if (self.nodes.len(), next.nodes.len()) == (1, 2) {
+                    next.access.replace_all(succession);
+                }
+            }
             Edit::DrainNode(node) => next.drain_node(node)?,
             Edit::PresumeDead(node) => next.presume_dead(node)?,
             Edit::ForceRemoval { node, ref may_lose } => {
@@ -264,7 +270,7 @@ impl ClusterMap {
         &mut self,
         name: &str,
         region: Option<&str>,
-        up: &BTreeMap<NodeId, Incarnation>,
+        up: &BTreeSet<NodeId>,
     ) -> Result<(), EditError> {
         if let Some(place) = self.places.iter().find(|place| place.listing.name == name) {
             if region.is_some() && place.region.as_deref() != region {
@@ -279,11 +285,8 @@ impl ClusterMap {
             return Err(EditError::LossRecoveryUnderWay);
         }
         self.check_region_for_place(region)?;
-        let replicas = self.choose_replicas(region, |node| up.contains_key(&node));
-        let first_runs = std::array::from_fn(|slot| up.get(replicas.get(slot)?).copied());
-        let slot_assignment =
-            SlotAssignment { epoch: self.version + 1, first_runs, ..SlotAssignment::default() };
-        self.slot_assignments.insert(self.places.len() as u32, slot_assignment);
+        let replicas = self.choose_replicas(region, |node| up.contains(&node));
+        self.founding.unborn.insert(PlaceId(self.places.len() as u32));
         self.places.push(PlaceEntry {
             listing: Listing { name: name.to_owned(), standing: Standing::Open },
             replicas,
@@ -398,6 +401,7 @@ impl ClusterMap {
             entry.listing.standing = new_standing(entry.listing.standing);
             entry.replicas.clear();
             self.slot_assignments.remove(&each.0);
+            self.founding.unborn.remove(each);
         }
         affected
     }
@@ -419,7 +423,7 @@ mod tests {
     }
 
     fn with_annex(map: &ClusterMap) -> ClusterMap {
-        let up = map.node_ids().map(|node| (node, Incarnation::default())).collect();
+        let up = map.node_ids().collect();
         after(map, Edit::AddPlace { name: "annex".to_owned(), region: None, up })
     }
 

@@ -7,9 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Deserialize;
 use waypoint_place::Name;
 
-use crate::{
-    Grant, Handover, LossRecovery, Milestone, NodeEntry, NodeId, PlaceEntry, SlotAssignment,
-};
+use crate::{Grant, Handover, LossRecovery, NodeEntry, NodeId, PlaceEntry, SlotAssignment};
 
 #[derive(Deserialize)]
 pub struct ClusterMap {
@@ -27,7 +25,16 @@ pub struct ClusterMap {
     added_tables: Vec<Name>,
     seatings: BTreeMap<u32, SlotAssignment>,
     down: BTreeSet<NodeId>,
+    #[expect(dead_code, reason = "they told the maps of restored nodes apart")]
     milestones: Vec<Milestone>,
+}
+
+#[derive(Deserialize)]
+#[expect(dead_code, reason = "it is only skipped")]
+struct Milestone {
+    version: u64,
+    author: u32,
+    nodes: u32,
 }
 
 #[derive(Deserialize)]
@@ -45,14 +52,15 @@ impl From<ClusterMap> for crate::ClusterMap {
             registrars: old.homes,
             initial_capacity: old.initial_capacity,
             initial_tables: old.initial_tables,
-            access: crate::Access { grants: old.access.grants },
+            access: crate::Access { grants: old.access.grants, operator: None },
             metadata_replicas: old.keepers,
             handover: old.handover,
             loss_recovery: old.census,
             added_tables: old.added_tables,
             slot_assignments: old.seatings,
             down: old.down,
-            milestones: old.milestones,
+            // Every place has been born, and no disk may found one again.
+            founding: Default::default(),
             backup: None,
             restoration: None,
         }

@@ -8,9 +8,9 @@ mod arrange;
 mod backup;
 mod configuration;
 mod edit;
+mod founding;
 mod ids;
 mod legacy;
-mod lineage;
 mod regions;
 mod slots;
 
@@ -20,13 +20,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Restoration, Standing};
 
-pub use access::{Access, AccessEdit, AccessError, Grant, Owner, SealKey, TokenHash};
+pub use access::{Access, AccessEdit, AccessError, Grant, Owner, SealKey, Succession, TokenHash};
 pub use arrange::{Barrier, Report, Survey};
 pub use backup::{Backup, BackupEdit};
 pub use configuration::{Arrival, Configuration, Stage};
 pub use edit::{Edit, EditError};
+pub use founding::{DiskId, Founding};
 pub use ids::{Incarnation, NodeId, Position};
-pub use lineage::Milestone;
 pub use slots::SlotAssignment;
 
 /// Two processes, whether nodes or clients, talk only if they have the same version. It changes whenever
@@ -84,9 +84,8 @@ pub struct ClusterMap {
     /// in the cluster, and one that returns joins it again.
     #[serde(default)]
     pub down: BTreeSet<NodeId>,
-    /// The latest edits of the nodes, the places or the tokens, oldest first. See `lineage.rs`.
     #[serde(default)]
-    pub milestones: Vec<Milestone>,
+    pub founding: Founding,
     #[serde(default)]
     pub backup: Option<Backup>,
     #[serde(default)]
@@ -205,7 +204,7 @@ impl ClusterMap {
             added_tables: Vec::new(),
             slot_assignments: BTreeMap::new(),
             down: BTreeSet::new(),
-            milestones: Vec::new(),
+            founding: Founding::default(),
             backup: None,
             restoration: None,
         }

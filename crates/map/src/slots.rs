@@ -25,7 +25,7 @@ pub struct SlotAssignment {
     /// still not recovered.
     pub unfilled: Option<NodeId>,
     /// For a place that was added later, the incarnations of its nodes that were running before the
-    /// place existed. They cannot have lost any of its data, so they skip recovery. Cleared in the
+    /// place was born. They cannot have lost any of its data, so they skip recovery. Cleared in the
     /// next epoch.
     #[serde(default)]
     pub first_runs: [Option<Incarnation>; REPLICAS_MAX],
@@ -127,20 +127,6 @@ impl ClusterMap {
         let voters = self.configuration(place).sets_of_voters().concat();
         let has_another_voter = voters.iter().any(|voter| *voter != node);
         has_another_voter && !self.removed().contains(&node)
-    }
-
-    /// Whether this map could not have come about unless the node had run. No group serves, and no move
-    /// in it ends, before all its replicas have answered each other.
-    pub fn shows_a_run_of(&self, node: NodeId) -> bool {
-        self.groups_at(node).any(|place| {
-            let SlotAssignment { epoch, arrival, first_runs, .. } = self.slot_assignment(place);
-            let slot = self.replicas(place).iter().position(|replica| *replica == node);
-            match place {
-                METADATA_GROUP => self.version > 1 && !self.is_loading(),
-                _ if place.0 < self.registrars => epoch > 0 && arrival.is_none(),
-                _ => slot.is_some_and(|slot| first_runs[slot].is_some()),
-            }
-        })
     }
 
     /// Whether the node has yet to report that it has recovered, since it came to the group.

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use waypoint_model::{check, cut, handoff, recovery};
+use waypoint_model::{check, cut, founding, handoff, recovery};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -21,6 +21,7 @@ struct Arguments {
 #[derive(clap::Subcommand)]
 enum Protocol {
     Cut(cut::Cut),
+    Founding(founding::FoundingModel),
     Handoff(handoff::Handoff),
     #[command(alias = "rejoin")]
     Recovery(recovery::RecoveryModel),
@@ -39,6 +40,7 @@ fn main() -> ExitCode {
     let (Arguments { protocol, threads }, began) = (Arguments::parse(), Instant::now());
     let report = match protocol {
         Protocol::Cut(model) => check(model, threads),
+        Protocol::Founding(model) => check(model, threads),
         Protocol::Handoff(model) => check(model, threads),
         Protocol::Recovery(model) => check(model, threads),
         Protocol::Walk { walks, from, model } => model.walk(from..from.saturating_add(walks)),

@@ -2,8 +2,7 @@
 
 use waypoint_model::handoff::{self, CAN_FINISH, Handoff, ONE_LIVE_COPY};
 use waypoint_model::recovery::{
-    self, CAN_RECOVER, FIRST_HISTORY_KEPT, NO_FORK, NOT_BEGUN_AGAIN, NOTHING_LOST, ONE_LEADER,
-    RecoveryModel,
+    self, CAN_RECOVER, FIRST_HISTORY_KEPT, NO_FORK, NOTHING_LOST, ONE_LEADER, RecoveryModel,
 };
 use waypoint_model::{Report, check};
 
@@ -20,7 +19,6 @@ const PROMPT: RecoveryModel = RecoveryModel {
     empty_together: false,
     histories: false,
     second_history: false,
-    afresh: false,
     snapshots: false,
     delayed: 0,
     epochs: 0,
@@ -50,7 +48,6 @@ const WIDE: RecoveryModel = RecoveryModel {
     empty_together: false,
     histories: false,
     second_history: false,
-    afresh: false,
     snapshots: false,
     delayed: 1,
     epochs: 9,
@@ -151,27 +148,6 @@ fn a_second_history_does_not_overwrite_the_first() {
     require_sound(model.walk(0..2000));
     let flawed = RecoveryModel { flaw: Some(recovery::Flaw::HistoriesNotCompared), ..model };
     assert_eq!(broken(flawed.walk(0..10_000)), Some(FIRST_HISTORY_KEPT));
-}
-
-#[test]
-fn machines_that_were_all_installed_afresh_halt_once_they_know_it() {
-    use recovery::Flaw::*;
-    let model = RecoveryModel { afresh: true, empty_together: true, bad_disks: 0, ..PROMPT };
-    require_sound(check(RecoveryModel { terms: 0, ..model }, 1));
-    let wide = RecoveryModel { terms: 4, crashes: 3, delayed: 2, ..model };
-    require_sound(wide.walk(0..500));
-    for (flaw, delayed) in [(FounderOnlyOnceAnswered, 0), (AnswersFromBeforeItLearned, 1)] {
-        let flawed = RecoveryModel { flaw: Some(flaw), terms: 0, delayed, ..model };
-        assert_eq!(broken(check(flawed, 1)), Some(NOT_BEGUN_AGAIN), "{flaw:?}");
-    }
-}
-
-#[test]
-fn one_machine_that_is_installed_afresh_halts_nothing() {
-    let model = RecoveryModel { afresh: true, terms: 1, ..PROMPT };
-    require_sound(check(model, 1));
-    let flawed = RecoveryModel { flaw: Some(recovery::Flaw::OneFounderHalts), ..model };
-    assert_eq!(broken(check(flawed, 1)), Some(CAN_RECOVER));
 }
 
 #[test]

@@ -90,8 +90,9 @@ pub enum BlobKey {
     Salvage(PlaceId),
     /// The watermark which showed that this disk has lost data. See `node/losses.rs`.
     Loss,
-    /// The ids of this disk and of other nodes' disks. See `node/disk_ids.rs`.
-    DiskIds,
+    /// See `node/founding.rs`.
+    #[serde(rename = "DiskIds")]
+    DiskId,
 }
 
 /// How much more a node's disk can take.
@@ -173,6 +174,10 @@ impl Tail {
 }
 
 impl Stored {
+    pub(crate) fn watermark_that_shows_a_loss(&self) -> Option<&Watermark> {
+        self.watermark.as_ref().filter(|it| it.is_copy || it.is_ahead_of(self))
+    }
+
     /// Describes the first stored item that this binary cannot decode, if there is one. Call this
     /// before writing anything to a disk that another release wrote.
     ///

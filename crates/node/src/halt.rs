@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_map::{Configuration, NodeId, Position};
 
-use crate::provenance::{ANY_POSITION, Founding, Reach};
+use crate::provenance::{ANY_POSITION, Reach};
 use crate::recovery::Answer;
 
 /// Why a group cannot go on.
@@ -16,26 +16,12 @@ pub enum Halt {
     /// A quorum of its disks have lost entries, and no replica has any.
     NoCopy,
     TwoHistories,
-    /// It was begun from nothing by nodes of which at least two have turned out to have run before.
-    BegunAgain,
-}
-
-impl Halt {
-    /// Whether no replica has any of the group's true history.
-    pub fn has_no_copy(self) -> bool {
-        matches!(self, Halt::NoCopy | Halt::BegunAgain)
-    }
 }
 
 impl Answer {
     /// How far the replica's log may have reached before it lost entries, given all the answers.
     pub fn lost(&self, answers: &BTreeMap<NodeId, Answer>) -> Option<Position> {
         self.provenance.lost.or(self.was_emptied(answers).then_some(ANY_POSITION))
-    }
-
-    /// A disk that came after the group's first entry took no part in beginning it.
-    pub fn founding(&self, answers: &BTreeMap<NodeId, Answer>) -> Founding {
-        if self.was_emptied(answers) { Founding::None } else { self.provenance.founding }
     }
 
     fn was_emptied(&self, answers: &BTreeMap<NodeId, Answer>) -> bool {
@@ -61,11 +47,5 @@ pub fn find_halt(
             || answers.get(&node).is_some_and(|it| it.lost(answers) > Some(best))
     };
     let halt = if best.index == 0 { Halt::NoCopy } else { Halt::MayBeBehind };
-    let halt = configuration.has_lost_a_quorum(is_gone).then_some(halt);
-    // One such founder is one bad disk, which was emptied before the group began. If they have no entries, they
-    // may have begun nothing, and a third replica may have the true history.
-    let repeated = || answers.values().filter(|it| it.founding(answers) == Founding::Repeated);
-    let is_begun_again =
-        repeated().count() > 1 && (halt.is_none() || repeated().any(|it| it.position.index > 0));
-    if is_begun_again { Some(Halt::BegunAgain) } else { halt }
+    configuration.has_lost_a_quorum(is_gone).then_some(halt)
 }

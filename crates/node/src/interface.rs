@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use waypoint_machine::{Manifest, ProgramHash};
-use waypoint_map::{ClusterMap, Edit, EditError, Incarnation, NodeId};
+use waypoint_map::{ClusterMap, DiskId, Edit, EditError, Incarnation, NodeId};
 use waypoint_place::{Command, PlaceId, Reply, State};
 
 use crate::disk::{GroupId, Write, WriteNumber};
@@ -51,8 +51,6 @@ pub enum Output {
     /// map shows. It may have served alone since. The host must stop the node, save the map as for
     /// `StartFrom`, set the disk's contents aside, and start the node again.
     Forked(Arc<ClusterMap>),
-    /// This node has refused a map from that one, which was added in another history of the cluster.
-    ForeignMap(NodeId),
     /// Write the rows and the outcomes of this replica of a lost place where the operator can read them,
     /// unless that has been done before. Then call [`Node::handle_set_aside`](crate::Node::handle_set_aside).
     SetAside {
@@ -109,6 +107,8 @@ pub enum Request {
     /// Sends [`BackupCommand::Read`](waypoint_place::BackupCommand::Read) to that node's replica. Answered by
     /// `Reply` or `Unreachable`.
     ReadBackup { node: NodeId, place: PlaceId, number: u64, offset: u64 },
+    /// Offers the node a new cluster's first map, if there is one. Answered at once by `Founding`.
+    Found(Option<Arc<ClusterMap>>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -135,6 +135,11 @@ pub enum Response {
     DiskHung,
     Map(Arc<ClusterMap>),
     EditRefused(EditError),
+    /// The id of the node's disk, and whether it has a map, as far as those are durable.
+    Founding {
+        disk: Option<DiskId>,
+        is_founded: bool,
+    },
 }
 
 /// Why a node cannot start.
@@ -149,13 +154,6 @@ pub enum StartError {
          `waypoint node add` to give this machine a new node"
     )]
     Removed(NodeId),
-    /// The disk belongs to a node that was given the same name in another history of the cluster.
-    #[error(
-        "this data and `cluster.json` belong to two different nodes called {0}, one of them from \
-         another history of the cluster. If {0} was added again after a restore from a backup, \
-         move its data aside. If the file is the older of the two, copy the cluster's current one"
-    )]
-    Namesake(NodeId),
     /// The cluster's only node has less data than its watermark shows.
     #[error("the cluster's only node has lost data")]
     OnlyCopyLost,

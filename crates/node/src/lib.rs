@@ -89,4 +89,4 @@ pub use waypoint_map::{
     Arrival, ClusterMap, Edit, EditError, Handover, LossRecovery, METADATA_GROUP, Membership,
     NodeEntry, NodeId, PlaceEntry, SlotAssignment, Stage,
 };
-pub use waypoint_map::{Backup, BackupEdit};
+pub use waypoint_map::{Backup, BackupEdit, Succession};

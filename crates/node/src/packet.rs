@@ -210,10 +210,6 @@ pub enum Item {
         group: GroupId,
         incarnation: Incarnation,
     },
-    /// The id of the sender's disk. See `node/disk_ids.rs`.
-    DiskId(Incarnation),
-    /// The first such id that the sender heard from the receiver.
-    FirstDiskId(Incarnation),
 
     Notice {
         group: GroupId,

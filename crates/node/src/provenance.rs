@@ -5,7 +5,7 @@
 //!
 //! - Whether the replica is known to have **lost** entries. Its node can tell from its watermark
 //!   (`disk/watermark.rs`), and the replica stores the fact until it has caught up. A replica with no entries has
-//!   lost some too, if any peer knows that every replica once had one.
+//!   lost some too, if its disk is not a founder's (`node/founding.rs`), or any peer knows that every replica once had one.
 //! - The **history** of its log: a random id that the group's first leader chose. Terms and indexes mean
 //!   nothing across histories, so Raft would mix two of them up.
 //!
@@ -26,43 +26,6 @@ pub struct Provenance {
     pub lost: Option<Position>,
     /// Whether the operator has accepted the loss, until the replica has recovered.
     pub is_accepted: bool,
-    pub founding: Founding,
-}
-
-/// Whether the replica may have helped to begin its group from nothing. See `node/disk_ids.rs`.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub enum Founding {
-    /// It did not, or it knew what it had lost.
-    #[default]
-    None,
-    /// It did, and took its disk for its node's first.
-    Trusted,
-    /// It has since learned that the node had run before.
-    Repeated,
-}
-
-impl Provenance {
-    /// What a replica must store before it, or any peer, counts its answer towards beginning the group.
-    #[must_use]
-    pub fn as_founder(self) -> Provenance {
-        let founding = if self.lost.is_none() { Founding::Trusted } else { Founding::None };
-        Provenance { founding: founding.max(self.founding), ..self }
-    }
-
-    /// What follows when the node learns that it has run before. A replica that has recovered on this disk has
-    /// made that loss good, so it only matters whether it began the group.
-    pub fn with_earlier_disk(self, has_recovered: bool) -> Option<Provenance> {
-        let founding = match self.founding {
-            _ if self.is_accepted => return None,
-            Founding::None if has_recovered => return None,
-            Founding::None => Founding::None,
-            Founding::Trusted | Founding::Repeated => Founding::Repeated,
-        };
-        let lost = if has_recovered { self.lost } else { Some(ANY_POSITION) };
-        Some(Provenance { lost, founding, ..self })
-    }
 }
 
 #[derive(

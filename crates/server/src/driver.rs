@@ -288,12 +288,6 @@ impl Driver {
                 Output::MapConfirmed => drop(self.is_map_confirmed.send_replace(true)),
                 Output::StartFrom(map) => self.start_from(&map),
                 Output::Forked(map) => self.start_afresh(&map),
-                Output::ForeignMap(from) => tracing::warn!(
-                    event = "foreign_map",
-                    "{from} was added in another history of this cluster, so its map is ignored. \
-                     If the cluster has been restored from a backup, stop {from} now, and move \
-                     its data aside"
-                ),
                 Output::SetAside { place, state } => self.set_aside(place, state),
                 Output::Restored => {
                     tracing::error!(
@@ -349,11 +343,20 @@ mod tests {
             Node::new(Settings::default(), NodeId(0), map, Stored::default(), [0; 32], now)
                 .unwrap();
         node.handle_request(now, RequestId(0), Request::PutProgram { manifest, modules });
+        let mut first_map = None;
         for _ in 0..1000 {
+            node.handle_request(now, RequestId(2), Request::Found(first_map.take()));
             node.advance(now);
             while let Some(output) = node.poll_output() {
                 match output {
                     Output::Store { number, .. } => node.handle_synced(now, number),
+                    Output::Respond {
+                        response: Response::Founding { disk: Some(disk), .. },
+                        ..
+                    } => {
+                        first_map =
+                            cluster.map().founded_on(&[(NodeId(0), disk)].into()).map(Arc::new);
+                    }
                     Output::Job(job) if job.is_step() => return job,
                     Output::Job(job) => node.handle_job_done(now, job.run()),
                     Output::Respond {

@@ -61,15 +61,14 @@ pub enum ServeError {
     /// The data is damaged, and some places have no other replica from which to recover it.
     #[error(
         "the data in {path} cannot be trusted: {reason}. It is the only copy of some places, so it \
-         was left as it is; to start those places empty, move it aside, and delete the \
-         node's .started file in the cluster's directory"
+         was left as it is; restore a backup with `waypoint cluster restore`, or make a new cluster"
     )]
     OnlyCopyDamaged { path: PathBuf, reason: String },
     /// The cluster's only node has less data than it once had.
     #[error(
         "the data in {path} lacks writes that this node has confirmed, and there is no other copy; \
-         mount or restore the right disk, or delete {watermark} to go on from what is left, which \
-         for data from a backup also takes `waypoint place accept-loss`"
+         mount or restore the right disk, or delete {watermark} to go on from what is left. If \
+         nothing is, use `waypoint cluster restore` or `cluster init`"
     )]
     OnlyCopyLost { path: PathBuf, watermark: PathBuf },
     /// The operating system refused to let the log be read.

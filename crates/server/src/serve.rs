@@ -20,6 +20,7 @@ use crate::driver::{Driver, Workers};
 use crate::error::ServeError;
 use crate::handle::{NodeHandle, Parts};
 use crate::http::Api;
+use crate::http::founding::WITHOUT_A_MAP;
 use crate::inbox::{Inbox, Input};
 use crate::keepalive::Keepalive;
 use crate::log::LogWriter;
@@ -34,9 +35,10 @@ use crate::watermark::WatermarkFile;
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
 const STEP_THREADS_MAX: usize = 8;
-/// After a reboot, a move or an installation, a cluster's only node keeps its clients waiting for this long. Its
+/// After a reboot or a move, a cluster's only node keeps its clients waiting for this long. Its
 /// files may date from before the cluster grew, and the other nodes call within that time if they can reach it.
 const WAIT_FOR_UNKNOWN_PEERS: Duration = Duration::from_secs(3);
+const USUAL_WAIT_FOR_A_MAP: Duration = Duration::from_secs(1);
 
 /// What two binaries must have in common to share a cluster and a data directory.
 pub fn compatibility() -> String {
@@ -84,12 +86,12 @@ async fn run(
     let path = data.path().display();
     tracing::info!(event = "starting", node = name, release, data = %path, "reading the log");
     let watermark = WatermarkFile::new(cluster, name, data.path());
-    let is_installed_afresh = !watermark.path().exists() && !cluster.is_the_operators_own();
-    let may_have_grown = watermark.may_be_restored() || is_installed_afresh;
+    let may_have_grown = watermark.may_be_restored();
     let (driver, handle, api) = assemble(cluster, id, data, watermark, settings, cores, release)?;
     let (inbox, removed) = (Arc::clone(&driver.inbox), Arc::clone(&driver.removed));
     let address = cluster.http_listen_address(id)?;
     tracing::info!(event = "serving", node = name, %address, "the ports are open");
+    tokio::spawn(tell_if_without_a_map(handle.clone()));
     let (stopped, has_stopped) = oneshot::channel();
     process::spawn_critical("node", move || {
         driver.run();
@@ -113,6 +115,16 @@ async fn run(
     api.abort();
     tracing::info!(event = "stopped", node = name, "this node has stopped");
     outcome
+}
+
+async fn tell_if_without_a_map(node: NodeHandle) {
+    tokio::time::sleep(USUAL_WAIT_FOR_A_MAP).await;
+    if node.map().is_placeholder() {
+        tracing::warn!(
+            event = "awaiting_map",
+            "this node waits to be founded, or for another to send it the cluster map: {WITHOUT_A_MAP}"
+        );
+    }
 }
 
 /// Reads the log, opens the ports, and starts every thread but the node's own.

@@ -1,7 +1,7 @@
 //! The handle through which client and fault scripts reach the simulated world, and wait for its
 //! events.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{OnceCell, RefCell, RefMut};
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
@@ -23,6 +23,8 @@ use crate::world::World;
 
 pub struct Sim {
     pub scenario: Scenario,
+    /// The cluster's first map, once the operator has named its founders.
+    pub used_ticket: OnceCell<Arc<ClusterMap>>,
     world: RefCell<World>,
     random: RefCell<Random>,
 }
@@ -46,7 +48,12 @@ impl Sim {
 
     pub fn of(scenario: Scenario, mut random: Random, detail: Detail) -> Sim {
         let world = World::new(&scenario, random.fork(), detail);
-        Sim { scenario, world: RefCell::new(world), random: RefCell::new(random) }
+        Sim {
+            scenario,
+            used_ticket: OnceCell::new(),
+            world: RefCell::new(world),
+            random: RefCell::new(random),
+        }
     }
 
     /// A simulation without the checks after each turn, which are slow because they read every
@@ -55,7 +62,12 @@ impl Sim {
         let mut random = Random::new(0);
         let mut world = World::new(&scenario, random.fork(), Detail::Nothing);
         world.is_observed = false;
-        Sim { scenario, world: RefCell::new(world), random: RefCell::new(random) }
+        Sim {
+            scenario,
+            used_ticket: OnceCell::new(),
+            world: RefCell::new(world),
+            random: RefCell::new(random),
+        }
     }
 
     pub fn into_world(self) -> World {
@@ -66,7 +78,12 @@ impl Sim {
     pub fn drive(&self, script: impl Future<Output = Checked>) -> Checked {
         let woken = Arc::new(Woken(AtomicBool::new(true)));
         let waker = Waker::from(woken.clone());
-        let mut script = pin!(script);
+        let mut script = pin!(async {
+            match select(pin!(script), pin!(crate::clients::found(self))).await {
+                Either::Left((end, _)) => end,
+                Either::Right(((), script)) => script.await,
+            }
+        });
         loop {
             while woken.0.swap(false, Ordering::Relaxed) {
                 if let Poll::Ready(end) = script.as_mut().poll(&mut Context::from_waker(&waker)) {

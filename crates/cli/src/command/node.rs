@@ -6,7 +6,7 @@ use waypoint_client::api::AtRisk;
 use waypoint_client::{Client, Removed};
 use waypoint_config::Cluster;
 use waypoint_local::Detached;
-use waypoint_map::{NodeEntry, NodeId};
+use waypoint_map::{ClusterMap, NodeEntry, NodeId};
 
 use super::cluster::is_this_machine;
 use crate::connection::{self, ClusterOption};
@@ -95,14 +95,40 @@ async fn add(
     if !had_certificate {
         cluster.issue_certificate(id, &node.host)?;
     }
-    let added = client.add_node(&node).await;
+    let added = if id == NodeId(1) {
+        grow(cluster, &node).await
+    } else {
+        client.add_node(&node).await.map_err(Error::from)
+    };
     match added {
         Ok(_) if had_certificate => cluster.issue_certificate(id, &node.host)?,
         Err(_) if !had_certificate => cluster.discard_certificate(id),
         _ => {}
     }
     cluster.record_map(added?)?;
+    finish_growing(cluster)?;
     Ok(node)
+}
+
+/// Adds a cluster's second node, which replaces every token.
+async fn grow(cluster: &Cluster, node: &NodeEntry) -> Result<ClusterMap, Error> {
+    cluster.replace_token(&cluster.token()?.with_successor()?)?;
+    Ok(connection::connect(cluster.dir()).await?.add_node(node).await?)
+}
+
+/// Drops the old half of the operator's token, once the cluster has grown. An interrupted command may have left it.
+fn finish_growing(cluster: &Cluster) -> Result<(), Error> {
+    if let Ok((old, new)) = cluster.token().map(|token| token.halves())
+        && old.hash() != new.hash()
+        && cluster.map().nodes.len() > 1
+    {
+        cluster.replace_token(&new)?;
+        note(
+            "every token has been replaced, so that no client can use an old image of n0. The operator's \
+             is in credentials/operator.token; give each owner a new one with `waypoint token create`",
+        );
+    }
+    Ok(())
 }
 
 async fn start(client: &Client, cluster: &Cluster, name: String) -> Result<(), Error> {

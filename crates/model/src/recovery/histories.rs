@@ -14,7 +14,6 @@ const BOUNDS: RecoveryModel = RecoveryModel {
     empty_together: false,
     histories: false,
     second_history: false,
-    afresh: false,
     snapshots: false,
     delayed: 0,
     epochs: 4,

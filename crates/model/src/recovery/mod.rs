@@ -10,7 +10,6 @@
 //! | `--removal` | One node is removed by force, at any stage of a move. Its peers drop it from their recovery as each hears of that, its slot is refilled without barriers, and other moves may follow. |
 //! | `--histories` | Replicas name and compare their histories. |
 //! | `--second-history` | All replicas start once without their disks or watermarks, and each real disk returns at any time. |
-//! | `--afresh` | The group has yet to begin, and a node whose disk is emptied learns of that only at some later time, from its referees. With `--empty-together`, all replicas start so, and the group must halt once they have learned. |
 //! | `--snapshots` | The bad disk may be a machine that is restored with its memory. It then finds a gap in its clock. |
 //!
 //! The model runs the real `find_halt` too. With one bad disk it must never halt the group, and with any
@@ -52,8 +51,7 @@
 //!
 //! - Pre-votes (which only prevent elections), snapshots, and a commit by the followers before the
 //!   leader's own sync.
-//! - That a replica which has halted tells its peers, and that a disk which came after every replica had an entry
-//!   is no founder.
+//! - That a replica which has halted tells its peers.
 //! - How the real coordinator chooses moves, and the founding of a new metadata group.
 //! - A second removal, the removal of a node that has already left the group, and the replacement of a
 //!   newcomer that was given its slot without barriers and has not recovered.
@@ -79,7 +77,6 @@ pub const ONE_LEADER: &str = "a term has one leader";
 pub const NOTHING_LOST: &str = "no committed entry is lost";
 pub const NO_FORK: &str = "no entry is committed over another";
 pub const FIRST_HISTORY_KEPT: &str = "a second history never overwrites the last copy of the first";
-pub const NOT_BEGUN_AGAIN: &str = "machines that learn that they were all installed afresh halt";
 pub const CAN_RECOVER: &str = "the group can always recover";
 pub const SURVIVES_ONE: &str = "the group can go on without any one node";
 
@@ -137,12 +134,6 @@ pub struct RecoveryModel {
     /// Whether all replicas may begin the group again, and get their real disks back later.
     #[arg(long, requires = "histories", conflicts_with_all = ["epochs", "bad_disks"])]
     pub second_history: bool,
-    // It covers machines that are installed afresh, and finds three planted bugs. One term took
-    // 145,000 states (journal/bugs/R3c-machines-installed-afresh.md). It is off to keep the search
-    // small. Use it after a change to founders or watermarks.
-    /// Whether an emptied disk loses its watermark too.
-    #[arg(long, conflicts_with_all = ["epochs", "second_history"])]
-    pub afresh: bool,
     // It found a replica that voted twice in one term
     // (journal/bugs/R14c-answers-from-before-the-restore.md). Its gain has no figure. It is off to keep
     // the search small. Use it after a change to how a restore is noticed.
@@ -212,12 +203,6 @@ pub enum Flaw {
     BoundByAProposal,
     /// Replicas name their histories, but do not compare them.
     HistoriesNotCompared,
-    /// A replica counts as a founder only once it has had all its own answers.
-    FounderOnlyOnceAnswered,
-    /// A founder halts as soon as its own node learns of an earlier disk.
-    OneFounderHalts,
-    /// A node that has learned of an earlier disk takes answers to the questions that it asked before.
-    AnswersFromBeforeItLearned,
     /// A replica that is restored with its memory goes on as if nothing had happened.
     RestoreUnnoticed,
     /// A restored replica recovers again, but takes answers to the questions that it asked before.
@@ -336,7 +321,6 @@ pub enum Action {
     RollBack(u8),
     TakeSnapshot(u8),
     RestoreSnapshot(u8),
-    LearnOfEarlierDisk(u8),
     StartWithoutDisks,
     ReturnDisk(u8),
     /// Rolls a disk back to this epoch and this length of its log.
@@ -537,7 +521,7 @@ impl RecoveryModel {
     }
 
     fn context<'a>(&self, configuration: &'a Configuration) -> Context<'a> {
-        Context { configuration, flaw: self.flaw, notes_founders: self.afresh }
+        Context { configuration, flaw: self.flaw }
     }
 
     fn adopt(&self, state: &mut State, me: u8, epoch: u8) {
@@ -594,7 +578,7 @@ impl RecoveryModel {
     }
 
     fn emptied_disk(&self) -> Disk {
-        Disk { is_lost: !self.afresh, is_unaware: self.afresh, ..Disk::default() }
+        Disk { is_lost: true, ..Disk::default() }
     }
 
     fn spoil(&self, state: &mut State, me: u8, disk: Disk) {
@@ -874,7 +858,6 @@ impl RecoveryModel {
         if state.crashes < self.crashes {
             actions.push(Action::Crash(me));
         }
-        actions.extend(state.at(me).disk.is_unaware.then_some(Action::LearnOfEarlierDisk(me)));
         match &state.real_disks {
             Some((away, _)) if away[usize::from(me)].is_some() => {
                 actions.push(Action::ReturnDisk(me))
@@ -952,10 +935,6 @@ impl Model for RecoveryModel {
             committed: Log::new(),
             has_forked: false,
         };
-        for me in (0..self.replicas).filter(|_| self.afresh) {
-            let disk = if self.empty_together { self.emptied_disk() } else { Disk::default() };
-            self.restart(&mut first, me, disk);
-        }
         let led_by = |leader| {
             let (mut state, all) = (first.clone(), Vec::from_iter(0..self.replicas));
             state.at_mut(leader).campaign();
@@ -1054,10 +1033,6 @@ impl Model for RecoveryModel {
                 }
                 self.renew_nonce(&mut state, me, Flaw::AnswersFromBeforeTheRestore);
             }
-            Action::LearnOfEarlierDisk(me) => {
-                state.at_mut(me).learn_of_earlier_disk(self.context(before.known_to(me)));
-                self.renew_nonce(&mut state, me, Flaw::AnswersFromBeforeItLearned);
-            }
             Action::StartWithoutDisks => {
                 let away = (0..self.replicas).map(|me| Some(before.at(me).synced())).collect();
                 state.real_disks = Some((away, std::mem::take(&mut state.committed)));
@@ -1106,12 +1081,6 @@ impl Model for RecoveryModel {
         if self.second_history {
             let is_kept = |_: &Self, state: &State| state.keeps_the_first_history();
             return vec![Property::always(FIRST_HISTORY_KEPT, is_kept)];
-        }
-        if self.empty_together && self.afresh {
-            let halts = |this: &Self, state: &State| {
-                state.replicas.iter().any(|it| it.disk.is_unaware) || !this.can_recover(state)
-            };
-            return vec![Property::always(NOT_BEGUN_AGAIN, halts)];
         }
         if self.empty_together {
             return vec![Property::always(NO_FORK, |_, state: &State| !state.has_forked)];

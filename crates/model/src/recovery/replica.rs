@@ -4,7 +4,7 @@
 use waypoint_map::{Configuration, NodeId};
 use waypoint_node::exclusion::{Exclusion, Pact, Pledge, Promises, Stance};
 use waypoint_node::halt::find_halt;
-use waypoint_node::provenance::{ANY_POSITION, Founding, History, Provenance, Reach};
+use waypoint_node::provenance::{ANY_POSITION, History, Provenance, Reach};
 use waypoint_node::recovery::{Answer, Position, Recovery};
 
 use super::{Flaw, NODES_MAX};
@@ -25,11 +25,6 @@ pub struct Disk {
     pub promises: Promises,
     /// Whether the disk was emptied, and its replica has not recovered since.
     pub is_lost: bool,
-    /// Whether the disk was emptied with its watermark, and the node has yet to learn of that.
-    pub is_unaware: bool,
-    /// Whether its replica has recovered meanwhile.
-    pub has_recovered: bool,
-    pub founding: Founding,
     pub history: History,
     /// The id of the history whose leader last wrote the log. Only the properties look at it.
     pub author: u8,
@@ -50,7 +45,6 @@ pub enum Message {
         last: Position,
         stance: Stance,
         is_lost: bool,
-        founding: Founding,
     },
     /// The receiver may agree or not, so the model chooses: with no node, it refuses.
     Propose(Option<u8>),
@@ -104,8 +98,6 @@ pub struct Replica {
 pub struct Context<'a> {
     pub configuration: &'a Configuration,
     pub flaw: Option<Flaw>,
-    /// Without them there are fewer states.
-    pub notes_founders: bool,
 }
 
 impl Context<'_> {
@@ -151,8 +143,8 @@ impl Context<'_> {
     }
 }
 
-fn provenance(is_lost: bool, history: History, founding: Founding) -> Provenance {
-    Provenance { lost: is_lost.then_some(ANY_POSITION), history, founding, is_accepted: false }
+fn provenance(is_lost: bool, history: History) -> Provenance {
+    Provenance { lost: is_lost.then_some(ANY_POSITION), history, is_accepted: false }
 }
 
 pub fn node(replica: u8) -> NodeId {
@@ -263,22 +255,7 @@ impl Replica {
     }
 
     fn provenance(&self) -> Provenance {
-        provenance(self.disk.is_lost, self.disk.history, self.disk.founding)
-    }
-
-    fn become_founder(&mut self, context: Context<'_>) {
-        if context.notes_founders {
-            self.disk.founding = self.provenance().as_founder().founding;
-        }
-    }
-
-    pub fn learn_of_earlier_disk(&mut self, context: Context<'_>) {
-        self.disk.is_unaware = false;
-        let has_recovered = std::mem::take(&mut self.disk.has_recovered);
-        if let Some(new) = self.provenance().with_earlier_disk(has_recovered) {
-            (self.disk.is_lost, self.disk.founding) = (new.lost.is_some(), new.founding);
-            self.recover_again(context);
-        }
+        provenance(self.disk.is_lost, self.disk.history)
     }
 
     /// Returns whether Raft may see the message.
@@ -306,9 +283,6 @@ impl Replica {
         self.unsynced = 0;
         let outcome = match message {
             Message::Question => {
-                if self.disk.term == 0 && flaw != Some(Flaw::FounderOnlyOnceAnswered) {
-                    self.become_founder(context);
-                }
                 let may_lead =
                     !context.is_learner(self.me) || flaw == Some(Flaw::LearnerSetsTheTarget);
                 let last = if may_lead { self.last() } else { Position::default() };
@@ -318,14 +292,13 @@ impl Replica {
                     last,
                     stance,
                     is_lost: self.disk.is_lost,
-                    founding: self.disk.founding,
                 })
             }
-            Message::Answer { term, last, stance, is_lost, founding } => {
+            Message::Answer { term, last, stance, is_lost } => {
                 self.handle_stance(from, stance, flaw);
                 let is_compared = flaw != Some(Flaw::HistoriesNotCompared);
                 let history = if is_compared { history } else { History::default() };
-                let provenance = provenance(is_lost, history, founding);
+                let provenance = provenance(is_lost, history);
                 let answer = Answer { term: term.into(), position: last, provenance };
                 self.handle_answer(from, answer, context)
             }
@@ -361,7 +334,6 @@ impl Replica {
         };
         self.recovery.handle_own_position(self.last());
         self.disk.is_lost &= !self.recovery.is_done();
-        self.disk.has_recovered |= self.disk.is_unaware && self.recovery.is_done();
         self.propose_barrier(context);
         self.advance_exclusion(context);
         outcome
@@ -464,14 +436,9 @@ impl Replica {
             let own = Answer { term, position, provenance: self.provenance() };
             let answers = self.recovery.answers().chain([(node(self.me), own)]).collect();
             let removed = self.disk.removed.map(node).into_iter().collect();
-            let halts_alone = context.flaw == Some(Flaw::OneFounderHalts)
-                && self.disk.founding == Founding::Repeated;
-            if halts_alone || find_halt(context.configuration, &removed, &answers).is_some() {
+            if find_halt(context.configuration, &removed, &answers).is_some() {
                 self.recovery = context.new_recovery(self.me, self.disk.removed);
                 return Outcome::Nothing;
-            }
-            if answers.values().all(|it| it.position.index == 0) {
-                self.become_founder(context);
             }
             self.take_term_as_voted(highest as u8, context.flaw);
         }

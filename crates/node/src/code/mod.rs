@@ -82,7 +82,7 @@ impl Code {
             | BlobKey::Removed
             | BlobKey::Salvage(_)
             | BlobKey::Loss
-            | BlobKey::DiskIds => {}
+            | BlobKey::DiskId => {}
             BlobKey::Module(hash) => {
                 let module = Module::from_bytes(data).ok().filter(|it| it.hash() == hash)?;
                 self.module_bytes += module.bytes().len() as u64;

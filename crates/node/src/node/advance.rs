@@ -28,7 +28,6 @@ impl Node {
         self.release_early_packets();
         self.deliver_locally();
         self.run_replicas();
-        self.note_if_disk_is_good();
         self.note_if_rejoined();
         self.free_code();
         self.flush();
@@ -61,7 +60,6 @@ impl Node {
             self.coordinator_deadline(),
             self.survey_deadline(),
             self.freshness.next_deadline(),
-            self.disk_ids.next_deadline(),
             self.salvage_deadline(),
             self.stop_deadline(),
             self.is_recovering_or_has_no_replicas().then_some(self.ask_at),
@@ -115,7 +113,6 @@ impl Node {
             self.contact_next_node();
         }
         self.introduce_self();
-        self.ask_referees();
         self.watch_for_long_outages();
         self.poll_metadata_group();
         self.code.retry_fetches(now, &mut self.peers);

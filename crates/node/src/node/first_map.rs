@@ -1,29 +1,23 @@
 //! Which map a node starts from.
 //!
-//! The host gives the node the map in `cluster.json`. For a new cluster that is the first map, which the
-//! node stores. Any later map in that file is only a *hint*: it lacks the tokens, and people edit it. So
-//! every later map comes from the metadata group, directly or through a peer, or from the node's own disk.
+//! The host gives the node the map in `cluster.json`. That is only a *hint*: it lacks the tokens and the founders, and
+//! people edit it. The first real map comes from the operator (`founding.rs`). Every later one comes from the
+//! metadata group, directly or through a peer, or from the node's own disk.
 //!
 //! A node that has no usable map runs on a *placeholder*, which is the hint with the version 0. That tells
 //! it whom to ask, and is older than every real map, so no other node ever takes it. The node opens no
 //! replica until a real map has come.
-//!
-//! The first map's addresses may have been edited on one machine, or damaged. So before a node builds on its
-//! copy of that map, it compares it with two others, and takes each address from the majority.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use waypoint_map::{ClusterMap, NodeId};
-use waypoint_place::{Moment, PlaceId};
+use waypoint_place::PlaceId;
 
 use super::Node;
 use super::losses::has_forked;
-use crate::disk::{BlobKey, GroupId, StoredGroup, Write};
+use crate::disk::{GroupId, StoredGroup, Write};
 use crate::interface::{Output, StartError};
-use crate::packet::Item;
-
-pub(super) const FIRST_VERSION: u64 = 1;
 
 /// What a node keeps while it runs on a placeholder.
 pub struct AwaitedMap {
@@ -32,13 +26,6 @@ pub struct AwaitedMap {
     stored_map: Option<Arc<ClusterMap>>,
     stored_groups: BTreeMap<GroupId, StoredGroup>,
     stored_removals: BTreeSet<NodeId>,
-}
-
-/// The other nodes' copies of the first map, which this node has asked for.
-pub struct FirstMaps {
-    copies: BTreeMap<NodeId, Option<ClusterMap>>,
-    ask_at: Moment,
-    patient_until: Moment,
 }
 
 /// The groups in which no peer would correct a node that took the older map for the current one, because
@@ -73,9 +60,7 @@ pub(super) fn choose(
     hint: &Arc<ClusterMap>,
     me: NodeId,
 ) -> Arc<ClusterMap> {
-    let real =
-        stored.or(Some(hint).filter(|hint| hint.version == FIRST_VERSION || hint.is_loading()));
-    real.filter(|map| is_usable(map, hint, me)).cloned().unwrap_or_else(|| {
+    stored.filter(|map| is_usable(map, hint, me)).cloned().unwrap_or_else(|| {
         Arc::new(ClusterMap { version: 0, directory_version: 0, ..ClusterMap::clone(hint) })
     })
 }
@@ -95,9 +80,6 @@ impl Node {
                 Some(AwaitedMap { hint, stored_map, stored_groups, stored_removals });
             return Ok(());
         }
-        if stored_map.is_none() {
-            self.writer.write(Write::PutBlob { key: BlobKey::Map, data: map.encode() });
-        }
         // The node may have stopped after it had stored the map, and before its host had.
         let is_small = |place| hint.replicas(place).len() == 1 || map.replicas(place).len() < 3;
         if outgrown_groups(&hint, &map, self.me).any(is_small) {
@@ -108,49 +90,6 @@ impl Node {
         }
         self.regroup();
         Ok(())
-    }
-
-    /// The map that a metadata group without a document starts from. It is `None` while the node waits for
-    /// other copies of the first map.
-    pub(super) fn map_to_build_on(&mut self) -> Option<Arc<ClusterMap>> {
-        let (topology, now, me) = (&self.topology, self.now.moment, self.me);
-        let own = &topology.map;
-        if own.version != FIRST_VERSION {
-            return Some(own.clone());
-        }
-        let first_maps = self.first_maps.get_or_insert_with(|| {
-            let mut others = Vec::from_iter(topology.members().filter(|node| *node != me));
-            others.sort_by_key(|node| !own.metadata_replicas.contains(node));
-            let copies = others.into_iter().take(2).map(|node| (node, None)).collect();
-            FirstMaps { copies, ask_at: now, patient_until: now + self.settings.stall_after }
-        });
-        let copies = || first_maps.copies.values().flatten();
-        let missing = first_maps.copies.iter().filter(|(_, copy)| copy.is_none());
-        let is_seconded = copies().any(|copy| copy == &**own);
-        if !is_seconded && missing.clone().next().is_some() && now < first_maps.patient_until {
-            if first_maps.ask_at <= now {
-                missing.for_each(|(node, _)| self.peers.send(*node, Item::WantMap));
-                first_maps.ask_at = now + self.settings.ask_again_after;
-            }
-            return None;
-        }
-        let mut agreed = ClusterMap::clone(own);
-        for (node, entry) in own.node_ids().zip(&mut agreed.nodes) {
-            let votes = |it| copies().chain([&**own]).filter(|map| map.node(node) == it).count();
-            // Without a majority, a node knows best where it is.
-            let its_own = first_maps.copies.get(&node).and_then(|copy| copy.as_ref()?.node(node));
-            let majority = copies().map(|copy| copy.node(node)).find(|it| votes(*it) > 1);
-            if let Some(chosen) = majority.flatten().or(its_own) {
-                *entry = chosen.clone();
-            }
-        }
-        Some(Arc::new(agreed))
-    }
-
-    pub(super) fn note_first_map(&mut self, from: NodeId, bytes: &[u8]) {
-        if let Some(copy) = self.first_maps.as_mut().and_then(|it| it.copies.get_mut(&from)) {
-            *copy = ClusterMap::decode(bytes).filter(|map| map.version == FIRST_VERSION);
-        }
     }
 
     /// See [`has_forked`].

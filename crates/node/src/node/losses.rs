@@ -22,17 +22,10 @@ const SUSPENSION_MIN: Duration = Duration::from_secs(5);
 /// Returns the watermark that shows a loss, whether it was found at this start or at an earlier one.
 pub(super) fn find(stored: &Stored, writer: &mut Writer) -> Option<Watermark> {
     let earlier = stored.blobs.get(&BlobKey::Loss).and_then(|it| postcard::from_bytes(it).ok());
-    let shows_loss = |it: &&Watermark| it.is_copy || it.is_ahead_of(stored);
-    let Some(watermark) = stored.watermark.as_ref().filter(shows_loss) else {
-        return earlier;
-    };
-    Some(store(watermark.clone(), writer))
-}
-
-fn store(watermark: Watermark, writer: &mut Writer) -> Watermark {
+    let Some(watermark) = stored.watermark_that_shows_a_loss() else { return earlier };
     let data = postcard::to_stdvec(&watermark).expect("writing to a vector cannot fail");
     writer.write(Write::PutBlob { key: BlobKey::Loss, data: data.into() });
-    watermark
+    Some(watermark.clone())
 }
 
 /// Whether a newer map shows that a disk dates from before one of its groups grew from a single replica.
@@ -64,25 +57,11 @@ impl Node {
     ) {
         if length >= SUSPENSION_MIN && !was_paused() {
             self.note_input(now);
-            self.recover_again(|| Input::Suspended);
-        }
-    }
-
-    /// Gives every replica the reason for a new recovery, in which no answer to an earlier question counts.
-    fn recover_again(&mut self, reason: impl Fn() -> Input) {
-        self.nonce = Incarnation(self.random.bytes());
-        for id in self.scheduler.ids().collect::<Vec<_>>() {
-            self.scheduler.post(id, reason());
-        }
-    }
-
-    /// The node had taken its disk for its first, and another node has shown it wrong.
-    pub(super) fn note_earlier_disk(&mut self, has_recovered: bool) {
-        self.recover_again(|| Input::HadEarlierDisk { has_recovered });
-        // After a crash, the note would stop the node from asking again, so the founders must be marked first.
-        self.drain_replicas();
-        if !has_recovered && !self.freshness.is_confirmed_since_start() {
-            self.loss = Some(store(Watermark::default(), &mut self.writer));
+            // No answer to an earlier question counts in the new recovery.
+            self.nonce = Incarnation(self.random.bytes());
+            for id in self.scheduler.ids().collect::<Vec<_>>() {
+                self.scheduler.post(id, Input::Suspended);
+            }
         }
     }
 

@@ -127,10 +127,10 @@ impl Node {
 
     /// Handles a packet from a node that this node's map does not list yet. Only a map is accepted from
     /// it.
-    pub(super) fn handle_introduction(&mut self, from: NodeId, packet: Packet) {
+    pub(super) fn handle_introduction(&mut self, packet: Packet) {
         for item in packet.items {
             if let Item::Map(bytes) = item {
-                self.handle_offered_map(from, &bytes);
+                self.handle_map(&bytes);
             }
         }
     }
@@ -159,6 +159,8 @@ impl Node {
             unheard: moves_that_are(Trouble::Unheard),
             stalled: moves_that_are(Trouble::Stalled),
             map_version: self.topology.map.version,
+            incarnation: self.peers.incarnation(),
+            disk: self.disk.id,
             removed: self.topology.removed.clone(),
             unsettled: self.scheduler.recovering().map(GroupId::place).collect(),
             lacking: self.scheduler.recovering().filter(is_lacking).map(GroupId::place).collect(),
@@ -286,10 +288,8 @@ impl Node {
     fn refound_metadata_group(&mut self, survey: &Survey, remaining: usize) {
         let map = &self.topology.map;
         let agrees = |it: &&Report| it.map_version == map.version && it.removed == survey.removed;
-        if survey.reports.values().filter(agrees).count() == remaining
-            && let Some(map) = self.map_to_build_on()
-        {
-            let map = map.with_metadata_group_refounded(self.me, &survey.removed);
+        if survey.reports.values().filter(agrees).count() == remaining {
+            let map = map.with_metadata_group_refounded(self.me, self.disk.id, &survey.removed);
             self.forget_loss();
             self.handle_map(&map.encode());
         }

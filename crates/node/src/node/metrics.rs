@@ -53,8 +53,7 @@ impl Node {
     /// Until its map is confirmed, the node may have replicas to recover that it does not know of. And
     /// while a loss is on its disk, a crash would make its empty replicas count as lost again.
     pub(super) fn count_recovering(&self) -> u64 {
-        let is_forgotten =
-            self.writer.is_synced(self.loss_forgotten) && !self.disk_ids.may_turn_out_bad();
+        let is_forgotten = self.writer.is_synced(self.loss_forgotten);
         let at_least = u64::from(!self.freshness.is_confirmed_since_start() || !is_forgotten);
         at_least.max(self.scheduler.recovering().len() as u64)
     }

@@ -5,9 +5,9 @@
 //! one round of work, and `replicas.rs` carries out what the replicas ask for.
 
 mod advance;
-mod disk_ids;
 mod early;
 mod first_map;
+mod founding;
 mod gossip;
 mod losses;
 mod members;
@@ -31,9 +31,9 @@ use waypoint_place::{
     Backstop, BackupCommand, Command, Hints, Moment, PlaceId, Rejection, Reply, State,
 };
 
-use self::disk_ids::DiskIds;
 use self::early::EarlyPackets;
-use self::first_map::{AwaitedMap, FirstMaps};
+use self::first_map::AwaitedMap;
+use self::founding::OwnDisk;
 use self::gossip::Gossip;
 use self::members::Members;
 use self::outages::Outages;
@@ -96,9 +96,9 @@ pub struct Node {
     disk_space: Option<DiskSpace>,
     /// Present if the disk has lost data. See `losses.rs`.
     loss: Option<Watermark>,
-    /// The write that dropped it from the disk, or after which no referee can bring it about.
+    /// The write that dropped it from the disk.
     loss_forgotten: WriteNumber,
-    disk_ids: DiskIds,
+    disk: OwnDisk,
     /// It changes whenever the disk may have become old, so that recovery takes no earlier answer.
     nonce: Incarnation,
 
@@ -108,9 +108,6 @@ pub struct Node {
     synced_map_version: u64,
     /// Set while the map is a placeholder.
     awaited_map: Option<AwaitedMap>,
-    first_maps: Option<FirstMaps>,
-    /// The nodes whose maps have been refused, so that the host is told only once of each.
-    distrusted: BTreeSet<NodeId>,
     freshness: Freshness,
     gossip: Gossip,
     tasks: Tasks,
@@ -140,16 +137,13 @@ impl Node {
         settings: Settings,
         me: NodeId,
         map: impl Into<Arc<ClusterMap>>,
-        mut stored: Stored,
+        stored: Stored,
         seed: [u8; 32],
         now: Now,
     ) -> Result<Node, StartError> {
         let given: Arc<ClusterMap> = map.into();
         let seen = stored.blobs.get(&BlobKey::Map).and_then(|bytes| ClusterMap::decode(bytes));
         let (seen, mut writer) = (seen.map(Arc::new), Writer::default());
-        if seen.as_ref().is_some_and(|seen| seen.has_namesake_in(&given, me)) {
-            return Err(StartError::Namesake(me));
-        }
         let map = first_map::choose(seen.as_ref(), &given, me);
         map.node(me).ok_or(StartError::UnknownNode(me))?;
         let removed = stored.blobs.get(&BlobKey::Removed);
@@ -159,10 +153,6 @@ impl Node {
         if topology.removed.contains(&me) || given.removed().contains(&me) {
             return Err(StartError::Removed(me));
         }
-        // A machine that was installed afresh has lost its watermark with its data.
-        if stored.watermark.is_none() && given.nodes.len() > 1 && given.shows_a_run_of(me) {
-            stored.watermark = Some(Watermark::default());
-        }
         let loss = losses::find(&stored, &mut writer);
         let has_peers = topology.map.nodes.len() > 1 || Watermark::of(&stored).has_peers;
         // A restored node halts instead, because the cluster may have grown since, and then its peers call.
@@ -171,6 +161,7 @@ impl Node {
         }
         let (settings, mut random) = (Arc::new(settings), Random::new(seed));
         let incarnation = Incarnation(random.bytes());
+        let disk = OwnDisk::recover(&stored, &mut random, &mut writer);
         let mut node = Node {
             me,
             backstop: &(),
@@ -181,7 +172,7 @@ impl Node {
             outputs: Outputs::default(),
             stopping: None,
             scheduler: Scheduler::new(settings.clone()),
-            disk_ids: DiskIds::recover(&stored),
+            disk,
             salvage: Salvage::recover(&stored.blobs),
             code: Code::recover(settings.clone(), stored.blobs, now.moment, &mut writer),
             hints: Hints::default(),
@@ -205,8 +196,6 @@ impl Node {
             synced_map_version: topology.map.version,
             topology,
             awaited_map: None,
-            first_maps: None,
-            distrusted: BTreeSet::new(),
             freshness: Freshness::new(now.moment),
             gossip: Gossip::default(),
             tasks: Tasks::default(),
@@ -226,7 +215,6 @@ impl Node {
         node.spread_topology();
         node.outputs.push(Output::Map(node.topology.map.clone()));
         node.open_replicas(given, seen, stored.groups, removed)?;
-        node.name_disk();
         Ok(node)
     }
 
@@ -242,7 +230,6 @@ impl Node {
         let map = &self.topology.map;
         self.tasks.has_coordinator_work = Coordinator::has_work(map);
         self.router.adopt(map);
-        self.disk_ids.review(self.now.moment);
         self.peers.adopt(&self.topology);
     }
 
@@ -409,6 +396,10 @@ impl Node {
             Request::ReadBackup { node, place, number, offset } => {
                 let read = Command::Backup(BackupCommand::Read { number, offset });
                 self.ask_node(id, node, RequestBody::Command(place, read));
+            }
+            Request::Found(first_map) => {
+                let response = self.found(first_map);
+                self.outputs.respond(id, response);
             }
             Request::Status => self.outputs.respond(id, Response::Status(Box::new(self.status()))),
             Request::PeerStatus(node) => self.ask_node(id, node, RequestBody::Status),

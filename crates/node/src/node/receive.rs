@@ -4,7 +4,6 @@ use waypoint_map::{METADATA_GROUP, Membership, NodeId};
 use waypoint_place::PlaceId;
 
 use super::Node;
-use super::first_map::FIRST_VERSION;
 use crate::disk::{GroupId, Room};
 use crate::interface::{Output, Response};
 use crate::net::News;
@@ -19,7 +18,7 @@ impl Node {
             return;
         }
         if self.topology.map.node(from).is_none() {
-            return self.handle_introduction(from, packet);
+            return self.handle_introduction(packet);
         }
         if packet.envelope.is_some_and(|envelope| self.peers.compare_ages(from, &envelope)) {
             return self.outputs.push(Output::Restored);
@@ -44,7 +43,6 @@ impl Node {
             self.peers.handle_wall_clock(now.moment, from, wall_clock);
         }
         if news.has_restarted {
-            self.disk_ids.handle_peer_restarted(now.moment, from);
             self.writer.purge_raft_messages(from);
             self.code.purge_parked_raft_messages(from);
             self.post_to_replicas_with(from, Input::PeerRestarted);
@@ -97,8 +95,7 @@ impl Node {
     fn turn_away(&mut self, from: NodeId, packet: &Packet) {
         // The node would believe this and leave for good, so it must not rest on `cluster.json` alone.
         let map = &self.topology.map;
-        let is_hearsay =
-            map.version <= FIRST_VERSION && map.membership(from) == Membership::Removed;
+        let is_hearsay = map.is_placeholder() && map.membership(from) == Membership::Removed;
         // Two removed nodes must not tell each other so for ever.
         if !is_hearsay && !packet.items.contains(&Item::Removed) {
             self.peers.send(from, Item::Removed);
@@ -157,7 +154,6 @@ impl Node {
 
     pub(super) fn handle_item(&mut self, from: NodeId, item: Item) {
         let now = self.now.moment;
-        let Some(item) = self.hold_if_question(from, item) else { return };
         match item {
             Item::Raft { group, epoch, term, message, clock, history } => {
                 self.scheduler
@@ -181,8 +177,6 @@ impl Node {
             }
             Item::AcceptLoss { incarnation, .. } if incarnation != self.peers.incarnation() => {}
             Item::AcceptLoss { group, .. } => self.scheduler.post(group, Input::AcceptLoss),
-            Item::DiskId(id) => self.handle_disk_id(from, id),
-            Item::FirstDiskId(id) => self.handle_first_disk_id(from, id),
             Item::Place { message, .. }
                 if self.topology.directory.listing(message.from).is_none() => {}
             Item::Place { term, message } => {
@@ -251,10 +245,7 @@ impl Node {
             Item::WantMap | Item::WantReport | Item::WantStatus(_)
                 if self.topology.map.is_placeholder() => {}
             Item::WantMap => self.peers.send(from, Item::Map(self.topology.map.encode())),
-            Item::Map(bytes) => {
-                self.note_first_map(from, &bytes);
-                self.handle_offered_map(from, &bytes);
-            }
+            Item::Map(bytes) => self.handle_map(&bytes),
             Item::WantReceipt { group, number } => self.handle_want_receipt(from, group, number),
             Item::Receipt(number) => {
                 if let Some(group) = self.replica_sender.handle_receipt(from, number) {

@@ -24,7 +24,7 @@ impl Node {
         }
         let damaged = |reason| StartError::DamagedGroup { group: id, reason };
         let state = Replica::stored_state(&self.topology.map, id, &stored).map_err(damaged)?;
-        let lost = self.loss.as_ref().and_then(|watermark| watermark.lost_by(id, &stored));
+        let lost = self.lost_by(id, &stored);
         let replica = Replica::open(&self.view(), id, &stored, state, lost, self.random.bytes());
         self.scheduler.insert(id, replica.map_err(damaged)?);
         self.scheduler.begin_recovery(id, &self.writer);
@@ -52,7 +52,7 @@ impl Node {
             }
         }
         for id in view.topology.map.groups_at(self.me).map(GroupId::from) {
-            if !self.scheduler.contains(id) {
+            if !self.scheduler.contains(id) && view.topology.map.founding.is_born(id.place()) {
                 self.recover_group(id, StoredGroup::default()).expect("an empty replica is sound");
             }
         }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waypoint_map::{ClusterMap, Edit, METADATA_GROUP, NodeId};
+use waypoint_map::{ClusterMap, Edit, METADATA_GROUP};
 use waypoint_place::{Command, Document, Moment, PlaceId, Reply};
 
 use super::Node;
@@ -122,12 +122,11 @@ impl Node {
         }
     }
 
-    /// From then on no edit depends on which node makes it, or on that node's `cluster.json`.
     fn publish_first_map(&mut self) {
         if self.scheduler.led().contains(&METADATA_GROUP.into())
             && !self.tasks.pending.values().any(|task| *task == Task::PublishFirstMap)
-            && let Some(map) = self.map_to_build_on()
         {
+            let map = &self.topology.map;
             let document = Document { version: map.version, bytes: map.encode() };
             self.start_task(Task::PublishFirstMap, METADATA_GROUP, Command::Publish(document));
         }
@@ -179,13 +178,9 @@ impl Node {
                 // This node's own map is newer only if the group is new, or has moved on meanwhile.
                 let published = ClusterMap::decode(&current.bytes).map(Arc::new);
                 let published = published.filter(|it| it.version >= self.topology.map.version);
-                let Some(base) = published.or_else(|| self.map_to_build_on()) else {
-                    return self.begin_edit(edit, client);
-                };
+                let base = published.unwrap_or_else(|| self.topology.map.clone());
                 match base.edited(&edit) {
-                    Ok(Some(mut next)) => {
-                        let [a, b, c, d, ..] = self.peers.incarnation().0;
-                        next.note_milestone(&base, u32::from_le_bytes([a, b, c, d]));
+                    Ok(Some(next)) => {
                         let document = Document { version: next.version, bytes: next.encode() };
                         return self.start_task(
                             Task::Edit { edit, client },
@@ -210,19 +205,6 @@ impl Node {
         !self.topology.map.is_placeholder()
     }
 
-    /// Handles a map that a peer has sent, which may be from a history that the cluster has abandoned.
-    pub(super) fn handle_offered_map(&mut self, from: NodeId, bytes: &Bytes) {
-        let own = &self.topology.map;
-        let Some(map) = ClusterMap::decode(bytes).filter(|map| map.version > own.version) else {
-            return;
-        };
-        if !own.distrusts(&map, from, self.me) {
-            self.handle_map(bytes);
-        } else if self.distrusted.insert(from) {
-            self.outputs.push(Output::ForeignMap(from));
-        }
-    }
-
     /// Adopts the map if it is newer, unless it shows that this node's log must not be used again.
     pub(super) fn handle_map(&mut self, bytes: &Bytes) {
         let Some(map) =
@@ -231,7 +213,7 @@ impl Node {
             return;
         };
         self.drain_replicas();
-        if self.is_forked_from(&map) || self.topology.map.has_namesake_in(&map, self.me) {
+        if self.is_forked_from(&map) {
             self.outputs.push(Output::Forked(Arc::new(map)));
         } else if self.leave_placeholder_for(&map) {
             self.replace_map(Arc::new(map), bytes);
@@ -242,7 +224,6 @@ impl Node {
     fn replace_map(&mut self, map: Arc<ClusterMap>, bytes: &Bytes) {
         let number = self.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
         self.writer.hold(number, Held::MapVersion(map.version));
-        self.first_maps = None;
         let old = &self.topology.map;
         if !old.is_placeholder() && outgrown_groups(old, &map, self.me).next().is_some() {
             self.writer.hold(number, Held::StartFrom(map.clone()));

@@ -51,11 +51,6 @@ pub enum Input {
         epoch: u64,
     },
     AcceptLoss,
-    /// The node has run before, on a disk that it no longer has.
-    HadEarlierDisk {
-        /// Whether all the node's replicas have once recovered on this disk.
-        has_recovered: bool,
-    },
     Message {
         from: NodeId,
         term: u64,

@@ -310,7 +310,7 @@ impl Replica {
                 }
                 Question::Recovery { epoch, nonce } if epoch == self.outputs.epoch => {
                     let is_learner = self.slots.configuration.learner() == Some(view.me);
-                    let answer = self.give_answer(view);
+                    let answer = self.own_answer(view);
                     let stance = self.exclusion.stance_towards(from, is_learner);
                     self.talks.void_proposals();
                     Item::Answer { group: self.outputs.group, epoch, nonce, answer, stance }

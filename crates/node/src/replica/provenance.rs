@@ -11,7 +11,7 @@ use super::view::View;
 use crate::disk::{StoredGroup, Write};
 use crate::halt::{Halt, find_halt};
 use crate::packet::{Item, RaftMessage};
-use crate::provenance::{ANY_POSITION, Founding, History, Provenance, Reach};
+use crate::provenance::{ANY_POSITION, History, Provenance, Reach};
 use crate::recovery::{Answer, Recovery};
 
 impl Replica {
@@ -74,22 +74,13 @@ impl Replica {
         }
     }
 
-    fn own_answer(&self, view: &View) -> Answer {
+    pub(super) fn own_answer(&self, view: &View) -> Answer {
         // A learner cannot lead, so a peer might never be able to catch up with it.
         let (mut position, mut provenance) = (self.raft.last_position(), self.outputs.provenance);
         if self.slots.configuration.learner() == Some(view.me) {
             (position, provenance.lost) = (Position::default(), Some(Position::default()));
         }
         Answer { term: self.raft.term(), position, provenance }
-    }
-
-    /// A peer may begin the group on the strength of this answer, even if this replica never gets its own.
-    /// Once there is a term, some replica has had all its answers already.
-    pub(super) fn give_answer(&mut self, view: &View) -> Answer {
-        if self.raft.term() == 0 {
-            self.set_provenance(self.outputs.provenance.as_founder());
-        }
-        self.own_answer(view)
     }
 
     /// Call this whenever recovery has all its answers. Returns whether it may go on. If not, it asks again.
@@ -105,45 +96,31 @@ impl Replica {
         let answers: BTreeMap<NodeId, Answer> =
             others.chain(self.recovery.answers()).chain([(view.me, own)]).collect();
         self.halt = find_halt(&self.slots.configuration, &view.topology.removed, &answers);
-        let mut provenance =
-            Provenance { founding: own.founding(&answers), ..self.outputs.provenance };
         if own.provenance.lost.is_none() {
-            // The operator can accept only the loss of a replica that has one.
-            let is_to_blame =
-                self.halt == Some(Halt::BegunAgain) && provenance.founding == Founding::Repeated;
-            provenance.lost = own.lost(&answers).or(is_to_blame.then_some(ANY_POSITION));
+            self.set_provenance(Provenance { lost: own.lost(&answers), ..self.outputs.provenance });
         }
-        self.set_provenance(provenance);
-        let Some(halt) = self.halt else {
-            if answers.len() > 1 && answers.values().all(|it| it.position.index == 0) {
-                self.set_provenance(provenance.as_founder());
-            }
-            return true;
-        };
+        let Some(halt) = self.halt else { return true };
         let peers = &self.slots.recovery_peers;
         // A lone replica waits for an answer from itself, which never comes.
         self.recovery =
             Recovery::new(peers.iter().copied().chain(peers.is_empty().then_some(view.me)));
         let (group, epoch, history) =
             (self.outputs.group, self.outputs.epoch, own.provenance.history);
-        for peer in peers.iter().filter(|_| matches!(halt, Halt::TwoHistories | Halt::BegunAgain)) {
+        for peer in peers.iter().filter(|_| halt == Halt::TwoHistories) {
             self.outputs.push(Output::Send(*peer, Item::OtherHistory { group, epoch, history }));
         }
         false
     }
 
-    /// Either history may be the false one, so this replica stops serving too. So does one that took itself
-    /// for the only founder with an earlier disk.
+    /// Either history may be the false one, so this replica stops serving too.
     pub(super) fn handle_other_history(&mut self, view: &View, from: NodeId, history: History) {
-        if !self.slots.recovery_peers.contains(&from) {
+        if !self.slots.recovery_peers.contains(&from)
+            || !history.conflicts_with(self.outputs.provenance.history)
+        {
             return;
         }
-        let own = self.outputs.provenance;
-        let conflicts = history.conflicts_with(own.history);
-        if conflicts {
-            self.other_histories.insert(from, history);
-        }
-        if (conflicts || own.founding == Founding::Repeated) && self.recovery.may_acknowledge() {
+        self.other_histories.insert(from, history);
+        if self.recovery.may_acknowledge() {
             self.raft.step_down();
             self.begin_recovery(view);
         }
@@ -162,17 +139,7 @@ impl Replica {
         if self.halt.is_some() && self.outputs.provenance.lost.is_some() {
             let lost = Some(Position::default());
             let history = self.outputs.provenance.history;
-            let founding = Founding::None;
-            self.set_provenance(Provenance { history, lost, is_accepted: true, founding });
-            self.begin_recovery(view);
-        }
-    }
-
-    pub(super) fn handle_earlier_disk(&mut self, view: &View, has_recovered: bool) {
-        let has_recovered = has_recovered || (self.has_entries() && self.recovery.is_done());
-        if let Some(provenance) = self.outputs.provenance.with_earlier_disk(has_recovered) {
-            self.set_provenance(provenance);
-            self.raft.step_down();
+            self.set_provenance(Provenance { history, lost, is_accepted: true });
             self.begin_recovery(view);
         }
     }
@@ -207,7 +174,7 @@ impl Replica {
     /// Call this once Raft's writes have been handed over, because a loss must not be forgotten before the
     /// entries that make it good are stored.
     pub(super) fn advance_provenance(&mut self) {
-        let Provenance { mut history, lost, is_accepted, founding } = self.outputs.provenance;
+        let Provenance { mut history, lost, is_accepted } = self.outputs.provenance;
         if history.id != 0 && self.raft.commit() > 0 {
             let reach =
                 if self.raft.held_by_all() > 0 { Reach::HeldByAll } else { Reach::Committed };
@@ -217,7 +184,6 @@ impl Replica {
             history,
             lost: lost.filter(|_| !self.recovery.is_done()),
             is_accepted: is_accepted && !self.recovery.is_done(),
-            founding,
         });
     }
 

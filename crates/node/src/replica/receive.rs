@@ -44,9 +44,6 @@ impl Replica {
             }
             Input::Suspended => self.handle_suspended(view),
             Input::AcceptLoss => self.accept_loss(view),
-            Input::HadEarlierDisk { has_recovered } => {
-                self.handle_earlier_disk(view, has_recovered)
-            }
             Input::Message { from, term, message } => {
                 self.handle_message(view, from, term, message)
             }

@@ -19,6 +19,7 @@ use waypoint_config::Token;
 use waypoint_node::{ClusterMap, Owner, SealKey, TokenHash};
 use waypoint_place::{LaunchKey, Name, PlaceId, SessionId};
 
+use super::founding::WITHOUT_A_MAP;
 use super::gateway::{Call, Gateway};
 
 /// The routes that owners may use. All others are for the operator only, so a new route is closed
@@ -68,22 +69,27 @@ pub enum Caller {
 impl Caller {
     /// A node that has just started may have an old map, so it admits no owner until that is confirmed.
     /// It admits the operator, who may have to repair the cluster first, once it has any real map.
-    pub async fn identify(gateway: &Gateway, offered: &str) -> Result<Caller, Problem> {
+    pub async fn identify(
+        gateway: &Gateway,
+        offered: &str,
+        needs_a_map: bool,
+    ) -> Result<Caller, Problem> {
         let node = &gateway.node;
         let unconfirmed = || {
             let message =
                 format!("{} waits for other nodes to confirm the cluster map", gateway.me);
             Problem::new(Code::Unavailable, message)
         };
-        if gateway.token.matches(offered) {
-            if node.map().is_placeholder() {
-                node.is_map_confirmed().await;
-            }
-            let has_map = !node.map().is_placeholder();
-            return has_map.then_some(Caller::Operator).ok_or_else(|| lacks_a_map(gateway));
-        }
         let wrong = || Problem::new(Code::Unauthorized, "the token is wrong");
         let token = Token::parse(offered).ok_or_else(wrong)?;
+        let is_operators = || token.has_hash(node.map().access.operators(gateway.token));
+        if is_operators() && needs_a_map && node.map().is_placeholder() {
+            node.is_map_confirmed().await;
+        }
+        if is_operators() {
+            let can_serve = !needs_a_map || !node.map().is_placeholder();
+            return can_serve.then_some(Caller::Operator).ok_or_else(|| lacks_a_map(gateway));
+        }
         if !node.is_map_confirmed().await {
             return Err(unconfirmed());
         }
@@ -94,7 +100,7 @@ impl Caller {
                 let (token, seal_key) = (grant.hash, grant.seal_key);
                 Ok(Caller::Owner { owner, token, seal_key, version: map.version })
             }
-            None if gateway.token.has_issued(&token) => {
+            None if token.is_issued_by(map.access.operators(gateway.token)) => {
                 let message = format!("{} has not heard of this token yet", gateway.me);
                 Err(Problem::new(Code::Unavailable, message))
             }
@@ -189,10 +195,8 @@ fn revoked() -> Problem {
 
 fn lacks_a_map(gateway: &Gateway) -> Problem {
     let message = format!(
-        "{} has an empty or old disk, and no other node has sent it the cluster map",
+        "{} waits to be founded, or has an empty or old disk, and no other node has sent it the cluster map",
         gateway.me
     );
-    let remedy = "start the other nodes, on their right disks. If every disk is gone, so are all \
-         tables, agents and tokens: make a new cluster with `waypoint cluster init`";
-    Problem { code: Code::Unavailable, message, remedy: remedy.to_owned() }
+    Problem { code: Code::Unavailable, message, remedy: WITHOUT_A_MAP.to_owned() }
 }

@@ -15,7 +15,9 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_api::{Code, Problem, TIMEOUT_HEADER, name_some};
 use waypoint_config::{ClusterId, Token};
-use waypoint_node::{ClusterMap, Edit, EditError, NodeId, NodeMetrics, Request, Response};
+use waypoint_node::{
+    ClusterMap, Edit, EditError, NodeId, NodeMetrics, Request, Response, TokenHash,
+};
 use waypoint_place::{Command, Directory, PlaceId, Read, Rejection, Reply};
 
 use super::allowance::{Allowance, FREE_BYTES_MAX, Reservation};
@@ -40,7 +42,8 @@ const BUSY_PAUSE: Duration = Duration::from_millis(20);
 pub struct Gateway {
     pub cluster: String,
     pub me: NodeId,
-    pub token: Token,
+    /// Of the operator's token in this node's directory.
+    pub token: TokenHash,
     pub node: NodeHandle,
     /// The cached directory of places, with the version of the map that it was made from.
     directory: Mutex<(u64, Arc<Directory>)>,
@@ -73,7 +76,7 @@ impl Gateway {
         Gateway {
             cluster: cluster.to_string(),
             me: node.id(),
-            token,
+            token: token.halves().0.hash(),
             directory: Mutex::new((map.version, Arc::new(map.directory()))),
             node,
             bodies: Allowance::new(),

@@ -49,7 +49,7 @@ pub async fn guard(
     mut request: Request,
     next: Next,
 ) -> Answered {
-    let caller = admit(&gateway, request.headers()).await?;
+    let caller = admit(&gateway, request.headers(), request.uri().path()).await?;
     if let Some(connection) = request.extensions().get::<Arc<Connection>>() {
         *connection.caller.lock() = Some(caller.clone());
     }
@@ -97,23 +97,14 @@ async fn in_our_shape(response: Response, method: Method, uri: Uri) -> Answered 
 
 /// Checks the cluster before the token. Another cluster's token is wrong too, but "wrong cluster"
 /// is the more useful error.
-async fn admit(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller, Problem> {
+async fn admit(gateway: &Gateway, headers: &HeaderMap, path: &str) -> Result<Caller, Problem> {
     if headers.get(CLUSTER_HEADER).is_some_and(|meant| meant != &gateway.cluster) {
         return Err(Problem::new(Code::WrongCluster, "this node belongs to another cluster"));
     }
-    let caller = Caller::identify(gateway, bearer_token(headers)?).await?;
-    // The version is checked after the token, so that an unauthenticated client does not learn it.
-    if headers.get(PROTOCOL_HEADER).is_some_and(|theirs| *theirs != PROTOCOL_VERSION.to_string()) {
-        // The error is one that clients retry, because this node may be the only one with another
-        // version.
-        let message = format!(
-            "it speaks version {PROTOCOL_VERSION} of the protocol and this client does not; run the \
-             same release on both"
-        );
-        return Err(Problem::new(Code::Unavailable, message));
-    }
+    let token = bearer_token(headers)?;
     // A node that was restored from before its cluster grew has no peer to ask. It must stop serving as
-    // soon as a client or a caller shows that there are others, which is before it has their map.
+    // soon as a client or a caller shows that there are others, which is before it has their map. It cannot
+    // judge a token either, since growing has replaced them all.
     let known_nodes =
         headers.get(NODES_HEADER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
     if gateway.node.map().nodes.len() == 1
@@ -123,6 +114,17 @@ async fn admit(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller, Problem
             "{} takes itself for the only node, but there are others. If its machine was restored, \
              let them reach it, or start it with their cluster.json",
             gateway.me
+        );
+        return Err(Problem::new(Code::Unavailable, message));
+    }
+    let caller = Caller::identify(gateway, token, path != super::founding::ROUTE).await?;
+    // The version is checked after the token, so that an unauthenticated client does not learn it.
+    if headers.get(PROTOCOL_HEADER).is_some_and(|theirs| *theirs != PROTOCOL_VERSION.to_string()) {
+        // The error is one that clients retry, because this node may be the only one with another
+        // version.
+        let message = format!(
+            "it speaks version {PROTOCOL_VERSION} of the protocol and this client does not; run the \
+             same release on both"
         );
         return Err(Problem::new(Code::Unavailable, message));
     }

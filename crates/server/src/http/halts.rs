@@ -42,7 +42,7 @@ pub async fn accept(call: &Call, map: &ClusterMap, views: &[Option<Status>], los
 /// Every node has a copy of the map, so the metadata group can start again from nothing. A place cannot,
 /// because other places remember its hops. A node with an old map may report a group that is gone.
 fn can_go_on(map: &ClusterMap, place: PlaceId, halt: Halt) -> bool {
-    let has_copy = halt == Halt::MayBeBehind || (halt.has_no_copy() && place == METADATA_GROUP);
+    let has_copy = halt == Halt::MayBeBehind || (halt == Halt::NoCopy && place == METADATA_GROUP);
     has_copy && !map.replicas(place).is_empty()
 }
 
@@ -66,7 +66,7 @@ pub fn are_only_halted_places_left(
         .filter(is_open)
         .filter(|it| !map.is_beyond_repair(*it, &removed))
         .peekable();
-    left.peek().is_some() && left.all(|it| halts.get(&it).is_some_and(|halt| halt.has_no_copy()))
+    left.peek().is_some() && left.all(|it| halts.get(&it) == Some(&Halt::NoCopy))
 }
 
 /// Says why the group has halted, and what to do.
@@ -88,14 +88,6 @@ pub fn explain(map: &ClusterMap, place: PlaceId, halt: Halt) -> String {
         Halt::NoCopy => format!(
             "none of its disks has its data any more. Start their nodes on the right disks, or run \
              `waypoint place declare-lost {name}`"
-        ),
-        Halt::BegunAgain => format!(
-            "machines that were installed afresh began it again from nothing, before a node that knew \
-             of their earlier disks could be reached. Start their nodes on those disks, or {}",
-            match place {
-                METADATA_GROUP => accept,
-                _ => format!("run `waypoint place declare-lost {name}`"),
-            }
         ),
         Halt::TwoHistories => "its replicas have different histories, because some once started \
              without their data. Start those nodes on the right disks, or move their data aside"

@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use axum::extract::Path;
+use axum::extract::{Path, Query};
+use serde::Deserialize;
 use tokio::time::timeout;
+use utoipa::IntoParams;
 use waypoint_api::{AtRisk, Code, NewPlace, Problem, Removal, Remove, check_name};
 use waypoint_node::{
     ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeEntry, NodeId, Request, Response,
-    Status,
+    Status, Succession,
 };
 use waypoint_place::{Command, PlaceId};
 
@@ -20,14 +22,39 @@ use super::guard::Answered;
 use super::halts::{accept, are_only_halted_places_left, halts};
 use super::openapi::{Map, Node};
 use super::status::views;
+use super::tokens::parse_hash;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Growth {
+    /// The BLAKE3 hash of the operator's next token. A cluster's second node needs it.
+    token_hash: Option<String>,
+}
 
 /// Add a node, whose name must be the next.
+///
+/// A cluster's second node revokes every owner's token, and replaces the operator's.
 #[utoipa::path(put, path = "/v1/nodes/{node}", operation_id = "add_node",
-    tag = "members", request_body = Node, responses((status = OK, body = Map)))]
-pub async fn add_node(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
+    tag = "members", params(Growth), request_body = Node, responses((status = OK, body = Map)))]
+pub async fn add_node(
+    call: Call,
+    Path(name): Path<String>,
+    Query(growth): Query<Growth>,
+    mut body: Payload,
+) -> Answered {
     let node = NodeEntry { name, ..body.parse().await? };
     waypoint_config::check_node(&node).map_err(|it| Problem::new(Code::Invalid, it.to_string()))?;
-    Ok(json(&*call.edit_map(Edit::AddNode(node)).await?))
+    let old = call.gateway.token;
+    let edit = match growth.token_hash.as_deref().map(parse_hash).transpose()? {
+        Some(new) if new != old => Edit::Grow(node, Succession { old, new }),
+        _ if call.gateway.node.map().nodes.len() > 1 => Edit::AddNode(node),
+        _ => {
+            let message = "a second node replaces every token, so `token_hash` must name a new one";
+            return Err(Problem::new(Code::Invalid, message).into());
+        }
+    };
+    Ok(json(&*call.edit_map(edit).await?))
 }
 
 /// Add a place, and wait until it serves.
@@ -42,7 +69,7 @@ pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) 
     // A request that is repeated in order to wait need not find out again who is up.
     let is_new = call.directory().find(&name).is_none();
     let statuses = if is_new { working_views(&call, &map).await? } else { Vec::new() };
-    let up = statuses.iter().flatten().map(|status| (status.node, status.incarnation)).collect();
+    let up = statuses.iter().flatten().map(|status| status.node).collect();
     if let Err(mut problem) = call.edit_map(Edit::AddPlace { name: name.clone(), region, up }).await
     {
         if map.loss_recovery.is_some() && are_only_halted_places_left(&map, &statuses, None) {
@@ -167,8 +194,7 @@ fn progress(map: &ClusterMap, views: &[Option<Status>], node: NodeId) -> Removal
     let is_led = |place| views.iter().flatten().flat_map(|it| &it.led).any(|it| it.place == place);
     let halts = halts(views);
     let is_lost = |it: &PlaceId| {
-        let is_gone = map.is_beyond_repair(*it, &removed)
-            || halts.get(it).is_some_and(|halt| halt.has_no_copy());
+        let is_gone = map.is_beyond_repair(*it, &removed) || halts.get(it) == Some(&Halt::NoCopy);
         *it != METADATA_GROUP && is_gone && !is_led(*it)
     };
     let (lost, moving): (Vec<_>, Vec<_>) = map.groups().filter(is_unfinished).partition(is_lost);

@@ -18,6 +18,7 @@ mod caller;
 mod connection;
 mod console;
 mod current;
+pub mod founding;
 mod gateway;
 mod guard;
 mod halts;
@@ -133,5 +134,6 @@ fn routes() -> Vec<Route> {
         routes!(restore::piece),
         routes!(restore::finish),
         routes!(restore::resume),
+        routes!(founding::found),
     ]
 }

@@ -115,7 +115,7 @@ fn check_survives_refounding(map: &ClusterMap, unconfirmed: &[NodeId]) -> Result
 
 /// The error does not include the text, because the caller may have given the token itself by
 /// mistake.
-fn parse_hash(text: &str) -> Result<TokenHash, Problem> {
+pub fn parse_hash(text: &str) -> Result<TokenHash, Problem> {
     let invalid = |_| Problem::new(Code::Invalid, "a token's hash is 64 hexadecimal digits");
     Ok(TokenHash(blake3::Hash::from_hex(text).map_err(invalid)?.into()))
 }

@@ -4,9 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use waypoint_node::{
-    BlobKey, Encoded, Halt, Lane, NodeId, Output, Packet, Stored, Write, WriteNumber,
-};
+use waypoint_node::{BlobKey, Encoded, Lane, NodeId, Output, Packet, Stored, Write, WriteNumber};
 use waypoint_place::PlaceId;
 
 use super::{Event, Input, Local, Stop, World};
@@ -134,10 +132,6 @@ impl World {
                 self.log.count("node: started with no map", 1)
             }
             Output::MapConfirmed => {}
-            Output::ForeignMap(from) => {
-                require!(self.host(from).disk.is_bad, "{node} refuses the true map of {from}");
-                self.log.count("node: refused a map from another history", 1)
-            }
             Output::Map(map) => self.note_map(node, map)?,
             Output::StartFrom(map) => {
                 self.host(node).recorded_version = map.version;
@@ -272,35 +266,7 @@ impl World {
         Ok(())
     }
 
-    /// Faults spoil only one disk of a place, but a new place may be given two that are bad already. If it halts,
-    /// the run cannot go on, so it fails at once and names the known issue.
-    fn check_new_places(&self, node: NodeId) -> Checked {
-        let map = &self.newest_map;
-        let is_bad = |it: &&NodeId| {
-            let host = &self.hosts[it.0 as usize];
-            host.disk.is_bad && !host.is_written_off
-        };
-        let has_never_moved = |place: PlaceId| {
-            let first = self.maps.values().find(|it| it.standing(place).is_some());
-            first.is_some_and(|it| it.configuration(place) == map.configuration(place))
-        };
-        let has_two_bad_disks = |place: &PlaceId| {
-            place.0 >= map.registrars
-                && map.replicas(*place).iter().filter(is_bad).count() > 1
-                && has_never_moved(*place)
-        };
-        for place in map.groups_at(node).filter(has_two_bad_disks) {
-            let status = self.hosts[node.0 as usize].status();
-            let has_halted = status.is_some_and(|it| it.halted.contains(&(place, Halt::NoCopy)));
-            require!(!has_halted, "K14b: a new place that was given two bad disks has halted");
-        }
-        Ok(())
-    }
-
     fn observe(&mut self, node: NodeId) -> Checked {
-        if self.host(node).disk.is_bad {
-            self.check_new_places(node)?;
-        }
         self.replicas.check(&self.hosts, node)?;
         self.elision.check(node, &mut self.replicas, &mut self.log)?;
         let host = &mut self.hosts[node.0 as usize];

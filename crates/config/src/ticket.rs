@@ -1,0 +1,102 @@
+//! The *ticket*: a file that lets the operator found a new cluster, once.
+//!
+//! `init` writes into it the file's own inode and time of birth, and its folder's inode, which no copy has. So the copies that go to the
+//! nodes, or into a backup, found nothing. To use the ticket is to replace it with the cluster's first map, which
+//! names the founders' disks. From then on it can only give that same map to those same disks. It is deleted once
+//! they have it.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+use waypoint_map::ClusterMap;
+
+use crate::files::{self, SECRET};
+use crate::{Backup, Cluster, Error};
+
+pub enum Ticket {
+    Unused,
+    Used(Box<ClusterMap>),
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Contents {
+    Unused { inodes: [u64; 2], born_at: Option<SystemTime> },
+    Used(Box<ClusterMap>),
+}
+
+impl Contents {
+    fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("a ticket is plain data") + "\n"
+    }
+}
+
+impl Cluster {
+    pub(crate) fn write_ticket(&self) -> Result<(), Error> {
+        let path = self.layout.ticket();
+        files::create(&path, SECRET, "")?;
+        let written = fs::write(&path, self.unused_ticket()?.to_json());
+        let synced = written.and_then(|()| fs::File::open(&path)?.sync_all());
+        synced.map_err(|cause| Error::io("write", &path, cause))
+    }
+
+    /// What the file holds if it is the one that `init` wrote.
+    fn unused_ticket(&self) -> Result<Contents, Error> {
+        let stat =
+            |path: PathBuf| fs::metadata(&path).map_err(|cause| Error::io("read", &path, cause));
+        let (file, folder) = (stat(self.layout.ticket())?, stat(self.layout.credentials())?);
+        Ok(Contents::Unused { inodes: [file.ino(), folder.ino()], born_at: file.created().ok() })
+    }
+
+    /// `None` if the cluster has been founded, or cannot be from this directory.
+    pub fn ticket(&self) -> Result<Option<Ticket>, Error> {
+        if !self.layout.ticket().exists() {
+            return Ok(None);
+        }
+        let _lock = files::lock(self.dir())?;
+        self.read_ticket()
+    }
+
+    fn read_ticket(&self) -> Result<Option<Ticket>, Error> {
+        let path = self.layout.ticket();
+        let json = match fs::read(&path) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.map_err(|cause| Error::io("read", &path, cause))?,
+        };
+        match serde_json::from_slice(&json).map_err(|error| Error::damaged(&path, error))? {
+            // The command that used it may have been killed before that was durable.
+            Contents::Used(map) => {
+                files::sync_directory(&self.layout.credentials()).map(|()| Some(Ticket::Used(map)))
+            }
+            unused => Ok((unused == self.unused_ticket()?).then_some(Ticket::Unused)),
+        }
+    }
+
+    /// Durably makes this the cluster's first map, unless the ticket has been used already.
+    pub fn use_ticket(&self, first_map: ClusterMap) -> Result<(), Error> {
+        let _lock = files::lock(self.dir())?;
+        if let Some(Ticket::Unused) = self.read_ticket()? {
+            let used = Contents::Used(Box::new(first_map));
+            files::replace(&self.layout.ticket(), SECRET, &used.to_json())?;
+        }
+        Ok(())
+    }
+
+    /// The backup that the nodes are to load once they have been founded, if there is one.
+    pub fn backup_to_load(&self) -> Result<Option<Backup>, Error> {
+        let path = self.layout.restore();
+        self.map().is_loading().then(|| Backup::open(&path)).transpose()
+    }
+
+    /// Deletes the ticket, and the backup that came with it. If that fails, the next command tries again.
+    pub fn discard_ticket(&self) {
+        let _lock = files::lock(self.dir());
+        if fs::remove_file(self.layout.ticket()).is_ok() && self.map().is_loading() {
+            let _ = fs::remove_dir_all(self.layout.restore());
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! The node's part in founding groups, which `waypoint_map`'s module `founding` explains.
+
+use std::sync::Arc;
+
+use waypoint_map::{ClusterMap, DiskId, Position};
+
+use super::Node;
+use crate::disk::{BlobKey, GroupId, Stored, StoredGroup, Write, WriteNumber};
+use crate::interface::Response;
+use crate::provenance::ANY_POSITION;
+use crate::random::Random;
+use crate::writer::Writer;
+
+pub struct OwnDisk {
+    pub id: DiskId,
+    written: WriteNumber,
+}
+
+impl OwnDisk {
+    /// A disk that has just been found to have lost data gets a new id, and so is no founder any more. The first
+    /// release stored something longer under this key.
+    pub fn recover(stored: &Stored, random: &mut Random, writer: &mut Writer) -> OwnDisk {
+        let bytes = stored.blobs.get(&BlobKey::DiskId).and_then(|it| it[..].try_into().ok());
+        if let Some(bytes) = bytes.filter(|_| stored.watermark_that_shows_a_loss().is_none()) {
+            return OwnDisk { id: DiskId::from_random(bytes), written: WriteNumber::default() };
+        }
+        let bytes = random.bytes();
+        let write = Write::PutBlob { key: BlobKey::DiskId, data: bytes.to_vec().into() };
+        OwnDisk { id: DiskId::from_random(bytes), written: writer.write(write) }
+    }
+}
+
+impl Node {
+    /// A request that was delayed must not give the first map to a later disk, which would take it for current.
+    pub(super) fn found(&mut self, first_map: Option<Arc<ClusterMap>>) -> Response {
+        if let Some(map) = first_map.filter(|map| map.founding.names(self.me, self.disk.id))
+            && self.topology.map.is_placeholder()
+        {
+            self.handle_map(&map.encode());
+        }
+        Response::Founding {
+            disk: self.writer.is_synced(self.disk.written).then_some(self.disk.id),
+            is_founded: self.synced_map_version > 0,
+        }
+    }
+
+    /// How far the log of a replica that is being opened may once have reached, if it may have lost entries.
+    pub(super) fn lost_by(&self, id: GroupId, stored: &StoredGroup) -> Option<Position> {
+        let (map, is_blank) = (&self.topology.map, *stored == StoredGroup::default());
+        if is_blank && !map.is_new_in(id.place(), self.me) {
+            let is_founder = map.founding.is_founder(id.place(), self.me, self.disk.id);
+            return (!is_founder).then_some(ANY_POSITION);
+        }
+        self.loss.as_ref()?.lost_by(id, stored)
+    }
+}
