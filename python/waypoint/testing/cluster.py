@@ -28,7 +28,7 @@ from .sweeper import Sweeper
 CAPACITY = 100_000
 BATCH = "runs"
 AGENTS_SHOWN_MAX = 10
-READY_POLL_SECONDS = 0.5
+READY_POLL_SECONDS = 0.02
 
 
 class Undo:
@@ -209,15 +209,23 @@ class Cluster:
             _give_each_place_a_node(self.directory / "cluster.json")
 
     def _wait_until_ready(self) -> None:
-        """A node that cannot start is reported at once, in its own words."""
+        """Founds the cluster. A node that cannot start is reported at once, in its own words."""
+        command: Sequence[str | Path] = [
+            *("env", "-u", "WAYPOINT_TOKEN"),
+            *(self.binary, "status", "--wait", "--cluster", self.directory),
+        ]
+        log = self._sweeper.directory / "found.log"
+        with log.open("wb") as output:
+            founder = self._sweeper.spawn(command, output)
         deadline = time.monotonic() + self.timeout
-        while True:
-            try:
-                return self.client.wait_until_ready(timeout=READY_POLL_SECONDS)
-            except TimeoutError:
-                self.check()
-                if time.monotonic() > deadline:
-                    raise
+        while founder.poll() is None:
+            self.check()
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the cluster did not start: {log.read_text().strip()}")
+            time.sleep(READY_POLL_SECONDS)
+        if founder.returncode != 0:
+            self.check()
+            raise Error(f"cannot start the cluster: {log.read_text().strip()}")
 
 
 def _give_each_place_a_node(file: Path) -> None:

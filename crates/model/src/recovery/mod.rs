@@ -907,7 +907,7 @@ impl Model for RecoveryModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let mut first = State {
+        let first = State {
             replicas: std::array::from_fn(|me| Replica::recovered(me as u8, Disk::default())),
             configurations: vec![Configuration {
                 epoch: 0,

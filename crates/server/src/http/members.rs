@@ -11,8 +11,8 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 use waypoint_api::{AtRisk, Code, NewPlace, Problem, Removal, Remove, check_name};
 use waypoint_node::{
-    ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeEntry, NodeId, Request, Response,
-    Status, Succession,
+    ClusterMap, Edit, EditError, Halt, METADATA_GROUP, Membership, NodeEntry, NodeId, Request,
+    Response, Status, Succession,
 };
 use waypoint_place::{Command, PlaceId};
 

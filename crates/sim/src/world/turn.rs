@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waypoint_node::{BlobKey, Encoded, Lane, NodeId, Output, Packet, Stored, Write, WriteNumber};
-use waypoint_place::PlaceId;
 
 use super::{Event, Input, Local, Stop, World};
 use crate::Detail::{Everything, Story};
