@@ -243,7 +243,7 @@ async fn add_place_with(client: &mut Client<'_>, fault: impl FnOnce() -> Checked
         up = client.statuses().await;
     }
     fault()?;
-    let up = up.iter().map(|status| (status.node, status.incarnation)).collect();
+    let up = up.iter().map(|status| status.node).collect();
     let map = client.edit_map(Edit::AddPlace { name: "annex".into(), region: None, up }).await?;
     open_session(client, PlaceId(map.places.len() as u32 - 1)).await;
     Ok(())

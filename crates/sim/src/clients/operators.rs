@@ -49,7 +49,7 @@ async fn add_place(sim: &Sim, client: &mut Client<'_>) -> Checked {
     client.edit_map(Edit::AddTable(name.as_str().into())).await?;
     let region = sim.map().places[0].region.clone();
     let map = loop {
-        let up = client.statuses().await.iter().map(|it| (it.node, it.incarnation)).collect();
+        let up = client.statuses().await.iter().map(|it| it.node).collect();
         let edit = Edit::AddPlace { name: name.clone(), region: region.clone(), up };
         match client.try_edit(&edit).await {
             Ok(map) => break map,

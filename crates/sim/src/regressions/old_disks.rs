@@ -71,7 +71,7 @@ fn a_node_with_an_empty_disk_is_found_although_every_other_node_that_it_knows_is
             wait_until_arranged(sim).await?;
             [N1, N2].into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
             restart_with(sim, N0, Stored::default())?;
-            require!(status(sim, N0).map_version == 1, "n0 knows of the new nodes");
+            require!(status(sim, N0).map_version == 0, "n0 knows of the new nodes");
             wait_until_recovered(sim, N0).await
         },
     );
@@ -173,7 +173,7 @@ fn old_machines_that_start_again_with_empty_disks_found_no_cluster() {
             let request = Request::Command { place: PLACE, command: Command::OpenSession };
             let response = sim.ask(N0, request, 10 * SECOND).await;
             require!(response.is_none(), "they have answered with {response:?}");
-            require!(!status(sim, N0).halted.is_empty(), "they do not say why they wait");
+            require!(status(sim, N0).map_version == 0, "they do not say why they wait");
             Ok(())
         },
     );
@@ -266,16 +266,18 @@ fn added_machines_that_are_all_installed_afresh_do_not_begin_a_place_again() {
     );
 }
 
-/// Until they reach another node, they cannot tell their cluster from a new one whose other nodes are late.
 #[test]
-fn a_place_that_was_begun_again_halts_once_another_node_is_reached_and_also_after_a_restart() {
+fn machines_that_are_installed_afresh_serve_nothing_alone_and_halt_once_another_node_is_reached() {
     run(
         || cluster(5, 1),
         async |sim| {
             isolate(sim, &[N0, N1, N2]);
             let nodes = install_afresh(sim, PLACE)?;
             let request = Request::Command { place: PLACE, command: Command::OpenSession };
-            require!(sim.ask(N0, request, 10 * SECOND).await.is_some(), "they wait for the others");
+            require!(
+                sim.ask(N0, request, 10 * SECOND).await.is_none(),
+                "they serve an empty place"
+            );
             for _ in 0..2 {
                 for &node in &nodes {
                     sim.world().stop(node, Stop::PowerLost)?;
@@ -284,7 +286,7 @@ fn a_place_that_was_begun_again_halts_once_another_node_is_reached_and_also_afte
                 sim.sleep(5 * SECOND).await;
                 heal(sim);
                 sim.sleep(10 * SECOND).await;
-                check_that_it_has_halted(sim, PLACE, N0, Halt::BegunAgain).await?;
+                check_that_it_has_halted(sim, PLACE, N0, Halt::NoCopy).await?;
             }
             Ok(())
         },
@@ -335,15 +337,22 @@ fn a_machine_that_goes_back_to_its_first_disk_halts_nothing() {
     );
 }
 
-/// What remains of R3c, which is among the known issues.
+/// Not even a late copy of the operator's request makes them.
 #[test]
-#[should_panic = "they serve an empty place"]
 fn machines_that_are_a_whole_cluster_do_not_begin_it_again() {
     run(
         || cluster(3, 1),
         async |sim| {
-            install_afresh(sim, PLACE)?;
-            check_that_it_has_halted(sim, PLACE, N0, Halt::NoCopy).await
+            for node in install_afresh(sim, PLACE)? {
+                sim.ask(node, Request::Found(sim.used_ticket.get().cloned()), SECOND).await;
+            }
+            let request = Request::Command { place: PLACE, command: Command::OpenSession };
+            require!(
+                sim.ask(N0, request, 10 * SECOND).await.is_none(),
+                "they serve an empty place"
+            );
+            require!(status(sim, N0).map_version == 0, "they do not say why they wait");
+            Ok(())
         },
     );
 }
@@ -524,8 +533,8 @@ fn machines_that_are_installed_afresh_and_interrupted_do_not_go_on_with_an_empty
                 let next = random.pick(&nodes);
                 nodes.retain(|it| *it != next);
                 heal(sim);
-                for referee in [N3, NodeId(4)] {
-                    nodes.iter().for_each(|node| cut(sim, *node, referee));
+                for other in [N3, NodeId(4)] {
+                    nodes.iter().for_each(|node| cut(sim, *node, other));
                 }
                 let longest = random.pick(&[10, 1000, 8000]);
                 sim.sleep(random.millis(1..=longest)).await;
@@ -576,7 +585,7 @@ fn add_a_place_at_two_nodes_with_emptied_disks(are_up: bool) {
             edit(sim, Edit::AddTable("so that the disks hold a map".into())).await?;
             sim.sleep(SECOND).await;
             emptied.iter().try_for_each(|node| restart_with(sim, *node, Stored::default()))?;
-            let up = sim.nodes().into_iter().map(|it| (it, status(sim, it).incarnation)).collect();
+            let up = sim.nodes().into_iter().collect();
             let away = || emptied.into_iter().filter(|_| !are_up);
             away().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
             let map = edit(sim, Edit::AddPlace { name: "annex".into(), region: None, up }).await?;
@@ -596,9 +605,7 @@ fn a_place_that_is_added_at_two_nodes_with_emptied_disks_serves() {
     add_a_place_at_two_nodes_with_emptied_disks(true);
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic(expected = "K14b: ")]
 fn a_place_that_is_added_while_two_nodes_with_emptied_disks_are_down_serves() {
     add_a_place_at_two_nodes_with_emptied_disks(false);
 }

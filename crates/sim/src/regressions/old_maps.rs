@@ -221,7 +221,7 @@ fn a_new_place_takes_no_write_until_an_older_one_knows_of_it() {
         || cluster(9, 1),
         async |sim| {
             isolate(sim, &[N1, N2]);
-            let up = (3..9).map(|it| (NodeId(it), status(sim, NodeId(it)).incarnation)).collect();
+            let up = (3..9).map(NodeId).collect();
             edit(sim, Edit::AddPlace { name: "annex".into(), region: None, up }).await?;
             sim.sleep(SECOND).await;
             let place = PlaceId(1);

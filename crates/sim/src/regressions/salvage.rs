@@ -154,7 +154,7 @@ fn a_place_that_was_alone_hides_no_launch_once_the_coordinator_has_had_it_send_i
         || cluster(3, 1),
         async |sim| {
             run_agent(sim, PLACE, &release(source!("lottery"), 0), "[0]").await;
-            let up = sim.nodes().into_iter().map(|it| (it, status(sim, it).incarnation)).collect();
+            let up = sim.nodes().into_iter().collect();
             edit(sim, Edit::AddPlace { name: "annex".to_owned(), region: None, up }).await?;
             let is_delivered = || sim.map().places.len() == 2 && !sim.map().places[0].owes_copies;
             wait_until(sim, "the copies are delivered", is_delivered).await?;
@@ -185,7 +185,7 @@ fn the_loss_of_a_stand_in_leaves_in_doubt_only_the_batches_that_were_so_before()
         edit(sim, Edit::DeclareLost(PlaceId(2))).await?;
         lose(sim, PlaceId(3)).await?;
         require!(is_in_doubt(sim, PlaceId(3), "batch").await, "the two losses did not overlap");
-        let up = sim.nodes().into_iter().map(|it| (it, status(sim, it).incarnation)).collect();
+        let up = sim.nodes().into_iter().collect();
         edit(sim, Edit::AddPlace { name: "annex".to_owned(), region: None, up }).await?;
         launch_in(sim, "later", PLACE, &code, "[0]").await;
         for stand_in in [4, 5, 6] {
@@ -217,7 +217,7 @@ fn a_batch_stays_in_doubt_when_only_places_that_were_added_since_are_left() {
         edit(sim, Edit::DeclareLost(last)).await?;
         lose(sim, home).await?;
         require!(is_in_doubt(sim, home, "batch").await, "the two losses did not overlap");
-        let up = sim.nodes().into_iter().map(|it| (it, status(sim, it).incarnation)).collect();
+        let up = sim.nodes().into_iter().collect();
         edit(sim, Edit::AddPlace { name: "annex".to_owned(), region: None, up }).await?;
         let is_delivered =
             || sim.map().places.len() == 4 && sim.map().places_with_copies_due().count() == 0;

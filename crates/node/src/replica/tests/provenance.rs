@@ -6,8 +6,6 @@ use crate::packet::Item;
 use crate::provenance::{ANY_POSITION, Reach};
 use crate::replica::Input;
 
-const EARLIER_DISK: Input = Input::HadEarlierDisk { has_recovered: false };
-
 /// Every replica holds the entries up to 1.2.
 fn group_with_a_write() -> Group {
     let mut group = Group::led_by_first();
@@ -145,56 +143,14 @@ fn a_second_history_stops_serving_when_it_meets_the_first_and_does_not_overwrite
     assert_eq!(group.disk(0).groups[&id].last_position(), real.groups[&id].last_position());
 }
 
-/// A node may learn only after the founding that its first disk was emptied before it.
-#[test]
-fn a_group_halts_only_once_two_of_its_founders_have_learned_of_earlier_disks() {
-    for [first, second] in [[0, 1], [1, 0], [1, 2], [2, 0]] {
-        let mut group = group_with_a_write();
-        group.give(first, EARLIER_DISK);
-        for restarted in [&[][..], &[first], &[0, 1, 2]] {
-            restart(&mut group, restarted);
-            assert_eq!(halts(&mut group), [None; 3], "one bad disk has halted a replica");
-            assert!(group.confirms_a_write());
-        }
-        group.give(second, EARLIER_DISK);
-        for restarted in [&[][..], &[0, 1, 2]] {
-            restart(&mut group, restarted);
-            for node in [first, second] {
-                assert_eq!(halts(&mut group)[node as usize], Some(Halt::BegunAgain));
-            }
-            assert!(!group.confirms_a_write());
-        }
-        assert_eq!(halts(&mut group), [Some(Halt::BegunAgain); 3], "they give different advice");
-        group.give(first, Input::AcceptLoss);
-        group.run_for(3000);
-        assert_eq!(halts(&mut group), [None; 3]);
-        assert!(group.confirms_a_write());
-    }
-}
-
-/// Node 0 begins on the strength of answers from two nodes that have had none themselves.
-#[test]
-fn a_group_halts_if_its_nodes_learn_of_earlier_disks_one_by_one_as_it_begins() {
-    let mut group = Group::new();
-    group.drop_if(|_, to, item| to > 0 && matches!(item, Item::Answer { .. }));
-    restart(&mut group, &[0, 1, 2]);
-    for node in [1, 2, 0] {
-        group.give(node, EARLIER_DISK);
-        group.drop_if(move |_, to, it| (node, to) == (1, 2) && matches!(it, Item::Answer { .. }));
-        group.run_for(5000);
-    }
-    assert!(!group.confirms_a_write(), "they serve an empty place");
-}
-
-/// Each answers a peer before it has had an answer itself, and so takes itself for a founder at first.
+/// Each answers a peer before it has had an answer itself.
 #[test]
 fn machines_that_are_installed_afresh_one_after_another_halt_nothing() {
     let mut group = group_with_a_write();
     for node in [0, 1, 2] {
-        group.empty(node, None);
+        group.empty(node, Some(ANY_POSITION));
         group.drop_if(move |_, to, item| to == node && matches!(item, Item::Answer { .. }));
         restart(&mut group, &[0, 1, 2]);
-        group.give(node, EARLIER_DISK);
         group.drop_if(|_, _, _| false);
         group.run_for(5000);
         restart(&mut group, &[0, 1, 2]);
@@ -210,9 +166,8 @@ fn two_machines_that_are_installed_afresh_leave_the_third_copy_to_go_on_from() {
         let mut group = group_with_a_write();
         group.kill(2);
         group.disk(2).groups.get_mut(&PLACE.into()).unwrap().provenance.history.reach = reach;
-        [0, 1].into_iter().for_each(|node| _ = group.empty(node, None));
+        [0, 1].into_iter().for_each(|node| _ = group.empty(node, Some(ANY_POSITION)));
         restart(&mut group, &[0, 1]);
-        [0, 1].into_iter().for_each(|node| group.give(node, EARLIER_DISK));
         restart(&mut group, &[2]);
         assert_eq!(halts(&mut group), [Some(Halt::MayBeBehind); 3]);
         group.give(0, Input::AcceptLoss);
