@@ -1,9 +1,9 @@
 //! The *ticket*: a file that lets the operator found a new cluster, once.
 //!
-//! `init` writes into it the file's own inode and time of birth, and its folder's inode, which no copy has. So the copies that go to the
-//! nodes, or into a backup, found nothing. To use the ticket is to replace it with the cluster's first map, which
-//! names the founders' disks. From then on it can only give that same map to those same disks. It is deleted once
-//! they have it.
+//! `init` writes into it the file's own inode and time of birth, and the inode of the cluster's directory. No copy
+//! has those, so the copies that go to the nodes, or into an archive, found nothing. To use the ticket is to replace
+//! it with the cluster's first map, which names the founders' disks. From then on it can only give that same map to
+//! those same disks. It is deleted once they have it.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -48,7 +48,7 @@ impl Cluster {
     fn unused_ticket(&self) -> Result<Contents, Error> {
         let stat =
             |path: PathBuf| fs::metadata(&path).map_err(|cause| Error::io("read", &path, cause));
-        let (file, folder) = (stat(self.layout.ticket())?, stat(self.layout.credentials())?);
+        let (file, folder) = (stat(self.layout.ticket())?, stat(self.dir().to_owned())?);
         Ok(Contents::Unused { inodes: [file.ino(), folder.ino()], born_at: file.created().ok() })
     }
 

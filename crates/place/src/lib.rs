@@ -32,6 +32,7 @@ mod state;
 mod step;
 mod store;
 
+pub use agent::cancellation::{Cancellation, Kill};
 pub use agent::hints::{Hint, Hints, Holding, Holdings};
 pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};
@@ -47,6 +48,7 @@ pub use command::{
     ClosedBatches, Command, Document, HandoverFit, Lease, LeaseState, LossRecoveryOrder, Occupancy,
     Once, Phase, Read, Rejection, Reply, Results, RowCursor, Ticket,
 };
+pub use command::{Revision, SaveCommand, Saving};
 pub use common::backstop::{Backstop, Fault, unmetered_time};
 pub use common::delta::{common_prefix, common_suffix};
 pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standing};
@@ -63,3 +65,4 @@ pub use legacy::VersionedState;
 pub use place::Place;
 pub use record::stored::Elided;
 pub use state::{State, Summary};
+pub use store::base::{Base, MemoryBase, Visitor};

@@ -60,14 +60,16 @@ impl Node {
                 Node::Add { host, region, port, no_start } => {
                     let node = add(&client, &mut cluster, host.as_deref(), region, port).await?;
                     if !no_start && is_this_machine(&node.host) {
+                        // The tokens may have been replaced.
+                        let client = connection::connect(cluster.dir()).await?;
                         start(&client, &cluster, node.name).await?;
                         // A node that loses its disk must not find itself the only replica here.
                         return Ok(cluster.record_map(client.map().await)?);
                     }
                     let (name, host, directory) = (node.name, node.host, cluster.dir().display());
                     note(&format!(
-                        "added {name}: on {host}, with {directory}'s cluster.json and credentials, \
-                         run `waypoint serve {directory} {name}`"
+                        "added {name}: copy to {host} only cluster.json, and credentials/ca.pem, {name}.pem \
+                         and operator.token, and there run `waypoint serve {directory} {name}`"
                     ));
                     Ok(())
                 }

@@ -175,6 +175,7 @@ impl Job {
     }
 
     async fn launch_and_follow(&self, client: &Client) -> Result<Outcome, Error> {
+        client.found().await?;
         let program = client.put_program(&self.modules).await?;
         let places = client.open_places().await;
         let place = places.first().cloned().unwrap_or_default();

@@ -4,6 +4,7 @@
 //! mark up (`shift`). The machine only offers that capture: whether the hop happens is the host's to
 //! say, and until it says so nothing has changed.
 
+mod cancel;
 mod changes;
 mod departure;
 mod held;
@@ -161,6 +162,10 @@ impl Machine {
         let was_waiting = std::mem::take(&mut self.is_waiting);
         let value = match answer? {
             Answer::Ended => self.leave_boundary()?,
+            Answer::Unwound(message) => {
+                self.leave_boundary()?;
+                return Err(raise(Problem::Cancelled.class(), message));
+            }
             _ if !was_waiting => {
                 return Err(fault("the machine was given an answer to no request"));
             }

@@ -1,4 +1,4 @@
-//! Failing an agent without running it: when it is cancelled, or when its step has been dropped. The
+//! Failing an agent without running it: when it is killed, or when its step has been dropped. The
 //! report holds its state as it last stood.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -33,12 +33,10 @@ impl AgentStep {
             Some(machine) => Some(machine.failure(kind, message)),
             None => Some(self.without_machine(Report::bare(kind, message, self.place).failure)),
         });
-        if cancellation == Cancellation::Requested {
-            effects.posts.insert(0, Post::Cancelled);
-        } else if cancellation == Cancellation::OutOfRoom {
+        if cancellation == Cancellation::OutOfRoom {
             effects.posts.insert(0, Post::OutOfRoom);
         }
-        effects
+        Effects { only_stops: true, ..effects }
     }
 
     /// Reports an agent that was in doubt towards a lost place. The loss recovery decides whether the
@@ -113,7 +111,7 @@ impl AgentStep {
     pub(super) fn save_innermost(&self, machine: &mut Machine) -> Option<SavedState> {
         let has_lost_a_boundary = matches!(
             self.resident.wait,
-            Wait::Over(Wakeup::Parted(_) | Wakeup::Answer(Answer::Ended))
+            Wait::Over(Wakeup::Parted(_) | Wakeup::Answer(Answer::Ended | Answer::Unwound(_)))
         );
         if has_lost_a_boundary || self.resident.boundaries.len() > 1 {
             return machine.save_frames().or_else(|| self.stored_state());
@@ -189,7 +187,9 @@ impl AgentStep {
             Machine::restore(self.program.clone(), image.clone(), self.budget(u64::MAX)).ok()?;
         match self.resident.wait {
             Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
-            Wait::Over(Wakeup::Answer(Answer::Ended)) => machine.resume(Answer::Ended),
+            Wait::Over(Wakeup::Answer(Answer::Ended | Answer::Unwound(_))) => {
+                machine.resume(Answer::Ended)
+            }
             _ => return Some(machine),
         }
         machine.step();

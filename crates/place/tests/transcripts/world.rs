@@ -30,10 +30,13 @@ pub struct World {
     places: Vec<Place>,
     /// Each applies its leader's records, and must come to the same state.
     followers: Vec<Place>,
+    stores: [crate::flushing::Flushing; 3],
     /// Whether long steps wait for `unpark`.
     pub parks_steps: bool,
     pub parked: Vec<Step>,
     pub loses_hints: bool,
+    /// Whether programs lack the name by which a library shows that it has `Cancelled`.
+    pub builds_without_cancelled: bool,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
     /// What is sent from the first to the second is lost.
@@ -134,11 +137,13 @@ impl World {
             Place::new(State::new(id, CAPACITY, &["stock".into()]).in_cluster_of(first_places))
         };
         let mut world = World {
+            stores: Default::default(),
             places: [HOME, A, B].map(place).into(),
             followers: [HOME, A, B].map(place).into(),
             parks_steps: false,
             parked: Vec::new(),
             loses_hints: false,
+            builds_without_cancelled: false,
             unreachable: None,
             severed: None,
             records: Vec::new(),
@@ -221,7 +226,10 @@ impl World {
         let files = [("test.py".to_owned(), format!("{PREAMBLE}{source}"))];
         let built =
             waypoint_compiler::build(&Sources::in_memory("test.py", files), Budget::default());
-        let modules = built.unwrap_or_else(|error| panic!("{error}")).modules;
+        let mut modules = built.unwrap_or_else(|error| panic!("{error}")).modules;
+        if self.builds_without_cancelled {
+            modules[0] = crate::unwinding::without_cancelled(&modules[0]);
+        }
         let program = Program::link(&modules).unwrap();
         let hash = program.manifest().hash();
         self.around.programs.insert(hash, program.into());
@@ -252,6 +260,7 @@ impl World {
         let place = &mut self.places[at.0 as usize];
         assert!(place.state() == self.followers[at.0 as usize].state(), "the replicas differ");
         *place = Place::new(State::decode(&place.state().encode()).unwrap());
+        self.stores[at.0 as usize] = Default::default();
         place.lead(self.around.context(at), [self.counter as u8; 32], None);
     }
 
@@ -301,6 +310,7 @@ impl World {
         if let Some(proposal) = place.poll_proposal(context.now) {
             place.handle_committed(context, &proposal.record).unwrap();
             self.followers[at.0 as usize].handle_committed(context, &proposal.record).unwrap();
+            self.stores[at.0 as usize].handle_committed(place);
             self.records.push((at, proposal.record));
         }
         self.think(at);

@@ -53,7 +53,7 @@ impl Leader {
         let step = self.prepare(context, id, resident);
         let attempt = step.watched_attempt(context.backstop, INLINE_FUEL);
         // Drop the step's copy of the tables first, so that its writes need not copy any pages.
-        let AgentStep { tables, resident, seed, .. } = step;
+        let AgentStep { tables, resident, seed, cancellation, .. } = step;
         drop(tables);
         let why = match attempt {
             Some((effects, _)) => {
@@ -62,7 +62,7 @@ impl Leader {
             }
             None => Discarded::TooLong,
         };
-        self.scheduler.keep_seed(id, seed);
+        self.scheduler.note_attempt(id, seed, cancellation);
         Some((why, resident))
     }
 
@@ -79,10 +79,7 @@ impl Leader {
             time_of_day: self.clock.time_of_day(),
             starts_at: self.clock.time_for_step(),
             seed: self.scheduler.seed_for(id),
-            cancellation: state
-                .cancellation_of(&resident)
-                .or_else(|| context.hints.cancellation_of(&resident))
-                .or_else(|| self.shortage.cancellation_of(id)),
+            cancellation: self.cancellation_of(context, id, &resident),
             resident,
             host_memory_bytes: context.backstop.memory_bytes_max(),
             fault: None,
@@ -93,9 +90,9 @@ impl Leader {
 
     pub(super) fn start_long(&mut self, context: Context<'_>, id: ResidentId, is_isolated: bool) {
         let counted_for = (!is_isolated).then(|| self.tenant_of(id));
-        let stop = Some(self.scheduler.start_running(id, counted_for));
-        let step = AgentStep { stop, ..self.prepare(context, id, self.runnable(id).clone()) };
-        self.scheduler.keep_seed(id, step.seed);
+        let mut step = self.prepare(context, id, self.runnable(id).clone());
+        step.stop = Some(self.scheduler.start_running(id, counted_for));
+        self.scheduler.note_attempt(id, step.seed, step.cancellation);
         self.run_elsewhere(Work::Agent(Box::new(step)));
     }
 
@@ -117,25 +114,35 @@ impl Leader {
         }
     }
 
-    /// Stops the long steps of agents that must stop, and finishes those that have waited for the time.
+    /// Whether a step's launch has been cancelled or killed since its last attempt began. It must then begin again,
+    /// so that it gets `Cancelled` in place of its wait, or does not run at all.
+    pub(in crate::leader) fn has_missed_cancellation(
+        &self,
+        context: Context<'_>,
+        id: ResidentId,
+    ) -> bool {
+        let known = self.scheduler.retries.get(&id).and_then(|retry| retry.cancellation);
+        self.cancellation_of(context, id, self.runnable(id)).is_some_and(|it| it.outranks(known))
+    }
+
+    /// Stops the long steps that must begin again, and finishes those that have waited for the time.
     pub(in crate::leader) fn review_long_steps(&mut self, context: Context<'_>) {
         for (id, running) in &self.scheduler.running {
-            if self.draft.state().cancellation_of(self.runnable(*id)).is_some() {
+            if self.has_missed_cancellation(context, *id) {
                 running.stop.store(true, Relaxed);
             }
         }
-        for (due, mut stepped) in std::mem::take(&mut self.early_steps) {
-            let running = self.scheduler.running.get(&stepped.id);
-            stepped.result.take_if(|_| running.is_some_and(|it| it.stop.load(Relaxed)));
-            match stepped.result.is_none() || context.now >= due {
+        for (due, stepped) in std::mem::take(&mut self.early_steps) {
+            match context.now >= due || self.has_missed_cancellation(context, stepped.id) {
                 true => self.finish_long(context, stepped),
                 false => self.early_steps.push((due, stepped)),
             }
         }
     }
 
-    fn finish_long(&mut self, context: Context<'_>, stepped: AgentStepped) {
+    fn finish_long(&mut self, context: Context<'_>, mut stepped: AgentStepped) {
         self.clock.observe(context);
+        stepped.result.take_if(|_| self.has_missed_cancellation(context, stepped.id));
         if let Some((effects, _)) = &stepped.result
             && effects.earliest_end > self.clock.now()
         {

@@ -18,7 +18,7 @@ use crate::leader::locks::LockWait;
 use crate::leader::room::Obstacle;
 use crate::state::State;
 
-/// How often to check whether an agent that waits for the map or for a larger host must stop.
+/// How often to check whether an agent that waits for the map or for a larger host has been cancelled.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What a blocked step waits for.
@@ -175,7 +175,7 @@ impl Leader {
                 }
                 _ => false,
             };
-            if is_over || self.must_stop(context, id, self.runnable(id)) {
+            if is_over || self.has_missed_cancellation(context, id) {
                 self.blocked.remove(id);
                 self.scheduler.wake(id);
             } else {

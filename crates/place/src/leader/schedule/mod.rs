@@ -27,6 +27,7 @@ pub use self::blocked::{Blocked, BlockedSteps};
 use super::Leader;
 use super::draft::Draft;
 use super::fair::{FairQueue, Tenant};
+use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::{Resident, Wait};
 use crate::host::Context;
 use crate::ids::{Moment, ResidentId};
@@ -71,6 +72,8 @@ struct Retry {
     patient_until: Option<Moment>,
     /// The use of the map for which it has waited already.
     confirmed: MapUse,
+    /// The one that its latest attempt knew of.
+    cancellation: Option<Cancellation>,
 }
 
 impl Scheduler {
@@ -146,9 +149,9 @@ impl Scheduler {
         self.retries.get(&id).map_or(seed, |retry| retry.seed)
     }
 
-    fn keep_seed(&mut self, id: ResidentId, seed: [u8; 32]) {
-        let retry = Retry { seed, patient_until: None, confirmed: MapUse::None };
-        self.retries.entry(id).or_insert(retry);
+    fn note_attempt(&mut self, id: ResidentId, seed: [u8; 32], cancellation: Option<Cancellation>) {
+        let retry = Retry { seed, patient_until: None, confirmed: MapUse::None, cancellation };
+        self.retries.entry(id).or_insert(retry).cancellation = cancellation;
     }
 
     fn retry_of(&mut self, id: ResidentId) -> &mut Retry {
@@ -186,13 +189,12 @@ fn has_room(
     id: ResidentId,
 ) -> bool {
     let state = draft.state();
-    let is_cancelled =
-        || state.residents.get(id).is_some_and(|it| state.cancellation_of(it).is_some());
+    let cancellation = || state.cancellation_of(state.residents.get(id)?);
     let at_once_max =
         if postponed.values().any(|it| *it == tenant) { 1 } else { LONG_STEPS_AT_ONCE_MAX };
     running_counts.get(&Some(tenant)).is_none_or(|count| *count < at_once_max)
         && draft.has_room_for(tenant)
-        && (!draft.rests.contains(tenant) || is_cancelled())
+        && (!draft.rests.contains(tenant) || cancellation().is_some_and(Cancellation::kills))
 }
 
 impl Leader {

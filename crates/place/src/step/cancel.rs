@@ -1,0 +1,131 @@
+//! The steps of a cancelled launch.
+//!
+//! `Cancelled` is raised in one of three ways. The place wakes a sleeper with [`Wakeup::Cancelled`], and so does
+//! the home an agent in `receive` or `join`. The caller of `agent(f)` gets it when `f` has ended by it. Any other
+//! agent goes on as usual, and gets it as the answer to its next request to wait.
+
+use waypoint_machine::{Answer, Failure, Problem, Program, Request, Stop};
+
+use super::failure::dropped;
+use super::run::{Next, Run};
+use super::{AgentStep, Dropped, Effects};
+use crate::agent::cancellation::Cancellation;
+use crate::agent::post::{End, Post};
+use crate::agent::report::Report;
+use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
+
+/// The library enters a boundary within this many instructions of getting its handle.
+const ENTRY_INSTRUCTIONS_MAX: usize = 1000;
+
+/// Whether this cancellation ends the resident's agents without running them.
+pub fn ends_unrun(cancellation: Cancellation, resident: &Resident, program: &Program) -> bool {
+    let was_born_cancelled = matches!(resident.wait, Wait::Over(Wakeup::Cancelled(_)))
+        && !matches!(resident.form, Form::Image(_));
+    cancellation.kills() || was_born_cancelled || !program.can_unwind()
+}
+
+/// The answer that raises `Cancelled` in the resident's innermost agent.
+pub(super) fn raise_in(resident: &mut Resident, cancellation: Cancellation) -> Answer {
+    Answer::Error(Problem::Cancelled, mark(resident, cancellation))
+}
+
+/// Notes that the innermost agent must never be interrupted again, and returns the exception's message.
+fn mark(resident: &mut Resident, cancellation: Cancellation) -> String {
+    if let Some(boundary) = resident.boundaries.last_mut() {
+        boundary.cancellation = Some(cancellation);
+    }
+    cancellation.describe().1.to_owned()
+}
+
+impl AgentStep {
+    /// Begins the step's letter, if it has one, with what the home may not know of the cancellation. That is
+    /// not worth a letter of its own, whose loss with a place would kill the launch.
+    pub(super) fn tell_home_of_cancellation(&self, effects: &mut Effects) {
+        use Cancellation::{Killed, MainFailed, Requested};
+        if let Some(reason @ (Requested | MainFailed | Killed)) = self.cancellation
+            && !effects.posts.is_empty()
+        {
+            let innermost = effects.resident.boundaries.last();
+            let unwinding = innermost.filter(|it| it.cancellation.is_some()).map(|it| it.agent);
+            effects.posts.insert(0, Post::Cancelled { reason, unwinding });
+        }
+    }
+}
+
+impl Run<'_> {
+    /// The cancellation for which `Cancelled` has yet to be raised in the innermost agent.
+    fn due_cancellation(&self) -> Option<Cancellation> {
+        self.step.cancellation.filter(|it| self.effects.resident.is_interrupted_by(*it))
+    }
+
+    /// Raises `Cancelled` in place of this request if it is due there, and returns whether it did.
+    pub(super) fn interrupt(&mut self, request: &Request) -> bool {
+        // The caller of `agent(f)` waits for `f`, and must not go on as if that had run.
+        let is_wait = |_: &_| request.is_wait() || *request == Request::NewHandle;
+        let Some(cancellation) = self.due_cancellation().filter(is_wait) else { return false };
+        // After the wait, the handlers would have had a step's fuel to themselves.
+        self.refuel();
+        self.machine.resume(raise_in(&mut self.effects.resident, cancellation));
+        true
+    }
+
+    /// How the caller of `agent(f)` goes on, now that `f` has ended. `has_unwound` is set if `Cancelled` ended it.
+    pub(super) fn answer_to_caller(&mut self, has_unwound: bool) -> Answer {
+        match self.due_cancellation().filter(|_| has_unwound) {
+            Some(cancellation) => Answer::Unwound(mark(&mut self.effects.resident, cancellation)),
+            None => Answer::Ended,
+        }
+    }
+
+    /// The boundary and the first wakeup of a spawned child. A server runs even in a cancelled launch,
+    /// because a handler may need it.
+    pub(super) fn birth_of(&mut self, boundary: Boundary) -> (Boundary, Wakeup) {
+        let cancellation = self.step.cancellation;
+        if !boundary.is_server {
+            return (boundary, cancellation.map_or(Wakeup::Start, Wakeup::Cancelled));
+        }
+        if !self.step.program.can_unwind() {
+            self.effects.posts.push(Post::CannotUnwind);
+        }
+        (Boundary { cancellation, ..boundary }, Wakeup::Start)
+    }
+
+    /// Ends the boundary that `agent(f)` has just been given a handle for, before it calls `f`.
+    pub(super) fn end_inner_unrun(&mut self, cancellation: Cancellation) -> Result<Next, Dropped> {
+        for _ in 0..ENTRY_INSTRUCTIONS_MAX {
+            match self.machine.step() {
+                Stop::Paused if self.machine.depth() < self.effects.resident.boundaries.len() => {}
+                Stop::Paused => {
+                    let (kind, message) = cancellation.describe();
+                    let failure = self.machine.failure(kind, message);
+                    let report = Report::new(failure, self.step.place, self.innermost()?);
+                    return self.end(End::Failed(Box::new(report)));
+                }
+                Stop::Failed(failure) => return Err(Dropped::Failed(failure)),
+                _ => break,
+            }
+        }
+        Err(dropped("MachineFault", "the machine did not enter the boundary that it asked for"))
+    }
+
+    /// Reports any exception that ends an unwinding agent as `Cancelled`.
+    pub(super) fn as_cancelled(&mut self, mut failure: Failure) -> Result<Failure, Dropped> {
+        let Some(cancellation) = self.innermost()?.cancellation else { return Ok(failure) };
+        let (kind, message) = cancellation.describe();
+        if failure.kind != kind {
+            // It stays an exception, so that it counts as a failure which the owner should look at.
+            failure.message = format!(
+                "{message}, and the agent then failed: {}: {}",
+                failure.kind, failure.message
+            );
+            failure.kind = kind.to_owned();
+            return Ok(failure);
+        }
+        let is_new =
+            matches!(&self.step.resident.boundaries[..], [only] if only.cancellation.is_none());
+        if is_new && !self.has_effects() {
+            return Err(Dropped::NothingToUndo(cancellation));
+        }
+        Ok(Failure { is_exception: false, ..failure })
+    }
+}
