@@ -66,7 +66,6 @@ class Nodes(Fleet):
             harness.UNLIMITED,
         ]
         succeeded(harness.waypoint("cluster", "init", self._config, *sizes, "--hosts", hosts))
-        self.token = (self._config / "credentials" / "operator.token").read_text().strip()
         self._tls = ssl.create_default_context(cafile=self._config / "credentials" / "ca.pem")
         self._tls.check_hostname = False
         sources = [Path(__file__).resolve().parent / "clock.c", harness.KIT / "hang.c"]

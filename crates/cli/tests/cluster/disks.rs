@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use crate::founding::wait_until_none_has_a_map;
 use crate::harness::{Cluster, Running, launches, run, text, wait_until, waypoint};
 use crate::warnings::has_logged;
 
@@ -30,8 +31,7 @@ fn nodes_that_start_without_their_disks_wait_for_them() {
     cluster.kill_nodes(0..3);
     (0..3).for_each(|node| rename("n", "real", node).unwrap());
     cluster.start_nodes(0..3);
-    wait_until_halted(&cluster, "declare-lost depot-0");
-    cluster.run(&["place", "accept-loss", "depot-0", "--force"], "").fails(2, "a copy left");
+    wait_until_none_has_a_map(&cluster);
     for node in 0..3 {
         cluster.kill_nodes([node]);
         rename("n", "empty", node).and_then(|()| rename("real", "n", node)).unwrap();
@@ -89,7 +89,7 @@ fn a_reader_fails_if_outcomes_that_it_has_read_are_lost_and_others_take_their_po
 }
 
 #[test]
-fn the_only_node_does_not_start_without_its_log_until_it_is_told_to() {
+fn the_only_node_never_serves_without_its_log() {
     let mut cluster = start_with_a_row(1);
     let directory = cluster.directory();
     cluster.kill_nodes([0]);
@@ -97,7 +97,7 @@ fn the_only_node_does_not_start_without_its_log_until_it_is_told_to() {
     run(&mut waypoint(&["serve", text(&directory), "n0"]), "").fails(1, "n0.started");
     fs::remove_file(directory.join("n0.started")).unwrap();
     cluster.start_nodes([0]);
-    assert!(cluster.stock("depot-0", "bolts").is_null());
+    wait_until_none_has_a_map(&cluster);
 }
 
 #[test]
@@ -134,16 +134,6 @@ fn the_only_node_gives_unknown_peers_time_to_call_after_a_power_cut() {
     let began = Instant::now();
     cluster.start_nodes([0]);
     assert_eq!(cluster.stock("depot-0", "bolts"), 40);
-    assert!(began.elapsed() >= Duration::from_secs(3));
-}
-
-#[test]
-fn the_only_node_gives_unknown_peers_time_to_call_on_a_machine_that_was_just_installed() {
-    let mut cluster = Cluster::stopped(1, 1);
-    fs::remove_file(cluster.directory().join("credentials/ca.key")).unwrap();
-    let began = Instant::now();
-    cluster.start_nodes([0]);
-    cluster.wait_until_serving();
     assert!(began.elapsed() >= Duration::from_secs(3));
 }
 

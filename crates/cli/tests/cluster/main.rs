@@ -14,6 +14,7 @@ mod disks;
 mod documents;
 mod doubt;
 mod examples;
+mod founding;
 mod harness;
 mod inspect;
 mod inspect_edges;

@@ -182,6 +182,7 @@ pub fn restart_cut_off(cluster: &mut Cluster, node: usize, copy: &Path) {
 fn the_disk_of_a_node_that_is_up_is_not_given_up_because_another_cannot_hear_it() {
     let (copy, mut cluster) = (tempfile::tempdir().unwrap(), Cluster::start(4, 4));
     wait_until("all have recovered", || is_settled(&cluster.status()));
+    std::os::unix::fs::symlink(cluster.directory().join("n3"), copy.path().join("n3")).unwrap();
     restart_cut_off(&mut cluster, 3, copy.path());
     let mut removing = Running::start(&mut cluster.command(&["node", "remove", "n3"]));
     wait_until("it waits for n3", || {

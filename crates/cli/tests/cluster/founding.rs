@@ -1,0 +1,62 @@
+//! A cluster is founded once, by the operator's first command. Nodes never found one.
+
+use std::fs;
+use std::process::Command;
+
+use crate::harness::{Cluster, Running, run, text, wait_until, waypoint};
+use crate::warnings::has_logged;
+
+const ROW: &str = r#"{"place": "depot-0", "key": "bolts", "value": 40}"#;
+const NO_MAP: &str = "waits to be founded, or has an empty or old disk";
+
+/// The operator's command founds nothing, and goes on waiting.
+pub fn wait_until_none_has_a_map(cluster: &Cluster) {
+    waits_for_a_map(&mut cluster.command(&["table", "dump", "inventory"]));
+}
+
+fn waits_for_a_map(command: &mut Command) {
+    let mut running = Running::start(command);
+    wait_until("it says why it waits", || {
+        assert!(running.child.try_wait().unwrap().is_none(), "{}", running.stderr());
+        running.stderr().contains(NO_MAP)
+    });
+}
+
+#[test]
+fn only_the_directory_that_init_wrote_founds_the_cluster() {
+    let (mut cluster, elsewhere) = (Cluster::stopped(1, 1), tempfile::tempdir().unwrap());
+    let copy = elsewhere.path().join("copy");
+    run(Command::new("cp").arg("-a").args([&cluster.directory(), &copy]), "").succeeds();
+    cluster.start_nodes([0]);
+    wait_until("the node says that it waits", || has_logged(&cluster, "awaiting_map", ""));
+    waits_for_a_map(&mut waypoint(&["table", "dump", "inventory", "--cluster", text(&copy)]));
+    cluster.run(&["table", "load", "inventory"], ROW).succeeds();
+}
+
+#[test]
+fn machines_that_are_all_installed_afresh_serve_nothing() {
+    let mut cluster = Cluster::stopped(3, 1);
+    let directory = cluster.directory();
+    let description = fs::read(directory.join("cluster.json")).unwrap();
+    cluster.start_nodes(0..3);
+    cluster.run(&["table", "load", "inventory"], ROW).succeeds();
+    cluster.kill_nodes(0..3);
+    for node in ["n0", "n1", "n2"] {
+        fs::remove_dir_all(directory.join(node)).unwrap();
+        fs::remove_file(directory.join(node).with_extension("started")).unwrap();
+    }
+    fs::write(directory.join("cluster.json"), description).unwrap();
+    cluster.start_nodes(0..3);
+    wait_until_none_has_a_map(&cluster);
+}
+
+#[test]
+fn a_place_whose_nodes_are_late_is_founded_when_they_come() {
+    let mut cluster = Cluster::stopped(5, 5);
+    cluster.start_nodes(0..3);
+    cluster.run(&["table", "load", "inventory"], ROW).succeeds();
+    cluster.start_nodes(3..5);
+    cluster.run(&["table", "load", "inventory"], &ROW.replace("depot-0", "depot-3")).succeeds();
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    assert_eq!(cluster.stock("depot-3", "bolts"), 40);
+}
