@@ -1,6 +1,6 @@
 //! Declaring a place lost, and what that means for a batch's results.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -36,6 +36,8 @@ pub struct Losses {
     /// Those that may have had launches of the batch.
     homes: BTreeSet<String>,
     stand_ins: BTreeSet<String>,
+    /// How many outcomes each has no room for, if any.
+    awaited: BTreeMap<String, u64>,
     is_known: bool,
 }
 
@@ -45,6 +47,7 @@ impl Losses {
         self.is_known |= !page.outcomes.is_empty() || page.running > 0;
         if page.error.take_if(|problem| problem.code == Code::PlaceLost).is_some() {
             self.homes.insert(page.home.clone());
+            self.awaited.extend((page.awaited > 0).then(|| (page.home.clone(), page.awaited)));
             page.finished = true;
         } else if page.is_stand_in {
             self.stand_ins.insert(page.home.clone());
@@ -54,6 +57,10 @@ impl Losses {
     /// A batch of which no trace is left cannot be told from one that never was.
     pub fn problem(&self, batch: &str) -> Option<Problem> {
         let list = |homes: &BTreeSet<String>| Vec::from_iter(homes.iter().cloned()).join(", ");
+        if !self.awaited.is_empty() {
+            let homes = list(&self.awaited.keys().cloned().collect());
+            return Some(awaited_outcomes(self.awaited.values().sum(), &homes));
+        }
         let message = if !self.homes.is_empty() {
             format!(
                 "launches of `{batch}` that started at {} may be missing, since they may have \
@@ -68,4 +75,13 @@ impl Losses {
         };
         Some(Problem::new(Code::PlaceLost, message))
     }
+}
+
+pub fn awaited_outcomes(count: u64, homes: &str) -> Problem {
+    let message = format!(
+        "{count} of the outcomes at {homes} cannot be read yet, because the place that stands in has \
+         no room for them"
+    );
+    let remedy = "enlarge its nodes' disks or forget other batches, and read again".to_owned();
+    Problem { remedy, ..Problem::new(Code::PlaceLost, message) }
 }

@@ -1,6 +1,8 @@
 //! `waypoint stuck`: what the cluster is holding up and what to do, then what waits of its own accord.
 
-use waypoint_client::api::{self, FailedChild, WaitGroup, Waiting, describe_seconds};
+use waypoint_client::api::{
+    self, FailedChild, Resource, Shortage, WaitGroup, Waiting, describe_seconds,
+};
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
@@ -8,6 +10,7 @@ use crate::table::table;
 use crate::{output, report};
 
 const FAILED_CHILDREN_MAX: usize = 10;
+const PLACES_NAMED_MAX: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Stuck {
@@ -33,10 +36,11 @@ impl Stuck {
 }
 
 fn describe(
-    api::Stuck { older_than, groups, failed_children, unreachable, .. }: &api::Stuck,
+    api::Stuck { older_than, groups, shortages, failed_children, unreachable, .. }: &api::Stuck,
 ) -> String {
     let (held_up, others): (Vec<_>, Vec<_>) = groups.iter().partition(|it| it.needs_attention);
     let mut parts: Vec<String> = held_up.into_iter().map(describe_held_up).collect();
+    parts.extend(shortages.iter().map(describe_shortage));
     if parts.is_empty() {
         let scope = if unreachable.is_empty() { "" } else { " at the places that answer" };
         let time = describe_seconds(*older_than);
@@ -50,6 +54,21 @@ fn describe(
         parts.push(table(headings, 2, others.into_iter().map(row), usize::MAX));
     }
     parts.join("\n") + &output::incomplete(unreachable, "What waits there may not be shown.")
+}
+
+fn describe_shortage(Shortage { node, lacks, places }: &Shortage) -> String {
+    let lacks = match lacks {
+        Resource::Memory => "memory",
+        Resource::Disk => "disk",
+    };
+    let (named, others) = places.split_at(places.len().min(PLACES_NAMED_MAX));
+    let more =
+        if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+    format!(
+        "Launches are refused at {}{more}, because {node} is short of {lacks}\n  \
+         → `waypoint forget` a batch, delete rows, or give {node} more {lacks}\n",
+        named.join(", ")
+    )
 }
 
 fn describe_failed_children(children: &[FailedChild]) -> String {

@@ -30,7 +30,7 @@ pub enum InspectQuery {
     Sources(ProgramHash),
 
     // The rest go to a home.
-    /// `Running` or `Ended`. The view describes these agents, and the first few others that wait at the
+    /// `Running`, `Unshown` or `Ended`. The view describes these agents, and the first few others that wait at the
     /// home.
     Launch { launch: LaunchKey, agents: Vec<AgentId> },
     /// `Batches`: the first few by name that begin with the prefix and come after `after`.
@@ -61,6 +61,7 @@ pub enum View {
         is_full: bool,
         /// Its nodes lack the memory or the disk for it to grow.
         is_short_of_room: bool,
+        refuses_launches: Option<Shortfall>,
         /// Some failed children of launches that still run, each with its batch. Only in the first part.
         failed_children: Vec<(Name, Arc<Failed>)>,
         next: Option<Bookmark>,
@@ -85,6 +86,8 @@ pub enum View {
         failures_count: u64,
     },
     Ended(Arc<Outcome>),
+    /// The launch has ended, but its outcome cannot be shown yet.
+    Unshown,
     Batches {
         batches: Vec<(Name, Tally)>,
         has_more: bool,
@@ -104,6 +107,20 @@ pub enum View {
     StateLeft(PlaceId, AgentId),
     /// A part of their bytes, and how many more come after it.
     Leftovers(Bytes, u64),
+}
+
+/// What a place lacks, and the number of the node that has least of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shortfall {
+    pub resource: Resource,
+    pub node: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    Memory,
+    Disk,
 }
 
 /// An agent, as one place knows it.
@@ -162,6 +179,8 @@ pub enum Cause {
     Home,
     /// It has ended, and its home has yet to hear of that.
     Reporting,
+    /// Its launch has ended, and a second place has yet to take a copy of the outcome.
+    Copying,
     /// A table at another place.
     Table,
     /// Room at a place that has refused it as full.

@@ -67,6 +67,7 @@ struct Reader {
     /// How many outcomes the home is known to have.
     ended: u64,
     running: u64,
+    awaited: u64,
     may_be_incomplete: bool,
     next: Next,
     silent_polls: u32,
@@ -278,6 +279,7 @@ fn read(
             checksum: cursor.checksum,
             ended: 0,
             running: 0,
+            awaited: 0,
             may_be_incomplete: false,
             next: Next::Count,
             silent_polls: 0,
@@ -303,7 +305,10 @@ impl Reader {
                     format!("{} was lost, and some launches may have left no trace", page.home);
                 page.error = Some(Problem::new(api::Code::PlaceLost, message));
             }
-            page.running = reader.running;
+            if page.finished && reader.awaited > 0 {
+                page.error = Some(api::awaited_outcomes(reader.awaited, &page.home));
+            }
+            (page.running, page.awaited) = (reader.running, reader.awaited);
             let standing = reader.call.directory().standing(reader.home);
             page.is_stand_in = matches!(standing, Standing::Lost { .. });
             let goes_on = !page.finished && page.error.is_none();
@@ -335,10 +340,10 @@ impl Reader {
             self.check_cursor(&counts)?;
         }
         (self.ended, self.running, self.silent_polls) = (counts.ended, counts.running, 0);
-        self.may_be_incomplete = counts.may_be_incomplete;
+        (self.awaited, self.may_be_incomplete) = (counts.awaited, counts.may_be_incomplete);
         self.next = match self.until {
             Until::Now => Next::Finish,
-            Until::Ended if counts.running == 0 => Next::Finish,
+            Until::Ended if counts.running == counts.awaited => Next::Finish,
             Until::Ended | Until::Closed => Next::Poll,
         };
         Ok(())
@@ -367,7 +372,7 @@ impl Reader {
         self.silent_polls = if outcomes.is_empty() { self.silent_polls + 1 } else { 0 };
         if self.next != Next::Finish {
             self.ended = self.ended.max(results.ended);
-            let may_be_over = self.until == Until::Ended && results.running == 0;
+            let may_be_over = self.until == Until::Ended && results.running == results.awaited;
             if may_be_over || self.silent_polls >= SILENT_POLLS_MAX {
                 self.next = Next::Count;
             }
