@@ -19,3 +19,5 @@ rule of recovery. We did not build it.
 
 **The tests.** `a_place_that_is_added_while_two_nodes_with_emptied_disks_are_down_serves`, in `crates/sim/src/regressions/old_disks.rs`, is expected to fail. A run of a survey that meets this
 fails at once and names it. None of CI's seeds did when this was written. One of 5,500 others did: 6102467 of `--replacements --overlapping-commands`.
+
+**Closed since.** The coordinator founds a place on the disks that its nodes have when they are up: see [explicit founding](../decisions/131-founding.md).

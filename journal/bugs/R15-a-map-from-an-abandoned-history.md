@@ -36,4 +36,6 @@ A later machine that is still running when `node add` gives its name out again h
 
 In the first case, a node sees just what it would see if it had been away while the cluster grew, and then it must believe the stranger. We considered asking the metadata group first. A node that gets no answer would still have to
 believe the stranger in the end, and that is how things stand while restored machines boot one by one. Closing it needs a restore to be declared, which starts a new history, and that was not built.
-[The procedure for a restore](../../docs/guides/disks.md#restoring-every-node-from-a-backup) avoids all these cases.
+[The procedure for a restore](../../docs/guides/backups.md) avoids all these cases.
+
+**Closed since.** A restored cluster has [a new id and new certificates](../decisions/130-backups.md), so the milestones are gone. Putting back copies of every node's files is now outside the fault model.

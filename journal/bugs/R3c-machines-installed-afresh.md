@@ -31,3 +31,5 @@ aims cuts and power losses at that moment. Of its first 1,500 seeds, 15 failed b
 **What is left, and why it cannot be fixed.** Take three machines with empty disks and the first `cluster.json`, which reach only each other. In one world the cluster is new, and its other nodes, if it has any, start
 tomorrow. The place must serve, as it always has. In another world they have been installed afresh, and the nodes that knew them are down or cut off. The three have the same disks and the same inputs in both, so they
 do the same in both until such a node is reached. `machines_that_are_a_whole_cluster_do_not_begin_it_again` shows it, and is expected to fail.
+
+**Closed since.** Nodes no longer found anything: see [explicit founding](../decisions/131-founding.md), which replaced the referees.

@@ -24,3 +24,5 @@ an unknown node but the map, which they send only every 3 s.
 grows, and the machine is later started from the image where no peer reaches it. Until a peer or a newer client calls, the node has the same disks and the same inputs in both, so it does the same in both.
 A clock does not help, because the first machine may stay off for as long. The case `replication:image-of-the-first-machine-and-an-old-client` is expected to fail. A file system that does not record when a file was made leaves a restore of files
 just as invisible.
+
+**Closed since.** [Growth replaces every token](../decisions/132-tokens-on-growth.md). An old image with an old client is now in the fault model.

@@ -272,7 +272,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [R14b](R14b-a-pause-is-no-restore.md) | A node that was paused just as another died stalled their places for good. |
 | [R14c](R14c-answers-from-before-the-restore.md) | A restored replica could recover on answers from before its snapshot. |
 | [R14d](R14d-two-paused-nodes.md) | Two nodes that were paused together wait for a third that died meanwhile (open). |
-| [R15](R15-a-map-from-an-abandoned-history.md) | A machine that was added after a backup replaced the restored cluster's map with its own (partly open, as R15b). |
+| [R15](R15-a-map-from-an-abandoned-history.md) | A machine that was added after a backup replaced the restored cluster's map with its own. |
 | [S1](S1-islands.md) | Nodes that shared places only with each other never caught up on the map. |
 | [S2](S2-a-cut-link-at-the-coordinator.md) | One cut link at the coordinator stopped the repair of a dead node's places. |
 | [S3](S3-the-end-of-a-slowdown.md) | When the coordinator's slowdown ended, it took every node for silent and cancelled every move. |
