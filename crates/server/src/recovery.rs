@@ -123,7 +123,7 @@ mod tests {
             let machine = Machine { map, data: data.unwrap(), cluster, _root: root };
             machine.data.note_release("old");
             let mut log = machine.start("old").unwrap();
-            let map = Write::PutBlob { key: BlobKey::Map, data: machine.map.encode().into() };
+            let map = Write::PutBlob { key: BlobKey::Map, data: machine.map.encode() };
             log.write_and_sync(&[map]).unwrap();
             log.write_and_sync(writes).unwrap();
             log.add_end_marker().unwrap();
