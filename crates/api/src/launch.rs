@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Code, Json, Problem, Tracing, check_name, check_size, parse_object};
+use super::{Code, Json, LauncherTag, Problem, Tracing, check_name, check_size, parse_object};
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -106,6 +106,9 @@ pub struct Launches<L = Launch> {
     // not for a night.
     #[serde(default, skip_serializing_if = "Tracing::is_off")]
     pub trace: Tracing,
+    /// Who sends them. Without it, readers of results do not wait for the sender's other launches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub launcher: Option<LauncherTag>,
     pub launches: Vec<L>,
 }
 

@@ -5,7 +5,8 @@ mod cursors;
 mod inspect;
 mod json;
 mod launch;
-mod lease;
+mod launcher;
+mod launcher_watch;
 mod lines;
 mod lost;
 mod members;
@@ -29,7 +30,11 @@ pub use json::{Json, from_slice};
 pub use launch::{
     Compiled, Launch, Launches, Limits, SourceDirectory, SourceFiles, Upload, Uploaded, Verdict,
 };
-pub use lease::{LEASE_TIME, Lease, LeaseState, LeaseStore, LeaseWatch, Leases};
+pub use launcher::{
+    Attempt, ClosedLaunchers, LastBeat, LauncherReport, LauncherStanding, LauncherTag, Launchers,
+    ReportedState, Settle, Settlement, UnfinishedLauncher, UnfinishedState, check_expected,
+};
+pub use launcher_watch::{LauncherSource, LauncherWatch, SILENCE_MAX};
 pub use lines::Lines;
 pub use lost::{DeclareLost, Loss, Losses};
 pub use members::{AtRisk, NewPlace, Removal, Remove};

@@ -71,8 +71,10 @@ codes! {
         "upload the program to this node, and try again";
     StillRunning, 409, "The batch cannot be forgotten yet.",
         "wait for the batch to end, or cancel it";
-    LeaseExpired, 409, "A launcher fell silent, so a reader of results may lack some outcomes.",
-        "let that `waypoint launch` finish or repeat it, or cancel the batch, and then read the results again";
+    LeaseExpired, 409, "A launcher has not finished, so a reader may lack outcomes. To a launcher: it has been closed.",
+        "repeat that `waypoint launch`, or give it up with `waypoint close`, and then read the results again";
+    UnexpectedCount, 409, "The batch has another number of outcomes than the reader expected.",
+        "check the number, and that the batch has been sent all of its input";
     Superseded, 409, "A later write of the session has applied.",
         "number a session's writes upwards, and send one at a time";
     StaleCursor, 409, "A home has gone back to an earlier state, and has lost outcomes that the reader has had.",

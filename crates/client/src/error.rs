@@ -40,7 +40,8 @@ impl Error {
     pub fn is_bad_input(&self) -> bool {
         use Code::{
             HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired,
-            StaleCursor, StillRunning, StillServing, Superseded, Unavailable, WouldReopen,
+            StaleCursor, StillRunning, StillServing, Superseded, Unavailable, UnexpectedCount,
+            WouldReopen,
         };
         !matches!(
             self.code(),
@@ -50,6 +51,7 @@ impl Error {
                     | Superseded
                     | StaleCursor
                     | LeaseExpired
+                    | UnexpectedCount
                     | PlaceLost
                     | HoldsRows
                     | StillServing

@@ -18,7 +18,8 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures_util::stream::{BoxStream, Stream, StreamExt};
 use hyper::Method;
@@ -31,10 +32,10 @@ use crate::api::{
     Code, Launch, Launches, Limits, Problem, Tracing, Verdict, check_name, name_some,
 };
 use crate::due_queue::{DuePlaces, DueQueue, Outlet, produce};
-use crate::lease::Writer;
+use crate::launcher::LauncherReporter;
 use crate::request::{Request, RetryReason};
 use crate::route::time_to_store;
-use crate::{Client, Error, HeldLease, Program, Result};
+use crate::{Client, Error, Program, Result};
 
 /// The most launches that may have been read but not acknowledged, not counting parked ones.
 const WINDOW_MAX: usize = 32_768;
@@ -86,12 +87,12 @@ struct LaunchSender {
     batch: Name,
     limits: Limits,
     trace: Tracing,
-    lease: Option<Arc<Writer>>,
+    reporter: Option<Arc<LauncherReporter>>,
     /// The channel needs no bound, because it carries only launches that are already held.
     news: mpsc::UnboundedSender<News>,
 }
 
-struct Launcher {
+struct Window {
     launch_sender: LaunchSender,
     due_queue: DueQueue<Role>,
     queues: BTreeMap<Role, Queue>,
@@ -154,12 +155,12 @@ impl Client {
         trace: Tracing,
         launches: impl Stream<Item = Launch> + Send + 'static,
     ) -> BoxStream<'static, Result<Acknowledged>> {
-        self.launch_under(None, program, batch, limits, trace, launches)
+        self.launch_as(None, program, batch, limits, trace, launches)
     }
 
-    fn launch_under(
+    pub(crate) fn launch_as(
         &self,
-        lease: Option<Arc<Writer>>,
+        reporter: Option<Arc<LauncherReporter>>,
         program: &Program,
         batch: &str,
         limits: Limits,
@@ -168,8 +169,8 @@ impl Client {
     ) -> BoxStream<'static, Result<Acknowledged>> {
         let (news, inbox) = mpsc::unbounded_channel();
         let (client, program, batch) = (self.clone(), program.clone(), batch.into());
-        let launcher = Launcher {
-            launch_sender: LaunchSender { client, program, batch, limits, trace, lease, news },
+        let window = Window {
+            launch_sender: LaunchSender { client, program, batch, limits, trace, reporter, news },
             due_queue: DueQueue::new(self, GATHER_PAUSE),
             queues: BTreeMap::new(),
             repeats: HashMap::new(),
@@ -179,24 +180,11 @@ impl Client {
             held: Size::default(),
             parked: Size::default(),
         };
-        produce(|outlet| launcher.run(launches, inbox, outlet))
+        produce(|outlet| window.run(launches, inbox, outlet))
     }
 }
 
-impl HeldLease {
-    /// Like [`Client::launch`], but it fails, and sends no more, once the lease has been closed.
-    pub fn launch(
-        &self,
-        program: &Program,
-        limits: Limits,
-        launches: impl Stream<Item = Launch> + Send + 'static,
-    ) -> BoxStream<'static, Result<Acknowledged>> {
-        let (leases, lease) = (&self.writer.leases, Some(self.writer.clone()));
-        leases.client.launch_under(lease, program, &leases.batch, limits, Tracing::Off, launches)
-    }
-}
-
-impl Launcher {
+impl Window {
     async fn run(
         mut self,
         input: impl Stream<Item = Launch>,
@@ -205,11 +193,18 @@ impl Launcher {
     ) -> Result<()> {
         check_name("a batch's name", &self.launch_sender.batch)?;
         let mut input = pin!(input);
+        let reporter = self.launch_sender.reporter.clone();
+        let mut closed = pin!(async {
+            match reporter {
+                Some(reporter) => reporter.until_closed().await,
+                None => std::future::pending().await,
+            }
+        });
         // How the input ended, once it has.
         let mut ending: Option<Result<()>> = None;
         loop {
             if let Some(ending) = ending.take_if(|_| self.held.count == 0) {
-                return self.report_refused().and(ending);
+                return ending.and(self.report_refused());
             }
             let has_room = self.has_room();
             tokio::select! {
@@ -217,12 +212,13 @@ impl Launcher {
                 Some(news) = inbox.recv() => {
                     let (mut acknowledged, refused_before) = (Vec::new(), self.refused.len());
                     let settled = self.settle(news, &mut acknowledged);
-                    if ending.is_none() {
+                    if !matches!(ending, Some(Ok(()))) {
                         self.announce_refusals(&self.refused[refused_before..]);
                     }
                     let _ = outlet.send(Ok(acknowledged)).await;
                     settled?;
                 }
+                () = &mut closed => return Err(Problem::launcher_closed().into()),
                 due_by_node = self.due_queue.next() => {
                     due_by_node.into_iter().for_each(|(node, due_places)| self.dispatch(node, due_places));
                 }
@@ -505,15 +501,17 @@ impl LaunchSender {
         self.program.make_known_at(&self.client, node, timeout).await?;
         let launches = open.iter().flatten().map(|pending| &pending.launch).collect();
         let (program, limits) = (self.program.hash().to_owned(), self.limits);
-        let mut request = Request::new(Method::POST, &["batches", &self.batch, "launches"])
-            .with(&Launches { program, limits, trace: self.trace, launches });
+        let launcher = self.reporter.as_ref().map(|reporter| reporter.tag());
+        let request = Request::new(Method::POST, &["batches", &self.batch, "launches"])
+            .with(&Launches { program, limits, trace: self.trace, launcher, launches });
         let timeout = timeout + time_to_store(&request);
-        if let Some(lease) = &self.lease {
-            lease.check_not_closed().await.map_err(RetryReason::Refused)?;
-            let (lease, checked_at) = (lease.clone(), SystemTime::now());
-            request.is_stale = Some(Arc::new(move || lease.needs_another_check(checked_at)));
+        let effective = self.reporter.as_ref().map(|reporter| &reporter.effective_requests);
+        effective.inspect(|count| _ = count.fetch_add(1, Ordering::SeqCst));
+        let response = self.client.nodes.send(node, &request, timeout).await;
+        if response.as_ref().is_err_and(|refusal| !refusal.is_transient()) {
+            effective.inspect(|count| _ = count.fetch_sub(1, Ordering::SeqCst));
         }
-        let mut response = self.client.nodes.send(node, &request, timeout).await?;
+        let mut response = response?;
         drop(request);
         loop {
             let verdicts: Vec<Verdict> = response.lines().await?;

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::stream::{self, StreamExt};
+use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
 use hyper::{HeaderMap, Method, Uri};
@@ -59,7 +61,7 @@ pub struct Nodes {
     /// Held while a newer map is fetched, so that concurrent requests do not all fetch it.
     catching_up: tokio::sync::Mutex<()>,
     /// The HTTP client. It connects directly, and ignores any proxies that the environment names.
-    http: Http<HttpsConnector<HttpConnector>, Request>,
+    http: Http<HttpsConnector<HttpConnector>, Full<Bytes>>,
     cluster: String,
     authorization: String,
     health: Mutex<HashMap<NodeId, Health>>,
@@ -273,7 +275,7 @@ impl Nodes {
             .header(NODES_HEADER, self.map_cache().origins.len())
             .header(PROTOCOL_HEADER, u16::from(PROTOCOL_VERSION))
             .header(TIMEOUT_HEADER, format!("{:.3}", place_timeout.as_secs_f64()))
-            .body(request.clone())
+            .body(Full::new(request.body.clone()))
             .map_err(|error| {
                 RetryReason::Refused(Problem::new(Code::Invalid, error.to_string()))
             })?;
@@ -336,7 +338,7 @@ impl Nodes {
     }
 }
 
-fn connection_pool(tls: rustls::ClientConfig) -> Http<HttpsConnector<HttpConnector>, Request> {
+fn connection_pool(tls: rustls::ClientConfig) -> Http<HttpsConnector<HttpConnector>, Full<Bytes>> {
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
     tcp.set_nodelay(true);

@@ -1,14 +1,11 @@
 //! One request, and reading its response.
 
-use std::pin::Pin;
-use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use http_body_util::BodyExt;
 use hyper::Method;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::body::Incoming;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,31 +21,6 @@ pub struct Request {
     pub method: Method,
     pub path: String,
     pub body: Bytes,
-    /// It is asked once there is a connection, just before the body is written. If it says so, the attempt fails.
-    pub is_stale: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
-}
-
-impl Body for Request {
-    type Data = Bytes;
-    type Error = &'static str;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        _: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
-        Poll::Ready(match self.is_stale.take() {
-            Some(is_stale) if is_stale() => Some(Err("the request has waited too long")),
-            _ => (!self.body.is_empty()).then(|| Ok(Frame::data(std::mem::take(&mut self.body)))),
-        })
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.is_empty()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        SizeHint::with_exact(self.body.len() as u64)
-    }
 }
 
 /// Why one attempt failed.
@@ -75,7 +47,7 @@ impl Request {
             path.push('/');
             path.extend(utf8_percent_encode(segment, NON_ALPHANUMERIC));
         }
-        Request { method, path, body: Bytes::new(), is_stale: None }
+        Request { method, path, body: Bytes::new() }
     }
 
     pub fn with(self, body: &impl Serialize) -> Request {
@@ -147,19 +119,4 @@ impl RetryReason {
 
 fn decode<T: DeserializeOwned>(text: &[u8]) -> Result<T, RetryReason> {
     crate::api::from_slice(text).map_err(RetryReason::nonsense)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn the_body_of_a_stale_request_is_not_written() {
-        for is_stale in [false, true] {
-            let mut request = Request::new(Method::POST, &[]).with(&7);
-            request.is_stale = Some(Arc::new(move || is_stale));
-            let written = request.collect().await.ok().map(|body| body.to_bytes());
-            assert_eq!(written, (!is_stale).then(|| "7".into()));
-        }
-    }
 }

@@ -17,10 +17,11 @@ use waypoint_map::NodeId;
 use waypoint_place::PlaceId;
 
 use crate::api::{
-    Code, Cursors, ITEMS_MAX, LeaseWatch, Losses, Outcome, Page, Problem, Read, Until, check_name,
+    Code, Cursors, ITEMS_MAX, LauncherWatch, Losses, Outcome, Page, Problem, Read, Until,
+    check_name,
 };
 use crate::due_queue::{DuePlaces, DueQueue, Outlet, produce};
-use crate::lease::BatchLeases;
+use crate::launcher::BatchLaunchers;
 use crate::request::{Request, RetryReason};
 use crate::{Client, Result};
 
@@ -56,9 +57,9 @@ struct PageRequest {
 }
 
 impl Client {
-    /// Streams a batch's outcomes. With `wait`, the stream ends once no launcher holds a lease on
+    /// Streams a batch's outcomes. With `wait`, the stream ends once no launcher is sending to
     /// the batch, and every launch that was acknowledged by then has ended. It fails if there is no
-    /// such batch, and at the end if a launcher has fallen silent.
+    /// such batch, and at the end if a launcher has not finished.
     pub fn results(&self, batch: &str, wait: bool) -> BoxStream<'static, Result<Outcome>> {
         produce(|outlet| {
             let mut reader = Reader::new(self, batch, outlet);
@@ -100,11 +101,11 @@ impl Reader {
 
     async fn read_batch(&mut self, wait: bool) -> Result<()> {
         check_name("a batch's name", &self.batch)?;
-        let leases = BatchLeases { client: self.client.clone(), batch: self.batch.clone() };
-        let mut watch = LeaseWatch::new(leases);
+        let launchers = BatchLaunchers { client: self.client.clone(), batch: self.batch.clone() };
+        let mut watch = LauncherWatch::new(launchers);
         if wait {
             self.read_until_launchers_end(&mut watch).await?;
-            if !self.has_launches && !watch.shows_that_batch_exists() {
+            if !self.has_launches && !watch.launchers().has_any {
                 watch.until_batch_may_exist().await?;
                 self.read_until_launchers_end(&mut watch).await?;
             }
@@ -116,10 +117,10 @@ impl Reader {
         }
         // This comes first, because the report of a loss says that no other outcome is missing.
         if wait {
-            watch.check_none_expired(&self.batch)?;
+            watch.launchers().check_all_finished(&self.batch)?;
         }
         self.report_losses()?;
-        match self.has_launches || watch.shows_that_batch_exists() {
+        match self.has_launches || watch.launchers().has_any {
             true => Ok(()),
             false => Err(Problem::no_such_batch(&self.batch).into()),
         }
@@ -127,7 +128,7 @@ impl Reader {
 
     async fn read_until_launchers_end(
         &mut self,
-        watch: &mut LeaseWatch<BatchLeases>,
+        watch: &mut LauncherWatch<BatchLaunchers>,
     ) -> Result<()> {
         loop {
             let following = async {

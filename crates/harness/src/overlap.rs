@@ -1,7 +1,7 @@
 //! A script that reads a batch's results while its `launch` is still sending.
 //!
 //! The reader starts once the first launch has been acknowledged or refused, and the rest of the input comes later.
-//! Sometimes the launcher is paused in between, for longer than its lease lasts.
+//! Sometimes the launcher is paused in between, for longer than a reader waits for it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Child;
 use tokio::time::sleep;
-use waypoint_client::api::LEASE_TIME;
+use waypoint_client::api::SILENCE_MAX;
 
 use crate::command::{Command, Exit};
 use crate::history::Event;
@@ -22,7 +22,7 @@ use crate::script::Scripts;
 
 const TRIPS: u32 = 4;
 const GAP_MS_MAX: u64 = 2000;
-const PAUSE: Duration = LEASE_TIME.saturating_add(Duration::from_secs(2));
+const PAUSE: Duration = SILENCE_MAX.saturating_add(Duration::from_secs(2));
 const PAUSE_ONE_IN: u32 = 8;
 const REFUSAL: &str = "the cluster has refused";
 

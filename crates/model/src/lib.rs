@@ -3,7 +3,8 @@
 //! The simulator runs the real code through a sample of long histories. These models run an
 //! abstraction through *all* the short ones. [`handoff`] models agents that move between places.
 //! [`recovery`] runs the node's real `Recovery` type inside a minimal Raft whose disks can lose
-//! data, and whose replicas move through the map's real `Configuration` type.
+//! data, and whose replicas move through the map's real `Configuration` type. [`launchers`] models
+//! how a reader of results knows that a batch is whole.
 //!
 //! Liveness ("the protocol can always finish") is checked as an invariant: from each reachable
 //! state, a fixed script without faults must reach the end. That needs no assumption about
@@ -12,6 +13,7 @@
 //! Each model can be given a *flaw*, a deliberate bug, to show that its checks can fail.
 
 pub mod handoff;
+pub mod launchers;
 pub mod recovery;
 
 use std::fmt::Debug;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use waypoint_model::{check, handoff, recovery};
+use waypoint_model::{check, handoff, launchers, recovery};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -21,6 +21,7 @@ struct Arguments {
 #[derive(clap::Subcommand)]
 enum Protocol {
     Handoff(handoff::Handoff),
+    Launchers(launchers::Launchers),
     #[command(alias = "rejoin")]
     Recovery(recovery::RecoveryModel),
     /// Takes random walks through the model of recovery, on one thread, instead of visiting every state.
@@ -38,6 +39,7 @@ fn main() -> ExitCode {
     let (Arguments { protocol, threads }, began) = (Arguments::parse(), Instant::now());
     let report = match protocol {
         Protocol::Handoff(model) => check(model, threads),
+        Protocol::Launchers(model) => check(model, threads),
         Protocol::Recovery(model) => check(model, threads),
         Protocol::Walk { walks, from, model } => model.walk(from..from.saturating_add(walks)),
     };

@@ -169,7 +169,7 @@ fn main() {
         let (limits, tracing) = Default::default();
         let terms = Terms { launch, home, program: program.hash(), limits, tables: None, tracing };
         let arguments = format!(r#"[[{route}], "blob", {cargo_bytes}, {number}]"#).into();
-        NewLaunch { terms: Arc::new(terms), arguments }
+        NewLaunch::new(Arc::new(terms), arguments)
     };
     let launches = (0..agents).map(launch).collect();
 

@@ -24,6 +24,7 @@ mod home;
 mod host;
 mod ids;
 mod inspect;
+pub mod launchers;
 mod leader;
 mod place;
 mod record;
@@ -42,8 +43,8 @@ pub use command::view::{
     WaitGroup, Waited,
 };
 pub use command::{
-    ClosedBatches, Command, Document, HandoverFit, Lease, LeaseState, LossRecoveryOrder, Occupancy,
-    Once, Phase, Read, Rejection, Reply, Results, RowCursor, Ticket,
+    ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,
+    Rejection, Reply, Results, RowCursor, Ticket,
 };
 pub use common::backstop::{Backstop, Fault, unmetered_time};
 pub use common::delta::{common_prefix, common_suffix};

@@ -367,7 +367,7 @@ mod tests {
                             tables: None,
                             tracing: Default::default(),
                         });
-                        let command = Command::Launch(NewLaunch { terms, arguments: "[]".into() });
+                        let command = Command::Launch(NewLaunch::new(terms, "[]".into()));
                         node.handle_request(now, RequestId(1), Request::Command { place, command });
                     }
                     _ => {}

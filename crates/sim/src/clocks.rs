@@ -57,7 +57,7 @@ async fn wait(sim: &Sim, number: u32, slack: Duration) -> Checked {
         tracing: Default::default(),
     });
     let arguments = json!([how, WAIT.as_secs()]).to_string().into();
-    let command = Command::Launch(NewLaunch { terms, arguments });
+    let command = Command::Launch(NewLaunch::new(terms, arguments));
     let asked_at = sim.now();
     client.command_with_code(registrar, command, Some(&code)).await;
     let deadline = sim.now() + WAIT + slack;

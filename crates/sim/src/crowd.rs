@@ -115,10 +115,8 @@ impl Crowd {
             tables: None,
             tracing: Default::default(),
         };
-        let launch = NewLaunch {
-            terms: Arc::new(terms),
-            arguments: json!([self.nodes, HOPS, PAUSE_SECONDS]).to_string().into(),
-        };
+        let arguments = json!([self.nodes, HOPS, PAUSE_SECONDS]).to_string();
+        let launch = NewLaunch::new(Arc::new(terms), arguments.into());
         let mut client = Client::new(sim);
         let reply = client.command_with_code(registrar, Command::Launch(launch), Some(&code)).await;
         require!(reply == Reply::Done, "a launch was answered with {reply:?}");

@@ -59,7 +59,7 @@ async fn launch_explorer(sim: &Sim, sleep_seconds: u32, question: &str) -> Launc
         tracing: Default::default(),
     });
     let arguments = format!(r#"["{}", {sleep_seconds}, "{question}"]"#, directory.name(UNAWARE));
-    let command = Command::Launch(NewLaunch { terms, arguments: arguments.into() });
+    let command = Command::Launch(NewLaunch::new(terms, arguments.into()));
     sim.ask(GATEWAY, Request::Command { place: START, command }, SECOND).await;
     key
 }

@@ -332,7 +332,7 @@ impl Trial {
         });
         let stops: Vec<_> = courier.stops[1..].iter().map(|it| format!("depot-{}", it.0)).collect();
         let arguments = json!([stops, self.cargo_bytes]).to_string().into();
-        Command::Launch(NewLaunch { terms, arguments })
+        Command::Launch(NewLaunch::new(terms, arguments))
     }
 }
 

@@ -32,6 +32,7 @@ from .errors import (
     TooLarge,
     Unauthorized,
     Unavailable,
+    UnexpectedCount,
     WrongCluster,
 )
 from .launches import Launch, Limits
@@ -44,5 +45,5 @@ __all__ = [
     "Launch", "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
     "NoSuchPlace", "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem",
     "Program", "Row", "SessionExpired", "StaleCursor", "StillRunning", "Table", "TooLarge", "Unauthorized",
-    "Unavailable", "WrongCluster",
+    "Unavailable", "UnexpectedCount", "WrongCluster",
 ]  # fmt: skip

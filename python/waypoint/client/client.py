@@ -7,9 +7,9 @@ from typing import Any, Self
 
 from . import status, tables
 from .directory import Directory
-from .errors import Unavailable
-from .launches import Launcher, LaunchLike, Limits
-from .leases import HeldLease
+from .errors import Invalid, Unavailable
+from .launches import Launcher, LaunchLike, Limits, first_id
+from .launchers import Reporter
 from .nodes import Nodes, Request
 from .outcome import Outcome, parse_outcome
 from .program import ProgramLike, Upload, as_program
@@ -52,9 +52,16 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def close(self) -> None:
-        """Closes the connections that are idle."""
-        self._nodes.close()
+    def close(self, batch: str | None = None) -> None:
+        """Closes the connections that are idle, or with a `batch`, does what `waypoint close` does.
+
+        That gives up the batch's unfinished launchers, so that `results` can succeed without them.
+        What they have launched runs on, but they can add no more.
+        """
+        if batch is None:
+            self._nodes.close()
+        else:
+            self._call("POST", batch_path(batch, "close"))
 
     # Launches
 
@@ -64,6 +71,7 @@ class Client:
         batch: str,
         launches: Iterable[LaunchLike],
         *,
+        name: str | None = None,
         limits: Limits = Limits(),
         on_acknowledged: Callable[[str], object] | None = None,
     ) -> int:
@@ -74,29 +82,42 @@ class Client:
         raises, once all before it are durable. Ids that a loss has left in doubt raise `PlaceLost`,
         once all the others are. Each is logged when it is refused.
 
+        If the call ends before its input does, `results` fails until a later call with the same
+        `name` has finished, or until `close`. The name is by default the first launch's id.
+
         `on_acknowledged` gets each id when it is durable: on other threads, but one at a time.
         What it raises ends the call.
         """
         check_name("a batch's name", batch)
-        with HeldLease(self._nodes, batch) as lease:
+        if name is not None:
+            check_name("a launcher's name", name)
+        with Reporter(self._nodes, batch, name, first_id(launches)) as reporter:
             upload = Upload(self._nodes, as_program(program), asdict(limits))
-            launcher = Launcher(self._nodes, lease, upload, batch, limits, on_acknowledged)
+            launcher = Launcher(self._nodes, reporter, upload, batch, limits, on_acknowledged)
             count = launcher.run(launches)
-        # The whole input has been sent, so the lease is finished even if some ids were refused.
+        # The whole input has been sent, so the launcher has finished even if some ids were refused.
         launcher.report_refused()
         return count
 
     def results(
-        self, batch: str, *, wait: bool = True, timeout: float | None = None
+        self,
+        batch: str,
+        *,
+        wait: bool = True,
+        expect: int | None = None,
+        timeout: float | None = None,
     ) -> Iterator[Outcome]:
         """Gives each launch's outcome exactly once, as it ends, whatever fails meanwhile.
 
         It goes on until nobody is still launching into the batch and every launch has ended, or
         without `wait` gives only those that have. A launcher that has died holds it up for at most
-        10 s, and it then ends by raising `LeaseExpired`. It also raises `NoSuchBatch`, or
+        10 s. If any has not finished, it ends by raising `LeaseExpired`. It also raises
+        `UnexpectedCount` unless there were exactly `expect` outcomes, `NoSuchBatch`, or
         `TimeoutError` if `timeout` seconds pass first.
         """
-        return Reader(self._nodes, batch, wait, deadline_after(timeout)).read()
+        if expect is not None and (type(expect) is not int or expect < 0):
+            raise Invalid(f"`expect` must be a number of outcomes, not {expect!r}")
+        return Reader(self._nodes, batch, wait, deadline_after(timeout)).read(expect)
 
     def outcome(self, batch: str, id: str, *, timeout: float | None = None) -> Outcome:
         """Waits for one launch to end. Raises `TimeoutError` if `timeout` seconds pass first."""

@@ -95,9 +95,15 @@ class StillRunning(Problem):
 
 
 class LeaseExpired(Problem):
-    """A launcher fell silent, so a reader of results may lack some outcomes."""
+    """A launcher has not finished, so a reader may lack outcomes. In a launcher: it was closed."""
 
     code = "lease_expired"
+
+
+class UnexpectedCount(Problem):
+    """The batch has another number of outcomes than the reader expected."""
+
+    code = "unexpected_count"
 
 
 class StaleCursor(Problem):

@@ -12,15 +12,16 @@ import logging
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import ExitStack, suppress
 from dataclasses import asdict, dataclass, field
 from typing import NamedTuple
 
 from .errors import Invalid, PlaceLost, Problem, Silent, is_transient, parse_problem
-from .leases import HeldLease
+from .launchers import Reporter
 from .nodes import Nodes, Request
 from .program import Upload
 from .route import Abandoned, Route, check_place
-from .values import ARGUMENTS_DEPTH_MAX, batch_path, check_name, dump, encode
+from .values import ARGUMENTS_DEPTH_MAX, batch_path, check_name, dump, encode, name_some
 
 _log = logging.getLogger("waypoint")
 
@@ -58,6 +59,15 @@ class Limits:
 LaunchLike = tuple[str, str, Sequence[object]] | tuple[str, str]
 
 
+def first_id(launches: Iterable[LaunchLike]) -> str | None:
+    """The id of the first launch, if it is valid and can be had without reading the input."""
+    match launches:
+        case [[str(id), *_], *_]:
+            with suppress(Invalid):
+                return check_name("a launch's id", id)
+    return None
+
+
 @dataclass
 class _Pending:
     id: str
@@ -81,14 +91,14 @@ class Launcher:
     def __init__(
         self,
         nodes: Nodes,
-        lease: HeldLease,
+        reporter: Reporter,
         upload: Upload,
         batch: str,
         limits: Limits,
         on_acknowledged: Callable[[str], object] | None,
     ) -> None:
         self._nodes = nodes
-        self._lease = lease
+        self._reporter = reporter
         self._upload = upload
         self._path = batch_path(batch, "launches")
         self._limits = dump(asdict(limits))
@@ -115,7 +125,7 @@ class Launcher:
                 for count, launch in enumerate(launches, 1):
                     pending = self._check(count, launch)
                     if count == 1:
-                        self._lease.begin_with(pending.id)
+                        self._reporter.begin_with(pending.id)
                     self._admit(pending)
             except Exception:
                 # Those that came before a bad one stand.
@@ -133,7 +143,7 @@ class Launcher:
     def report_refused(self) -> None:
         """Raises if a loss has left any ids in doubt."""
         if self._refused:
-            some = ", ".join(self._refused[:5]) + (", ..." if self._refused[5:] else "")
+            some = name_some(self._refused)
             raise PlaceLost(
                 f"{len(self._refused)} launches were refused ({some}): their ids were recorded at a "
                 "place that has been declared lost, so the cluster cannot tell whether they have run "
@@ -251,11 +261,14 @@ class Launcher:
         node = route.pick()
         program = dump(self._upload.name_at(node))
         launches = b",".join(pending.text for pending in share.values())
-        body = b'{"program":%s,"limits":%s,"launches":[%s]}' % (program, self._limits, launches)
-        request = Request("POST", self._path, body, last_check=self._lease.check_not_closed)
+        fields = program, self._limits, dump(self._reporter.tag()), launches
+        body = b'{"program":%s,"limits":%s,"launcher":%s,"launches":[%s]}' % fields
+        request = Request("POST", self._path, body)
         problem: Problem = Silent(f"the response of {node.name} was cut short")
-        self._lease.check_not_closed()
-        with self._nodes.send(node, request, route.timeout(request)) as response:
+        with ExitStack() as stack:
+            with self._reporter.launching():
+                sending = self._nodes.send(node, request, route.timeout(request))
+                response = stack.enter_context(sending)
             for verdict in filter(None, response.lines()):
                 if "error" not in verdict:
                     self._acknowledge(share.pop(verdict["index"]))

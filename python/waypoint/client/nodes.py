@@ -12,7 +12,7 @@ import threading
 import time
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -49,8 +49,6 @@ class Request:
     method: str
     path: str
     body: bytes = b""
-    # It is called before the last byte is sent. If it raises, the request has no effect.
-    last_check: Callable[[], None] | None = None
 
 
 class Response:
@@ -245,9 +243,7 @@ class Nodes:
         )
         try:
             connection.watch(watch)
-            head = connection.request(
-                request.method, request.path, request.body, headers, request.last_check
-            )
+            head = connection.request(request.method, request.path, request.body, headers)
             connection.watch(_silence_limit(node, SILENCE_SECONDS_MAX))
             if head.status != HTTPStatus.MISDIRECTED_REQUEST:
                 self._is_found = True

@@ -17,8 +17,10 @@ from collections.abc import Callable, Generator, Iterator
 from contextlib import closing
 from typing import Any
 
-from .errors import NoSuchBatch, PlaceLost, Problem, Silent, is_transient, parse_problem
-from .leases import LeaseWatch
+from .errors import (
+    NoSuchBatch, PlaceLost, Problem, Silent, UnexpectedCount, is_transient, parse_problem,
+)  # fmt: skip
+from .launcher_watch import LauncherWatch
 from .nodes import Nodes, Request
 from .outcome import Outcome, parse_outcome
 from .route import Route, refresh_map
@@ -37,7 +39,7 @@ class Reader:
         self._batch = batch
         self._path = batch_path(batch, "pages")
         self._wait = wait
-        self._watch = LeaseWatch(nodes, batch, deadline)
+        self._watch = LauncherWatch(nodes, batch, deadline)
         self._cursors: dict[str, dict[str, int]] = {}
         # Hashes of the ids that have been given. They move to the set only if a home is lost.
         self._recently_given = array("q")
@@ -46,9 +48,10 @@ class Reader:
         self._lost_homes: set[str] = set()
         self._stand_ins: set[str] = set()
         self._is_known = False
+        self._given_count = 0
         self._ended_places = self._count_ended_places()
 
-    def read(self) -> Iterator[Outcome]:
+    def read(self, expect: int | None) -> Iterator[Outcome]:
         with closing(self._watch) as watch:
             if self._wait:
                 yield from self._read_until_launchers_end()
@@ -61,11 +64,16 @@ class Reader:
                     watch.poll()
         # This comes first, because the report of a loss says that no other outcome is missing.
         if self._wait:
-            self._watch.check_none_expired()
+            self._watch.check_all_finished()
         self._report_losses()
         if not self._exists():
             message = f"there is no batch `{self._batch}`"
             raise NoSuchBatch(message, "`waypoint batches` lists the batches")
+        if expect not in (None, self._given_count):
+            raise UnexpectedCount(
+                f"expected {expect} outcomes of `{self._batch}`, but found {self._given_count}",
+                "check the number, and that the batch has been sent all of its input",
+            )
 
     def _exists(self) -> bool:
         return self._is_known or bool(self._lost_homes) or self._watch.shows_that_batch_exists()
@@ -154,6 +162,7 @@ class Reader:
             del self._recently_given[:]
             outcomes = [each for each in outcomes if hash(each["id"]) not in self._given]
         self._recently_given.extend(hash(each["id"]) for each in outcomes)
+        self._given_count += len(outcomes)
         yield from map(parse_outcome, outcomes)
         if page["finished"]:
             self._unfinished.remove(page["home"])

@@ -124,3 +124,7 @@ def batch_path(batch: str, *rest: str) -> str:
 
 def launch_path(batch: str, id: str, *rest: str) -> str:
     return batch_path(batch, "launches", check_name("a launch's id", id), *rest)
+
+
+def name_some(names: list[str]) -> str:
+    return ", ".join(names[:5]) + (", ..." if names[5:] else "")

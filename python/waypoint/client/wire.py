@@ -90,15 +90,11 @@ class Connection:
         path: str,
         body: bytes,
         headers: dict[str, str],
-        last_check: Callable[[], None] | None,
     ) -> http.client.HTTPResponse:
         self.is_reusable = False
-        parts: bytes | Iterator[bytes] = body
-        if last_check is not None:
-            parts, headers = _checked(body, last_check), headers | {"Content-Length": str(len(body))}
         with _as_silence(self._node):
             try:
-                self._http.request(method, path, parts, headers | self._authorization)
+                self._http.request(method, path, body, headers | self._authorization)
             except BaseException as error:
                 # Those frames hold the token, and pytest and error trackers show their variables.
                 raise error.with_traceback(None)
@@ -117,12 +113,6 @@ class Connection:
 
     def close(self) -> None:
         self._socket.plain.close()
-
-
-def _checked(body: bytes, check: Callable[[], None]) -> Iterator[bytes]:
-    yield body[:-1]
-    check()
-    yield body[-1:]
 
 
 @contextmanager

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
-use waypoint_client::{Client, HeldLease, api};
+use futures_util::TryStreamExt;
+use waypoint_client::{Client, Launcher, api};
 
 use crate::budget::BudgetOptions;
 use crate::connection::ClusterOption;
@@ -20,6 +20,9 @@ pub struct Launch {
     /// The name by which these launches' results are read
     #[arg(long)]
     batch: String,
+    /// Name this launcher, so that a later one of the same name repeats it [default: its first id]
+    #[arg(long = "as", value_name = "NAME")]
+    name: Option<String>,
     #[command(flatten)]
     imports: program::ImportPaths,
     #[command(flatten)]
@@ -34,24 +37,32 @@ struct Acknowledgement {
 impl Launch {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         named.with_client(async |client| {
-            // The lease comes first, because a program's top level can take long to run.
-            let lease = client.take_lease(&self.batch);
+            // The launcher reports first, because a program's top level can take long to run.
+            let (input, launches) = Input::read(api::Launch::parse);
+            let mut launcher =
+                client.begin_launcher(&self.batch, self.name.as_deref(), launches)?;
             let mut has_refusals = false;
-            let sent = self.build_and_send(&client, &lease, &mut has_refusals).await;
-            // Ids that a loss has left in doubt are reported last, when there is nothing more to send.
-            if sent.is_err() && !has_refusals {
-                lease.abandon().await;
-                return sent;
+            let sent = self.build_and_send(&client, &mut launcher, &input, &mut has_refusals).await;
+            // Refused ids are reported last, once every line that was read has had its verdict.
+            let (refused, stopped) = match has_refusals || sent.is_ok() {
+                true => (sent, input.finish()),
+                false => (Ok(()), sent),
+            };
+            if stopped.is_err() {
+                launcher.fail().await;
+                refused.unwrap_or_else(|error| output::note(&error.to_string()));
+                return stopped;
             }
-            let finished = lease.finish().await;
-            sent.and(finished.map_err(Error::from))
+            let finished = launcher.finish().await;
+            refused.and(finished.map_err(Error::from))
         })
     }
 
     async fn build_and_send(
         &self,
         client: &Client,
-        lease: &HeldLease,
+        launcher: &mut Launcher,
+        input: &Input,
         has_refusals: &mut bool,
     ) -> Result<(), Error> {
         let built = program::build(
@@ -66,18 +77,10 @@ impl Launch {
             return Err(program::lacks_main(&self.file));
         }
         let program = client.put_program(&built.modules).await?;
-        let (input, launches) = Input::read(api::Launch::parse);
-        let mut launches = launches.fuse().boxed();
-        let first = launches.next().await;
-        if let Some(first) = &first {
-            lease.begin_with(&first.id).await;
-        }
-        let launches = stream::iter(first).chain(launches);
-        let durable = lease.launch(&program, self.budget.limits(), launches);
+        let durable = launcher.launch(&program, self.budget.limits());
         let durable =
             durable.inspect_err(|it| *has_refusals = it.code() == Some(api::Code::PlaceLost));
         let lines = durable.map_ok(|launch| Acknowledgement { id: launch.id });
-        output::json_lines(lines.map_err(|error| input.locate(error))).await?;
-        input.finish()
+        output::json_lines(lines.map_err(|error| input.locate(error))).await
     }
 }

@@ -3,6 +3,7 @@
 mod batches;
 mod cancel;
 mod check;
+mod close;
 mod cluster;
 mod completions;
 mod console;
@@ -41,6 +42,8 @@ pub enum Command {
     Stuck(stuck::Stuck),
     /// Cancel a batch, or one launch of it
     Cancel(cancel::Cancel),
+    /// Give up a batch's unfinished launchers, so that `results --wait` can succeed without them
+    Close(close::Close),
     /// Free the outcomes of a batch that has ended
     Forget(forget::Forget),
     /// Create, load and dump the places' tables
@@ -83,6 +86,7 @@ impl Command {
             Command::Inspect(inspect) => inspect.run(named),
             Command::Stuck(stuck) => stuck.run(named),
             Command::Cancel(cancel) => cancel.run(named),
+            Command::Close(close) => close.run(named),
             Command::Forget(forget) => forget.run(named),
             Command::Table(table) => table.run(named),
             Command::Cluster(cluster) => cluster.run(),

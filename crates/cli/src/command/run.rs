@@ -244,7 +244,7 @@ impl Job {
 
     async fn cancel(&self, client: &Client) -> waypoint_client::Result<()> {
         // The launch may still be on its way, and only a batch that exists can be cancelled.
-        client.take_lease(&self.batch).finish().await?;
+        client.begin_launcher(&self.batch, None, stream::empty())?.finish().await?;
         client.cancel(&self.batch, None).await?;
         client.results(&self.batch, true).try_collect::<Vec<_>>().await.map(drop)
     }

@@ -96,7 +96,11 @@ async fn a_value_passes_exactly_from_a_row_through_an_agent_to_a_result() {
 async fn results_are_refused_where_a_broken_stream_would_look_complete() {
     let (cluster, _) = start(1, 1).await;
     let api = Caller::new(cluster.directory());
-    api.ok("POST", "batches/b/leases", r#"{"id": "mine", "renewal": 0, "state": "finished"}"#);
+    api.ok(
+        "POST",
+        "batches/b/launchers",
+        r#"{"launcher": {"id": "mine"}, "beat": 0, "state": "finished"}"#,
+    );
     for path in ["batches/b/results", "batches/b/results?wait=true"] {
         assert_eq!(api.ok("GET", path, ""), "");
         let (status, body) = api.call_in("HTTP/1.0", "GET", path, "");
@@ -153,7 +157,7 @@ async fn every_error_has_a_code_and_a_remedy() {
 }
 
 #[tokio::test]
-async fn a_mistyped_batch_is_not_found_and_a_lease_keeps_its_results_open() {
+async fn a_mistyped_batch_is_not_found_and_a_launcher_keeps_its_results_open() {
     let (cluster, _) = start(1, 4).await;
     let api = Caller::new(cluster.directory());
     let paths = ["b/results", "b/results?wait=true", "b/failures"].map(|path| ("GET", path));
@@ -162,11 +166,11 @@ async fn a_mistyped_batch_is_not_found_and_a_lease_keeps_its_results_open() {
     }
 
     let program = parse(&api.ok("POST", "sources/a.py", "def main(): pass"))["program"].clone();
-    let write_lease = |renewal: u64, state: &str| {
-        let lease = json!({"id": "mine", "renewal": renewal, "state": state});
-        api.ok("POST", "batches/b/leases", &lease.to_string());
+    let report = |beat: u64, state: &str| {
+        let body = json!({"launcher": {"id": "mine"}, "beat": beat, "state": state});
+        api.ok("POST", "batches/b/launchers", &body.to_string());
     };
-    write_lease(0, "sending");
+    report(0, "sending");
     std::thread::scope(|scope| {
         let reading = scope.spawn(|| api.ok("GET", "batches/b/results?wait=true", ""));
         for number in 1..=3 {
@@ -174,10 +178,21 @@ async fn a_mistyped_batch_is_not_found_and_a_lease_keeps_its_results_open() {
             let launch = json!({"id": number.to_string(), "place": "depot-0", "args": []});
             let request = json!({"program": program, "launches": [launch]});
             api.ok("POST", "batches/b/launches", &request.to_string());
-            write_lease(number, "sending");
+            report(number, "sending");
         }
-        write_lease(4, "finished");
+        report(4, "finished");
         let outcomes = reading.join().unwrap();
         assert_eq!(outcomes.lines().filter(|line| !line.is_empty()).count(), 3);
     });
+    let error_in = |query: &str| {
+        let lines = api.ok("GET", &format!("batches/b/results?{query}"), "");
+        parse(lines.trim_end().lines().last().unwrap())["error"]["code"].clone()
+    };
+    assert_eq!(error_in("wait=true&expect=4"), "unexpected_count");
+    let failed = json!({"launcher": {"id": "other"}, "beat": 1, "state": "failed"}).to_string();
+    api.ok("POST", "batches/b/launchers", &failed);
+    assert_eq!(error_in("wait=true&expect=3"), "lease_expired");
+    assert_eq!(parse(&api.ok("POST", "batches/b/close", ""))["closed"][0]["id"], "other");
+    assert!(error_in("wait=true&expect=3").is_null());
+    assert_eq!(parse(&api.ok("POST", "batches/b/launchers", &failed))["is_closed"], true);
 }

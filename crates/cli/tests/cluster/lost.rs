@@ -185,7 +185,7 @@ fn launches_that_the_replicas_of_a_lost_place_acknowledge_get_outcomes_later() {
     cluster.write("job.py", ERRAND);
     std::fs::write(cluster.directory().join("input"), launches(COUNT, "depot-1")).unwrap();
     let input = File::open(cluster.directory().join("input")).unwrap();
-    // The launcher's lease must be kept at one of the two as well.
+    // One of the two must be a keeper of the batch as well.
     let registrar =
         |batch: &str, id: &str| LaunchKey { batch: batch.into(), id: id.into() }.registrar(9);
     let mut batches = (0..).map(|number| format!("b{number}"));

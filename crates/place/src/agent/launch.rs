@@ -9,6 +9,7 @@ use waypoint_machine::{Budget, ProgramHash};
 use crate::agent::trace::Tracing;
 use crate::common::sizes;
 use crate::ids::{LaunchKey, Name, PlaceId};
+use crate::launchers::LauncherTag;
 
 pub(crate) const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
 
@@ -47,16 +48,22 @@ pub struct NewLaunch {
     pub terms: Arc<Terms>,
     /// A JSON array.
     pub arguments: Bytes,
+    /// It is `None` if the client does not report as a launcher.
+    pub launcher: Option<Arc<LauncherTag>>,
 }
 
 impl NewLaunch {
+    pub fn new(terms: Arc<Terms>, arguments: Bytes) -> NewLaunch {
+        NewLaunch { terms, arguments, launcher: None }
+    }
+
     pub fn size_bytes(&self) -> usize {
         sizes::TERMS + self.arguments.len()
     }
 
     pub(crate) fn known(&self) -> KnownLaunch {
         let known = KnownLaunch::new(self.terms.launch.clone(), self.terms.home);
-        KnownLaunch { arguments: self.arguments.clone(), ..known }
+        KnownLaunch { arguments: self.arguments.clone(), launcher: self.launcher.clone(), ..known }
     }
 }
 
@@ -72,6 +79,8 @@ pub struct KnownLaunch {
     /// Whether a loss may have hidden other launches of its batch. A replica's node says so when it names the
     /// launch, because the loss recovery may have found no trace of the batch. So does a copy for a witness.
     pub is_batch_in_doubt: bool,
+    /// Only the copy of a new launch for a witness has this.
+    pub launcher: Option<Arc<LauncherTag>>,
 }
 
 impl KnownLaunch {
@@ -86,6 +95,7 @@ impl KnownLaunch {
             arguments: Bytes::new(),
             is_cancelled: false,
             is_batch_in_doubt: false,
+            launcher: None,
         }
     }
 

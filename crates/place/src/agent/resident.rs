@@ -212,7 +212,7 @@ impl Form {
 
 impl Resident {
     /// The agent that runs `main`, before its first step.
-    pub fn first_of(NewLaunch { terms, arguments }: NewLaunch) -> Resident {
+    pub fn first_of(NewLaunch { terms, arguments, .. }: NewLaunch) -> Resident {
         Resident {
             terms,
             boundaries: [Boundary::new(AgentId::FIRST, false)].into(),

@@ -1,7 +1,6 @@
 //! The commands that outside clients send to a place, and their replies. Every command is safe to
 //! repeat.
 
-mod lease;
 mod loss_recovery;
 mod occupancy;
 mod reply;
@@ -18,7 +17,6 @@ use crate::agent::launch::{KnownLaunch, NewLaunch};
 use crate::command::view::InspectQuery;
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
 
-pub use lease::{Lease, LeaseState};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
 pub use reply::{Rejection, Reply, Results};
@@ -36,7 +34,10 @@ pub enum Command {
     Ping,
     /// `Done`. Each change of capacity uses a new session, and is ignored once a change from a later
     /// session has applied. So a late duplicate cannot undo a newer change.
-    SetCapacity { capacity: u64, session: SessionId },
+    SetCapacity {
+        capacity: u64,
+        session: SessionId,
+    },
     /// `Done`.
     CreateTable(Name),
     /// `Occupancy`.
@@ -46,11 +47,18 @@ pub enum Command {
     /// `Occupancy`, while the place is too full to freeze. Otherwise the place freezes, and replies
     /// `Busy` until the successor has its handover state, and then `Done`. Only one place may be at
     /// this stage at a time, and each attempt must have a higher number than the last.
-    Freeze { attempt: u64, successor: PlaceId, drops_tables: bool },
+    Freeze {
+        attempt: u64,
+        successor: PlaceId,
+        drops_tables: bool,
+    },
     /// `Occupancy`. Like `Close`, and no attempt up to this number will be finished. So the place thaws
     /// if one of them has frozen it. `successor_room_bytes` is the successor's last [`Occupancy::room_bytes`], if
     /// that was too little.
-    Thaw { attempt: u64, successor_room_bytes: Option<u64> },
+    Thaw {
+        attempt: u64,
+        successor_room_bytes: Option<u64>,
+    },
     /// `Done`, once every launch that the place holds or is about to take over is known at a second
     /// place too.
     DeliverCopies,
@@ -59,11 +67,6 @@ pub enum Command {
     Publish(Document),
     /// `Batches` once this place has finished the phase, and `Busy` until then.
     LossRecovery(LossRecoveryOrder),
-    /// `Done`. The command does nothing if a newer copy of the lease is stored, or the batch is
-    /// forgotten.
-    WriteLease { batch: Name, lease: Lease },
-    /// `Leases`: those of this batch.
-    ListLeases(Name),
     /// `KnowsBatch`: whether anything at this place shows that the batch exists, or once did.
     KnowsBatch(Name),
     /// `ClosedBatches`.
@@ -73,12 +76,19 @@ pub enum Command {
     /// `Session`. An idle session eventually expires.
     OpenSession,
     /// `Answers`. The operations are one atomic step. If any of them writes, `once` is required.
-    Table { name: Name, operations: Vec<TableOperation>, once: Option<Once> },
+    Table {
+        name: Name,
+        operations: Vec<TableOperation>,
+        once: Option<Once>,
+    },
     /// `Done`. The place keeps a copy of what is said of a launch, in case the launch's home is lost.
     Witness(KnownLaunch),
     /// What the read gives, or `NeedsRoom` if that is larger than `bytes_max`. The sender can so set
     /// memory aside for a large reply before it comes.
-    Read { read: Box<Read>, bytes_max: u64 },
+    Read {
+        read: Box<Read>,
+        bytes_max: u64,
+    },
 
     // These go to the launches' registrar.
     /// `Done`, once the launch's home has committed it, or if a launch with the same key exists
@@ -96,10 +106,18 @@ pub enum Command {
     /// `Results`: the outcomes from position `from` on, in the order in which the launches ended.
     /// Without `wait`, the reply is up to date. With `wait`, the reply comes when there are new
     /// outcomes or after a timeout, and its count of running launches may be stale.
-    Results { batch: Name, from: u64, wait: bool },
+    Results {
+        batch: Name,
+        from: u64,
+        wait: bool,
+    },
     /// `Progress`: the output from byte `from` on, and any trace from entry `notes_from` on. The reply
     /// comes when there is something new, or after a timeout.
-    Follow { launch: LaunchKey, from: u64, notes_from: u64 },
+    Follow {
+        launch: LaunchKey,
+        from: u64,
+        notes_from: u64,
+    },
     /// `Done`, once no agent of the launch can go on from a wait. Until then `Unheard`, and the command
     /// may be repeated. The launch is cancelled in either case.
     Cancel(LaunchKey),
@@ -108,7 +126,11 @@ pub enum Command {
     /// `Done`. For this long, the place answers new launches of the batch as if it were full. A repeat
     /// with the same `holder` replaces the time, so zero ends the hold. With `Duration::MAX` they are
     /// refused for good, as if the batch had been forgotten.
-    HoldLaunches { batch: Name, holder: u64, time: Duration },
+    HoldLaunches {
+        batch: Name,
+        holder: u64,
+        time: Duration,
+    },
     /// `Done`. Every place must be told, not only the homes.
     Forget(Name),
 
@@ -116,6 +138,7 @@ pub enum Command {
     Inspect(Box<InspectQuery>),
     /// The same without waiting for a commit, so the view may be a deposed leader's.
     Glance(Box<InspectQuery>),
+    Launchers(Box<crate::launchers::LauncherCommand>),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the

@@ -8,7 +8,7 @@ use waypoint_machine::Answer;
 use crate::agent::report::{Outcome, outcome_bytes};
 use crate::agent::trace::Trace;
 use crate::command::view::View;
-use crate::command::{ClosedBatches, Document, Lease, Occupancy, RowCursor};
+use crate::command::{ClosedBatches, Document, Occupancy, RowCursor};
 use crate::ids::{Era, Name, PlaceId, SessionId};
 use crate::store::tables::answer_bytes;
 
@@ -23,7 +23,7 @@ pub enum Reply {
         doubtful: Option<Vec<Name>>,
     },
     Published(Document),
-    Leases(Vec<Lease>),
+    Launchers(Vec<crate::launchers::Roll>),
     KnowsBatch(bool),
     Session(SessionId),
     Home(PlaceId),
@@ -163,4 +163,6 @@ pub enum Rejection {
     /// Begin the dump again.
     #[error("its snapshot of the table is gone, perhaps because it has a new leader")]
     SnapshotGone,
+    #[error("the launcher has been closed")]
+    LauncherClosed,
 }

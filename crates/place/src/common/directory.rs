@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{Era, LaunchKey, Name, PlaceId};
 
-const LEASE_COPIES: usize = 3;
+const KEEPERS: usize = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
@@ -122,23 +122,17 @@ impl Directory {
         launch.registrar(self.registrars)
     }
 
-    /// The places that answer for the registrars which the batch's name chooses for its leases. Neighbouring
-    /// places share nodes, and so fail together. Those registrars are as far apart as they can be.
-    pub fn chosen_lease_places(&self, batch: &Name) -> impl Iterator<Item = PlaceId> + use<'_> {
+    /// The places to which the batch's launchers report. Its name chooses them among the registrars, as far
+    /// apart as they can be, because neighbouring places share nodes. If that gives too few, the oldest
+    /// other places make up the number.
+    pub fn keepers_of(&self, batch: &Name) -> Vec<PlaceId> {
         let first = self.registrar_of(&LaunchKey { batch: batch.clone(), id: Name::default() });
         let count = self.registrars().len();
         let from_first = self.registrars().cycle().skip(first.0 as usize);
-        let spread = from_first.step_by((count / LEASE_COPIES).max(1));
-        spread.take(LEASE_COPIES.min(count)).map(|registrar| self.resolve(registrar))
-    }
-
-    /// The places that keep the batch's leases: the chosen ones, and if those are too few, the oldest others.
-    /// A place stays among them until it is gone, and its successor is then among them.
-    pub fn lease_places(&self, batch: &Name) -> Vec<PlaceId> {
-        let others = self.places().map(|place| self.resolve(place));
+        let chosen = from_first.step_by((count / KEEPERS).max(1)).take(KEEPERS.min(count));
+        let candidates = chosen.chain(self.places()).map(|place| self.resolve(place));
         let mut seen = BTreeSet::new();
-        let distinct = self.chosen_lease_places(batch).chain(others).filter(|it| seen.insert(*it));
-        distinct.take(LEASE_COPIES).collect()
+        candidates.filter(|place| seen.insert(*place)).take(KEEPERS).collect()
     }
 
     pub(crate) fn open_names_json(&self) -> &str {

@@ -71,7 +71,7 @@ pub struct Usage {
     pub saved_bytes: u64,
     /// All of the above, and launch records, mailboxes, outcomes, claims and letters.
     pub total_bytes: u64,
-    /// Besides that: leases, and the names of closed batches, which are kept for ever.
+    /// Besides that: launchers, and the names of closed batches, which are kept for ever.
     pub name_bytes: u64,
 }
 

@@ -12,11 +12,11 @@ use crate::agent::launch::KnownLaunch;
 use crate::agent::post::{Address, LiveAgents, Post, Posts};
 use crate::agent::report::Report;
 use crate::agent::resident::{Alarm, Wakeup};
-use crate::command::{ClosedBatches, Lease};
+use crate::command::ClosedBatches;
 use crate::common::sizes;
 use crate::home::Home;
-use crate::home::leases::Leases;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
+use crate::launchers::{Launcher, Launchers};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Letter {
@@ -48,8 +48,8 @@ pub enum Letter {
     ClosedBatches(ClosedBatches),
     /// From a retiring place to its successor.
     HandoverState(Box<HandoverState>),
-    /// To a place that may have only just begun to keep this batch's leases.
-    Leases { batch: Name, leases: Vec<Lease> },
+    /// To a witness: facts about launchers, each with its batch.
+    Launchers(Vec<(Name, Launcher)>),
 }
 
 /// What a retired place leaves behind. Tables and agents are never part of it.
@@ -67,7 +67,7 @@ pub struct HandoverState {
     pub closed: ClosedBatches,
     /// By batch and holder: until when no new launch is accepted, measured by `clock`.
     pub launch_holds: BTreeMap<(Name, u64), Timestamp>,
-    pub leases: Leases,
+    pub launchers: Launchers,
 }
 
 impl HandoverState {
@@ -124,9 +124,7 @@ impl Letter {
                 KnownLaunch::size_bytes(launches)
             }
             Letter::Cancellations { cancellations, .. } => cancellations.len() * sizes::TARGET,
-            Letter::Leases { leases, .. } => {
-                leases.iter().map(|lease| sizes::LEASE + lease.id.len()).sum()
-            }
+            Letter::Launchers(all) => all.iter().map(|(batch, it)| it.size_bytes(batch)).sum(),
             _ => 0,
         };
         sizes::LETTER + contents

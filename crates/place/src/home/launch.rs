@@ -148,7 +148,7 @@ impl Effects {
 }
 
 impl Launch {
-    pub fn new(NewLaunch { terms, arguments }: &NewLaunch) -> Launch {
+    pub fn new(NewLaunch { terms, arguments, .. }: &NewLaunch) -> Launch {
         Launch {
             limits: terms.limits,
             arguments: arguments.clone(),

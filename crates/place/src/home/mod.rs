@@ -5,7 +5,6 @@ mod batch;
 pub mod claims;
 pub mod inbound;
 pub mod launch;
-pub mod leases;
 pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;

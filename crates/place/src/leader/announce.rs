@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use super::Leader;
 use super::draft::Draft;
-use super::leases::copy_leases;
 use crate::agent::cancellation::{Cancellation, Target};
 use crate::agent::hints::{HINTS_MAX, Hint, Hints};
 use crate::agent::resident::Wait;
@@ -111,7 +110,6 @@ fn tell_added_places(draft: &mut Draft, context: Context<'_>) {
     let untold: Vec<_> = (first..directory.places().len() as u32).map(PlaceId).collect();
     let is_among_oldest = || directory.living().take(TELLERS_MAX).any(|place| place == state.id);
     if !untold.is_empty() && !state.lifecycle.is_frozen() && is_among_oldest() {
-        copy_leases(draft, directory, |place| untold.contains(&place));
         draft.change(Change::TellAddedPlaces(untold));
     }
 }

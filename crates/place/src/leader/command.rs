@@ -6,12 +6,11 @@ use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
 use super::draft::Held;
-use super::leases::copy_leases;
-use super::room::{self, Lack, Priority};
+use super::room::Lack;
 use crate::command::{Command, LossRecoveryOrder, Once, Phase, Read, Rejection, Reply, Ticket};
 use crate::handoff::letter::Letter;
 use crate::host::{Context, Output};
-use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId, owner_of};
+use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::record::{Change, Lifecycle};
 use crate::state::{Recalled, State};
 use crate::store::tables::{Transaction, answer_bytes, is_write, too_many_answers};
@@ -200,21 +199,10 @@ impl Leader {
                 Change::Read { at, from: at, letter }
             }
             Command::CreateTable(name) => Change::CreateTable(name),
-            Command::WriteLease { batch, .. } if state.forgotten.contains(&batch) => {
-                return Ok(Reply::Done);
+            Command::Launchers(it) => return self.pulses.perform(&mut self.draft, context, *it),
+            Command::KnowsBatch(batch) => {
+                return Ok(Reply::KnowsBatch(state.knows_batch(&batch, None)));
             }
-            Command::WriteLease { batch, lease } => {
-                // A lease is enough for a batch to exist, and so for its name to be kept for ever.
-                let held_bytes = state.usage_of(owner_of(&batch)).name_bytes;
-                let bytes = state.leases.growth_bytes(&batch, &lease) as u64;
-                match room::check(state, context, Priority::Small, held_bytes, bytes) {
-                    Err(Lack::Memory) if bytes > 0 => return Err(Rejection::ShortOfMemory),
-                    Err(Lack::Disk) if bytes > 0 => return Err(Rejection::ShortOfDisk),
-                    _ => Change::WriteLease { batch, lease },
-                }
-            }
-            Command::ListLeases(batch) => return Ok(Reply::Leases(state.leases_of(&batch))),
-            Command::KnowsBatch(batch) => return Ok(Reply::KnowsBatch(state.knows_batch(&batch))),
             Command::OpenSession => {
                 own(state, at)?;
                 self.draft.change(Change::Clock(self.clock.now()));
@@ -290,10 +278,6 @@ impl Leader {
             return Err(Rejection::Busy);
         }
         if !loss_recovery.has_begun(&order) {
-            // That phase waits for the letters which are sent before it.
-            if phase == Phase::Report {
-                copy_leases(&mut self.draft, context.directory, |_| true);
-            }
             // A salvaged outcome is compared with the time at which its launch was reported as lost.
             self.draft.change(Change::Clock(self.clock.now()));
             self.draft.change(Change::LossRecovery(order));

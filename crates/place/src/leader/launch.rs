@@ -16,6 +16,7 @@ use crate::command::{Rejection, Reply, Ticket};
 use crate::home::Verdict;
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, PlaceId};
+use crate::launchers::LauncherState;
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
 
@@ -97,6 +98,11 @@ impl Leader {
         let (state, key) = (self.draft.state(), launch.terms.launch.clone());
         if context.directory.registrar_of(&key) != at {
             return Err(Rejection::Invalid("the launch was sent to the wrong place".to_owned()));
+        }
+        let launcher =
+            launch.launcher.as_ref().and_then(|it| state.launchers.get(&key.batch, &it.id));
+        if launcher.is_some_and(|it| it.state == LauncherState::Closed) {
+            return Err(Rejection::LauncherClosed);
         }
         let home = match state.home_for(at, &key.batch)?.claims.get(&key) {
             Some(claim) if claim.is_confirmed => return Ok(Some(Reply::Done)),

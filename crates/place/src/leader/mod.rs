@@ -17,7 +17,7 @@ mod draft;
 mod fair;
 mod inspect;
 mod launch;
-mod leases;
+mod launchers;
 mod locks;
 mod outage;
 mod rest;
@@ -97,6 +97,7 @@ pub struct Leader {
     early_steps: Vec<(Moment, AgentStepped)>,
     unconfirmed: Unconfirmed,
     waiting_clients: WaitingClients,
+    pulses: launchers::Pulses,
     announcer: Announcer,
     transmitter: Transmitter,
     watchers: Vec<Watcher>,
@@ -164,6 +165,7 @@ impl Leader {
             early_steps: Vec::new(),
             unconfirmed: Unconfirmed::default(),
             waiting_clients: WaitingClients::default(),
+            pulses: launchers::Pulses::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
             watchers: Vec::new(),
@@ -280,7 +282,6 @@ impl Leader {
         }
         while let Some(change) = self.draft.state().decided_handover(context.directory) {
             self.draft.change(change);
-            leases::copy_leases(&mut self.draft, context.directory, |_| true);
         }
         if self.draft.state().loss_recovery.era() < context.directory.era() {
             self.draft.change(Change::Fence(context.directory.losses().collect()));

@@ -98,10 +98,7 @@ impl Leader {
                 if !self.occupancy(context).allows_freezing(drops_tables) {
                     return Ok(self.close(context, attempt));
                 }
-                // It would stay frozen for as long as one of those places is down.
-                if !state.outbox.has_leases() {
-                    self.draft.change(Change::Retire(Lifecycle::Frozen { successor, attempt }));
-                }
+                self.draft.change(Change::Retire(Lifecycle::Frozen { successor, attempt }));
                 Err(Rejection::Busy)
             }
         }

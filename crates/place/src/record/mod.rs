@@ -15,13 +15,14 @@ use waypoint_machine::{Answer, Encoding, ProgramHash};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
 use crate::agent::resident::{Form, Resident, Wait};
-use crate::command::{Document, Lease, LossRecoveryOrder, Once, Salvaged};
+use crate::command::{Document, LossRecoveryOrder, Once, Salvaged};
 use crate::common::delta::Delta;
 use crate::handoff::letter::Letter;
 use crate::home::Verdict;
 use crate::ids::{
     AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp,
 };
+use crate::launchers::Launcher;
 use crate::store::tables::Write;
 
 /// One change to a place's state. Most changes are small, and each is moved in memory many times, so
@@ -155,16 +156,14 @@ pub enum Change {
     },
     CreateTable(Name),
     Publish(Document),
-    WriteLease {
-        batch: Name,
-        lease: Lease,
-    },
     OpenSession,
     /// The answers to a client's write, for when it is sent again.
     Remember {
         once: Once,
         answers: Vec<Answer>,
     },
+    /// Facts about launchers, each with its batch.
+    Launchers(Vec<(Name, Launcher)>),
 }
 
 impl Change {
@@ -193,6 +192,7 @@ impl Change {
             Change::Launch(claimed) => claimed.launch.size_bytes(),
             Change::SalvageOutcomes { salvaged, .. } => salvaged.size_bytes(),
             Change::Salvage { launches, .. } => KnownLaunch::size_bytes(launches),
+            Change::Launchers(all) => all.iter().map(|(batch, it)| it.size_bytes(batch)).sum(),
             _ => 0,
         };
         32 + contents

@@ -44,6 +44,7 @@ impl State {
         if self.witness.place.is_none() && self.homes.contains_key(&registrar) {
             self.witness.owe_copies();
         }
+        self.note_launcher(&key.batch, launch.launcher.as_deref());
         let record = Launch::new(&launch);
         // If the home is lost, the loss recovery may have found this launch's claim before the offer came.
         let Some(batch) = self.add_record(home, key, record) else { return };
@@ -127,7 +128,7 @@ impl State {
 
     pub(super) fn read_lost_record(&mut self, known: KnownLaunch, events: &mut Vec<Event>) {
         self.hear_of_doubt(&known);
-        let KnownLaunch { key, home, arguments, is_cancelled, is_batch_in_doubt } = known;
+        let KnownLaunch { key, home, arguments, is_cancelled, is_batch_in_doubt, .. } = known;
         // A loss recovery finds every living agent. So if a launch first becomes known after the
         // recovery, it has no living agents.
         let is_too_late = self.rebuild_record(home, &key) && self.counted_home(home).is_ok();
@@ -219,7 +220,7 @@ impl State {
         }
         self.cancellations.forget(&batch);
         self.loss_recovery.forget(&batch);
-        self.leases.forget(&batch);
+        self.launchers.forget(&batch);
         self.launch_holds.retain(|(held, _), _| *held != batch);
         self.witness.forget(&batch);
         self.forgotten.insert(batch);

@@ -151,14 +151,13 @@ impl LossRecovery {
 }
 
 impl State {
-    /// Every batch of which anything is known here. Even an abandoned lease counts, because its launcher may
-    /// have had launches acknowledged before it failed.
+    /// Every batch of which anything is known here.
     pub(crate) fn batches_with_traces(&self) -> Vec<Name> {
         let LossRecovery { batches, doubtful, .. } = &self.loss_recovery;
         let cancelled = &self.cancellations.cancelled_batches;
         let mut all: BTreeSet<Name> =
             batches.iter().chain(doubtful).chain(cancelled).cloned().collect();
-        all.extend(self.leases.batch_names());
+        all.extend(self.launchers.iter().map(|(batch, _)| batch.clone()));
         all.into_iter().collect()
     }
 

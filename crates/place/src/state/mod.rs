@@ -7,8 +7,8 @@ mod backlog;
 mod cancellation;
 mod claims;
 mod fence;
+mod launchers;
 mod launches;
-mod leases;
 mod left;
 pub mod loss_recovery;
 mod outbox;
@@ -42,9 +42,9 @@ use crate::common::encoding;
 use crate::common::encoding::Malformed;
 use crate::common::ledger::{Ledger, Usage};
 use crate::handoff::letter::{HandoverState, Letter};
-use crate::home::leases::Leases;
 use crate::home::{Home, Launch, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
+use crate::launchers::Launchers;
 use crate::record::{Change, Lifecycle};
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
@@ -90,7 +90,7 @@ pub struct State {
     /// The added places below this number have been sent the names of closed batches from here.
     pub(crate) places_told: PlaceId,
     pub(crate) sessions: Sessions,
-    pub(crate) leases: Leases,
+    pub(crate) launchers: Launchers,
     pub(crate) document: Document,
 }
 
@@ -158,7 +158,7 @@ impl State {
             is_newcomer: false,
             places_told: PlaceId(0),
             sessions: Sessions::default(),
-            leases: Leases::default(),
+            launchers: Launchers::default(),
             document: Document::default(),
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
@@ -234,7 +234,7 @@ impl State {
             waiting_bytes,
             saved_bytes: homes().map(|home| read(&home.saved_bytes)).sum(),
             total_bytes: agent_bytes + waiting_bytes + of_homes + read(self.outbox.bytes()),
-            name_bytes: read(self.leases.bytes()) + read(&self.closed_bytes),
+            name_bytes: read(self.launchers.bytes()) + read(&self.closed_bytes),
         }
     }
 
@@ -364,7 +364,7 @@ impl State {
             }
             Change::CreateTable(name) => self.tables.catch_up().create(name),
             Change::Publish(document) => self.document = document,
-            Change::WriteLease { batch, lease } => self.leases.write(batch, lease),
+            Change::Launchers(launchers) => self.learn_launchers(launchers),
             Change::OpenSession => self.sessions.open(self.clock, self.time_of_day()),
             Change::Remember { once, answers } => self.sessions.remember(once, answers),
         }
@@ -429,10 +429,7 @@ impl State {
                 self.answer(reply_to, &launch, Wakeup::Answer(answer), events);
             }
             Letter::HandoverState(handover_state) => self.receive_handover(from, *handover_state),
-            Letter::Leases { batch, .. } if self.forgotten.contains(&batch) => {}
-            Letter::Leases { batch, leases } => {
-                leases.into_iter().for_each(|lease| self.leases.write(batch.clone(), lease))
-            }
+            Letter::Launchers(launchers) => self.learn_launchers(launchers),
             Letter::Cancellations { version, predecessors, cancellations } => {
                 self.cancellations.hear(from, version, &predecessors, cancellations);
                 self.wake_cancelled(events);

@@ -140,11 +140,6 @@ impl Outbox {
         self.items.iter().map(|((to, sequence), item)| (*to, *sequence, item))
     }
 
-    pub fn has_leases(&self) -> bool {
-        let is_lease = |letter: &Letter| matches!(letter, Letter::Leases { .. });
-        self.items.values().any(|item| matches!(item, Item::Letter(letter) if is_lease(letter)))
-    }
-
     /// The letters that hold posts, each with its home.
     pub fn posts(&self) -> impl Iterator<Item = (PlaceId, &Posts)> {
         self.iter().filter_map(|(to, _, item)| {

@@ -56,7 +56,7 @@ impl State {
             cancellations: self.cancellations.clone(),
             batches: self.loss_recovery.batches(),
             launch_holds: self.launch_holds.clone(),
-            leases: self.leases.clone(),
+            launchers: self.launchers.clone(),
         };
         self.outbox.push(
             successor,
@@ -121,7 +121,8 @@ impl State {
             let own = self.launch_holds.entry(key).or_default();
             *own = until.max(*own);
         }
-        self.leases.absorb(handover_state.leases, |batch| !is_kept(batch));
+        let launchers = handover_state.launchers.iter();
+        self.learn_launchers(launchers.map(|(batch, it)| (batch.clone(), it.clone())));
         self.close_batches(handover_state.closed, events);
     }
 }

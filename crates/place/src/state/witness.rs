@@ -57,6 +57,10 @@ impl Witness {
         self.waiting.keys().any(|key| key.batch == *batch)
     }
 
+    pub fn waiting_launches(&self) -> impl Iterator<Item = &ClaimedLaunch> {
+        self.waiting.values()
+    }
+
     pub fn has_unsent_copies(&self) -> bool {
         self.debt == Debt::Unsent
     }
@@ -102,7 +106,9 @@ impl State {
             return waiting.into_values().for_each(|claimed| self.accept_own(claimed, events));
         };
         let owed = if owes_copies { self.known_only_here() } else { Vec::new() };
-        let is_any_owed = !owed.is_empty();
+        let launchers = if owes_copies { self.copies_of_launchers() } else { Vec::new() };
+        let is_any_owed = !owed.is_empty() || !launchers.is_empty();
+        launchers.into_iter().for_each(|it| self.outbox.push(place, Item::letter(it), events));
         let waiting = self.witness.waiting.values().map(|claimed| claimed.launch.known());
         for part in KnownLaunch::in_parts(waiting.chain(owed)) {
             self.outbox.push(place, Item::letter(Letter::Copies(part)), events);
@@ -146,6 +152,7 @@ impl State {
 
     pub(super) fn keep_copies(&mut self, at: PlaceId, launches: &[KnownLaunch]) {
         launches.iter().for_each(|launch| self.hear_of_doubt(launch));
+        launches.iter().for_each(|it| self.note_launcher(&it.key.batch, it.launcher.as_deref()));
         let copies = &mut self.homes.entry(at).or_default().copies;
         for launch in launches.iter().filter(|it| !self.forgotten.contains(&it.key.batch)) {
             copies.learn(launch);

@@ -4,18 +4,21 @@
 //! Every place then stores the batch's name permanently, so both handlers first check that the
 //! batch exists.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::extract::Path;
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
-use waypoint_api::{Code, Lease, LeaseStore, Problem};
+use waypoint_api::{Code, LauncherWatch, Problem};
 use waypoint_place::{Command, Name, Reply};
 
 use super::body::{Done, done};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
-use super::leases::BatchLeases;
+use super::launchers::BatchLaunchers;
 use super::results::count_command;
 
 /// A hold on a batch's launches lasts for the three rounds of commands that close the batch, each of
@@ -39,10 +42,17 @@ pub async fn cancel(call: Call, Path(batch): Path<String>) -> Answered {
 pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
     let batch = call.batch_name(&batch)?;
     call.check_batch_exists(&batch).await?;
-    let leases = BatchLeases { call: call.clone(), batch: batch.clone() };
+    let launchers = BatchLaunchers { call: call.clone(), batch: batch.clone() };
+    let mut watch = LauncherWatch::new(launchers.clone());
     // Once an earlier try has freed outcomes, it is too late to spare a launcher.
     let has_begun = async || is_partly_forgotten(&call, &batch).await;
-    if leases.has_a_live_launcher().await? && !has_begun().await {
+    // One keeper can show that a launcher lives, but it takes all of them to show that none does.
+    let has_a_live_launcher = tokio::select! {
+        biased;
+        found = watch.finds_a_live_launcher() => found?,
+        true = launchers.beats_at_any_keeper() => true,
+    };
+    if has_a_live_launcher && !has_begun().await {
         let message = format!("a launcher is still sending to the batch `{batch}`");
         return Err(Problem::new(Code::StillRunning, message).into());
     }
@@ -56,7 +66,8 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
         call.tell_everywhere(hold(HOLD_TIMEOUTS * call.timeout + HOLD_MARGIN)).await?;
         check_ended(&call, &batch).await?;
         // The checks may have waited long for a place. The next try finds out whether this launcher lives.
-        if leases.read().await?.iter().any(Lease::is_open) && !has_begun().await {
+        watch.poll().await?;
+        if watch.may_any_send() && !has_begun().await {
             let message = format!("a launcher has begun to send to the batch `{batch}`");
             return Err(Problem::new(Code::Unavailable, message));
         }
@@ -114,4 +125,27 @@ async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
 fn half_forgotten() -> Problem {
     let message = "the batch is partly forgotten, and a launch that came meanwhile has yet to end";
     Problem::new(Code::Unavailable, message)
+}
+
+impl Call {
+    /// Checks that a batch exists, without writing anything. The check succeeds as soon as one
+    /// place knows the batch, so a place that is down seldom matters. It reports that there is no
+    /// such batch only if every place has answered.
+    pub async fn check_batch_exists(&self, batch: &Name) -> Result<(), Problem> {
+        let ask = |place| self.ask(place, Command::KnowsBatch(batch.clone()));
+        let mut failure = Problem::no_such_batch(&self.own_name(batch));
+        let mut asked = BTreeSet::new();
+        while let Some(places) = self.places_not_asked(&mut asked) {
+            let mut replies: FuturesUnordered<_> = places.into_iter().map(ask).collect();
+            while let Some(reply) = replies.next().await {
+                match reply {
+                    Ok(Reply::KnowsBatch(true)) => return Ok(()),
+                    Ok(Reply::KnowsBatch(false)) => {}
+                    Ok(_) => failure = unexpected(),
+                    Err(problem) => failure = problem,
+                }
+            }
+        }
+        Err(failure)
+    }
 }

@@ -21,7 +21,6 @@ use waypoint_place::{Command, Directory, PlaceId, Read, Rejection, Reply};
 use super::allowance::{Allowance, FREE_BYTES_MAX, Reservation};
 use super::caller::Caller;
 use super::guard::Refused;
-use super::leases::LeaseWrites;
 use super::overview::Overviews;
 use super::pauses::{Pauses, uptime};
 use super::recent::Recent;
@@ -50,7 +49,6 @@ pub struct Gateway {
     pub answers: Allowance,
     pub uploads: Uploads,
     pub sessions: IdleSessions,
-    pub lease_writes: LeaseWrites,
     /// One program is compiled at a time, since each may use a whole budget.
     pub compiler: Arc<Semaphore>,
     /// The same for programs that need more than the default budget, so that they hold up no others.
@@ -81,7 +79,6 @@ impl Gateway {
             answers: Allowance::new(),
             uploads: Uploads::default(),
             sessions: IdleSessions::default(),
-            lease_writes: LeaseWrites::default(),
             compiler: Arc::new(Semaphore::new(1)),
             large_compiler: Arc::new(Semaphore::new(1)),
             renderer: Arc::new(Semaphore::new(1)),
@@ -342,6 +339,7 @@ pub fn rejected(place: &str, rejection: Rejection) -> Problem {
         Rejection::NoSuchTable(_) => Code::NoSuchTable,
         Rejection::NoSuchLaunch => return Problem::new(Code::NoSuchLaunch, rejection.to_string()),
         Rejection::Forgotten(_) => return Problem::new(Code::Forgotten, rejection.to_string()),
+        Rejection::LauncherClosed => return Problem::launcher_closed(),
         Rejection::StillRunning(_) => Code::StillRunning,
         Rejection::SessionExpired => Code::SessionExpired,
         Rejection::Lost => Code::PlaceLost,

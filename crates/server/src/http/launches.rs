@@ -15,7 +15,7 @@ use super::allowance::FREE_BYTES_MAX;
 use super::body::{Done, JSON_LINES, Payload, check_count, done, large_json, line, lines};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
-use super::{budgets, outcomes, programs, trace};
+use super::{budgets, launchers, outcomes, programs, trace};
 
 /// About what a launch takes while it waits for its verdict, however few bytes it was sent in.
 const WORKING_BYTES_PER_LAUNCH: usize = 1 << 10;
@@ -106,6 +106,7 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>,
     let program = programs::parse_name(call, &request.program)?;
     let limits = budgets::of_launch(request.limits, call.caller.owner())?;
     let tracing = request.trace;
+    let launcher = request.launcher.map(launchers::parse_tag).transpose()?.map(Arc::new);
     let tables = call.caller.owner().and_then(|owner| owner.tables.as_ref());
     let mut distinct: Vec<Distinct> = Vec::with_capacity(request.launches.len());
     let mut by_id: HashMap<Name, usize> = HashMap::with_capacity(request.launches.len());
@@ -126,7 +127,8 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>,
                 tables: tables.cloned(),
                 tracing,
             });
-            let launch = NewLaunch { terms, arguments: launch.args.into_text().into() };
+            let launch = NewLaunch::new(terms, launch.args.into_text().into());
+            let launch = NewLaunch { launcher: launcher.clone(), ..launch };
             distinct.push(Distinct { launch, positions: Vec::new() });
         }
         distinct[first].positions.push(position);

@@ -22,8 +22,8 @@ mod guard;
 mod halts;
 mod homes;
 mod inspect;
+mod launchers;
 mod launches;
-mod leases;
 mod listen;
 mod lost;
 mod members;
@@ -100,8 +100,10 @@ fn routes() -> Vec<Route> {
         routes!(launches::launch),
         routes!(launches::follow),
         routes!(launches::cancel),
-        routes!(leases::write),
-        routes!(leases::list),
+        routes!(launchers::report),
+        routes!(launchers::list),
+        routes!(launchers::settle),
+        routes!(launchers::close),
         routes!(inspect::progress::batches),
         routes!(inspect::progress::failures),
         routes!(inspect::agents::inspect),

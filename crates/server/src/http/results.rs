@@ -20,7 +20,7 @@ use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc};
 use utoipa::IntoParams;
 use waypoint_api::{
-    self as api, Cursor, Cursors, LeaseWatch, Losses, Page, Problem, Read, Refusal, Until,
+    self as api, Cursor, Cursors, LauncherWatch, Losses, Page, Problem, Read, Refusal, Until,
 };
 use waypoint_place::{self as place, Command, Era, Name, PlaceId, Reply, Results, Standing};
 
@@ -28,7 +28,7 @@ use super::allowance::FREE_BYTES_MAX;
 use super::body::{JSON_LINES, Payload, check_count, in_proportion, line, lines};
 use super::gateway::{Call, Held, unexpected};
 use super::guard::Answered;
-use super::leases::BatchLeases;
+use super::launchers::BatchLaunchers;
 use super::openapi::ResultLine;
 use super::outcomes;
 
@@ -46,9 +46,11 @@ const SILENT_POLLS_MAX: u32 = 8;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Options {
-    /// Go on until no launcher holds a lease on the batch, and every launch has ended.
+    /// Go on until no launcher is sending to the batch, and every launch has ended.
     #[serde(default)]
     wait: bool,
+    /// End with an error unless there were exactly this many outcomes.
+    expect: Option<u64>,
 }
 
 /// Reads one home.
@@ -78,6 +80,7 @@ struct AllHomes {
     batch: Name,
     cursors: Cursors,
     losses: Losses,
+    sent_count: u64,
     sender: mpsc::Sender<Bytes>,
 }
 
@@ -144,19 +147,20 @@ pub async fn all(
         return Err(Problem { remedy, ..Problem::new(api::Code::Invalid, message) }.into());
     }
     let name = call.batch_name(&batch)?;
-    let mut watch = LeaseWatch::new(BatchLeases { call: call.clone(), batch: name.clone() });
+    let mut watch = LauncherWatch::new(BatchLaunchers { call: call.clone(), batch: name.clone() });
     check_exists(&call, &name, options.wait.then_some(&mut watch)).await?;
     let (sender, mut receiver) = mpsc::channel(1);
     let (cursors, losses) = Default::default();
-    let mut all = AllHomes { call, batch: name, cursors, losses, sender };
+    let mut all = AllHomes { call, batch: name, cursors, losses, sent_count: 0, sender };
     let reading = async move {
         let read = match options.wait {
             true => all.read_until_launchers_end(&mut watch).await,
             false => all.read(Until::Now).await,
         };
         // This comes first, because the report of a loss says that no other outcome is missing.
-        let read = read.and_then(|()| watch.check_none_expired(&batch));
-        if let Some(error) = read.err().or_else(|| all.losses.problem(&batch)) {
+        let read = read.and_then(|()| watch.launchers().check_all_finished(&batch));
+        let miscount = api::check_expected(&batch, options.expect, all.sent_count).err();
+        if let Some(error) = read.err().or_else(|| all.losses.problem(&batch)).or(miscount) {
             let _ = all.sender.send(line(&Refusal { error }).into()).await;
         }
     };
@@ -170,7 +174,7 @@ pub async fn all(
 async fn check_exists(
     call: &Call,
     batch: &Name,
-    mut watch: Option<&mut LeaseWatch<BatchLeases>>,
+    mut watch: Option<&mut LauncherWatch<BatchLaunchers>>,
 ) -> Result<(), Problem> {
     while let Err(problem) = call.check_batch_exists(batch).await {
         if problem.code != api::Code::NoSuchBatch {
@@ -189,7 +193,7 @@ async fn check_exists(
 impl AllHomes {
     async fn read_until_launchers_end(
         &mut self,
-        watch: &mut LeaseWatch<BatchLeases>,
+        watch: &mut LauncherWatch<BatchLaunchers>,
     ) -> Result<(), Problem> {
         loop {
             tokio::select! {
@@ -238,6 +242,7 @@ impl AllHomes {
                 && let Ok(slot) = self.sender.reserve().await
             {
                 let new = self.cursors.advance_past(&page, encoded, |(_, id)| id).into_iter();
+                self.sent_count += new.len() as u64;
                 let joined = new.map(|(line, _)| line).reduce(|mut all, line| {
                     all.extend(line);
                     all

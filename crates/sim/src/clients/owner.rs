@@ -5,11 +5,12 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::try_join3;
+use futures_util::future::{join, try_join3};
 use serde_json::Value;
+use waypoint_place::launchers::{Launcher, LauncherCommand, LauncherState, LauncherTag, Sighting};
 use waypoint_place::{
-    Command, Era, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection, Reply, Report,
-    Standing, Terms, Tracing,
+    Command, Era, InspectQuery, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection,
+    Reply, Report, Standing, Terms, Tracing,
 };
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
@@ -26,6 +27,7 @@ use crate::workloads::{Draw, Ending, Plan};
 const RELEASES: u64 = 3;
 /// How long after the storm an owner still hopes for a replica that may have been destroyed.
 const SALVAGE_TIMEOUT: Duration = Duration::from_secs(30);
+const CLOSED_ONE_IN: u128 = 11;
 
 pub struct Order {
     pub key: LaunchKey,
@@ -103,7 +105,10 @@ pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
             let children = plan.arguments[1].as_array().map_or(0, Vec::len);
             ledger.castaways.borrow_mut().insert(id.clone(), children);
         }
-        let reply = launch(sim, order, order.home, order.version).await;
+        let Some(reply) = launch_first(sim, order).await? else {
+            ledger.refused.borrow_mut().insert(id.clone());
+            return Ok(());
+        };
         if reply == Reply::Rejected(Rejection::Lost) && order.may_be_hidden(sim) {
             // The audit fails if this refused launch has left any mark.
             sim.reach("loss: a launch was refused by its registrar's stand-in");
@@ -126,7 +131,52 @@ pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
     owned.await.map_err(|violation| format!("{id} ({name}): {violation}"))
 }
 
+/// Sometimes the launcher is closed while its launch is under way. From then on the home must either have
+/// the launch, or never get it, in which case this returns `None`.
+async fn launch_first(sim: &Sim, order: &Order) -> Result<Option<Reply>, String> {
+    let tag = LauncherTag { id: order.key.id.clone(), name: None, attempt: 0 };
+    let launching = launch_as(sim, order, order.home, order.version, Some(tag.clone()));
+    let is_at_risk = sim.scenario.may_lose(order.home) || sim.scenario.may_lose(order.registrar);
+    if is_at_risk || !order.due.as_micros().is_multiple_of(CLOSED_ONE_IN) {
+        return Ok(Some(launching.await));
+    }
+    let closing = async {
+        let mut client = Client::new(sim);
+        sim.sleep(client.random.millis(1..=30)).await;
+        let closed =
+            Sighting::of(Launcher { state: LauncherState::Closed, ..Launcher::begun(tag) });
+        let learn =
+            LauncherCommand::Learn { batch: order.key.batch.clone(), sightings: vec![closed] };
+        client.command(order.registrar, learn.into()).await;
+        let query = InspectQuery::Launch { launch: order.key.clone(), agents: Vec::new() };
+        client.command(order.home, Command::Inspect(Box::new(query))).await
+    };
+    match join(launching, closing).await {
+        (Reply::Done | Reply::Rejected(Rejection::LauncherClosed), Reply::View(_)) => {
+            sim.reach("launcher: closed after its launch was claimed");
+            Ok(Some(Reply::Done))
+        }
+        (Reply::Rejected(Rejection::LauncherClosed), Reply::Rejected(Rejection::NoSuchLaunch)) => {
+            sim.reach("launcher: closed before its launch was claimed");
+            Ok(None)
+        }
+        (reply, at_home) => {
+            Err(format!("its closed launcher got {reply:?}, and its home said {at_home:?}"))
+        }
+    }
+}
+
 async fn launch(sim: &Sim, order: &Order, home: PlaceId, version: u64) -> Reply {
+    launch_as(sim, order, home, version, None).await
+}
+
+async fn launch_as(
+    sim: &Sim,
+    order: &Order,
+    home: PlaceId,
+    version: u64,
+    launcher: Option<LauncherTag>,
+) -> Reply {
     let Order { key, plan, .. } = order;
     let code = programs::release(plan.source, version);
     let terms = Terms {
@@ -139,7 +189,8 @@ async fn launch(sim: &Sim, order: &Order, home: PlaceId, version: u64) -> Reply 
     };
     let rest = plan.arguments.as_array().into_iter().flatten().cloned();
     let arguments: Value = std::iter::once(Value::from(&*key.id)).chain(rest).collect();
-    let launch = NewLaunch { terms: Arc::new(terms), arguments: arguments.to_string().into() };
+    let launch = NewLaunch::new(Arc::new(terms), arguments.to_string().into());
+    let launch = NewLaunch { launcher: launcher.map(Arc::new), ..launch };
     Client::new(sim).command_with_code(order.registrar, Command::Launch(launch), Some(&code)).await
 }
 

@@ -133,7 +133,7 @@ fn an_emptied_replica_fetches_each_of_many_programs_once_over_a_long_link() {
                     (code.manifest.hash(), Limits::default(), Default::default());
                 let terms = Terms { launch, home: PLACE, program, limits, tables: None, tracing };
                 let arguments = "[]".into();
-                let launch = Command::Launch(NewLaunch { terms: Arc::new(terms), arguments });
+                let launch = Command::Launch(NewLaunch::new(Arc::new(terms), arguments));
                 Client::new(sim).command_with_code(PLACE, launch, Some(&code)).await;
             }
             sim.sleep(SECOND).await;

@@ -1,0 +1,169 @@
+"""Reporting as a launcher, so that a reader of results knows whether a batch is whole.
+
+A launcher reports that it has begun, again every second, and once more when it has finished. Its
+last report also names the unfinished launchers of its name that it found at the start, which it
+thereby replaces. If it hears that it has itself been replaced, it begins its next attempt.
+"""
+
+import contextlib
+import itertools
+import queue
+import secrets
+import threading
+import time
+from collections.abc import Iterator
+from typing import Any, Self
+
+from .directory import Node
+from .errors import LeaseExpired, Problem, Silent, is_transient
+from .nodes import Nodes, Request
+from .route import Route, chance
+from .values import batch_path, dump
+
+BEAT_SECONDS = 1.0
+# A report that has not succeeded by then is sent to another node as well. The interval doubles, up
+# to `BEAT_SECONDS`.
+FIRST_HEDGE_SECONDS = 0.05
+TIMEOUT_SECONDS = 2.0
+# A launcher that cannot report its failure in this time is left to fall silent.
+FAILURE_SECONDS_MAX = 2.0
+
+Standing = dict[str, Any]
+
+
+class Reporter:
+    """Keeps readers waiting until its block ends, and lets them succeed if it ends normally."""
+
+    def __init__(self, nodes: Nodes, batch: str, name: str | None, first_id: str | None) -> None:
+        self._nodes = nodes
+        self._path = batch_path(batch, "launchers")
+        self._id = secrets.token_hex(8)
+        self._name = name or first_id
+        self._is_named_by_caller = name is not None
+        self._beats = itertools.count(1)
+        self._ended = threading.Event()
+        # It guards all that follows.
+        self._lock = threading.Lock()
+        self._attempt = 0
+        # The attempts that this launcher replaces if it finishes.
+        self._namesakes: list[object] | None = None
+        # How many of its requests may have launched something.
+        self._effective_requests = 0
+
+    def __enter__(self) -> Self:
+        threading.Thread(target=self._beat, daemon=True).start()
+        return self
+
+    def __exit__(self, failure: type[BaseException] | None, *details: object) -> None:
+        if failure is None:
+            return self._finish()
+        self._ended.set()
+        # A launcher that is stopped, as by Ctrl-C, must not wait for the cluster.
+        if issubclass(failure, Exception):
+            self._fail()
+
+    def begin_with(self, id: str) -> None:
+        """Returns once the cluster has the launcher's name, which is this id unless it has one."""
+        self._name = self._name or id
+        self._report("sending")
+
+    def tag(self) -> dict[str, Any]:
+        return {"id": self._id, "name": self._name, "attempt": self._attempt}
+
+    @contextlib.contextmanager
+    def launching(self) -> Iterator[None]:
+        """For each request with launches, which counts unless it is refused whole."""
+        with self._lock:
+            self._effective_requests += 1
+        try:
+            yield
+        except Problem as problem:
+            with self._lock:
+                self._effective_requests -= not is_transient(problem)
+            raise
+
+    def _finish(self) -> None:
+        try:
+            if self._name is not None and self._namesakes is None:
+                self._report("sending")
+            self._report("finished")
+        finally:
+            self._ended.set()
+
+    def _fail(self) -> None:
+        deadline = time.monotonic() + FAILURE_SECONDS_MAX
+        standing = self._hedge("failed", deadline)
+        has_left_a_mark = self._effective_requests or self._is_named_by_caller
+        # A mistake such as a syntax error creates no batch.
+        if standing and standing["is_alone"] and not has_left_a_mark:
+            self._hedge("withdrawn", deadline)
+
+    def _beat(self) -> None:
+        while not self._ended.is_set():
+            standing = self._hedge("sending")
+            if not (standing and standing["is_replaced"]):
+                self._ended.wait(BEAT_SECONDS)
+
+    def _report(self, state: str) -> None:
+        """Like any other call, it waits out failures and raises what no retry would mend."""
+        tag = self.tag()
+        standing = Route(self._nodes).call(self._request(tag, state))
+        self._note(tag, standing)
+        if standing["is_closed"]:
+            raise LeaseExpired(
+                "this launcher has been closed, by `waypoint close` or because it was silent after "
+                "a repeat of it had finished or its batch was cancelled",
+                "repeat the launch, and then read the results again",
+            )
+
+    def _hedge(self, state: str, deadline: float | None = None) -> Standing | None:
+        """Asks ever more nodes until one answers, or until the deadline or else the block's end."""
+        nodes = self._nodes
+        candidates = chance.sample(nodes.map_cache.nodes, len(nodes.map_cache.nodes))
+        candidates.sort(key=nodes.seems_alive, reverse=True)
+        answers: queue.SimpleQueue[Problem | Standing] = queue.SimpleQueue()
+        interval = FIRST_HEDGE_SECONDS
+        for tried, node in enumerate(itertools.cycle(candidates), 1):
+            if self._ended.is_set() if deadline is None else time.monotonic() > deadline:
+                break
+            threading.Thread(target=self._try_at, args=(node, state, answers), daemon=True).start()
+            due = time.monotonic() + interval
+            try:
+                while True:
+                    answer = answers.get(timeout=max(0, due - time.monotonic()))
+                    if not isinstance(answer, Problem):
+                        return answer
+                    # The launches will report an error such as a wrong token.
+                    if not is_transient(answer):
+                        return None
+                    # A dead node must cost no interval, until all have been tried.
+                    if isinstance(answer, Silent) and tried < len(candidates):
+                        break
+            except queue.Empty:
+                interval = min(2 * interval, BEAT_SECONDS)
+        return None
+
+    def _try_at(
+        self, node: Node, state: str, answers: "queue.SimpleQueue[Problem | Standing]"
+    ) -> None:
+        tag = self.tag()
+        try:
+            with self._nodes.send(node, self._request(tag, state), TIMEOUT_SECONDS) as response:
+                standing = response.whole()
+        except Problem as problem:
+            return answers.put(problem)
+        self._note(tag, standing)
+        answers.put(standing)
+
+    def _request(self, tag: dict[str, Any], state: str) -> Request:
+        replaces = self._namesakes if state == "finished" else None
+        # Each try has a new beat, so that readers see progress even if no answer gets back.
+        report = {"launcher": tag, "beat": next(self._beats), "state": state}
+        return Request("POST", self._path, dump(report | {"replaces": replaces or []}))
+
+    def _note(self, tag: dict[str, Any], standing: Standing) -> None:
+        with self._lock:
+            if tag["name"] is not None and self._namesakes is None:
+                self._namesakes = standing["namesakes"]
+            if standing["is_replaced"]:
+                self._attempt = max(self._attempt, tag["attempt"] + 1)
