@@ -14,8 +14,7 @@ import pytest
 from support import ROOT, command
 
 from waypoint import client as api
-from waypoint.client import Client, Launch, LeaseExpired, Operation, Program, errors, leases, wire
-from waypoint.client.leases import RENEWAL_MAX, Lease
+from waypoint.client import Client, Launch, LeaseExpired, Operation, Program, errors, launchers, wire
 from waypoint.client.nodes import Nodes, Request
 from waypoint.client.route import Route
 from waypoint.testing import Cluster
@@ -27,12 +26,6 @@ AWKWARD = [{"z": 1, "a": 1.0}, 10**400, -0.0, 1e308, 5e-324, "é\n\u2028😀\0",
 
 def nested(depth):
     return json.loads("[" * depth + '"]["' + "]" * depth)
-
-
-def close_lease(cluster):
-    route, path = Route(cluster.client._nodes), "/v1/batches/b/leases"
-    [lease] = route.call(Request("GET", path))["leases"]
-    route.call(Lease(lease["id"], RENEWAL_MAX, "abandoned").write_request("b"))
 
 
 def test_values_pass_exactly(cluster):
@@ -199,22 +192,39 @@ threading.Thread(target=Client().load, args=("inventory", rows())).start()
     assert sorted(cluster.client.dump("inventory")) == [("depot-0", "a", 1), ("depot-1", "b", 2)]
 
 
-def test_a_renewal_that_is_made_as_the_lease_ends_does_not_reopen_it(cluster):
-    is_renewing, has_ended = threading.Event(), threading.Event()
+def test_a_beat_that_arrives_after_the_launchers_end_does_not_undo_it(cluster):
+    is_beating, has_ended, has_arrived = (threading.Event() for _ in range(3))
 
-    class Slow(leases.HeldLease):
-        def _next_request(self, state):
-            if state == "sending":
-                is_renewing.set()
-                has_ended.wait()
-            return super()._next_request(state)
+    class Slow(launchers.Reporter):
+        def _try_at(self, *arguments):
+            is_beating.set()
+            has_ended.wait()
+            super()._try_at(*arguments)
+            has_arrived.set()
 
-    with Slow(cluster.client._nodes, "b"):
-        is_renewing.wait()
+    with Slow(cluster.client._nodes, "b", None, None):
+        is_beating.wait()
     has_ended.set()
-    time.sleep(1)
-    [lease] = leases._read(Route(cluster.client._nodes), "b")
-    assert lease.state == "finished"
+    has_arrived.wait()
+    assert unfinished_launchers(cluster) == []
+
+
+def unfinished_launchers(cluster):
+    return Route(cluster.client._nodes).call(Request("GET", "/v1/batches/b/launchers"))["unfinished"]
+
+
+def test_results_fail_after_a_bad_launch_until_a_repeat_or_a_close(cluster):
+    client = cluster.client
+    for name in "north", "south":
+        with pytest.raises(errors.NoSuchPlace):
+            client.launch(ECHO, "b", [(name, "depot-0"), ("bad", "nowhere")], name=name)
+    client.launch(ECHO, "b", [("rest", "depot-0")], name="north")
+    with pytest.raises(LeaseExpired, match=r"finished: 'south' \(failed\):"):
+        list(client.results("b"))
+    client.close("b")
+    assert len(list(client.results("b", expect=3))) == 3
+    with pytest.raises(errors.UnexpectedCount, match="but found 3"):
+        list(client.results("b", expect=4))
 
 
 def test_an_owner_has_only_its_own(cluster, tmp_path, monkeypatch):
@@ -336,8 +346,7 @@ def test_a_loss_that_the_input_itself_meets_does_not_pass_for_its_end(cluster):
 
     with pytest.raises(errors.PlaceLost):
         cluster.client.launch(ECHO, "b", launches())
-    leases = Route(cluster.client._nodes).call(Request("GET", "/v1/batches/b/leases"))["leases"]
-    assert [lease["state"] for lease in leases] == ["abandoned"]
+    assert [launcher["state"] for launcher in unfinished_launchers(cluster)] == ["failed"]
 
 
 @pytest.mark.parametrize("interruption", [KeyboardInterrupt, SystemExit])
@@ -496,13 +505,13 @@ def test_an_agent_adds_no_row_that_could_not_be_loaded_again(cluster):
 
 
 @pytest.mark.parametrize("uses_command", [False, True])
-def test_a_launcher_fails_if_its_lease_was_closed_while_its_clock_stood_still(
+def test_a_launcher_fails_if_it_was_closed_while_its_clock_stood_still(
     cluster, tmp_path, uses_command
 ):
     if not uses_command:
         with pytest.raises(LeaseExpired):
             launches = [("a", "depot-0", [])]
-            cluster.client.launch(ECHO, "b", launches, on_acknowledged=lambda _: close_lease(cluster))
+            cluster.client.launch(ECHO, "b", launches, on_acknowledged=lambda _: cluster.client.close("b"))
         return
     (tmp_path / "job.py").write_text("def main():\n    pass\n")
     line = [cluster.binary, "--cluster", cluster.directory, "launch", "job.py", "--batch", "b"]
@@ -510,38 +519,25 @@ def test_a_launcher_fails_if_its_lease_was_closed_while_its_clock_stood_still(
     with subprocess.Popen(line, cwd=tmp_path, stdin=pipe, stdout=pipe, bufsize=0) as launcher:
         launcher.stdin.write(b'{"id": "a", "place": "depot-0", "args": []}\n')
         launcher.stdout.readline()
-        close_lease(cluster)
+        cluster.client.close("b")
         launcher.stdin.close()
         assert launcher.wait() == 1
 
 
-K3L = pytest.mark.xfail(reason="K3l", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("is_after_last_check", [False, pytest.param(True, marks=K3L)])
-def test_a_launcher_whose_lease_was_closed_during_a_pause_sends_no_more(
-    cluster, monkeypatch, is_after_last_check
-):
-    sent = {}
-    acknowledged, clocks, send = threading.Semaphore(0), leases._clocks, wire._WatchedSocket.sendall
-
-    def pause(seconds):
-        monkeypatch.setattr(leases, "_clocks", lambda: (clocks()[0], clocks()[1] + seconds))
+def test_a_request_that_is_written_after_its_launcher_was_closed_launches_nothing(cluster, monkeypatch):
+    acknowledged, send = threading.Semaphore(0), wire._WatchedSocket.sendall
 
     def send_late(socket, data):
-        earlier, sent[socket] = sent.get(socket, b""), data
-        if b'"late"' in (earlier if is_after_last_check else data):
-            close_lease(cluster)
-            pause(200)
+        if b'"late"' in data:
+            cluster.client.close("b")
         send(socket, data)
 
     def launches():
-        pause(100)
         yield "early", "depot-0"
         acknowledged.acquire()
         yield "late", "depot-0"
 
     monkeypatch.setattr(wire._WatchedSocket, "sendall", send_late)
-    with pytest.raises(LeaseExpired, match="was closed" if is_after_last_check else "has stopped"):
+    with pytest.raises(LeaseExpired, match="has been closed"):
         cluster.client.launch(ECHO, "b", launches(), on_acknowledged=lambda _: acknowledged.release())
     assert [outcome.id for outcome in cluster.client.results("b")] == ["early"]

@@ -24,7 +24,6 @@ from waypoint.client import (
     Client, Launch, LeaseExpired, PlaceLost, Program, StaleCursor, Unavailable, launches, results, route,
 )  # fmt: skip
 from waypoint.client.directory import checksum
-from waypoint.client.leases import Lease
 from waypoint.client.nodes import Request
 
 VISIT = Program.from_source("""
@@ -266,6 +265,13 @@ def test_one_lost_place_hides_no_result(cluster):
     assert len({outcome.id for outcome in cluster.client.results("b")}) == 50
 
 
+def add_a_silent_launcher(anywhere, id):
+    """Its first launch had the id "0", and a reader has given it up."""
+    report = {"launcher": {"id": id, "name": "0"}, "beat": 1, "state": "sending"}
+    for path, body in ("launchers", report), ("settle", {"silent": [{"id": id, "beat": 1}]}):
+        anywhere.call(Request("POST", f"/v1/batches/b/{path}", json.dumps(body).encode()))
+
+
 @pytest.mark.waypoint(places=7, timeout=120)
 def test_two_lost_homes_are_reported_after_the_results_that_survive(cluster):
     source = "def main(number): pass"
@@ -285,11 +291,11 @@ def test_two_lost_homes_are_reported_after_the_results_that_survive(cluster):
 
     # That report says that nothing else is missing, so a silent launcher must come before it.
     anywhere = route.Route(cluster.client._nodes)
-    anywhere.call(Lease("paused", 1, "expired").write_request("b"))
+    add_a_silent_launcher(anywhere, "paused")
     with pytest.raises(LeaseExpired):
         list(cluster.client.results("b"))
     line = [cluster.binary, "--cluster", cluster.directory, "results", "b", "--wait"]
-    assert b"stopped renewing" in subprocess.run(line, capture_output=True).stderr
+    assert b"not every launcher" in subprocess.run(line, capture_output=True).stderr
     request = Request("GET", "/v1/batches/b/results?wait=true")
     _, lines = anywhere.call_somewhere(request, lambda it: list(filter(None, it.lines())))
     assert lines[-1]["error"]["code"] == "lease_expired"
@@ -306,7 +312,7 @@ def test_a_repeat_overtakes_a_dead_launcher_although_some_of_its_ids_are_refused
     command(cluster, "place", "declare-lost", "depot-0", "--force")
     anywhere = route.Route(cluster.client._nodes)
 
-    anywhere.call(Lease("first", 1, "expired").write_request("b"))
+    add_a_silent_launcher(anywhere, "first")
     acknowledged = []
     with pytest.raises(PlaceLost, match="10 launches were refused"):
         cluster.client.launch(program, "b", stream, on_acknowledged=acknowledged.append)
@@ -314,7 +320,7 @@ def test_a_repeat_overtakes_a_dead_launcher_although_some_of_its_ids_are_refused
     with pytest.raises(PlaceLost):
         list(cluster.client.results("b"))
 
-    anywhere.call(Lease("second", 1, "expired").write_request("b"))
+    add_a_silent_launcher(anywhere, "second")
     line = [cluster.binary, "--cluster", cluster.directory, "launch", path, "--batch", "b"]
     text = "".join(json.dumps(launch._asdict()) + "\n" for launch in stream)
     repeat = subprocess.run(line, input=text, text=True, capture_output=True)

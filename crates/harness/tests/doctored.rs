@@ -213,7 +213,7 @@ fn a_reader_beside_a_launcher_must_have_every_outcome_or_say_why_not() {
         check(&history).unwrap().violations.is_empty()
     };
     assert!(is_honest(0, json!([{"id": "1"}, {"id": "0"}]), ""));
-    assert!(is_honest(1, json!([{"id": "0"}]), "a launcher of `b` stopped renewing its lease"));
+    assert!(is_honest(1, json!([{"id": "0"}]), "not every launcher of `b` has finished"));
     assert!(!is_honest(0, json!([{"id": "0"}]), ""));
     assert!(!is_honest(1, json!([{"id": "0"}]), "something else"));
 }

@@ -23,6 +23,8 @@ fn a_bad_launch_line_is_named_and_earlier_lines_stand() {
         let input = format!("{}{bad}\n{later}\n", launches(2, "depot-1"));
         let run = cluster.run(&["launch", "job.py", "--batch", &batch], &input).fails(2, "line 3");
         assert_eq!(run.lines().len(), 2);
+        cluster.run(&["results", &batch, "--wait"], "").fails(1, "not every launcher");
+        cluster.run(&["close", &batch], "").succeeds();
         assert_eq!(cluster.results(&batch), [0, 1]);
     }
 }

@@ -16,6 +16,7 @@ mod examples;
 mod harness;
 mod inspect;
 mod inspect_edges;
+mod launchers;
 mod lifetime;
 mod lost;
 mod members;

@@ -7,23 +7,23 @@ use std::time::Duration;
 
 use crate::harness::{Cluster, Running, launches, wait_until};
 
-const ECHO: &str = "def main(number): return number";
+pub const ECHO: &str = "def main(number): return number";
 
 /// A `launch` whose input the test writes a line at a time.
-struct Launcher {
-    running: Running,
+pub struct Launcher {
+    pub running: Running,
     stdin: ChildStdin,
 }
 
 impl Launcher {
-    fn start(cluster: &Cluster, batch: &str) -> Launcher {
+    pub fn start(cluster: &Cluster, batch: &str) -> Launcher {
         let mut command = cluster.command(&["launch", "job.py", "--batch", batch]);
         let mut running = Running::start(command.stdin(Stdio::piped()));
         let stdin = running.child.stdin.take().unwrap();
         Launcher { running, stdin }
     }
 
-    fn send(&mut self, id: &str) {
+    pub fn send(&mut self, id: &str) {
         self.stdin.write_all(line(id).as_bytes()).unwrap();
         wait_until("it is acknowledged", || self.running.stdout().contains(id));
     }
@@ -34,7 +34,7 @@ impl Launcher {
     }
 }
 
-fn line(id: &str) -> String {
+pub fn line(id: &str) -> String {
     format!("{}\n", serde_json::json!({"id": id, "place": "depot-0", "args": [0]}))
 }
 
@@ -94,7 +94,7 @@ fn results_waits_for_idle_launchers_through_a_power_cut() {
     first.finish();
     wait_until("outcomes are printed meanwhile", || results.stdout().lines().count() == 2);
     cluster.cut_power();
-    // Longer than a lease lasts without being renewed.
+    // Longer than a reader waits for a silent launcher.
     std::thread::sleep(Duration::from_secs(11));
     second.send("late");
     second.finish();
@@ -111,9 +111,9 @@ fn results_waits_for_a_launcher_that_has_sent_nothing_and_not_for_one_that_has_d
     cluster.run(&["forget", "b"], "").fails(1, "still sending");
     launcher.send("only");
     launcher.running.signal("KILL");
-    assert_eq!(results.finish().fails(1, "lease").lines().len(), 1);
+    assert_eq!(results.finish().fails(1, "not every launcher").lines().len(), 1);
     cluster.launch(ECHO, "b", &launches(1, "depot-0"));
-    cluster.run(&["results", "b", "--wait"], "").fails(1, "lease");
+    cluster.run(&["results", "b", "--wait"], "").fails(1, "not every launcher");
     cluster.launch(ECHO, "b", &line("only"));
     assert_eq!(cluster.results("b"), [0, 0]);
 }
@@ -126,17 +126,15 @@ fn a_paused_launcher_and_a_reader_that_lacks_its_launches_never_both_succeed() {
     let [mut alone, mut overtaken, unread] = batches.map(|batch| Launcher::start(&cluster, batch));
     alone.send("early");
     overtaken.send("early");
-    wait_until("it has a lease", || cluster.run(&["results", "unread"], "").status == Some(0));
+    wait_until("it has begun", || cluster.run(&["results", "unread"], "").status == Some(0));
     [&alone, &overtaken, &unread].iter().for_each(|launcher| launcher.running.signal("STOP"));
     let readers = ["alone", "unread"].map(|batch| wait_for_results(&cluster, batch));
-    for batch in ["overtaken", "unread"] {
-        wait_until("a launcher that may be a repeat has overtaken it", || {
-            cluster.launch(ECHO, batch, &line("early"));
-            wait_for_results(&cluster, batch).finish().status == Some(0)
-        });
-    }
+    cluster.launch(ECHO, "overtaken", &line("early"));
+    cluster.launch(ECHO, "unread", &line("early"));
+    cluster.run(&["close", "unread"], "").succeeds();
+    assert_eq!(["overtaken", "unread"].map(|batch| cluster.results(batch).len()), [1, 1]);
     let [results, _] = readers;
-    assert_eq!(results.finish().fails(1, "lease").lines().len(), 1);
+    assert_eq!(results.finish().fails(1, "not every launcher").lines().len(), 1);
     alone.running.signal("CONT");
     alone.send("late");
     alone.finish();
@@ -144,14 +142,14 @@ fn a_paused_launcher_and_a_reader_that_lacks_its_launches_never_both_succeed() {
         stdin.write_all(line("late").as_bytes()).unwrap();
         drop(stdin);
         running.signal("CONT");
-        running.finish().fails(1, "lease");
+        running.finish().fails(1, "has been closed");
     }
     // The readers that succeeded have missed nothing.
     assert_eq!(batches.map(|batch| cluster.results(batch).len()), [2, 1, 1]);
 }
 
 #[test]
-fn a_lease_comes_before_the_first_acknowledgement_although_many_nodes_are_dead() {
+fn a_report_comes_before_the_first_acknowledgement_although_many_nodes_are_dead() {
     let mut cluster = Cluster::stopped(24, 1);
     let map = std::fs::read_to_string(cluster.directory().join("cluster.json")).unwrap();
     let map: serde_json::Value = serde_json::from_str(&map).unwrap();
@@ -167,11 +165,11 @@ fn a_lease_comes_before_the_first_acknowledgement_although_many_nodes_are_dead()
     for batch in (0..8).map(|number| format!("b{number}")) {
         let mut launcher = Launcher::start(&cluster, &batch);
         launcher.send("first");
-        let (mut socket, mut leases) = (TcpStream::connect(address).unwrap(), String::new());
-        write!(socket, "GET /v1/batches/{batch}/leases HTTP/1.0\r\n{authorization}\r\n\r\n")
+        let (mut socket, mut launchers) = (TcpStream::connect(address).unwrap(), String::new());
+        write!(socket, "GET /v1/batches/{batch}/launchers HTTP/1.0\r\n{authorization}\r\n\r\n")
             .unwrap();
-        socket.read_to_string(&mut leases).unwrap();
-        assert!(leases.contains("sending"), "{leases}");
+        socket.read_to_string(&mut launchers).unwrap();
+        assert!(launchers.contains("sending"), "{launchers}");
         launcher.finish();
     }
 }

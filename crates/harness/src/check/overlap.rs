@@ -18,7 +18,7 @@ pub fn check(
         true => changes.may_refuse_ids(span),
         false => may_hide_launches,
     };
-    let has_given_up = reader.code == 1 && reader.stderr.contains("stopped renewing its lease");
+    let has_given_up = reader.code == 1 && reader.stderr.contains("not every launcher");
     report.count("reads_beside_a_launcher", 1);
     report.count("launchers_given_up", usize::from(has_given_up));
     let is_whole =

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use waypoint_machine::{Answer, TableOperation};
-use waypoint_place::{Command, Lease, LeaseState, Limits, Once, Read, Rejection, Reply, SessionId};
+use waypoint_place::{Command, Limits, Once, Read, Rejection, Reply, SessionId};
 
 use crate::world::{A, HOME, World, result, the_launch};
 
@@ -182,78 +182,6 @@ fn an_idle_place_does_not_keep_recording_its_clock() {
 }
 
 #[test]
-fn a_lease_outlasts_its_leader_and_a_late_renewal_cannot_undo_its_end() {
-    let mut world = World::new();
-    let lease = |renewal, state| Lease { id: "mine".into(), renewal, state, fingerprint: None };
-    let write = |lease| Command::WriteLease { batch: "new".into(), lease };
-    let list = || Command::ListLeases("new".into());
-    assert_eq!(world.ask(A, Command::KnowsBatch("new".into())), Reply::KnowsBatch(false));
-    world.ask(A, write(lease(1, LeaseState::Sending)));
-    world.fail_over(A);
-    assert_eq!(world.ask(A, list()), Reply::Leases(vec![lease(1, LeaseState::Sending)]));
-
-    world.ask(A, write(lease(3, LeaseState::Finished)));
-    world.ask(A, write(lease(2, LeaseState::Sending)));
-    assert_eq!(world.ask(A, list()), Reply::Leases(vec![lease(3, LeaseState::Finished)]));
-
-    world.ask(A, Command::Forget("new".into()));
-    world.ask(A, write(lease(4, LeaseState::Sending)));
-    assert_eq!(world.ask(A, list()), Reply::Leases(Vec::new()));
-    assert_eq!(world.ask(A, Command::KnowsBatch("new".into())), Reply::KnowsBatch(true));
-}
-
-#[test]
-fn an_owners_flood_of_leases_displaces_only_its_own() {
-    let mut world = World::new();
-    let mut write = |batch: &str, id: u32| {
-        let lease = Lease {
-            id: id.to_string().into(),
-            renewal: 0,
-            state: LeaseState::Sending,
-            fingerprint: None,
-        };
-        world.ask(A, Command::WriteLease { batch: batch.into(), lease });
-    };
-    write("@ann/b", 0);
-    write("b", 0);
-    (0..1100).for_each(|id| write("@eve/b", id));
-    for (batch, count) in [("@ann/b", 1), ("b", 1), ("@eve/b", 1024)] {
-        let Reply::Leases(leases) = world.ask(A, Command::ListLeases(batch.into())) else {
-            panic!()
-        };
-        assert_eq!(leases.len(), count, "{batch}");
-    }
-}
-
-/// Whether `A` still has the end of a lease on "old", after 1,100 later launchers of the same owner have ended.
-fn keeps_a_finished_lease(later_batch: fn(u32) -> String, later_state: LeaseState) -> bool {
-    let mut world = World::new();
-    let mut write = |batch: &str, id: &str, state| {
-        let lease = Lease { id: id.into(), renewal: 1, state, fingerprint: None };
-        assert_eq!(world.ask(A, Command::WriteLease { batch: batch.into(), lease }), Reply::Done);
-    };
-    write("old", "first", LeaseState::Finished);
-    (0..1100).for_each(|it| write(&later_batch(it), &it.to_string(), later_state));
-    let Reply::Leases(leases) = world.ask(A, Command::ListLeases("old".into())) else { panic!() };
-    leases.iter().any(|lease| lease.id == "first")
-}
-
-/// Another place may have missed the end, and its copy would then be taken for that of a dead launcher.
-#[test]
-fn a_finished_lease_outlasts_the_launchers_of_other_batches() {
-    assert!(keeps_a_finished_lease(|it| format!("later-{it}"), LeaseState::Finished));
-    assert!(keeps_a_finished_lease(|_| "old".to_owned(), LeaseState::Abandoned));
-}
-
-/// This is the known issue K3s.
-#[test]
-#[should_panic(expected = "the lease was dropped")]
-fn a_finished_lease_outlasts_the_launchers_of_its_own_batch() {
-    let is_kept = keeps_a_finished_lease(|_| "old".to_owned(), LeaseState::Finished);
-    assert!(is_kept, "the lease was dropped");
-}
-
-#[test]
 fn a_held_batch_takes_no_launch_until_the_hold_ends() {
     let mut world = World::new();
     let hold = |holder, seconds| Command::HoldLaunches {
@@ -302,79 +230,6 @@ fn a_batch_that_is_being_forgotten_takes_no_launch_again() {
     world.ask(HOME, Command::HoldLaunches { batch: batch.clone(), holder: 1, time: Duration::MAX });
     world.fail_over(HOME);
     assert_eq!(world.submit(launch), Reply::Rejected(Rejection::Forgotten(batch)));
-}
-
-/// Whether a silent launcher is overtaken when another finishes, given their fingerprints.
-fn is_overtaken(silent: Option<u32>, finished: Option<u32>) -> bool {
-    let mut world = World::new();
-    for (id, state, fingerprint) in
-        [("a", LeaseState::Sending, silent), ("b", LeaseState::Finished, finished)]
-    {
-        let lease = Lease { id: id.into(), renewal: 0, state, fingerprint };
-        world.ask(A, Command::WriteLease { batch: "b".into(), lease });
-    }
-    let Reply::Leases(leases) = world.ask(A, Command::ListLeases("b".into())) else { panic!() };
-    leases[0].state == LeaseState::Overtaken
-}
-
-#[test]
-fn only_a_repeat_overtakes_a_launcher() {
-    assert_eq!([Some(1), Some(2), None].map(|it| is_overtaken(Some(1), it)), [true, false, false]);
-}
-
-#[test]
-fn any_launcher_may_be_a_repeat_of_one_that_died_before_its_first_line() {
-    assert!(is_overtaken(None, Some(1)));
-}
-
-/// The state of the lease `dead` after these writes. Only other launchers have sent a line.
-fn state_of_idle_launcher(writes: &[(&str, u64, LeaseState)]) -> LeaseState {
-    let mut world = World::new();
-    for &(id, renewal, state) in writes {
-        let fingerprint = (id != "dead").then_some(1);
-        let lease = Lease { id: id.into(), renewal, state, fingerprint };
-        world.ask(A, Command::WriteLease { batch: "b".into(), lease });
-    }
-    let Reply::Leases(leases) = world.ask(A, Command::ListLeases("b".into())) else { panic!() };
-    leases.iter().find(|it| &*it.id == "dead").unwrap().state
-}
-
-#[test]
-fn a_repeat_counts_although_the_dead_launchers_last_renewal_arrives_after_it_began() {
-    use LeaseState::{Finished, Overtaken, Sending};
-    let late = ("dead", 1, Sending);
-    let writes = [("dead", 0, Sending), ("repeat", 0, Sending), late, ("repeat", 1, Finished)];
-    assert_eq!(state_of_idle_launcher(&writes), Overtaken);
-}
-
-/// The place gets the same writes as above, so a fix must make launchers tell it more.
-#[test]
-#[should_panic = "K3i"]
-fn a_launcher_with_other_input_is_no_repeat_of_one_that_died_before_its_first_line() {
-    use LeaseState::{Finished, Sending};
-    let on_time = ("dead", 1, Sending);
-    let writes = [("dead", 0, Sending), ("other", 0, Sending), on_time, ("other", 1, Finished)];
-    assert_eq!(state_of_idle_launcher(&writes), Sending, "K3i");
-}
-
-#[test]
-fn launchers_that_finish_do_not_displace_one_that_is_paused() {
-    use LeaseState::{Abandoned, Finished, Sending};
-    let lease = |state| Lease { id: "a".into(), renewal: 0, state, fingerprint: None };
-    for (end, oldest) in [(Finished, vec![lease(Finished)]), (Abandoned, Vec::new())] {
-        let mut world = World::new();
-        let mut write = |batch: &str, state| {
-            world.ask(A, Command::WriteLease { batch: batch.into(), lease: lease(state) });
-        };
-        write("paused", Sending);
-        for batch in (0..1100).map(|number| format!("b{number}")) {
-            write(&batch, Sending);
-            write(&batch, end);
-        }
-        for (batch, kept) in [("paused", vec![lease(Sending)]), ("b0", oldest)] {
-            assert_eq!(world.ask(A, Command::ListLeases(batch.into())), Reply::Leases(kept));
-        }
-    }
 }
 
 #[test]

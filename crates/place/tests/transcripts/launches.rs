@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use serde_json::json;
+use waypoint_place::launchers::LauncherState;
 use waypoint_place::{
-    Body, Command, Era, InspectQuery, KnownLaunch, LaunchKey, Lease, LeaseState, Limits,
-    LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply, Standing, State,
-    Terms, View,
+    Body, Command, Era, InspectQuery, KnownLaunch, LaunchKey, Limits, LossRecoveryOrder, NewLaunch,
+    Outcome, Phase, PlaceId, Rejection, Reply, Standing, State, Terms, View,
 };
 
+use crate::launchers::report;
 use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
 
 const COUNT_A_RUN: &str = "def main(*_): return stock.add('runs', 1)";
 
-fn starting_at(world: &mut World, home: PlaceId, id: &str, source: &str) -> NewLaunch {
+pub fn starting_at(world: &mut World, home: PlaceId, id: &str, source: &str) -> NewLaunch {
     let launch = world.new_launch(Limits::default(), source, r#"["order 17"]"#);
     let key = LaunchKey { id: id.into(), ..the_launch() };
     let terms = Arc::new(Terms { launch: key, home, ..Terms::clone(&launch.terms) });
@@ -1666,20 +1667,16 @@ fn is_in_doubt(world: &mut World, home: PlaceId, batch: &str) -> bool {
 /// The launch `hidden` vanishes with the two places, and no agent of the batch has been at `B`.
 #[test]
 fn two_losses_put_a_batch_in_doubt_whatever_trace_it_has_left() {
-    let lease = |state| {
-        let lease = Lease { id: "launcher".into(), renewal: 1, state, fingerprint: None };
-        Command::WriteLease { batch: "batch".into(), lease }
-    };
     let traces = [
         Command::Witness(KnownLaunch::new(the_launch(), A)),
-        lease(LeaseState::Finished),
-        lease(LeaseState::Abandoned),
+        report("batch", "launcher", LauncherState::Finished),
+        report("batch", "launcher", LauncherState::Failed),
         Command::CancelBatch("batch".into()),
     ];
     let puts_in_doubt = traces.map(|trace| {
         let mut world = World::new();
         launch(&mut world, A, "hidden", COUNT_A_RUN);
-        assert_eq!(world.ask(B, trace), Reply::Done);
+        assert!(matches!(world.ask(B, trace), Reply::Done | Reply::Launchers(_)));
         lose(&mut world, &[REGISTRAR, A]);
         assert!(!is_in_doubt(&mut world, A, "later"));
         is_in_doubt(&mut world, A, "batch")

@@ -11,6 +11,7 @@ mod elision;
 mod flow;
 mod handoff;
 mod inspection;
+mod launchers;
 mod launches;
 mod leftovers;
 mod messages;

@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use serde_json::json;
 use waypoint_place::{
-    Command, Era, Lease, LeaseState, Limits, LossRecoveryOrder, Occupancy, Phase, PlaceId,
-    Rejection, Reply, Standing,
+    Command, Era, Limits, LossRecoveryOrder, Occupancy, Phase, Rejection, Reply, Standing,
 };
 
-use crate::launches::{launch, lose};
+use crate::launches::launch;
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
 /// A source that was told "retired" instead would run its own copy too.
@@ -130,58 +129,6 @@ def main():
     assert_eq!(result(&world.finish()), json!(1));
 }
 
-fn lease(id: &str, renewal: u64, state: LeaseState) -> Lease {
-    Lease { id: id.into(), renewal, state, fingerprint: None }
-}
-
-fn write_lease(world: &mut World, at: PlaceId, batch: &str, lease: &Lease) {
-    let command = Command::WriteLease { batch: batch.into(), lease: lease.clone() };
-    assert_eq!(world.ask(at, command), Reply::Done);
-}
-
-fn leases(world: &mut World, at: PlaceId, batch: &str) -> Vec<Lease> {
-    let Reply::Leases(leases) = world.ask(at, Command::ListLeases(batch.into())) else { panic!() };
-    leases
-}
-
-/// The launcher `a` had finished before the others began, so it overtakes none of them.
-#[test]
-fn a_successor_has_the_newest_copy_of_each_lease() {
-    let mut world = World::new();
-    let [a, b, c, d] = [
-        lease("a", 1, LeaseState::Finished),
-        lease("b", 2, LeaseState::Sending),
-        lease("c", 2, LeaseState::Expired),
-        lease("d", 2, LeaseState::Sending),
-    ];
-    for each in [&a, &b, &lease("c", 1, LeaseState::Sending)] {
-        write_lease(&mut world, HOME, "batch", each);
-    }
-    for each in [&lease("b", 1, LeaseState::Sending), &c, &d] {
-        write_lease(&mut world, B, "batch", each);
-    }
-    write_lease(&mut world, HOME, "empty", &a);
-    write_lease(&mut world, HOME, "forgotten", &b);
-    world.ask(B, Command::Forget("forgotten".into()));
-    world.retire(HOME, B);
-    world.fail_over(B);
-    assert_eq!(leases(&mut world, HOME, "batch"), [a, b, c, d]);
-    assert_eq!(leases(&mut world, HOME, "forgotten"), []);
-    assert_eq!(world.ask(B, Command::KnowsBatch("empty".into())), Reply::KnowsBatch(true));
-}
-
-#[test]
-fn a_handover_of_many_leases_displaces_none_that_is_recent() {
-    let mut world = World::new();
-    let sending = |id: u32| lease(&id.to_string(), 0, LeaseState::Sending);
-    (0..1024).for_each(|id| write_lease(&mut world, HOME, "old", &sending(id)));
-    write_lease(&mut world, B, "recent", &sending(0));
-    world.retire(HOME, B);
-    write_lease(&mut world, B, "recent", &sending(1));
-    assert_eq!(leases(&mut world, B, "recent").len(), 2);
-    assert_eq!(leases(&mut world, B, "old").len(), 1024 - 1);
-}
-
 #[test]
 fn a_successor_keeps_the_holds_on_launches_for_the_time_that_they_have_left() {
     let batch = the_launch().batch;
@@ -223,42 +170,6 @@ fn a_successor_knows_which_batches_an_earlier_loss_has_put_in_doubt() {
     world.retire(HOME, B);
     let Reply::Batches { doubtful, .. } = world.ask(B, order(Phase::Fence, None)) else { panic!() };
     assert_eq!(doubtful, Some(vec!["old".into()]));
-}
-
-/// Only `HOME` has the lease at first, and its launcher is dead, so nothing writes it again.
-#[test]
-fn a_silent_launchers_lease_is_copied_when_the_places_that_keep_it_change() {
-    let silent = lease("a", 1, LeaseState::Sending);
-    let retire: fn(&mut World) = |world| world.retire(HOME, A);
-    let lose_another: fn(&mut World) = |world| lose(world, &[A]);
-    let add: fn(&mut World) = |world| world.set_home_ignorant_of_b(false);
-    let mut copied = Vec::new();
-    for (name, change) in [("retire", retire), ("lose", lose_another), ("add", add)] {
-        let mut world = World::beginning_with(if name == "add" { 2 } else { 3 });
-        world.set_home_ignorant_of_b(name == "add");
-        write_lease(&mut world, HOME, "batch", &silent);
-        change(&mut world);
-        [HOME, A].into_iter().for_each(|at| world.work(world.directory().resolve(at)));
-        world.pass(5.0);
-        copied.extend((leases(&mut world, B, "batch") == [silent.clone()]).then_some(name));
-    }
-    assert_eq!(copied, ["retire", "lose", "add"]);
-}
-
-/// A frozen place takes no launch, for any home that it answers for.
-#[test]
-fn a_place_does_not_freeze_while_it_owes_a_lease_to_one_that_is_down() {
-    let mut world = World::new();
-    write_lease(&mut world, HOME, "batch", &lease("a", 1, LeaseState::Sending));
-    world.unreachable = Some(B);
-    world.retire(HOME, A);
-    world.pass(5.0);
-    let freeze = Command::Freeze { attempt: 1, successor: B, drops_tables: true };
-    assert_eq!(world.ask(A, freeze), Reply::Rejected(Rejection::Busy));
-    assert_eq!(world.ask(A, Command::CreateTable("more".into())), Reply::Done);
-    world.unreachable = None;
-    world.pass(30.0);
-    world.retire(A, B);
 }
 
 #[test]

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use serde_json::json;
 use waypoint_machine::TableOperation;
+use waypoint_place::launchers::LauncherState;
 use waypoint_place::{
-    Command, Headroom, InspectQuery, LaunchKey, Lease, LeaseState, Limits, NewLaunch, Once,
-    PlaceId, Rejection, Reply, Room, Terms, View,
+    Command, Headroom, InspectQuery, LaunchKey, Limits, NewLaunch, Once, PlaceId, Rejection, Reply,
+    Room, Terms, View,
 };
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
@@ -439,17 +440,15 @@ fn launches_wait_for_as_long_as_others_of_their_batch_may_free_the_room() {
 }
 
 #[test]
-fn leases_and_the_names_of_closed_batches_are_counted_and_bounded() {
+fn launchers_and_the_names_of_closed_batches_are_counted_and_bounded() {
     let mut world = World::new();
     world.room = |at, size_bytes| little_memory(at, size_bytes + WHOLE_BYTES);
     let mut open_and_close = |owner: &str, number: usize| {
         let batch = format!("@{owner}/{number:0200}");
-        let lease =
-            Lease { id: "a".into(), renewal: 0, state: LeaseState::Sending, fingerprint: None };
-        let reply = world.ask(A, Command::WriteLease { batch: batch.as_str().into(), lease });
+        let reply = world.ask(A, crate::launchers::report(&batch, "a", LauncherState::Sending));
         let close = [Command::CancelBatch, Command::Forget][number % 2];
         assert_eq!(world.ask(A, close(batch.into())), Reply::Done);
-        reply == Reply::Done
+        matches!(reply, Reply::Launchers(_))
     };
     assert!((100..300).contains(&(0..1000).take_while(|it| open_and_close("bob", *it)).count()));
     assert!(open_and_close("ann", 0));

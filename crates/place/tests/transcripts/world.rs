@@ -233,7 +233,7 @@ impl World {
             tables: None,
             tracing: Default::default(),
         });
-        NewLaunch { terms, arguments: arguments.into() }
+        NewLaunch::new(terms, arguments.into())
     }
 
     /// The places' only node is down for this long, and then starts in the boot with this id.
