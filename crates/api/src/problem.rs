@@ -71,6 +71,8 @@ codes! {
         "upload the program to this node, and try again";
     StillRunning, 409, "The batch cannot be forgotten yet.",
         "wait for the batch to end, or cancel it";
+    Conflict, 409, "The id has been launched with another first place, other arguments or other source. Nothing was done.",
+        "give it another id, or use another batch";
     LeaseExpired, 409, "A launcher has not finished, so a reader may lack outcomes. To a launcher: it has been closed.",
         "repeat that `waypoint launch`, or give it up with `waypoint close`, and then read the results again";
     UnexpectedCount, 409, "The batch has another number of outcomes than the reader expected.",

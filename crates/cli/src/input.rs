@@ -24,7 +24,7 @@ pub struct Input(Arc<Mutex<Notes>>);
 
 #[derive(Default)]
 struct Notes {
-    /// The numbers of the lines that were skipped, in order.
+    /// For each line that was skipped, how many items came before it.
     blank_lines: Vec<u64>,
     error: Option<Error>,
 }
@@ -59,11 +59,13 @@ impl Input {
     /// The client numbers items, and the user numbers lines.
     pub fn locate(&self, mut error: waypoint_client::Error) -> Error {
         if let waypoint_client::Error::BadLine { number, .. } = &mut error {
-            for blank in &self.notes().blank_lines {
-                *number += u64::from(*blank <= *number);
-            }
+            *number = self.line_of(*number);
         }
         error.into()
+    }
+
+    pub fn line_of(&self, item: u64) -> u64 {
+        item + self.notes().blank_lines.partition_point(|items_before| *items_before < item) as u64
     }
 
     fn send_lines<T>(
@@ -80,7 +82,8 @@ impl Input {
             if line.is_empty() {
                 break;
             } else if line.trim_ascii().is_empty() {
-                self.notes().blank_lines.push(number);
+                let blank_lines = &mut self.notes().blank_lines;
+                blank_lines.push(number - 1 - blank_lines.len() as u64);
             } else {
                 let item = parse(line.trim_ascii_end());
                 chunk.push(item.map_err(|problem| bad(problem.to_string()))?);

@@ -39,7 +39,7 @@ impl Error {
     /// Whether the caller asked for something wrong, as opposed to the work having failed.
     pub fn is_bad_input(&self) -> bool {
         use Code::{
-            HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired,
+            Conflict, HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired,
             StaleCursor, StillRunning, StillServing, Superseded, Unavailable, UnexpectedCount,
             WouldReopen,
         };
@@ -50,6 +50,7 @@ impl Error {
                     | SessionExpired
                     | Superseded
                     | StaleCursor
+                    | Conflict
                     | LeaseExpired
                     | UnexpectedCount
                     | PlaceLost

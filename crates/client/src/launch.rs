@@ -11,9 +11,9 @@
 //! full, no more input is read. The queue of an unreachable place is *parked*, which means that it
 //! counts against a much larger bound instead, so that launches at other places can continue.
 //!
-//! Requests can overtake each other. So a launch whose id is already in the window is never sent,
-//! and shares the first launch's acknowledgement. This ensures that the first line with an id
-//! always wins.
+//! Requests can overtake each other. So a launch whose id is already in the window waits for the
+//! verdict on the earlier one, and shares that verdict if it is the same launch. This ensures that the
+//! first line with an id always wins.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::pin::pin;
@@ -73,6 +73,9 @@ struct Pending {
     launch: Launch,
 }
 
+/// It is given the position in the input of each launch that gets `conflict`.
+pub(crate) type OnConflict = Box<dyn Fn(u64, &Problem) + Send + Sync>;
+
 /// Why a launch was not acknowledged, and in which queue it is to wait.
 type Failure = (RetryReason, Role);
 
@@ -96,10 +99,13 @@ struct Window {
     launch_sender: LaunchSender,
     due_queue: DueQueue<Role>,
     queues: BTreeMap<Role, Queue>,
-    /// For each id in the window, the numbers of the later lines that repeat it.
-    repeats: HashMap<String, Vec<u64>>,
+    /// For each id in the window, the later lines that have it too.
+    repeats: HashMap<String, VecDeque<Pending>>,
+    /// The ids of the lines that differed from the first launch with their id.
+    conflicts: Vec<String>,
     /// The ids that were refused because their registrars had been lost.
     refused: Vec<String>,
+    on_conflict: OnConflict,
     requests: JoinSet<()>,
     read: u64,
     /// `held` is the size of all launches that have been read but not acknowledged. `parked` is the
@@ -135,7 +141,8 @@ struct Size {
 impl Client {
     /// Sends the launches, and streams their acknowledgements in any order. An invalid item gives
     /// `BadLine`, after all earlier items are acknowledged. To stop at a line that does not parse,
-    /// end the input and drain the output.
+    /// end the input and drain the output. Launches that differ from the first with their id give
+    /// `Conflict`, after all the others are acknowledged.
     pub fn launch(
         &self,
         program: &Program,
@@ -160,13 +167,15 @@ impl Client {
 
     pub(crate) fn launch_as(
         &self,
-        reporter: Option<Arc<LauncherReporter>>,
+        launcher: Option<(Arc<LauncherReporter>, OnConflict)>,
         program: &Program,
         batch: &str,
         limits: Limits,
         trace: Tracing,
         launches: impl Stream<Item = Launch> + Send + 'static,
     ) -> BoxStream<'static, Result<Acknowledged>> {
+        let (reporter, on_conflict) = launcher.unzip();
+        let on_conflict = on_conflict.unwrap_or_else(|| Box::new(|_, _| {}));
         let (news, inbox) = mpsc::unbounded_channel();
         let (client, program, batch) = (self.clone(), program.clone(), batch.into());
         let window = Window {
@@ -174,7 +183,9 @@ impl Client {
             due_queue: DueQueue::new(self, GATHER_PAUSE),
             queues: BTreeMap::new(),
             repeats: HashMap::new(),
+            conflicts: Vec::new(),
             refused: Vec::new(),
+            on_conflict,
             requests: JoinSet::new(),
             read: 0,
             held: Size::default(),
@@ -204,7 +215,7 @@ impl Window {
         let mut ending: Option<Result<()>> = None;
         loop {
             if let Some(ending) = ending.take_if(|_| self.held.count == 0) {
-                return ending.and(self.report_refused());
+                return ending.and(self.report_refused()).and(self.report_conflicts());
             }
             let has_room = self.has_room();
             tokio::select! {
@@ -241,18 +252,17 @@ impl Window {
         let (client, number) = (&self.launch_sender.client, self.read);
         let home = launch.check().and(client.find_place(&launch.place).await);
         let home = home.map_err(|problem| Error::BadLine { number, problem })?;
-        if let Some(repeats) = self.repeats.get_mut(&launch.id) {
-            repeats.push(number);
-            self.held.count += 1;
-            self.parked.count += 1;
-            return Ok(());
-        }
-        self.repeats.insert(launch.id.clone(), Vec::new());
         let registrar = client.registrar_of(&self.launch_sender.batch, &launch.id);
         let pending =
             Pending { number, registrar, home, queue: Role::Registrar(registrar), launch };
         self.held.add(&pending);
-        self.enqueue(self.queue_for(&pending), pending);
+        if let Some(repeats) = self.repeats.get_mut(&pending.launch.id) {
+            self.parked.add(&pending);
+            repeats.push_back(pending);
+        } else {
+            self.repeats.insert(pending.launch.id.clone(), VecDeque::new());
+            self.enqueue(self.queue_for(&pending), pending);
+        }
         Ok(())
     }
 
@@ -342,6 +352,12 @@ impl Window {
                     drop(self.release(&pending));
                     self.refused.push(pending.launch.id);
                 }
+                Err((RetryReason::Refused(problem), _)) if problem.code == Code::Conflict => {
+                    for number in self.release(&pending) {
+                        self.conflicts.push(pending.launch.id.clone());
+                        (self.on_conflict)(number, &problem);
+                    }
+                }
                 Err((retry_reason, culprit)) => {
                     self.put_back(node, pending, retry_reason, culprit)?
                 }
@@ -353,13 +369,23 @@ impl Window {
         Ok(())
     }
 
-    /// Takes a launch out of the window, and gives the numbers of its lines.
+    /// Takes a launch out of the window, with the lines that repeat it exactly up to the next that
+    /// does not, and gives their numbers. It is then that next one's turn.
     fn release(&mut self, pending: &Pending) -> impl Iterator<Item = u64> + use<> {
-        let repeats = self.repeats.remove(&pending.launch.id).unwrap_or_default();
+        let mut repeats = self.repeats.remove(&pending.launch.id).unwrap_or_default();
+        let mut numbers = Vec::new();
         self.held.remove(pending);
-        self.held.count -= repeats.len();
-        self.parked.count -= repeats.len();
-        std::iter::once(pending.number).chain(repeats)
+        while let Some(next) = repeats.pop_front() {
+            self.parked.remove(&next);
+            if next.launch != pending.launch {
+                self.repeats.insert(next.launch.id.clone(), repeats);
+                self.enqueue(self.queue_for(&next), next);
+                break;
+            }
+            self.held.remove(&next);
+            numbers.push(next.number);
+        }
+        std::iter::once(pending.number).chain(numbers)
     }
 
     fn put_back(
@@ -422,6 +448,18 @@ impl Window {
                 ids.join(", ")
             ));
         }
+    }
+
+    fn report_conflicts(&self) -> Result<()> {
+        let launches = match self.conflicts.len() {
+            0 => return Ok(()),
+            1 => "1 launch was".to_owned(),
+            count => format!("{count} launches were"),
+        };
+        let ids = name_some(&self.conflicts);
+        let message =
+            format!("{launches} not made ({ids}), for a conflict with the first launch of that id");
+        Err(Problem::new(Code::Conflict, message).into())
     }
 
     fn report_refused(&self) -> Result<()> {

@@ -97,15 +97,24 @@ impl Client {
 
 impl Launcher {
     /// Sends the input, like [`Client::launch`]. It fails if the launcher is closed meanwhile.
+    /// `on_conflict` gets the position of each launch that differs from the first with its id.
     pub fn launch(
         &mut self,
         program: &Program,
         limits: Limits,
+        on_conflict: impl Fn(u64, &Problem) + Send + Sync + 'static,
     ) -> BoxStream<'static, Result<Acknowledged>> {
         let input = stream::iter(self.input.take()).filter_map(async |it| it.await.ok()).flatten();
         let (BatchLaunchers { client, batch }, reporter) =
             (&self.reporter.launchers, self.reporter.clone());
-        client.launch_as(Some(reporter), program, batch, limits, Tracing::Off, input)
+        client.launch_as(
+            Some((reporter, Box::new(on_conflict))),
+            program,
+            batch,
+            limits,
+            Tracing::Off,
+            input,
+        )
     }
 
     /// Says that every launch of the input has had its last verdict.

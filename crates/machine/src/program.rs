@@ -53,6 +53,7 @@ pub struct Program {
     pub(crate) names_views: bool,
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
+    source_hash: OnceLock<[u8; 32]>,
     pub(crate) provenance: Provenance,
     pub(crate) serial: Serial,
     /// Offsets into frozen strings, which all its agents share. See `library/text/offset.rs`.
@@ -144,6 +145,24 @@ impl Program {
     pub fn sources(&self) -> impl Iterator<Item = (&str, &str)> {
         let own = self.modules.iter().rev().filter(|module| module.origin == Origin::Program);
         own.map(|module| (module.file.as_str(), module.source.as_str()))
+    }
+
+    /// A hash of its own files alone, so another release of the compiler gives the same. The main file's name and
+    /// the ends of lines do not count. Places store it, so it must never change.
+    pub fn source_hash(&self) -> [u8; 32] {
+        *self.source_hash.get_or_init(|| {
+            let mut files = Vec::from_iter(self.sources());
+            files.iter_mut().take(1).for_each(|(name, _)| *name = "");
+            files.sort_unstable();
+            let mut hasher = blake3::Hasher::new();
+            for (name, text) in files {
+                for line in [name].into_iter().chain(text.trim_start_matches('\u{feff}').lines()) {
+                    hasher.update(line.as_bytes()).update(b"\n");
+                }
+                hasher.update(&[0xff]);
+            }
+            hasher.finalize().into()
+        })
     }
 
     /// Whether its main module defines a `main` to launch.

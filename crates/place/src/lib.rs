@@ -32,6 +32,7 @@ mod state;
 mod step;
 mod store;
 
+pub use agent::fingerprint::{Difference, Fingerprint};
 pub use agent::hints::{Hint, Hints, Holding, Holdings};
 pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};

@@ -11,6 +11,7 @@ it is held up, it says what for through the logger `waypoint`.
 
 from .client import Client
 from .errors import (
+    Conflict,
     Error,
     Forbidden,
     Forgotten,
@@ -41,7 +42,8 @@ from .program import Program
 from .tables import Operation, Row, Table
 
 __all__ = [
-    "Client", "Error", "Failure", "Forbidden", "Forgotten", "Incomplete", "Internal", "Invalid",
+    "Client", "Conflict",
+    "Error", "Failure", "Forbidden", "Forgotten", "Incomplete", "Internal", "Invalid",
     "Launch", "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
     "NoSuchPlace", "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem",
     "Program", "Row", "SessionExpired", "StaleCursor", "StillRunning", "Table", "TooLarge", "Unauthorized",

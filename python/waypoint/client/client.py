@@ -78,9 +78,9 @@ class Client:
         """Starts an agent for each `(id, place, args)`, and returns how many once all are durable.
 
         It reads `launches` no faster than the cluster takes them. The first launch with an id wins,
-        and any other does nothing, so it is safe to call again with the same input. A bad launch
-        raises, once all before it are durable. Ids that a loss has left in doubt raise `PlaceLost`,
-        once all the others are. Each is logged when it is refused.
+        so it is safe to call again with the same input. A bad launch raises, once all before it are
+        durable. Launches that differ from the first with their id raise `Conflict`, and ids that a
+        loss has left in doubt `PlaceLost`, once all the others are. Each is logged when it is refused.
 
         If the call ends before its input does, `results` fails until a later call with the same
         `name` has finished, or until `close`. The name is by default the first launch's id.
@@ -97,6 +97,7 @@ class Client:
             count = launcher.run(launches)
         # The whole input has been sent, so the launcher has finished even if some ids were refused.
         launcher.report_refused()
+        launcher.report_conflicts()
         return count
 
     def results(

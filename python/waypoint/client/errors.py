@@ -94,6 +94,13 @@ class StillRunning(Problem):
     code = "still_running"
 
 
+class Conflict(Problem):
+    """Some `ids` have been launched with another first place, other arguments or other source."""
+
+    code = "conflict"
+    ids: list[str]
+
+
 class LeaseExpired(Problem):
     """A launcher has not finished, so a reader may lack outcomes. In a launcher: it was closed."""
 

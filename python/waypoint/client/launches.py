@@ -4,8 +4,8 @@ The caller's thread reads the input into a window, and *launch senders* carry it
 goes to a second lane, which has launch senders of its own, so a home that is down or busy holds up only
 its own launches, until they fill the window and no more input is read.
 
-Requests can overtake each other. So a launch whose id is in the window already is never sent, but
-shares the verdict of the first. That is how the first launch with an id always wins.
+Requests can overtake each other. So a launch whose id is in the window already waits for the
+verdict on the first, and shares it if it is the same. That is how the first launch with an id always wins.
 """
 
 import logging
@@ -16,7 +16,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import asdict, dataclass, field
 from typing import NamedTuple
 
-from .errors import Invalid, PlaceLost, Problem, Silent, is_transient, parse_problem
+from .errors import Conflict, Invalid, PlaceLost, Problem, Silent, is_transient, parse_problem
 from .launchers import Reporter
 from .nodes import Nodes, Request
 from .program import Upload
@@ -72,7 +72,6 @@ def first_id(launches: Iterable[LaunchLike]) -> str | None:
 class _Pending:
     id: str
     text: bytes
-    copies: int = 1
 
 
 @dataclass
@@ -112,7 +111,11 @@ class Launcher:
         self._fresh = _Lane(threading.Condition(lock), to_builder)
         self._again = _Lane(threading.Condition(lock), Route(nodes, abandoned=self._over))
         self._window: dict[str, _Pending] = {}
+        # By id: the later launches that wait for the one in the window.
+        self._repeats: dict[str, deque[_Pending]] = {}
+        self._window_count = 0
         self._window_bytes = 0
+        self._conflicts: list[str] = []
         self._failure: BaseException | None = None
         # The ids that were refused because their registrars had been lost.
         self._refused: list[str] = []
@@ -151,6 +154,16 @@ class Launcher:
                 "if you know that they have never been launched, launch them in a new batch",
             )
 
+    def report_conflicts(self) -> None:
+        if self._conflicts:
+            conflict = Conflict(
+                f"{len(self._conflicts)} of the launches ({name_some(self._conflicts)}) were not "
+                "made, for a conflict with the first launch of that id",
+                "give them other ids, or use another batch",
+            )
+            conflict.ids = self._conflicts
+            raise conflict
+
     def _announce_refusals(self) -> None:
         """Refusals are raised only when the input ends, and its producer may be waiting for an answer."""
         with self._progress:
@@ -176,15 +189,16 @@ class Launcher:
     def _admit(self, pending: _Pending) -> None:
         with self._progress:
             self._wait_until(self._has_room)
+            self._window_count += 1
+            self._window_bytes += len(pending.text)
             first = self._window.setdefault(pending.id, pending)
             if first is pending:
-                self._window_bytes += len(pending.text)
                 self._enqueue(self._fresh, [pending])
             else:
-                first.copies += 1
+                self._repeats.setdefault(pending.id, deque()).append(pending)
 
     def _has_room(self) -> bool:
-        return len(self._window) < WINDOW_MAX and self._window_bytes < WINDOW_BYTES_MAX
+        return self._window_count < WINDOW_MAX and self._window_bytes < WINDOW_BYTES_MAX
 
     def _wait_until(self, is_so: Callable[[], bool]) -> None:
         with self._progress:
@@ -278,6 +292,12 @@ class Launcher:
                     self._refused.append(pending.id)
                     self._release(pending)
                     continue
+                if verdict["error"]["code"] == "conflict":
+                    _log.warning("conflict: %s", verdict["error"]["message"])
+                    pending = share.pop(verdict["index"])
+                    with self._progress:
+                        self._conflicts += self._release(pending) * [pending.id]
+                    continue
                 problem = parse_problem(verdict["error"])
                 if not is_transient(problem):
                     raise problem
@@ -289,20 +309,30 @@ class Launcher:
         with self._progress:
             if self._over.is_set():
                 raise Abandoned
+            copies = self._release(pending)
             if self._on_acknowledged is not None:
                 try:
-                    for _ in range(pending.copies):
+                    for _ in range(copies):
                         self._on_acknowledged(pending.id)
-                except Problem as problem:
+                except BaseException as failure:
                     # It is not the request's, so it must not be ridden out.
-                    self._fail(problem)
+                    self._fail(failure)
                     raise Abandoned from None
-            self._release(pending)
 
-    def _release(self, pending: _Pending) -> None:
+    def _release(self, pending: _Pending) -> int:
+        """Counts the launches that share its verdict, and gives the next with its id a turn."""
         with self._progress:
-            had_room = self._has_room()
+            had_room, copies = self._has_room(), 1
+            repeats = self._repeats.pop(pending.id, None)
+            while repeats and repeats[0].text == pending.text:
+                repeats.popleft()
+                copies += 1
             del self._window[pending.id]
-            self._window_bytes -= len(pending.text)
+            if repeats:
+                self._window[pending.id], self._repeats[pending.id] = repeats.popleft(), repeats
+                self._enqueue(self._fresh, [self._window[pending.id]])
+            self._window_count -= copies
+            self._window_bytes -= copies * len(pending.text)
             if not had_room or not self._window:
                 self._progress.notify()
+            return copies

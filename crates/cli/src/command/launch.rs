@@ -13,7 +13,8 @@ use crate::{output, program};
 
 #[derive(clap::Args)]
 #[command(after_help = r#"Each line of input is {"id": "a1", "place": "depot-0", "args": […]}.
-An id that the batch already has is acknowledged again, and makes no second agent."#)]
+An id that the batch already has makes no second agent. It is acknowledged again if its place,
+its arguments and the source are the same, and is otherwise a conflict."#)]
 pub struct Launch {
     /// The program's main file
     file: PathBuf,
@@ -77,9 +78,13 @@ impl Launch {
             return Err(program::lacks_main(&self.file));
         }
         let program = client.put_program(&built.modules).await?;
-        let durable = launcher.launch(&program, self.budget.limits());
-        let durable =
-            durable.inspect_err(|it| *has_refusals = it.code() == Some(api::Code::PlaceLost));
+        let lines = input.clone();
+        let durable = launcher.launch(&program, self.budget.limits(), move |item, problem| {
+            output::note(&format!("line {}: conflict: {problem}", lines.line_of(item)));
+        });
+        let durable = durable.inspect_err(|it| {
+            *has_refusals = matches!(it.code(), Some(api::Code::PlaceLost | api::Code::Conflict))
+        });
         let lines = durable.map_ok(|launch| Acknowledgement { id: launch.id });
         output::json_lines(lines.map_err(|error| input.locate(error))).await
     }

@@ -7,6 +7,7 @@ mod agents;
 mod backstop;
 mod bad_input;
 mod batches;
+mod conflicts;
 mod console;
 mod costs;
 mod disks;

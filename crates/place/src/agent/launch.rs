@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Budget, ProgramHash};
 
+use crate::agent::fingerprint::Fingerprint;
 use crate::agent::trace::Tracing;
 use crate::common::sizes;
 use crate::ids::{LaunchKey, Name, PlaceId};
@@ -48,13 +49,20 @@ pub struct NewLaunch {
     pub terms: Arc<Terms>,
     /// A JSON array.
     pub arguments: Bytes,
+    pub fingerprint: Fingerprint,
     /// It is `None` if the client does not report as a launcher.
     pub launcher: Option<Arc<LauncherTag>>,
 }
 
 impl NewLaunch {
+    /// This parses the arguments, so it takes time in proportion to their size.
     pub fn new(terms: Arc<Terms>, arguments: Bytes) -> NewLaunch {
-        NewLaunch { terms, arguments, launcher: None }
+        NewLaunch {
+            terms,
+            fingerprint: Fingerprint::of_arguments(&arguments),
+            arguments,
+            launcher: None,
+        }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -63,7 +71,12 @@ impl NewLaunch {
 
     pub(crate) fn known(&self) -> KnownLaunch {
         let known = KnownLaunch::new(self.terms.launch.clone(), self.terms.home);
-        KnownLaunch { arguments: self.arguments.clone(), launcher: self.launcher.clone(), ..known }
+        KnownLaunch {
+            arguments: self.arguments.clone(),
+            fingerprint: self.fingerprint,
+            launcher: self.launcher.clone(),
+            ..known
+        }
     }
 }
 
@@ -79,6 +92,7 @@ pub struct KnownLaunch {
     /// Whether a loss may have hidden other launches of its batch. A replica's node says so when it names the
     /// launch, because the loss recovery may have found no trace of the batch. So does a copy for a witness.
     pub is_batch_in_doubt: bool,
+    pub fingerprint: Fingerprint,
     /// Only the copy of a new launch for a witness has this.
     pub launcher: Option<Arc<LauncherTag>>,
 }
@@ -95,6 +109,7 @@ impl KnownLaunch {
             arguments: Bytes::new(),
             is_cancelled: false,
             is_batch_in_doubt: false,
+            fingerprint: Fingerprint::default(),
             launcher: None,
         }
     }

@@ -165,4 +165,6 @@ pub enum Rejection {
     SnapshotGone,
     #[error("the launcher has been closed")]
     LauncherClosed,
+    #[error("the id has been launched with {0}")]
+    Conflict(crate::Difference),
 }

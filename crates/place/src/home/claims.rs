@@ -10,7 +10,8 @@
 //! ```
 //!
 //! The client is answered only once the home has the launch, so an acknowledged launch no longer
-//! needs its registrar. If the home refuses it, the claim is dropped and the client tries again.
+//! needs its registrar. If the home refuses it, the claim is dropped and the client tries again. A later
+//! launch with the id is acknowledged only if it has the same home and the same fingerprint.
 //!
 //! The claim and the record are two traces of one launch. When either place is lost, the loss recovery
 //! rebuilds its half from the other. If one place holds both, a second place keeps a copy of the claim
@@ -21,6 +22,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::KnownLaunch;
 use crate::common::ledger::Ledger;
 use crate::common::sizes;
@@ -44,6 +46,7 @@ pub struct Claim {
     pub arguments: Bytes,
     /// Whether the launch is known to have been cancelled.
     pub is_cancelled: bool,
+    pub fingerprint: Fingerprint,
 }
 
 impl Claim {
@@ -69,6 +72,7 @@ impl Claims {
             wanted.map(move |(id, claim)| KnownLaunch {
                 arguments: claim.arguments.clone(),
                 is_cancelled: claim.is_cancelled,
+                fingerprint: claim.fingerprint,
                 ..KnownLaunch::new(key(id), claim.home)
             })
         })
@@ -76,13 +80,15 @@ impl Claims {
 
     /// Adds what another place knows of a launch, and returns whether the launch was unknown here.
     pub fn learn(&mut self, launch: &KnownLaunch) -> bool {
-        let KnownLaunch { ref key, home, ref arguments, is_cancelled, .. } = *launch;
+        let KnownLaunch { ref key, home, ref arguments, is_cancelled, fingerprint, .. } = *launch;
         let earlier = self.get(key).cloned();
         let is_new = earlier.is_none();
-        let blank = Claim { home, is_confirmed: true, arguments: Bytes::new(), is_cancelled };
+        let blank =
+            Claim { home, is_confirmed: true, arguments: Bytes::new(), is_cancelled, fingerprint };
         let mut claim = earlier.unwrap_or(blank);
         if claim.home == home {
             claim.is_cancelled |= is_cancelled;
+            claim.fingerprint = claim.fingerprint.or(fingerprint);
             if claim.arguments.is_empty() {
                 claim.arguments = Bytes::copy_from_slice(arguments);
             }

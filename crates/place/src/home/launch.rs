@@ -17,6 +17,7 @@ use waypoint_machine::{Encoding, ProgramHash};
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
 use crate::agent::cancellation::Cancellation;
+use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::{Limits, NewLaunch};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 use crate::agent::post::{Address, End, Post, Posts};
@@ -49,6 +50,7 @@ pub struct Launch {
     pub(crate) limits: Limits,
     /// The launch's arguments, for the report on a lost agent of which nothing newer survives.
     pub(crate) arguments: Bytes,
+    pub(crate) fingerprint: Fingerprint,
     /// The launch's machines, by their outermost agents.
     pub(crate) machines: BTreeMap<AgentId, Correspondent>,
     pub(crate) letters_arrived: u64,
@@ -148,10 +150,11 @@ impl Effects {
 }
 
 impl Launch {
-    pub fn new(NewLaunch { terms, arguments, .. }: &NewLaunch) -> Launch {
+    pub fn new(NewLaunch { terms, arguments, fingerprint, .. }: &NewLaunch) -> Launch {
         Launch {
             limits: terms.limits,
             arguments: arguments.clone(),
+            fingerprint: *fingerprint,
             trace: Trace::new(terms.tracing),
             ..Launch::blank()
         }
@@ -161,6 +164,7 @@ impl Launch {
         Launch {
             limits: Limits::default(),
             arguments: Bytes::new(),
+            fingerprint: Fingerprint::default(),
             machines: BTreeMap::new(),
             letters_arrived: 0,
             members: BTreeMap::new(),
@@ -219,7 +223,8 @@ impl Launch {
         &self.arguments
     }
 
-    pub fn restore_arguments(&mut self, arguments: Bytes) {
+    pub fn restore_arguments(&mut self, arguments: Bytes, fingerprint: Fingerprint) {
+        self.fingerprint = self.fingerprint.or(fingerprint);
         if self.arguments.is_empty() {
             self.arguments = arguments;
         }
@@ -436,6 +441,7 @@ impl Launch {
             trace,
             live_agents,
             arguments: std::mem::take(&mut self.arguments),
+            fingerprint: self.fingerprint,
             ..Launch::blank()
         };
     }

@@ -174,6 +174,7 @@ impl Home {
             let running = batch.running.iter().map(move |(id, launch)| KnownLaunch {
                 arguments: launch.arguments().clone(),
                 is_cancelled: launch.is_cancelled_by_owner(),
+                fingerprint: launch.fingerprint,
                 ..known(name, id)
             });
             running.chain(batch.outcomes.ids().map(move |id| known(name, id)))

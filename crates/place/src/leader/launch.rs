@@ -10,6 +10,7 @@ use super::Leader;
 use super::admission::{SATURATED_PERCENT, weight};
 use super::draft::Held;
 use super::room::{self, Lack, Priority};
+use crate::agent::fingerprint::Difference;
 use crate::agent::launch::NewLaunch;
 use crate::agent::resident::Resident;
 use crate::command::{Rejection, Reply, Ticket};
@@ -33,9 +34,21 @@ const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The clients that wait at a registrar for their launches' homes to give a verdict.
 #[derive(Clone, Default)]
 pub struct WaitingClients {
-    /// Each with the launch's home, and when to stop waiting for it.
-    clients: BTreeMap<(LaunchKey, Ticket), (PlaceId, Moment)>,
+    clients: BTreeMap<(LaunchKey, Ticket), Waiting>,
     next_check: Option<Moment>,
+}
+
+#[derive(Clone)]
+struct Waiting {
+    home: PlaceId,
+    until: Moment,
+    /// How the client's launch differs from the one that has claimed the id.
+    difference: Option<Difference>,
+}
+
+/// The reply to a launch whose id has been accepted by its home.
+fn reply_once_accepted(difference: Option<Difference>) -> Reply {
+    difference.map_or(Reply::Done, |it| Reply::Rejected(Rejection::Conflict(it)))
 }
 
 impl WaitingClients {
@@ -43,9 +56,9 @@ impl WaitingClients {
         self.next_check
     }
 
-    fn add(&mut self, key: LaunchKey, ticket: Ticket, home: PlaceId, now: Moment) {
-        self.clients.insert((key, ticket), (home, now + VERDICT_TIMEOUT));
-        self.next_check.get_or_insert(now + VERDICT_TIMEOUT);
+    fn add(&mut self, key: LaunchKey, ticket: Ticket, waiting: Waiting) {
+        self.next_check.get_or_insert(waiting.until);
+        self.clients.insert((key, ticket), waiting);
     }
 
     /// The home committed its verdict before it sent it, so the replies wait for no record here.
@@ -55,9 +68,9 @@ impl WaitingClients {
         verdict: Verdict,
         outputs: &mut VecDeque<Output>,
     ) {
-        for (ticket, home) in self.take(key) {
+        for (ticket, Waiting { home, difference, .. }) in self.take(key) {
             let reply = match verdict {
-                Verdict::Accepted => Reply::Done,
+                Verdict::Accepted => reply_once_accepted(difference),
                 Verdict::Refused(RefusalReason::Full) => Reply::Rejected(Rejection::HomeBusy(home)),
                 Verdict::Refused(_) => Reply::Rejected(Rejection::Forgotten(key.batch.clone())),
             };
@@ -65,11 +78,11 @@ impl WaitingClients {
         }
     }
 
-    /// Removes the clients that wait for this launch, each with the launch's home.
-    pub fn take(&mut self, key: &LaunchKey) -> Vec<(Ticket, PlaceId)> {
+    /// Removes the clients that wait for this launch.
+    fn take(&mut self, key: &LaunchKey) -> Vec<(Ticket, Waiting)> {
         let of_launch = (key.clone(), Ticket(0))..=(key.clone(), Ticket(u64::MAX));
         let clients = self.clients.extract_if(of_launch, |_, _| true);
-        let clients = clients.map(|((_, ticket), (home, _))| (ticket, home)).collect();
+        let clients = clients.map(|((_, ticket), waiting)| (ticket, waiting)).collect();
         self.next_check.take_if(|_| self.clients.is_empty());
         clients
     }
@@ -78,7 +91,9 @@ impl WaitingClients {
         if self.next_check.take_if(|due| *due <= now).is_none() {
             return;
         }
-        for ((_, ticket), (home, _)) in self.clients.extract_if(.., |_, (_, due)| *due <= now) {
+        for ((_, ticket), Waiting { home, .. }) in
+            self.clients.extract_if(.., |_, it| it.until <= now)
+        {
             let reply = Reply::Rejected(Rejection::HomeSilent(home));
             outputs.push_back(Output::Reply { ticket, reply });
         }
@@ -93,7 +108,7 @@ impl Leader {
         context: Context<'_>,
         ticket: Ticket,
         at: PlaceId,
-        launch: NewLaunch,
+        mut launch: NewLaunch,
     ) -> Result<Option<Reply>, Rejection> {
         let (state, key) = (self.draft.state(), launch.terms.launch.clone());
         if context.directory.registrar_of(&key) != at {
@@ -104,8 +119,15 @@ impl Leader {
         if launcher.is_some_and(|it| it.state == LauncherState::Closed) {
             return Err(Rejection::LauncherClosed);
         }
-        let home = match state.home_for(at, &key.batch)?.claims.get(&key) {
-            Some(claim) if claim.is_confirmed => return Ok(Some(Reply::Done)),
+        let claim = state.home_for(at, &key.batch)?.claims.get(&key);
+        let program = context.programs.get(&launch.terms.program).ok_or(Rejection::Busy)?;
+        launch.fingerprint = launch.fingerprint.with_source_of(program);
+        let difference = claim.and_then(|claim| match claim.home == launch.terms.home {
+            true => claim.fingerprint.difference_from(launch.fingerprint),
+            false => Some(Difference::Place),
+        });
+        let home = match claim {
+            Some(claim) if claim.is_confirmed => return Ok(Some(reply_once_accepted(difference))),
             Some(claim) => claim.home,
             None if state.is_being_forgotten(&key.batch) => {
                 return Err(Rejection::Forgotten(key.batch));
@@ -122,7 +144,8 @@ impl Leader {
         };
         let witness = &self.draft.state().witness;
         let awaited = witness.place.filter(|_| witness.is_awaited_by(&key)).unwrap_or(home);
-        self.waiting_clients.add(key, ticket, awaited, context.now);
+        let until = context.now + VERDICT_TIMEOUT;
+        self.waiting_clients.add(key, ticket, Waiting { home: awaited, until, difference });
         Ok(None)
     }
 
@@ -150,8 +173,8 @@ impl Leader {
     pub(super) fn acknowledge_witnessed(&mut self, launches: Vec<LaunchKey>) {
         for key in launches {
             if !self.draft.state().witness.is_awaited_by(&key) {
-                for (ticket, _) in self.waiting_clients.take(&key) {
-                    self.draft.hold(Held::Reply(ticket, Reply::Done));
+                for (ticket, waiting) in self.waiting_clients.take(&key) {
+                    self.draft.hold(Held::Reply(ticket, reply_once_accepted(waiting.difference)));
                 }
             }
         }
@@ -260,9 +283,6 @@ fn check_new_claim(
         return Err(Rejection::Lost);
     }
     check_room(state, context, launch)?;
-    if !context.programs.contains_key(&launch.terms.program) {
-        return Err(Rejection::Busy);
-    }
     if state.outbox.is_backed_up(home, launch.terms.launch.owner()) {
         return Err(Rejection::HomeBusy(home));
     }

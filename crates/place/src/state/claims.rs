@@ -21,7 +21,16 @@ impl State {
         }
         // The claim outlasts the record that brought the arguments, and must not keep all of it alive.
         let arguments = Bytes::copy_from_slice(&launch.arguments);
-        claims.set(key, Claim { home, is_confirmed: false, arguments, is_cancelled: false });
+        claims.set(
+            key,
+            Claim {
+                home,
+                is_confirmed: false,
+                arguments,
+                is_cancelled: false,
+                fingerprint: launch.fingerprint,
+            },
+        );
         self.note_launcher(&key.batch, launch.launcher.as_deref());
         let is_batch_cancelled = self.cancellations.cancelled_batches.contains(&key.batch);
         let claimed = ClaimedLaunch { registrar, launch, is_batch_cancelled };

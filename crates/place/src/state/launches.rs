@@ -128,11 +128,15 @@ impl State {
 
     pub(super) fn read_lost_record(&mut self, known: KnownLaunch, events: &mut Vec<Event>) {
         self.hear_of_doubt(&known);
-        let KnownLaunch { key, home, arguments, is_cancelled, is_batch_in_doubt, .. } = known;
+        let KnownLaunch {
+            key, home, arguments, is_cancelled, is_batch_in_doubt, fingerprint, ..
+        } = known;
         // A loss recovery finds every living agent. So if a launch first becomes known after the
         // recovery, it has no living agents.
         let is_too_late = self.rebuild_record(home, &key) && self.counted_home(home).is_ok();
-        self.with_launch(home, &key, events, |launch, _| launch.restore_arguments(arguments));
+        self.with_launch(home, &key, events, |launch, _| {
+            launch.restore_arguments(arguments, fingerprint)
+        });
         if is_cancelled {
             self.cancel(home, &key, events);
         }
@@ -333,7 +337,11 @@ impl State {
         let mut ended = None;
         if has_ended && let Some(launch) = batch.running.remove(&key.id) {
             let arguments = launch.arguments().clone();
-            ended = Some(KnownLaunch { arguments, ..KnownLaunch::new(key.clone(), home) });
+            ended = Some(KnownLaunch {
+                arguments,
+                fingerprint: launch.fingerprint,
+                ..KnownLaunch::new(key.clone(), home)
+            });
             let outcome = launch.into_outcome(key.id.clone(), self.id);
             events.push(Event::Ended { has_failed: outcome.result.is_err() });
             (new_bytes, saved_bytes) = (outcome.stored_bytes(), outcome.saved_bytes());

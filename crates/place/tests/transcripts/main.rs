@@ -7,6 +7,7 @@ mod boundaries;
 mod bounds;
 mod clients;
 mod clocks;
+mod conflicts;
 mod elision;
 mod flow;
 mod handoff;

@@ -339,6 +339,7 @@ pub fn rejected(place: &str, rejection: Rejection) -> Problem {
         Rejection::NoSuchTable(_) => Code::NoSuchTable,
         Rejection::NoSuchLaunch => return Problem::new(Code::NoSuchLaunch, rejection.to_string()),
         Rejection::Forgotten(_) => return Problem::new(Code::Forgotten, rejection.to_string()),
+        Rejection::Conflict(_) => Code::Conflict,
         Rejection::LauncherClosed => return Problem::launcher_closed(),
         Rejection::StillRunning(_) => Code::StillRunning,
         Rejection::SessionExpired => Code::SessionExpired,

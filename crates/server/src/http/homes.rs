@@ -43,6 +43,11 @@ impl Call {
                         silent_home = Some(home);
                         continue;
                     }
+                    Rejection::Conflict(difference) => {
+                        let id = &launch.terms.launch.id;
+                        let message = format!("the id `{id}` has been launched with {difference}");
+                        return Err((Problem::new(Code::Conflict, message), None));
+                    }
                     Rejection::HomeBusy(home) => Some(home),
                     _ => None,
                 };

@@ -8,11 +8,13 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
 use utoipa::IntoParams;
-use waypoint_api::{Launches, Problem, Progress, Verdict};
+use waypoint_api::{Code, Launches, Problem, Progress, Verdict};
 use waypoint_place::{Command, LaunchKey, Name, NewLaunch, Read, Reply, Terms};
 
 use super::allowance::FREE_BYTES_MAX;
-use super::body::{Done, JSON_LINES, Payload, check_count, done, large_json, line, lines};
+use super::body::{
+    Done, JSON_LINES, Payload, check_count, done, in_proportion, large_json, line, lines,
+};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::{budgets, launchers, outcomes, programs, trace};
@@ -20,13 +22,9 @@ use super::{budgets, launchers, outcomes, programs, trace};
 /// About what a launch takes while it waits for its verdict, however few bytes it was sent in.
 const WORKING_BYTES_PER_LAUNCH: usize = 1 << 10;
 
-/// The first launch with a given id in a request, and the positions of all the launches with that
-/// id. Commands can overtake each other, so the later duplicates are never sent. They share the
-/// first's verdict.
-struct Distinct {
-    launch: NewLaunch,
-    positions: Vec<usize>,
-}
+/// The launches of a request that have one id, each with its position. Commands can overtake each
+/// other, so these are sent one after another.
+type SameId = Vec<(usize, NewLaunch)>;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -43,7 +41,7 @@ pub struct Position {
 /// Launch agents, and stream a verdict for each.
 ///
 /// Every launch is checked before any is sent, so a request that is refused has done nothing. Of
-/// the launches with one id, the first to be recorded wins.
+/// the launches with one id, the first to be recorded wins, and any that differs from it gets `conflict`.
 #[utoipa::path(post, path = "/v1/batches/{batch}/launches", operation_id = "launch",
     tag = "launches", request_body = Launches,
     responses((status = OK, body = Verdict, content_type = JSON_LINES)))]
@@ -51,7 +49,9 @@ pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload)
     let (batch, request): (_, Launches) = (call.batch_name(&batch)?, payload.parse_list().await?);
     // From here on, a place that this node's directory lacks does not exist.
     call.directory_with(request.launches.iter().map(|it| &*it.place).collect()).await?;
-    let distinct = prepare(&call, batch, request)?;
+    let preparer = call.clone();
+    let bytes = request.launches.iter().map(|launch| launch.args.text().len()).sum();
+    let distinct = in_proportion(bytes, move || prepare(&preparer, batch, request)).await?;
     let working_room = call.reserve(distinct.len() * WORKING_BYTES_PER_LAUNCH).await;
     let verdicts: FuturesUnordered<_> =
         distinct.into_iter().map(|each| send(call.clone(), each)).collect();
@@ -101,14 +101,14 @@ pub async fn cancel(call: Call, Path((batch, id)): Path<(String, String)>) -> An
     Ok(done())
 }
 
-fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>, Problem> {
+fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<SameId>, Problem> {
     check_count("launches", request.launches.len())?;
     let program = programs::parse_name(call, &request.program)?;
     let limits = budgets::of_launch(request.limits, call.caller.owner())?;
     let tracing = request.trace;
     let launcher = request.launcher.map(launchers::parse_tag).transpose()?.map(Arc::new);
     let tables = call.caller.owner().and_then(|owner| owner.tables.as_ref());
-    let mut distinct: Vec<Distinct> = Vec::with_capacity(request.launches.len());
+    let mut distinct: Vec<SameId> = Vec::with_capacity(request.launches.len());
     let mut by_id: HashMap<Name, usize> = HashMap::with_capacity(request.launches.len());
     let directory = call.directory();
     let find = |name: &str| directory.find(name).ok_or_else(|| Problem::no_such_place(name));
@@ -119,38 +119,33 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>,
         let key = LaunchKey { batch: batch.clone(), id: launch.id.into() };
         let first = *by_id.entry(key.id.clone()).or_insert(distinct.len());
         if first == distinct.len() {
-            let terms = Arc::new(Terms {
-                launch: key,
-                home,
-                program,
-                limits,
-                tables: tables.cloned(),
-                tracing,
-            });
-            let launch = NewLaunch::new(terms, launch.args.into_text().into());
-            let launch = NewLaunch { launcher: launcher.clone(), ..launch };
-            distinct.push(Distinct { launch, positions: Vec::new() });
+            distinct.push(Vec::with_capacity(1));
         }
-        distinct[first].positions.push(position);
+        let terms = Terms { launch: key, home, program, limits, tables: tables.cloned(), tracing };
+        let launch = NewLaunch::new(Arc::new(terms), launch.args.into_text().into());
+        distinct[first].push((position, NewLaunch { launcher: launcher.clone(), ..launch }));
     }
     Ok(distinct)
 }
 
-/// Sends one launch, and returns a verdict line for each of its positions in the request.
-async fn send(call: Call, Distinct { launch, positions }: Distinct) -> Vec<u8> {
-    let id = launch.terms.launch.id.to_string();
-    let (error, home) = match call.launch(launch).await {
-        Ok(()) => (None, None),
-        Err((problem, home)) => (Some(problem), home),
-    };
-    let held_up_by = home.map(|home| call.directory().name(home).to_owned());
-    let verdict = |index| {
-        line(&Verdict {
-            index,
-            id: id.clone(),
-            error: error.clone(),
-            held_up_by: held_up_by.clone(),
-        })
-    };
-    positions.into_iter().flat_map(verdict).collect()
+/// Returns a verdict line for each of the launches.
+async fn send(call: Call, launches: SameId) -> Vec<u8> {
+    let (mut lines, mut last) = (Vec::new(), None::<(_, Result<(), (Problem, _)>)>);
+    for (index, launch) in launches {
+        let (id, content) =
+            (launch.terms.launch.id.to_string(), (launch.terms.home, launch.fingerprint));
+        // After any failure but a conflict, the id may still be free, and a later launch must not take it.
+        let shared = last.take().filter(|(earlier, result)| {
+            *earlier == content || result.as_ref().is_err_and(|(it, _)| it.code != Code::Conflict)
+        });
+        let result = match shared {
+            Some((_, result)) => result,
+            None => call.launch(launch).await,
+        };
+        let (error, home) = result.clone().err().unzip();
+        let held_up_by = home.flatten().map(|home| call.directory().name(home).to_owned());
+        lines.extend(line(&Verdict { index, id, error, held_up_by }));
+        last = Some((content, result));
+    }
+    lines
 }
