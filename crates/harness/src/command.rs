@@ -56,10 +56,12 @@ impl Exit {
         let stdout = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
         let stderr = String::from_utf8_lossy(&output.stderr);
         let lines: Vec<&str> = stderr.lines().collect();
+        let (earlier, last) = lines.split_at(lines.len().saturating_sub(STDERR_LINES_MAX));
+        let conflicts = earlier.iter().filter(|line| line.contains("conflict:"));
         Ok(Exit {
             code: output.status.code().with_context(|| format!("{}: {stderr}", output.status))?,
             stdout: stdout.collect::<Result<_, _>>().context("its output is not JSON")?,
-            stderr: lines[lines.len().saturating_sub(STDERR_LINES_MAX)..].join("\n"),
+            stderr: Vec::from_iter(conflicts.chain(last).copied()).join("\n"),
         })
     }
 }

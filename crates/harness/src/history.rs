@@ -111,6 +111,8 @@ pub enum Reply {
     Exited(Exit),
     /// The request was refused because a place has been declared lost.
     Lost(String),
+    /// The id has been taken by a different launch.
+    Conflict,
     Error(String),
 }
 

@@ -43,6 +43,7 @@ pub async fn work(stage: Arc<Stage>, number: usize, draw: Draw, mut rng: Rng) {
             only_if(cancel_after_ms.is_some(), cancelling),
         );
         only_if(afterwards, rival(3)).await;
+        only_if(afterwards, rival(0)).await;
         pause_ms(rng.u64(BETWEEN_LAUNCHES_MS)).await;
     }
 }
@@ -74,7 +75,7 @@ async fn only_if(condition: bool, work: impl Future) {
     }
 }
 
-/// Returns whether the launch was acknowledged.
+/// Returns whether the id is now known to be taken, by this launch or by a rival.
 async fn launch(stage: &Stage, plan: Plan) -> bool {
     let sending = async {
         let args = Json::of(&(&stage.name, &plan))?;
@@ -84,10 +85,14 @@ async fn launch(stage: &Stage, plan: Plan) -> bool {
             Err(error) if error.code() == Some(Code::PlaceLost) => {
                 Ok(Reply::Lost(error.to_string()))
             }
+            Err(error) if error.code() == Some(Code::Conflict) => Ok(Reply::Conflict),
             ack => Ok(ack.map(|_| Reply::Done)?),
         }
     };
-    matches!(stage.recorder.call(Request::Launch(plan.clone()), sending).await, Reply::Done)
+    matches!(
+        stage.recorder.call(Request::Launch(plan.clone()), sending).await,
+        Reply::Done | Reply::Conflict
+    )
 }
 
 async fn follow(stage: &Stage, id: &str) {

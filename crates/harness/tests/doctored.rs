@@ -44,6 +44,7 @@ fn honest_runs() -> Runs {
         json!({"launch": {"batch": "night", "trips": trips}})
     };
     let acks = json!([{"id": "far"}, {"id": "near"}, {"id": "there"}]);
+    let conflicts = ["far", "near", "there"].map(|id| format!("conflict: the id `{id}`\n"));
     let steps = json!([{"to": "extra", "place": "extra", "refusal": null}]);
     let outcomes = json!([
         {"id": "far", "result": {"variant": 1, "steps": steps}},
@@ -61,10 +62,10 @@ fn honest_runs() -> Runs {
             json!({"dump": {"table": "rows"}}),
             exit(0, json!([{"place": "extra", "key": "k", "value": 1}])),
         ),
-        (day(1, ["a", "b", "doomed"]), exit(0, acks.clone())),
+        (day(1, ["a", "b", "doomed"]), exit(0, acks)),
         (json!({"lose_place": {"place": "doomed"}}), exit(0, json!([]))),
         (json!({"results": {"batch": "day"}}), exit(0, outcomes.clone())),
-        (day(2, ["b", "a", "a"]), exit(0, acks)),
+        (day(2, ["b", "a", "a"]), json!({"code": 1, "stdout": [], "stderr": conflicts.concat()})),
         (json!({"results": {"batch": "day"}}), exit(0, outcomes)),
         (night("owl", 3), exit(0, json!([{"id": "owl"}]))),
         (json!({"forget": {"batch": "night"}}), exit(1, json!([]))),
@@ -170,7 +171,14 @@ const FORGERIES: &[Forgery] = &[
         runs[EARLY_FORGET].1["code"] = json!(0)
     }),
     ("an ended batch not forgotten", Promise::ExitStatus, |runs| runs[FORGET].1["code"] = json!(1)),
-    ("a launch that exits 0 too soon", Promise::ExitStatus, |runs| stdout(runs, REPEAT).clear()),
+    ("a launch that exits 0 too soon", Promise::ExitStatus, |runs| stdout(runs, LAUNCH).clear()),
+    ("a conflict that exits 0", Promise::ExitStatus, |runs| runs[REPEAT].1["code"] = json!(0)),
+    ("a different launch that is acknowledged", Promise::FirstLaunchWins, |runs| {
+        runs[REPEAT].1 = runs[LAUNCH].1.clone()
+    }),
+    ("a conflict with no other launch", Promise::FirstLaunchWins, |runs| {
+        runs[LAUNCH].1 = runs[REPEAT].1.clone()
+    }),
 ];
 
 #[test]

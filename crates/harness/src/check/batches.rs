@@ -96,14 +96,24 @@ impl<'a> Batch<'a> {
             let detail = format!("{run}, and acknowledged {acknowledged:?} of a forgotten batch");
             report.breach(Promise::ClosedBatches, detail);
         }
+        let mut conflicts = 0;
         for trip in trips {
             let is_acknowledged = run.exit.stdout.iter().any(|line| id_of(line) == trip.id);
             if run.has_succeeded() && !is_acknowledged {
                 report.breach(Promise::ExitStatus, format!("{run}, but left out {}", trip.id));
             }
+            let is_conflict = run.exit.stderr.contains(&format!("conflict: the id `{}`", trip.id));
+            let is_acknowledged = is_acknowledged || is_conflict;
+            conflicts += usize::from(is_conflict);
             let launch = self.launches.entry(&trip.id).or_default();
             launch.may_be_cancelled |= self.is_cancelled;
-            launch.attempts.push(Attempt { span: run.span, trip, is_acknowledged, is_closed });
+            launch.attempts.push(Attempt {
+                span: run.span,
+                trip,
+                is_acknowledged,
+                is_conflict,
+                is_closed,
+            });
         }
         // After two losses, the cluster may be unable to tell whether an id has been used.
         let by_us = run.span.to_us;
@@ -111,6 +121,7 @@ impl<'a> Batch<'a> {
             changes.may_hide_launches(by_us) && run.exit.stderr.contains("lost");
         is_closed
             || is_refused_for_loss
+            || (conflicts > 0 && conflicts + run.exit.stdout.len() == trips.len())
             || trips.iter().any(|trip| changes.may_be_gone(&trip.start, by_us))
     }
 

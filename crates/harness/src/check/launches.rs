@@ -22,12 +22,26 @@ pub struct Attempt<'a> {
     pub plan: &'a Plan,
     /// If not, it was refused after a place was lost, and may or may not have started.
     pub is_acknowledged: bool,
+    /// It was told that a different launch has the id, so it is that one which it has had acknowledged.
+    pub is_conflict: bool,
 }
 
 pub type Finding<T = ()> = Result<T, Violation>;
 
 pub fn require(holds: bool, promise: Promise, detail: impl FnOnce() -> String) -> Finding {
     if holds { Ok(()) } else { Err(Violation { promise, detail: detail() }) }
+}
+
+/// One variant took the id. Each answer must have acknowledged that variant, or refused any other as a conflict.
+/// `answers` has the variant of each attempt, and if it was answered, whether with a conflict.
+pub fn check_answers(answers: &[(u32, Option<bool>)], winner: Option<u32>) -> Finding {
+    let fits = |taker: u32| {
+        winner.is_none_or(|winner| winner == taker)
+            && answers.iter().all(|(variant, is_conflict)| *is_conflict != Some(*variant == taker))
+    };
+    require(answers.iter().any(|(variant, _)| fits(*variant)), Promise::FirstLaunchWins, || {
+        format!("variant {winner:?} ran, and these were or were not conflicts: {answers:?}")
+    })
 }
 
 impl Launch<'_> {
@@ -73,7 +87,10 @@ impl Launch<'_> {
             Job::Fanout(job) => fanout::check(job, outcome, report),
             Job::Nap(job) => nap::check(job, life, outcome, report),
         };
+        let answer = |it: &Attempt| (it.plan.variant, it.is_acknowledged.then_some(it.is_conflict));
+        let answers = Vec::from_iter(self.attempts.iter().map(answer));
         let findings = [
+            check_answers(&answers, variant.as_ref().ok().copied().flatten()),
             variant.and_then(|variant| variant.map_or(Ok(()), |it| self.check_winner(it))),
             self.check_ending(plan, outcome),
             self.check_listings(outcome),

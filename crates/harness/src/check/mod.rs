@@ -201,12 +201,23 @@ impl<'a> Evidence<'a> {
         report: &mut Report,
     ) {
         match (request, reply) {
-            (Request::Launch(plan), Reply::Done) => {
-                self.launch(&plan.id).attempts.push(Attempt { span, plan, is_acknowledged: true });
+            (Request::Launch(plan), Reply::Done | Reply::Conflict) => {
+                let is_conflict = matches!(reply, Reply::Conflict);
+                self.launch(&plan.id).attempts.push(Attempt {
+                    span,
+                    plan,
+                    is_acknowledged: true,
+                    is_conflict,
+                });
             }
             (Request::Launch(plan), Reply::Lost(_)) if changes.may_hide_launches(span.to_us) => {
                 report.count("launches_refused_after_a_loss", 1);
-                self.launch(&plan.id).attempts.push(Attempt { span, plan, is_acknowledged: false });
+                self.launch(&plan.id).attempts.push(Attempt {
+                    span,
+                    plan,
+                    is_acknowledged: false,
+                    is_conflict: false,
+                });
             }
             (Request::Cancel { id }, Reply::Lost(_)) if !self.launch(id).is_acknowledged() => {}
             (Request::Command(command), Reply::Exited(exit)) => {

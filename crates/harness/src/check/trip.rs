@@ -5,7 +5,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::changes::Changes;
-use super::launches::{Finding, require};
+use super::launches::{Finding, check_answers, require};
 use super::{Promise, Report, Run, Span, Violation};
 use crate::plan::{Step, Stop, Travelled, Trip};
 
@@ -23,6 +23,8 @@ pub struct Attempt<'a> {
     pub trip: &'a Trip,
     /// If not, it may or may not have started.
     pub is_acknowledged: bool,
+    /// It was told that a different launch has the id, so it is that one which it has had acknowledged.
+    pub is_conflict: bool,
     /// The batch had been cancelled or forgotten before the command was given.
     pub is_closed: bool,
 }
@@ -65,7 +67,12 @@ pub fn check(
             Some(error) => launch.check_failure(name, error, outcome, by_us, changes, report)?,
         }
     }
-    Ok(())
+    if launch.may_be_hidden(changes, u64::MAX) {
+        return Ok(());
+    }
+    let answer = |it: &Attempt| (it.trip.variant, it.is_acknowledged.then_some(it.is_conflict));
+    let winner = rows.and_then(<[_]>::first).map(|(variant, _)| *variant);
+    check_answers(&Vec::from_iter(launch.attempts.iter().map(answer)), winner)
 }
 
 fn violation(promise: Promise, detail: String) -> Violation {

@@ -12,6 +12,7 @@ use waypoint_place::{
 use crate::launchers::report;
 use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
 
+const ELSEWHERE: Reply = Reply::Rejected(Rejection::Conflict(waypoint_place::Difference::Place));
 const COUNT_A_RUN: &str = "def main(*_): return stock.add('runs', 1)";
 
 pub fn starting_at(world: &mut World, home: PlaceId, id: &str, source: &str) -> NewLaunch {
@@ -117,7 +118,7 @@ fn a_launch_is_acknowledged_only_once_its_first_place_has_it() {
     let ticket = world.tell(REGISTRAR, Command::Launch(repeat));
     world.unreachable = None;
     world.pass(0.9);
-    assert_eq!(world.reply(ticket), Some(Reply::Done));
+    assert_eq!(world.reply(ticket), Some(ELSEWHERE));
     assert_eq!([world.row(A, "runs"), world.row(B, "runs")], [Some(json!(1)), None]);
 }
 
@@ -145,7 +146,7 @@ fn a_launch_outlives_its_registrar_and_is_not_run_again_from_another_place() {
     assert_eq!(result(&outcomes(&mut world, A)[0]), json!(1));
 
     lose(&mut world, &[REGISTRAR]);
-    assert_eq!(launch(&mut world, B, "a", source), Reply::Done);
+    assert_eq!(launch(&mut world, B, "a", source), ELSEWHERE);
     assert_eq!(
         world.ask(REGISTRAR, Command::Locate(LaunchKey { id: "a".into(), ..the_launch() })),
         Reply::Home(A)
@@ -532,7 +533,7 @@ fn a_launch_is_reported_with_all_its_arguments_whichever_one_place_knew_of_it() 
         lose(&mut world, &[home]);
         assert_eq!(failures(&outcomes(&mut world, home)[0]), ["PlaceLost"]);
         assert_eq!(saved_text(&mut world, home, "a", None), arguments);
-        assert_eq!(launch(&mut world, B, "a", COUNT_A_RUN), Reply::Done);
+        assert_eq!(launch(&mut world, B, "a", COUNT_A_RUN), ELSEWHERE);
         assert_eq!(launch(&mut world, B, "new", COUNT_A_RUN), Reply::Done);
         assert_eq!(outcomes(&mut world, B).len(), 1);
     }

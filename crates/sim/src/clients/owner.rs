@@ -9,8 +9,8 @@ use futures_util::future::{join, try_join3};
 use serde_json::Value;
 use waypoint_place::launchers::{Launcher, LauncherCommand, LauncherState, LauncherTag, Sighting};
 use waypoint_place::{
-    Command, Era, InspectQuery, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection,
-    Reply, Report, Standing, Terms, Tracing,
+    Command, Difference, Era, InspectQuery, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId,
+    Rejection, Reply, Report, Standing, Terms, Tracing,
 };
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
@@ -202,8 +202,8 @@ fn is_record_lost(sim: &Sim, order: &Order, reply: &Reply) -> bool {
         && matches!(reply, Reply::Rejected(Rejection::Lost | Rejection::NoSuchLaunch))
 }
 
-/// A second launch under the same id must change nothing, even if it names a newer release and
-/// another first place.
+/// A second launch under the same id must change nothing. If it names a newer release or another
+/// first place, it must be refused.
 async fn launch_again(sim: &Sim, order: &Order) -> Checked {
     let mut random = sim.random();
     if !random.percent(20) {
@@ -212,10 +212,21 @@ async fn launch_again(sim: &Sim, order: &Order) -> Checked {
     sim.sleep(random.millis(1..=5000)).await;
     sim.reach("client: launched a duplicate");
     // A batch that has run only at lost places cannot be told from a new one.
-    let home =
-        if order.may_lose_both_places(sim) { order.home } else { random.pick(&sim.open_places()) };
-    let reply = launch(sim, order, home, (order.version + 1) % RELEASES).await;
-    require!(reply == Reply::Done, "its repeat was answered with {reply:?}");
+    let home = if order.may_lose_both_places(sim) || random.percent(30) {
+        order.home
+    } else {
+        random.pick(&sim.open_places())
+    };
+    let version = (order.version + random.number(0..=1)) % RELEASES;
+    let expected = match (home == order.home, version == order.version) {
+        (true, true) => Reply::Done,
+        (true, false) => Reply::Rejected(Rejection::Conflict(Difference::Source)),
+        (false, _) => Reply::Rejected(Rejection::Conflict(Difference::Place)),
+    };
+    let reply = launch(sim, order, home, version).await;
+    let may_be_unknown = order.may_lose_both_places(sim) && order.may_be_hidden(sim);
+    let is_right = reply == expected || (may_be_unknown && reply == Reply::Done);
+    require!(is_right, "its repeat was answered with {reply:?}");
     let reply = Client::new(sim).command(order.registrar, Command::Locate(order.key.clone())).await;
     let is_right = reply == Reply::Home(order.home) || is_record_lost(sim, order, &reply);
     require!(is_right, "its registrar gives its home as {reply:?}");
@@ -277,7 +288,12 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
             if sim.has_lost_remains() && sim.now() > sim.scenario.storm + SALVAGE_TIMEOUT {
                 sim.reach("loss: a launch that had left no trace was repeated");
                 let reply = launch(sim, order, order.home, order.version).await;
-                require!(reply == Reply::Done, "its repeat was answered with {reply:?}");
+                // `launch_again` may have taken the id meanwhile.
+                let taken = Reply::Rejected(Rejection::Conflict(Difference::Source));
+                require!(
+                    reply == Reply::Done || reply == taken,
+                    "its repeat was answered with {reply:?}"
+                );
             }
             sim.sleep(client.random.millis(100..=1000)).await;
             continue;
