@@ -43,7 +43,7 @@ pub struct Exit {
     pub code: i32,
     /// A value for each line.
     pub stdout: Vec<Value>,
-    /// The last few lines.
+    /// The last few lines, and any that name a conflict.
     pub stderr: String,
 }
 

@@ -83,9 +83,12 @@ async fn a_value_passes_exactly_from_a_row_through_an_agent_to_a_result() {
                   def main(key):\n    travel('depot-1')\n    return rebind('inventory').get(key)\n";
     let program = parse(&api.ok("POST", "sources/a.py", source))["program"].clone();
     let launch = |key| json!({"id": "a", "place": "depot-0", "args": [key]});
-    let request = json!({"program": program, "launches": [launch("a/b"), launch("second")]});
+    let request =
+        json!({"program": program, "launches": [launch("a/b"), launch("second"), launch("a/b")]});
     let verdicts = api.ok("POST", "batches/b/launches", &request.to_string());
-    assert_eq!(verdicts, "{\"index\":0,\"id\":\"a\"}\n{\"index\":1,\"id\":\"a\"}");
+    let [first, rival, repeat] = Vec::from_iter(verdicts.lines())[..] else { panic!("{verdicts}") };
+    assert_eq!([first, repeat], [r#"{"index":0,"id":"a"}"#, r#"{"index":2,"id":"a"}"#]);
+    assert_eq!(parse(rival)["error"]["code"], "conflict");
 
     let outcome = api.ok("GET", "batches/b/results?wait=true", "").replace(' ', "");
     let rest = r#""output":[],"failures":[],"dead_letters":0"#;

@@ -11,6 +11,7 @@ use crate::ids::{Moment, Name, owner_of};
 use crate::launchers::{
     Launcher, LauncherCommand, LauncherState, LauncherTag, Pulse, Roll, Sighting, Wanted,
 };
+use crate::legacy::name_of_lease;
 use crate::record::Change;
 use crate::state::State;
 
@@ -43,7 +44,10 @@ impl Pulses {
                 self.hear(&batch, &launcher, Pulse { beat, is_given_up: false }, context.now);
                 let (state, LauncherTag { id, name, .. }) = (draft.state(), &launcher.tag);
                 let unfinished = state.launchers.unfinished_of(&batch);
-                let namesakes = unfinished.filter(|it| name.is_some() && it.tag.name == *name);
+                let as_lease =
+                    name.as_ref().map(|it| name_of_lease(crc32fast::hash(it.as_bytes())));
+                let namesakes = unfinished
+                    .filter(|it| name.is_some() && [name, &as_lease].contains(&&it.tag.name));
                 let listed = namesakes.chain(state.launchers.get(&batch, id));
                 let shows_batch =
                     launcher.state == LauncherState::Failed && state.knows_batch(&batch, Some(id));

@@ -23,5 +23,6 @@ mod scans;
 mod sharing;
 mod small_successors;
 mod stale_maps;
+mod stops;
 mod talk;
 mod world;
