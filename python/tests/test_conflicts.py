@@ -4,7 +4,6 @@ import json
 import subprocess
 
 import pytest
-
 from waypoint.client import Conflict, Program
 
 SOURCE = "def main(order):\n    return order\n"

@@ -100,7 +100,7 @@ struct Window {
     due_queue: DueQueue<Role>,
     queues: BTreeMap<Role, Queue>,
     /// For each id in the window, the later lines that have it too.
-    repeats: HashMap<String, VecDeque<Pending>>,
+    repeats: HashMap<String, Vec<Pending>>,
     /// The ids of the lines that differed from the first launch with their id.
     conflicts: Vec<String>,
     /// The ids that were refused because their registrars had been lost.
@@ -258,9 +258,9 @@ impl Window {
         self.held.add(&pending);
         if let Some(repeats) = self.repeats.get_mut(&pending.launch.id) {
             self.parked.add(&pending);
-            repeats.push_back(pending);
+            repeats.push(pending);
         } else {
-            self.repeats.insert(pending.launch.id.clone(), VecDeque::new());
+            self.repeats.insert(pending.launch.id.clone(), Vec::new());
             self.enqueue(self.queue_for(&pending), pending);
         }
         Ok(())
@@ -369,21 +369,19 @@ impl Window {
         Ok(())
     }
 
-    /// Takes a launch out of the window, with the lines that repeat it exactly up to the next that
-    /// does not, and gives their numbers. It is then that next one's turn.
+    /// Takes a launch out of the window, with the lines that repeat it exactly, and gives their numbers.
+    /// The other lines with its id can no longer overtake it, so they are sent now.
     fn release(&mut self, pending: &Pending) -> impl Iterator<Item = u64> + use<> {
-        let mut repeats = self.repeats.remove(&pending.launch.id).unwrap_or_default();
         let mut numbers = Vec::new();
         self.held.remove(pending);
-        while let Some(next) = repeats.pop_front() {
-            self.parked.remove(&next);
-            if next.launch != pending.launch {
-                self.repeats.insert(next.launch.id.clone(), repeats);
-                self.enqueue(self.queue_for(&next), next);
-                break;
+        for repeat in self.repeats.remove(&pending.launch.id).unwrap_or_default() {
+            self.parked.remove(&repeat);
+            if repeat.launch == pending.launch {
+                self.held.remove(&repeat);
+                numbers.push(repeat.number);
+            } else {
+                self.enqueue(self.queue_for(&repeat), repeat);
             }
-            self.held.remove(&next);
-            numbers.push(next.number);
         }
         std::iter::once(pending.number).chain(numbers)
     }

@@ -62,7 +62,7 @@ class LauncherWatch:
             try:
                 while not self._try_to_settle():
                     self._pause()
-            except BaseException as failure:
+            except BaseException as failure:  # noqa: BLE001
                 self._failure = failure
 
         thread = threading.Thread(target=wait, daemon=True)

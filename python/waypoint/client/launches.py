@@ -110,9 +110,8 @@ class Launcher:
         to_builder = Route(nodes, first=upload.first_node, abandoned=self._over)
         self._fresh = _Lane(threading.Condition(lock), to_builder)
         self._again = _Lane(threading.Condition(lock), Route(nodes, abandoned=self._over))
-        self._window: dict[str, _Pending] = {}
-        # By id: the later launches that wait for the one in the window.
-        self._repeats: dict[str, deque[_Pending]] = {}
+        # By id: the later launches that wait for the verdict on the first.
+        self._repeats: dict[str, list[_Pending]] = {}
         self._window_count = 0
         self._window_bytes = 0
         self._conflicts: list[str] = []
@@ -132,10 +131,10 @@ class Launcher:
                     self._admit(pending)
             except Exception:
                 # Those that came before a bad one stand.
-                self._wait_until(lambda: not self._window)
+                self._wait_until(lambda: not self._window_count)
                 self.report_refused()
                 raise
-            self._wait_until(lambda: not self._window)
+            self._wait_until(lambda: not self._window_count)
             return count
         finally:
             with self._progress:
@@ -191,11 +190,11 @@ class Launcher:
             self._wait_until(self._has_room)
             self._window_count += 1
             self._window_bytes += len(pending.text)
-            first = self._window.setdefault(pending.id, pending)
-            if first is pending:
-                self._enqueue(self._fresh, [pending])
+            if pending.id in self._repeats:
+                self._repeats[pending.id].append(pending)
             else:
-                self._repeats.setdefault(pending.id, deque()).append(pending)
+                self._repeats[pending.id] = []
+                self._enqueue(self._fresh, [pending])
 
     def _has_room(self) -> bool:
         return self._window_count < WINDOW_MAX and self._window_bytes < WINDOW_BYTES_MAX
@@ -320,19 +319,14 @@ class Launcher:
                     raise Abandoned from None
 
     def _release(self, pending: _Pending) -> int:
-        """Counts the launches that share its verdict, and gives the next with its id a turn."""
+        """Counts the launches that share its verdict, and sends the others that waited for it."""
         with self._progress:
-            had_room, copies = self._has_room(), 1
-            repeats = self._repeats.pop(pending.id, None)
-            while repeats and repeats[0].text == pending.text:
-                repeats.popleft()
-                copies += 1
-            del self._window[pending.id]
-            if repeats:
-                self._window[pending.id], self._repeats[pending.id] = repeats.popleft(), repeats
-                self._enqueue(self._fresh, [self._window[pending.id]])
+            had_room, repeats = self._has_room(), self._repeats.pop(pending.id, [])
+            if others := [repeat for repeat in repeats if repeat.text != pending.text]:
+                self._enqueue(self._fresh, others)
+            copies = 1 + len(repeats) - len(others)
             self._window_count -= copies
             self._window_bytes -= copies * len(pending.text)
-            if not had_room or not self._window:
+            if not had_room or not self._window_count:
                 self._progress.notify()
             return copies

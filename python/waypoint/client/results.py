@@ -51,7 +51,7 @@ class Reader:
         self._given_count = 0
         self._ended_places = self._count_ended_places()
 
-    def read(self, expect: int | None) -> Iterator[Outcome]:
+    def read(self, expect: int | None = None) -> Iterator[Outcome]:
         with closing(self._watch) as watch:
             if self._wait:
                 yield from self._read_until_launchers_end()

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::extract::{Path, Query};
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -23,7 +24,7 @@ use super::{budgets, launchers, outcomes, programs, trace};
 const WORKING_BYTES_PER_LAUNCH: usize = 1 << 10;
 
 /// The launches of a request that have one id, each with its position. Commands can overtake each
-/// other, so these are sent one after another.
+/// other, so the later ones are sent only once the id is taken.
 type SameId = Vec<(usize, NewLaunch)>;
 
 #[derive(Deserialize, IntoParams)]
@@ -52,7 +53,7 @@ pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload)
     let preparer = call.clone();
     let bytes = request.launches.iter().map(|launch| launch.args.text().len()).sum();
     let distinct = in_proportion(bytes, move || prepare(&preparer, batch, request)).await?;
-    let working_room = call.reserve(distinct.len() * WORKING_BYTES_PER_LAUNCH).await;
+    let working_room = call.reserve(distinct.iter().map(Vec::len).sum::<usize>() * WORKING_BYTES_PER_LAUNCH).await;
     let verdicts: FuturesUnordered<_> =
         distinct.into_iter().map(|each| send(call.clone(), each)).collect();
     Ok(lines(verdicts.inspect(move |_| {
@@ -130,22 +131,21 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<SameId>, P
 
 /// Returns a verdict line for each of the launches.
 async fn send(call: Call, launches: SameId) -> Vec<u8> {
-    let (mut lines, mut last) = (Vec::new(), None::<(_, Result<(), (Problem, _)>)>);
-    for (index, launch) in launches {
-        let (id, content) =
-            (launch.terms.launch.id.to_string(), (launch.terms.home, launch.fingerprint));
-        // After any failure but a conflict, the id may still be free, and a later launch must not take it.
-        let shared = last.take().filter(|(earlier, result)| {
-            *earlier == content || result.as_ref().is_err_and(|(it, _)| it.code != Code::Conflict)
-        });
-        let result = match shared {
-            Some((_, result)) => result,
-            None => call.launch(launch).await,
-        };
-        let (error, home) = result.clone().err().unzip();
-        let held_up_by = home.flatten().map(|home| call.directory().name(home).to_owned());
-        lines.extend(line(&Verdict { index, id, error, held_up_by }));
-        last = Some((content, result));
+    let Some((_, first)) = launches.first() else { return Vec::new() };
+    let of_first = call.launch(first.clone()).await;
+    let is_taken = of_first.as_ref().err().is_none_or(|(problem, _)| problem.code == Code::Conflict);
+    let is_same = |it: &NewLaunch| (it.terms.home, it.fingerprint) == (first.terms.home, first.fingerprint);
+    let shares_verdict = |launch: &NewLaunch| !is_taken || is_same(launch);
+    let mut asking = Vec::new();
+    for (_, launch) in launches.iter().filter(|(_, launch)| !shares_verdict(launch)) {
+        asking.push(call.launch(launch.clone()));
     }
-    lines
+    let mut of_others = join_all(asking).await.into_iter();
+    let verdict = |(index, launch): &(usize, NewLaunch)| {
+        let own = if shares_verdict(launch) { None } else { of_others.next() };
+        let (error, home) = own.unwrap_or_else(|| of_first.clone()).err().unzip();
+        let held_up_by = home.flatten().map(|home| call.directory().name(home).to_owned());
+        line(&Verdict { index: *index, id: launch.terms.launch.id.to_string(), error, held_up_by })
+    };
+    launches.iter().flat_map(verdict).collect()
 }
