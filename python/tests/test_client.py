@@ -63,6 +63,9 @@ def test_launches_before_a_bad_one_stand(cluster, bad, kind):
         cluster.client.launch(
             ECHO, "b", [("1", "depot-0"), ("2", "depot-1"), bad, ("4", "depot-0")]
         )
+    with pytest.raises(LeaseExpired):
+        list(cluster.client.results("b"))
+    cluster.client.close("b")
     assert sorted(outcome.id for outcome in cluster.client.results("b")) == ["1", "2"]
 
 
@@ -335,7 +338,7 @@ def test_results_give_up_on_a_launcher_that_has_died(cluster, tmp_path):
     cluster.client.launch(ECHO, "b", [("other", "depot-0")])
     with pytest.raises(LeaseExpired):
         list(cluster.client.results("b"))
-    cluster.client.launch(ECHO, "b", [("only", "depot-0")])
+    cluster.client.launch(tmp_path / "job.py", "b", [("only", "depot-0")])
     assert sorted(outcome.id for outcome in cluster.client.results("b")) == ["only", "other"]
 
 

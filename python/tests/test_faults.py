@@ -21,7 +21,7 @@ import pytest
 from support import command
 
 from waypoint.client import (
-    Client, Launch, LeaseExpired, PlaceLost, Program, StaleCursor, Unavailable, launches, results, route,
+    Client, Conflict, Launch, LeaseExpired, PlaceLost, Program, StaleCursor, Unavailable, launches, results, route,
 )  # fmt: skip
 from waypoint.client.directory import checksum
 from waypoint.client.nodes import Request
@@ -42,6 +42,16 @@ def visits(ids, places):
         for earlier, copy in [(number, "first"), (number, "second"), (number // 2, "third")]:
             place = places[earlier % len(places)]
             yield Launch(str(earlier), places[0], [str(earlier), place, copy])
+
+
+def launch_visits(client, stream, on_acknowledged=None):
+    """Returns the number of ids. The second and third copy of each must be refused."""
+    stream, read = itertools.tee(stream)
+    with pytest.raises(Conflict) as raised:
+        client.launch(VISIT, "b", stream, on_acknowledged=on_acknowledged)
+    rivals = Counter(launch.id for launch in read if launch.args[2] != "first")
+    assert Counter(raised.value.ids) == rivals
+    return rivals.total() // 2
 
 
 def check_visits(client, outcomes, count):
@@ -90,9 +100,7 @@ def test_writes_and_launches_apply_once_while_nodes_are_killed_and_frozen(cluste
     with ThreadPoolExecutor(16) as threads:
         adders = [(place, threads.submit(add, place)) for place in cluster.places * 2]
         stream = visits(until_over(), cluster.places)
-        launching = threads.submit(
-            client.launch, VISIT, "b", stream, on_acknowledged=acknowledged.append
-        )
+        launching = threads.submit(launch_visits, client, stream, acknowledged.append)
         try:
             break_each_node(cluster)
         finally:
@@ -101,7 +109,7 @@ def test_writes_and_launches_apply_once_while_nodes_are_killed_and_frozen(cluste
         sums = sorted(each for at, adder in adders if at == place for each in adder.result())
         assert sums == list(range(1, client.table(place, "inventory").get("sum") + 1))
     assert len(acknowledged) == launching.result()
-    check_visits(client, list(client.results("b")), launching.result() // 3)
+    check_visits(client, list(client.results("b")), launching.result())
     assert failed_attempts["silent"] >= 2 * len(cluster.nodes)
 
 
@@ -128,9 +136,7 @@ def test_a_home_that_is_down_holds_up_only_its_own_launches(cluster, failed_atte
         node.kill()
     with ThreadPoolExecutor(1) as threads:
         stream = visits(range(1000), ["depot-2"])
-        launching = threads.submit(
-            client.launch, VISIT, "b", stream, on_acknowledged=acknowledged.append
-        )
+        launching = threads.submit(launch_visits, client, stream, acknowledged.append)
         while len(set(acknowledged)) < 500 and not launching.done():
             time.sleep(0.05)
         results = client.results("b")
@@ -192,11 +198,11 @@ def test_a_request_whose_answer_is_lost_applies_once(cluster, tmp_path, failed_a
             assert table.add("sum", 1) == expected
             client.close()
         assert failed_attempts["silent"] > 10
-        client.launch(VISIT, "b", visits(range(3000), cluster.places))
+        launch_visits(client, visits(range(3000), cluster.places))
         check_visits(cluster.client, list(client.results("b")), 3000)
 
 
-def test_a_stream_of_launches_outlasts_restarts_of_every_node(cluster):
+def test_a_stream_of_launches_outlasts_restarts_of_every_node(cluster, monkeypatch):
     acknowledged = threading.Semaphore(0)
 
     def with_restarts():
@@ -208,9 +214,13 @@ def test_a_stream_of_launches_outlasts_restarts_of_every_node(cluster):
             for place in cluster.places:
                 cluster.make_reachable(place)
 
-    cluster.client.launch(
-        VISIT, "b", with_restarts(), on_acknowledged=lambda id: acknowledged.release()
-    )
+    def note_conflict(record):
+        if record.msg.startswith("conflict"):
+            acknowledged.release()
+        return True
+
+    monkeypatch.setattr(logging.getLogger("waypoint"), "filters", [note_conflict])
+    launch_visits(cluster.client, with_restarts(), lambda id: acknowledged.release())
     check_visits(cluster.client, list(cluster.client.results("b")), 3)
 
 
@@ -223,7 +233,7 @@ def test_a_node_that_has_lost_the_program_is_given_it_again(cluster, failed_atte
             (cluster.directory / "n0.started").unlink()
         yield from visits(range(3), cluster.places)
 
-    cluster.client.launch(VISIT, "b", after_a_restart())
+    launch_visits(cluster.client, after_a_restart())
     check_visits(cluster.client, list(cluster.client.results("b")), 3)
     assert failed_attempts["unknown_program"]
 
@@ -249,7 +259,7 @@ def test_a_busy_cluster_slows_the_input_down(cluster, failed_attempts, monkeypat
 def test_the_client_follows_the_map(cluster):
     client = cluster.client
     command(cluster, "place", "add", "annex")
-    client.launch(VISIT, "b", visits(range(50), ["annex"]))
+    launch_visits(client, visits(range(50), ["annex"]))
     outcomes = list(client.results("b"))
     check_visits(client, outcomes, 50)
     command(cluster, "place", "retire", "depot-1")
@@ -259,7 +269,7 @@ def test_the_client_follows_the_map(cluster):
 
 @pytest.mark.waypoint(nodes=3, timeout=120)
 def test_one_lost_place_hides_no_result(cluster):
-    cluster.client.launch(VISIT, "b", visits(range(50), ["depot-0"]))
+    launch_visits(cluster.client, visits(range(50), ["depot-0"]))
     assert len(list(cluster.client.results("b"))) == 50
     command(cluster, "place", "declare-lost", "depot-1", "--force")
     assert len({outcome.id for outcome in cluster.client.results("b")}) == 50

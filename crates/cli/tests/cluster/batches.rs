@@ -15,8 +15,12 @@ fn the_first_line_for_an_id_wins() {
     let cluster = Cluster::start(1, 2);
     let first = r#"{"id": "a", "place": "depot-1", "args": [1.0, {"z": 1, "a": 1e2}]}"#;
     let second = r#"{"id": "a", "place": "depot-0", "args": ["second"]}"#;
-    cluster.launch(ECHO, "batch", &format!("{first}\n{second}\n"));
-    cluster.launch(ECHO, "batch", second);
+    cluster.write("job.py", ECHO);
+    for input in [&format!("{first}\n{second}\n"), second] {
+        cluster
+            .run(&["launch", "job.py", "--batch", "batch"], input)
+            .fails(1, "1 launch was not made");
+    }
     let results = cluster.run(&["results", "batch", "--wait"], "").succeeds();
     assert!(results.stdout.contains(r#"[1.0,{"z":1,"a":100.0}]"#), "{results:?}");
     let [outcome] = &results.lines()[..] else { panic!("{results:?}") };

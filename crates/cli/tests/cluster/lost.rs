@@ -122,13 +122,14 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
     let repeat = |batch, place| {
         cluster.run(&["launch", "job.py", "--batch", batch], &launches(COUNT, place))
     };
-    assert_eq!(repeat("far", "depot-4").succeeds().lines().len(), COUNT);
+    let all_conflict = format!("{COUNT} launches were not made");
+    repeat("far", "depot-4").fails(1, &all_conflict);
     // Every id above has a trace. One that has none is refused if its registrar was lost, because it may have run.
     let key = |number| LaunchKey { batch: "far".into(), id: format!("a{number}").into() };
     let is_accepted = |number: &usize| *number < COUNT || key(*number).registrar(7) > PlaceId(2);
     let accepted: BTreeSet<String> =
         (0..2 * COUNT).filter(is_accepted).map(|number| format!("a{number}")).collect();
-    let more = launches(2 * COUNT, "depot-4");
+    let more = launches(2 * COUNT, "depot-4").replacen("depot-4", "depot-6", COUNT);
     let launched =
         cluster.run(&["launch", "job.py", "--batch", "far"], &more).fails(1, "were refused");
     for lines in [launched.lines(), results("far").lines()] {
@@ -147,8 +148,9 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
     let summary = format!("{} launches were refused", refused.len());
     assert_eq!(launcher.finish().fails(1, &summary).stdout, "");
 
-    assert_eq!(ids(&repeat("near", "depot-4").succeeds().lines()), ids(&named));
-    assert_eq!(repeat("near", "depot-1").succeeds().lines().len(), COUNT);
+    repeat("near", "depot-4").fails(1, &all_conflict);
+    let repeated = repeat("near", "depot-1").succeeds().lines();
+    assert_eq!((repeated.len(), ids(&repeated)), (COUNT, ids(&named)));
     let all = results("near").lines();
     assert_eq!((all.len(), ids(&all).len()), (COUNT, COUNT));
     assert!(all.iter().all(|outcome| outcome["error"]["type"] == "PlaceLost"), "{all:?}");

@@ -34,6 +34,7 @@ fn launches_go_on_past_those_whose_homes_are_down_and_the_first_line_still_wins(
     assert!(waiting.count() * (REPEATED_LINES / IDS) > WINDOW, "too few homes were down");
 
     cluster.start_nodes([0, 1]);
-    assert_eq!(launch.finish().succeeds().lines().len(), REPEATED_LINES + IDS);
+    let conflicts = format!("{} launches were not made", REPEATED_LINES - IDS);
+    assert_eq!(launch.finish().fails(1, &conflicts).lines().len(), 2 * IDS);
     assert_eq!(cluster.results("parked"), (0..2 * IDS).collect::<Vec<_>>());
 }

@@ -90,7 +90,10 @@ fn a_place_and_then_its_successor_retire_under_load_and_kills() {
     assert_eq!(place_names(&cluster), ["depot-0", "depot-3"]);
 
     // The ids are still known, though half of their homes have gone.
-    cluster.launch(TALKERS, "talk", &launches(PAIRS, "depot-0"));
+    cluster.launch(TALKERS, "talk", &launches(PAIRS, "depot-1"));
+    let elsewhere =
+        cluster.run(&["launch", "job.py", "--batch", "talk"], &launches(PAIRS, "depot-0"));
+    elsewhere.fails(1, &format!("{PAIRS} launches were not made"));
     assert_eq!(cluster.results("talk"), results);
     cluster.run(&["forget", "talk"], "").succeeds();
     wait_until("nothing is left", || {

@@ -53,7 +53,8 @@ pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload)
     let preparer = call.clone();
     let bytes = request.launches.iter().map(|launch| launch.args.text().len()).sum();
     let distinct = in_proportion(bytes, move || prepare(&preparer, batch, request)).await?;
-    let working_room = call.reserve(distinct.iter().map(Vec::len).sum::<usize>() * WORKING_BYTES_PER_LAUNCH).await;
+    let working_room =
+        call.reserve(distinct.iter().map(Vec::len).sum::<usize>() * WORKING_BYTES_PER_LAUNCH).await;
     let verdicts: FuturesUnordered<_> =
         distinct.into_iter().map(|each| send(call.clone(), each)).collect();
     Ok(lines(verdicts.inspect(move |_| {
@@ -133,8 +134,10 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<SameId>, P
 async fn send(call: Call, launches: SameId) -> Vec<u8> {
     let Some((_, first)) = launches.first() else { return Vec::new() };
     let of_first = call.launch(first.clone()).await;
-    let is_taken = of_first.as_ref().err().is_none_or(|(problem, _)| problem.code == Code::Conflict);
-    let is_same = |it: &NewLaunch| (it.terms.home, it.fingerprint) == (first.terms.home, first.fingerprint);
+    let is_taken =
+        of_first.as_ref().err().is_none_or(|(problem, _)| problem.code == Code::Conflict);
+    let is_same =
+        |it: &NewLaunch| (it.terms.home, it.fingerprint) == (first.terms.home, first.fingerprint);
     let shares_verdict = |launch: &NewLaunch| !is_taken || is_same(launch);
     let mut asking = Vec::new();
     for (_, launch) in launches.iter().filter(|(_, launch)| !shares_verdict(launch)) {
