@@ -1,6 +1,7 @@
 //! What goes over HTTP, as `docs/api.md` describes it. The server and the client share these types
 //! and their checks, so the client can refuse bad input before it sends any.
 
+mod backup;
 mod cursors;
 mod inspect;
 mod json;
@@ -10,6 +11,7 @@ mod launcher_watch;
 mod lines;
 mod lost;
 mod members;
+mod names;
 mod outcome;
 mod overview;
 mod problem;
@@ -21,6 +23,7 @@ mod trace;
 
 use std::borrow::Borrow;
 
+pub use backup::{BackupCut, Loaded, PieceHead};
 pub use cursors::{Cursors, extend_checksum};
 pub use inspect::{
     Agent, BatchProgress, Batches, FailedChild, FailedLaunch, Failures, Inspection, LaunchStatus,
@@ -38,6 +41,7 @@ pub use launcher_watch::{LauncherSource, LauncherWatch, SILENCE_MAX};
 pub use lines::Lines;
 pub use lost::{DeclareLost, Loss, Losses};
 pub use members::{AtRisk, NewPlace, Removal, Remove};
+pub use names::{check_new_name, look_alike};
 pub use outcome::{
     Cursor, Ending, Fault, Frame, Holder, Leftover, LeftoverKind, Leftovers, Memory, Outcome, Page,
     Path, Progress, Read, Report, State, Until,

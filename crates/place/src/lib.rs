@@ -44,13 +44,15 @@ pub use command::view::{
     AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Seen, Tally, Undelivered, View,
     WaitGroup, Waited,
 };
+pub use command::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
 pub use command::{
     ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,
     Rejection, Reply, Results, RowCursor, Ticket,
 };
+pub use command::{Revision, SaveCommand, Saving};
 pub use common::backstop::{Backstop, Fault, unmetered_time};
 pub use common::delta::{common_prefix, common_suffix};
-pub use common::directory::{Directory, Listing, Standing};
+pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standing};
 pub use common::encoding::Malformed;
 pub use common::ledger::Usage;
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
@@ -64,3 +66,4 @@ pub use legacy::VersionedState;
 pub use place::Place;
 pub use record::stored::Elided;
 pub use state::{State, Summary};
+pub use store::base::{Base, MemoryBase, Visitor};

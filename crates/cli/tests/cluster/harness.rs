@@ -168,7 +168,14 @@ impl Cluster {
 
     pub fn stopped(nodes: usize, places: usize) -> Cluster {
         let shape = Shape { nodes, places, capacity: None };
-        let nodes = Throwaway::init(Path::new(BINARY), shape).unwrap();
+        Cluster::of(Throwaway::init(Path::new(BINARY), shape).unwrap())
+    }
+
+    pub fn restored(nodes: usize, backup: &Path) -> Cluster {
+        Cluster::of(Throwaway::restore(Path::new(BINARY), nodes, backup).unwrap())
+    }
+
+    fn of(nodes: Throwaway) -> Cluster {
         let cluster = Cluster { nodes, programs: TempDir::new().unwrap() };
         cluster.write("gates.py", GATES);
         cluster

@@ -5,6 +5,7 @@
 
 mod agents;
 mod backstop;
+mod backups;
 mod bad_input;
 mod batches;
 mod conflicts;
@@ -21,6 +22,7 @@ mod launchers;
 mod lifetime;
 mod lost;
 mod members;
+mod names;
 mod night;
 mod overload;
 mod parking;
@@ -31,6 +33,7 @@ mod release;
 mod reports;
 mod restarts;
 mod retire;
+mod saved_tables;
 mod scripts;
 mod stale_maps;
 mod storm;

@@ -1,10 +1,12 @@
 //! The commands that outside clients send to a place, and their replies. Every command is safe to
 //! repeat.
 
+mod backup;
 mod loss_recovery;
 mod occupancy;
 mod reply;
 mod salvage;
+mod saving;
 pub mod view;
 
 use std::time::Duration;
@@ -17,10 +19,12 @@ use crate::agent::launch::{KnownLaunch, NewLaunch};
 use crate::command::view::InspectQuery;
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
 
+pub use backup::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
 pub use reply::{Rejection, Reply, Results};
 pub use salvage::{Evidence, Found, LettersPrinted, Printed, Salvaged, SalvagedLeftovers, Trust};
+pub use saving::{Revision, SaveCommand, Saving};
 
 /// Pairs a reply with its command. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -59,6 +63,8 @@ pub enum Command {
         attempt: u64,
         successor_room_bytes: Option<u64>,
     },
+    /// `Saving`.
+    SaveTables(SaveCommand),
     /// `Done`, once every launch that the place holds or is about to take over is known at a second
     /// place too.
     DeliverCopies,
@@ -138,6 +144,8 @@ pub enum Command {
     Inspect(Box<InspectQuery>),
     /// The same without waiting for a commit, so the view may be a deposed leader's.
     Glance(Box<InspectQuery>),
+
+    Backup(BackupCommand),
     Launchers(Box<crate::launchers::LauncherCommand>),
 }
 
@@ -205,12 +213,14 @@ impl Command {
         match self {
             Command::Launch(launch) => Some(launch.terms.program),
             Command::SalvageOutcomes(salvaged) => salvaged.program,
+            Command::Backup(BackupCommand::Load(load)) => load.program(),
             _ => None,
         }
     }
 
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
+            Command::Backup(BackupCommand::Load(load)) => load.size_bytes(),
             Command::Launch(launch) => launch.arguments.len(),
             Command::Salvage(launches) => KnownLaunch::size_bytes(launches),
             Command::SalvageOutcomes(salvaged) => salvaged.size_bytes(),

@@ -5,6 +5,7 @@
 //! open record, and only [`Draft::commit`] releases it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,8 +20,9 @@ use crate::host::Context;
 use crate::host::{Counters, Proposal};
 use crate::ids::{Moment, PlaceId};
 use crate::record::stored;
-use crate::record::{Change, ResidentDelta};
+use crate::record::{BackupChange, Change, ResidentDelta};
 use crate::state::{Event, State};
+use crate::store::base::Base;
 use crate::store::tables::Tables;
 
 /// While this many records are uncommitted, changes collect in the open record. This is group commit:
@@ -201,6 +203,10 @@ impl Draft {
             && self.uncommitted_bytes() < PROPOSED_BYTES_MAX
     }
 
+    pub fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
+        self.state.rebase(copy, base);
+    }
+
     pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {
         self.events.drain(..)
     }
@@ -235,6 +241,7 @@ impl Draft {
         match &change {
             // This is the one state whose tables are read, so it has no backlog.
             Change::Write(write) => self.state.tables.catch_up().write(write.clone()),
+            &Change::Backup(BackupChange::Reach(number, stage)) => self.state.reach(number, stage),
             change => self.state.apply(change.clone(), &mut self.events),
         }
         if self.open.changes.is_empty() {

@@ -4,9 +4,11 @@
 //! uses.
 
 mod backlog;
+mod backup;
 mod cancellation;
 mod claims;
 mod fence;
+mod flush;
 mod launchers;
 mod launches;
 mod left;
@@ -94,6 +96,7 @@ pub struct State {
     pub(crate) sessions: Sessions,
     pub(crate) launchers: Launchers,
     pub(crate) document: Document,
+    pub(crate) backup: backup::BackupState,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -163,6 +166,7 @@ impl State {
             sessions: Sessions::default(),
             launchers: Launchers::default(),
             document: Document::default(),
+            backup: Default::default(),
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
         state
@@ -200,12 +204,13 @@ impl State {
         let of_homes = self.homes_held().flat_map(|(_, home)| home.programs());
         let on_their_way = self.queue.programs().chain(self.outbox.programs());
         let on_their_way = on_their_way.chain(self.witness.programs());
-        of_residents.chain(of_homes).chain(on_their_way).collect()
+        of_residents.chain(of_homes).chain(on_their_way).chain(self.backup.programs()).collect()
     }
 
     /// About how much memory the whole state takes.
     pub fn size_bytes(&self) -> u64 {
         let Usage { total_bytes, name_bytes, .. } = self.usage();
+        let total_bytes = total_bytes + self.backup.loading_bytes();
         total_bytes + name_bytes + self.tables.size_bytes() + self.sessions.size_bytes()
     }
 
@@ -356,6 +361,7 @@ impl State {
                 self.end_handover(from, is_taken_over, events)
             }
             Change::Fence(losses) => self.fence(losses, events),
+            Change::Backup(change) => self.apply_backup(change),
             Change::Halt => self.is_halted = true,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {

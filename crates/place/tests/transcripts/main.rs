@@ -10,6 +10,7 @@ mod clocks;
 mod conflicts;
 mod elision;
 mod flow;
+mod flushing;
 mod handoff;
 mod inspection;
 mod launchers;
