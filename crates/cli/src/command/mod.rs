@@ -41,7 +41,7 @@ pub enum Command {
     Inspect(inspect::Inspect),
     /// Show the longest waits, grouped by cause, and what to do about them
     Stuck(stuck::Stuck),
-    /// Cancel a batch, or one launch of it
+    /// Cancel a batch, or one launch of it, by raising `Cancelled` in its agents
     Cancel(cancel::Cancel),
     /// Give up a batch's unfinished launchers, so that `results --wait` can succeed without them
     Close(close::Close),

@@ -2,6 +2,7 @@
 //! ids that are claimed there, and its verdicts. When the place retires, its successor takes this over.
 
 mod batch;
+mod cancel;
 pub mod claims;
 pub mod inbound;
 pub mod launch;
@@ -173,7 +174,7 @@ impl Home {
         let recorded = self.batches.iter().flat_map(move |(name, batch)| {
             let running = batch.running.iter().map(move |(id, launch)| KnownLaunch {
                 arguments: launch.arguments().clone(),
-                is_cancelled: launch.is_cancelled_by_owner(),
+                cancellation: launch.owners_cancellation(),
                 fingerprint: launch.fingerprint,
                 ..known(name, id)
             });

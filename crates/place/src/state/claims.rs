@@ -27,7 +27,7 @@ impl State {
                 home,
                 is_confirmed: false,
                 arguments,
-                is_cancelled: false,
+                cancellation: None,
                 fingerprint: launch.fingerprint,
             },
         );

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Convert;
+use crate::agent::cancellation::Cancellation;
 use crate::agent::post::{Address, Awaited, End, Post, Posts};
 use crate::command::ClosedBatches;
 use crate::common::by_place::ByPlace;
@@ -102,7 +103,7 @@ impl Convert for v10::command::ClosedBatches {
     fn convert(self) -> ClosedBatches {
         ClosedBatches {
             is_complete: self.is_complete,
-            cancelled: self.cancelled,
+            cancelled: self.cancelled.into_iter().map(|it| (it, Cancellation::Killed)).collect(),
             forgotten: self.forgotten,
             doubtful: self.doubtful,
         }
@@ -145,7 +146,7 @@ impl Convert for v10::agent::post::Post {
             Self::Ended { agent, end, unreceived, inbox, answer } => {
                 Post::Ended { agent, end: end.convert(), unreceived, inbox, answer }
             }
-            Self::Cancelled => Post::Cancelled,
+            Self::Cancelled => Post::Cancelled { reason: Cancellation::Killed, unwinding: None },
             Self::OutOfRoom => Post::OutOfRoom,
             Self::Note(it) => Post::Note(it.convert()),
             Self::Interrupted => Post::Interrupted,
