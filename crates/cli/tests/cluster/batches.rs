@@ -22,7 +22,7 @@ fn the_first_line_for_an_id_wins() {
             .fails(1, "1 launch was not made");
     }
     let results = cluster.run(&["results", "batch", "--wait"], "").succeeds();
-    assert!(results.stdout.contains(r#"[1.0,{"z":1,"a":100.0}]"#), "{results:?}");
+    assert!(results.stdout.contains(r#"[1.0,{"z":1,"a":1e2}]"#), "{results:?}");
     let [outcome] = &results.lines()[..] else { panic!("{results:?}") };
     assert_eq!((&outcome["id"], &outcome["status"]), (&json!("a"), &json!("done")));
     assert_eq!((&outcome["output"], &outcome["failures"]), (&json!([]), &json!([])));

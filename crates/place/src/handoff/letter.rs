@@ -16,6 +16,7 @@ use crate::command::ClosedBatches;
 use crate::common::sizes;
 use crate::home::Home;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
+use crate::state::CopyLetter;
 use crate::launchers::{Launcher, Launchers};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +49,8 @@ pub enum Letter {
     ClosedBatches(ClosedBatches),
     /// From a retiring place to its successor.
     HandoverState(Box<HandoverState>),
+    /// About the second copies of outcomes.
+    Outcomes(Box<CopyLetter>),
     /// To a witness: facts about launchers, each with its batch.
     Launchers(Vec<(Name, Launcher)>),
 }
@@ -98,6 +101,8 @@ impl Letter {
         });
         let of_handover_state =
             handover_state.into_iter().flat_map(|handover_state| handover_state.programs());
+        let of_copies = if let Letter::Outcomes(it) = self { it.programs() } else { Vec::new() };
+        let of_ends = of_ends.chain(of_copies);
         of_handover_state.chain(of_ends).chain(stranded.and_then(|report| report.program()))
     }
 
@@ -109,6 +114,7 @@ impl Letter {
             | Letter::Stranded { launch, .. } => launch.owner(),
             Letter::Wakeup { owner, .. } => owner,
             Letter::Copies(launches) if let [launch] = &launches[..] => launch.key.owner(),
+            Letter::Outcomes(letter) => letter.owner(),
             _ => "",
         }
     }
@@ -119,6 +125,7 @@ impl Letter {
             Letter::Wakeup { wakeup, .. } => wakeup.size_bytes(),
             Letter::TableCall { operation, .. } => crate::store::tables::operation_bytes(operation),
             Letter::HandoverState(handover_state) => handover_state.size_bytes(),
+            Letter::Outcomes(letter) => letter.size_bytes(),
             Letter::Stranded { report, .. } => report.size_bytes() + report.saved_bytes(),
             Letter::Claims(launches) | Letter::LostRecords(launches) | Letter::Copies(launches) => {
                 KnownLaunch::size_bytes(launches)

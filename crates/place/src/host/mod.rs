@@ -85,6 +85,9 @@ pub struct Room {
     pub is_busy: bool,
     /// Whether a commit needs a disk that is nearly full, so that any record may be the place's last.
     pub has_short_disk: bool,
+    /// The numbers of the nodes that set the limits, for display.
+    pub node_with_least_memory: u32,
+    pub node_with_least_disk: u32,
 }
 
 /// What the disks of a place could write now, with nothing set aside for checkpoints. It limits what the place takes

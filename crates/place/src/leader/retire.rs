@@ -98,7 +98,10 @@ impl Leader {
                 if !self.occupancy(context).allows_freezing(drops_tables) {
                     return Ok(self.close(context, attempt));
                 }
-                self.draft.change(Change::Retire(Lifecycle::Frozen { successor, attempt }));
+                // It would stay frozen for as long as one of those places is down.
+                if !self.has_overdue_copies(context) {
+                    self.draft.change(Change::Retire(Lifecycle::Frozen { successor, attempt }));
+                }
                 Err(Rejection::Busy)
             }
         }

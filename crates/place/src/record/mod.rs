@@ -25,6 +25,7 @@ use crate::home::Verdict;
 use crate::ids::{
     AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp,
 };
+use crate::state::CopyChange;
 use crate::launchers::Launcher;
 use crate::store::tables::Write;
 
@@ -169,6 +170,8 @@ pub enum Change {
         answers: Vec<Answer>,
     },
     Backup(BackupChange),
+    /// About the second copies of outcomes.
+    Outcomes(Box<CopyChange>),
     /// Facts about launchers, each with its batch.
     Launchers(Vec<(Name, Launcher)>),
 }

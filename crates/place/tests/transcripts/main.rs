@@ -17,6 +17,7 @@ mod launchers;
 mod launches;
 mod leftovers;
 mod messages;
+mod outcome_copies;
 mod reports;
 mod retirement;
 mod room;

@@ -8,14 +8,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::extract::{Path, Query};
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 use waypoint_api::{Code, LauncherWatch, Problem};
 use waypoint_place::{Command, Kill, Name, Reply};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 
 use super::body::{Done, done};
 use super::gateway::{Call, unexpected};
@@ -123,7 +123,7 @@ async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
     let (mut running, mut has_begun) = (0, false);
     for reply in replies {
         match reply {
-            Ok(Reply::Results(results)) => running += results.running,
+            Ok(Reply::Results(results)) => running += results.running - results.unshown,
             Ok(_) => return Err(unexpected()),
             // An earlier attempt to forget the batch already reached this home.
             Err(problem) if problem.code == Code::Forgotten => has_begun = true,

@@ -14,7 +14,9 @@ use waypoint_place::{Cancellation, Command, LaunchKey, Name, NewLaunch, Read, Re
 
 use super::allowance::FREE_BYTES_MAX;
 use super::batches::CancelOptions;
-use super::body::{Done, JSON_LINES, Payload, check_count, done, in_proportion, large_json, line, lines};
+use super::body::{
+    Done, JSON_LINES, Payload, check_count, done, in_proportion, large_json, line, lines,
+};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::{budgets, launchers, outcomes, programs, trace};

@@ -9,8 +9,8 @@ use futures_util::future::{join, try_join3};
 use serde_json::Value;
 use waypoint_place::launchers::{Launcher, LauncherCommand, LauncherState, LauncherTag, Sighting};
 use waypoint_place::{
-    Cancellation, Command, Difference, Era, InspectQuery, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection,
-    Reply, Report, Standing, Terms, Tracing,
+    Cancellation, Command, Difference, Era, InspectQuery, KnownLaunch, LaunchKey, NewLaunch,
+    Outcome, PlaceId, Rejection, Reply, Report, Standing, Terms, Tracing,
 };
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
