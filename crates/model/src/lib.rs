@@ -15,8 +15,8 @@
 
 pub mod cut;
 pub mod handoff;
-pub mod outcomes;
 pub mod launchers;
+pub mod outcomes;
 pub mod recovery;
 
 use std::fmt::Debug;

@@ -16,8 +16,8 @@ use crate::command::ClosedBatches;
 use crate::common::sizes;
 use crate::home::Home;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
-use crate::state::CopyLetter;
 use crate::launchers::{Launcher, Launchers};
+use crate::state::CopyLetter;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Letter {

@@ -84,7 +84,8 @@ impl Claims {
         let KnownLaunch { ref key, home, ref arguments, cancellation, fingerprint, .. } = *launch;
         let earlier = self.get(key).cloned();
         let is_new = earlier.is_none();
-        let blank = Claim { home, is_confirmed: true, arguments: Bytes::new(), cancellation, fingerprint };
+        let blank =
+            Claim { home, is_confirmed: true, arguments: Bytes::new(), cancellation, fingerprint };
         let mut claim = earlier.unwrap_or(blank);
         if claim.home == home {
             claim.cancellation = Cancellation::strongest([claim.cancellation, cancellation]);

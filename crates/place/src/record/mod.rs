@@ -25,8 +25,8 @@ use crate::home::Verdict;
 use crate::ids::{
     AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp,
 };
-use crate::state::CopyChange;
 use crate::launchers::Launcher;
+use crate::state::CopyChange;
 use crate::store::tables::Write;
 
 /// One change to a place's state. Most changes are small, and each is moved in memory many times, so

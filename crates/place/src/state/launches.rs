@@ -127,11 +127,15 @@ impl State {
 
     pub(super) fn read_lost_record(&mut self, known: KnownLaunch, events: &mut Vec<Event>) {
         self.hear_of_doubt(&known);
-        let KnownLaunch { key, home, arguments, cancellation, is_batch_in_doubt, fingerprint, .. } = known;
+        let KnownLaunch {
+            key, home, arguments, cancellation, is_batch_in_doubt, fingerprint, ..
+        } = known;
         // A loss recovery finds every living agent. So if a launch first becomes known after the
         // recovery, it has no living agents.
         let is_too_late = self.rebuild_record(home, &key) && self.counted_home(home).is_ok();
-        self.with_launch(home, &key, events, |launch, _| launch.restore_arguments(arguments, fingerprint));
+        self.with_launch(home, &key, events, |launch, _| {
+            launch.restore_arguments(arguments, fingerprint)
+        });
         if let Some(reason) = cancellation {
             self.cancel(home, &key, reason, events);
         }
@@ -296,7 +300,11 @@ impl State {
             if let Some(launch) = ended {
                 // Until the outcome has a second copy, the arguments must outlast the loss of the registrar.
                 let arguments = launch.arguments().clone();
-                home.copies.learn(&KnownLaunch { arguments, fingerprint: launch.fingerprint, ..KnownLaunch::new(key.clone(), at) });
+                home.copies.learn(&KnownLaunch {
+                    arguments,
+                    fingerprint: launch.fingerprint,
+                    ..KnownLaunch::new(key.clone(), at)
+                });
                 let outcome = launch.into_outcome(key.id.clone(), self.id);
                 events.push(Event::Ended { has_failed: outcome.result.is_err() });
                 if home.file(&key.batch, outcome) {

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use serde_json::json;
 use waypoint_place::launchers::LauncherState;
 use waypoint_place::{
-    Body, Cancellation, Command, Era, InspectQuery, Kill, KnownLaunch, LaunchKey, Limits, LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply,
-    Standing, State, Terms, VersionedState, View,
+    Body, Cancellation, Command, Era, InspectQuery, Kill, KnownLaunch, LaunchKey, Limits,
+    LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply, Standing, State,
+    Terms, VersionedState, View,
 };
 
 use crate::launchers::report;

@@ -269,7 +269,7 @@ fn a_launch_that_has_ended_costs_little_more_than_two_compressed_outcomes() {
         let arguments = serde_json::to_vec(&[route]).unwrap().into();
         let launch = LaunchKey { id: id.to_string().into(), ..the_launch() };
         let terms = Arc::new(Terms { launch, home: A, ..Terms::clone(&first.terms) });
-        assert_eq!(world.submit(NewLaunch { terms, arguments }), Reply::Done, "launch {id}");
+        assert_eq!(world.submit(NewLaunch::new(terms, arguments)), Reply::Done, "launch {id}");
         world.pass(0.01);
     }
     world.pass(1.0);

@@ -6,8 +6,8 @@ use serde_json::json;
 use waypoint_machine::TableOperation;
 use waypoint_place::launchers::LauncherState;
 use waypoint_place::{
-    Command, Headroom, InspectQuery, Kill, LaunchKey, Limits, NewLaunch, Once,
-    PlaceId, Rejection, Reply, Room, Terms, View,
+    Command, Headroom, InspectQuery, Kill, LaunchKey, Limits, NewLaunch, Once, PlaceId, Rejection,
+    Reply, Room, Terms, View,
 };
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
