@@ -48,6 +48,8 @@ impl Error {
             Some(
                 StillRunning
                     | SessionExpired
+                    | Code::AnswersGone
+                    | Code::ConditionFailed
                     | Superseded
                     | StaleCursor
                     | Conflict

@@ -11,6 +11,8 @@ it is held up, it says what for through the logger `waypoint`.
 
 from .client import Client
 from .errors import (
+    AnswersGone,
+    ConditionFailed,
     Conflict,
     Error,
     Forbidden,
@@ -47,5 +49,5 @@ __all__ = [
     "Launch", "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
     "NoSuchPlace", "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem",
     "Program", "Row", "SessionExpired", "StaleCursor", "StillRunning", "Table", "TooLarge", "Unauthorized",
-    "Unavailable", "UnexpectedCount", "WrongCluster",
+    "Unavailable", "UnexpectedCount", "WrongCluster", "AnswersGone", "ConditionFailed",
 ]  # fmt: skip

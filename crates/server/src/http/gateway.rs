@@ -345,6 +345,8 @@ pub fn rejected(place: &str, rejection: Rejection) -> Problem {
         Rejection::LauncherClosed => return Problem::launcher_closed(),
         Rejection::StillRunning(_) => Code::StillRunning,
         Rejection::SessionExpired => Code::SessionExpired,
+        Rejection::AnswersGone => Code::AnswersGone,
+        Rejection::ConditionFailed(_) => Code::ConditionFailed,
         Rejection::Lost => Code::PlaceLost,
         Rejection::Retired => Code::PlaceRetired,
         Rejection::Superseded => Code::Superseded,
