@@ -10,6 +10,8 @@ mod clause;
 mod departure;
 mod held;
 mod help;
+pub(crate) mod legacy;
+mod lending;
 mod memory;
 mod natives;
 mod report;
