@@ -6,6 +6,7 @@
 //! data, and whose replicas move through the map's real `Configuration` type. [`cut`] models a backup, and
 //! [`founding`] the birth of a group.
 //! [`outcomes`] models the two copies of an outcome, while places are lost or retire.
+//! [`launchers`] models how a reader of results knows that a batch is whole.
 //!
 //! Liveness ("the protocol can always finish") is checked as an invariant: from each reachable
 //! state, a fixed script without faults must reach the end. That needs no assumption about
@@ -16,6 +17,7 @@
 pub mod cut;
 pub mod founding;
 pub mod handoff;
+pub mod launchers;
 pub mod outcomes;
 pub mod recovery;
 

@@ -7,9 +7,11 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Budget, ProgramHash};
 
 use crate::agent::cancellation::Cancellation;
+use crate::agent::fingerprint::Fingerprint;
 use crate::agent::trace::Tracing;
 use crate::common::sizes;
 use crate::ids::{LaunchKey, Name, PlaceId};
+use crate::launchers::LauncherTag;
 
 pub(crate) const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
 
@@ -48,16 +50,34 @@ pub struct NewLaunch {
     pub terms: Arc<Terms>,
     /// A JSON array.
     pub arguments: Bytes,
+    pub fingerprint: Fingerprint,
+    /// It is `None` if the client does not report as a launcher.
+    pub launcher: Option<Arc<LauncherTag>>,
 }
 
 impl NewLaunch {
+    /// This parses the arguments, so it takes time in proportion to their size.
+    pub fn new(terms: Arc<Terms>, arguments: Bytes) -> NewLaunch {
+        NewLaunch {
+            terms,
+            fingerprint: Fingerprint::of_arguments(&arguments),
+            arguments,
+            launcher: None,
+        }
+    }
+
     pub fn size_bytes(&self) -> usize {
         sizes::TERMS + self.arguments.len()
     }
 
     pub(crate) fn known(&self) -> KnownLaunch {
         let known = KnownLaunch::new(self.terms.launch.clone(), self.terms.home);
-        KnownLaunch { arguments: self.arguments.clone(), ..known }
+        KnownLaunch {
+            arguments: self.arguments.clone(),
+            fingerprint: self.fingerprint,
+            launcher: self.launcher.clone(),
+            ..known
+        }
     }
 }
 
@@ -73,6 +93,9 @@ pub struct KnownLaunch {
     /// Whether a loss may have hidden other launches of its batch. A replica's node says so when it names the
     /// launch, because the loss recovery may have found no trace of the batch. So does a copy for a witness.
     pub is_batch_in_doubt: bool,
+    pub fingerprint: Fingerprint,
+    /// Only the copy of a new launch for a witness has this.
+    pub launcher: Option<Arc<LauncherTag>>,
 }
 
 impl KnownLaunch {
@@ -87,6 +110,8 @@ impl KnownLaunch {
             arguments: Bytes::new(),
             cancellation: None,
             is_batch_in_doubt: false,
+            fingerprint: Fingerprint::default(),
+            launcher: None,
         }
     }
 

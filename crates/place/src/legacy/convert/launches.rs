@@ -12,6 +12,7 @@ impl Convert for v10::home::launch::Launch {
     fn convert(self) -> Launch {
         Launch {
             limits: self.limits.convert(),
+            fingerprint: super::claims::fingerprint_of(&self.arguments),
             arguments: self.arguments,
             machines: self.machines.convert(),
             letters_arrived: self.letters_arrived,

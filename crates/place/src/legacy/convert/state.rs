@@ -38,7 +38,7 @@ impl Convert for v10::state::State {
             is_newcomer: self.is_newcomer,
             places_told: self.places_told,
             sessions: self.sessions.convert(),
-            leases: self.leases.convert(),
+            launchers: self.leases.convert(),
             document: self.document.convert(),
             backup: Default::default(),
         };
