@@ -34,6 +34,9 @@ pub struct NodeStatus {
     pub cut_off_from: Vec<String>,
     /// It runs, but takes no part in the cluster until its disk has room.
     pub disk_full: bool,
+    /// Its disk is too small for what its places hold, and may soon be full.
+    #[serde(default)]
+    pub disk_short: bool,
     /// It runs, but takes no part in the cluster until its disk completes a write.
     #[serde(default)]
     pub disk_hung: bool,

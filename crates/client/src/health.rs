@@ -109,7 +109,7 @@ fn describe_problem(Status { nodes, places, .. }: &Status) -> Option<String> {
     let halted = places.iter().filter(|place| place.halted).map(|place| &place.name);
     of_nodes(|node| !node.up, "to be up or removed")
         .or_else(|| of_nodes(|node| node.stopping, "to stop and come back"))
-        .or_else(|| of_nodes(|node| node.disk_full, "to have room on disk"))
+        .or_else(|| of_nodes(|node| node.disk_full || node.disk_short, "to have room on disk"))
         .or_else(|| of_nodes(|node| node.disk_hung, "to have a disk that responds"))
         .or_else(|| of_nodes(|node| !node.cut_off_from.is_empty(), "to reach every peer"))
         .or_else(|| awaited(halted, "to be mended, as `waypoint status` says"))

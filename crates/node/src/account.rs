@@ -1,6 +1,6 @@
 //! The node's accounts of memory and of disk: how much larger its places may become. Every packet tells
-//! a neighbour the result, and a place's leader keeps within the least of its replicas' nodes. The module
-//! `leader/room.rs` of `waypoint_place` decides what is put off.
+//! a neighbour the result, and a place's leader keeps within the least of its replicas' nodes, but for one
+//! follower's disk (`replica/view.rs`). The module `leader/room.rs` of `waypoint_place` decides what is put off.
 //!
 //! Both accounts leave room for what a state needs besides itself. It must be possible to checkpoint it, to
 //! send it to a replica, and to read it at a start.
@@ -20,6 +20,9 @@ const DISK_RESERVED_BYTES: u64 = 48 << 20;
 /// The bounds on what each owner and each table may hold at a place in any case.
 const SHARE_BYTES_MIN: u64 = 64 << 10;
 const SHARE_BYTES_MAX: u64 = 16 << 20;
+
+/// The largest owner of a place can launch no more once about this much of an account is free.
+pub const TIGHT_THIRTY_SECONDS: i64 = 9;
 
 const SMALL_PROGRAM_BYTES_MAX: u64 = 8 << 20;
 
@@ -88,6 +91,17 @@ impl Account {
             disk: usable_bytes
                 .map(|bytes| held.headroom(bytes, (3, 2), other_bytes + held.module_bytes)),
         }
+    }
+
+    /// Whether the disk has so little room that places may have begun to refuse launches.
+    pub fn is_disk_tight(self) -> bool {
+        self.disk.is_some_and(|it| it.free_bytes(TIGHT_THIRTY_SECONDS) < 0)
+    }
+
+    /// Whether the node holds more than its disk allows, because its places have gone on without regard to it, or
+    /// because another program has taken the room.
+    pub fn is_disk_overdrawn(self) -> bool {
+        self.disk.is_some_and(|it| it.free_mib < 0)
     }
 
     /// Whether a program of this size in memory, and on the disk, may be added to those that are held. Small

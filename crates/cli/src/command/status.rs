@@ -164,6 +164,7 @@ fn awaited_node<'a>(status: &'a api::Status, place: &PlaceStatus) -> Option<&'a 
 fn state(node: &NodeStatus) -> String {
     match (node.up, node.recovering) {
         _ if node.disk_full => "disk full".to_owned(),
+        _ if node.disk_short && !node.disk_hung => "disk short".to_owned(),
         _ if node.disk_hung => "disk hung".to_owned(),
         _ if node.stopping => "stopping".to_owned(),
         (false, _) => "down".to_owned(),

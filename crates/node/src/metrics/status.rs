@@ -35,6 +35,7 @@ pub struct Status {
     pub is_congested: bool,
     /// A node with a full disk answers no peer, so only its own clients can see this.
     pub is_disk_full: bool,
+    pub is_disk_overdrawn: bool,
     /// Writes wait for its disk, which completes nothing. Its peers count it as down meanwhile.
     pub is_disk_hung: bool,
     pub is_stopping: bool,

@@ -149,13 +149,14 @@ impl Node {
         let evidence = self.balancer.evidence(&load_reports, &self.settings);
         self.balancer.health = self.health.end_round(evidence);
         // A node that is short of disk refuses arrivals, so it transfers every leadership that it can.
-        let moves = match self.room {
+        let (unwanted, leads): (Vec<Lead>, _) = leads.into_iter().partition(|lead| {
+            self.room != Room::Plenty || view.outgrown_node(lead.group.place()) == Some(view.me)
+        });
+        let mut moves = match self.room {
             Room::Plenty => self.balancer.plan(leads, &load_reports, &self.settings),
-            _ => leads
-                .iter()
-                .filter_map(|lead| Some((lead.group, *lead.transferees.first()?)))
-                .collect(),
+            _ => Vec::new(),
         };
+        moves.extend(unwanted.iter().filter_map(|it| Some((it.group, *it.transferees.first()?))));
         self.peers.set_load_report(self.balancer.load_report());
         for (id, transferee) in moves {
             self.scheduler.update(id, |replica| replica.transfer_leadership(transferee));

@@ -32,7 +32,7 @@ impl Node {
                 })
                 .collect(),
             is_congested: self.is_congested(),
-            is_short_of_disk: self.room != Room::Plenty,
+            is_short_of_disk: self.room != Room::Plenty || self.account().is_disk_overdrawn(),
             is_disk_full: self.room == Room::Full,
             is_disk_hung: self.is_disk_hung(),
             is_stalled: (self.resigned_at)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use waypoint_map::NodeId;
 
 use super::Node;
-use crate::account::{Account, DiskSpace, Holdings};
+use crate::account::{Account, DiskSpace, Holdings, TIGHT_THIRTY_SECONDS};
 use crate::disk::{GroupId, Room};
 use crate::health::Status;
 use crate::interface::{self};
@@ -97,7 +97,8 @@ impl Node {
 
     pub(super) fn is_congested(&self) -> bool {
         let Account { memory, disk, .. } = self.account();
-        let is_nearly_full = memory.into_iter().chain(disk).any(|it| it.free_bytes(9) < 0);
+        let is_nearly_full =
+            memory.into_iter().chain(disk).any(|it| it.free_bytes(TIGHT_THIRTY_SECONDS) < 0);
         self.load_percent() >= 100
             || self.is_short_of_room()
             || self.room != Room::Plenty

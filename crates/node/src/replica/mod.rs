@@ -535,6 +535,7 @@ impl Replica {
             .transfer
             .fit_to_lead(view, &self.raft, &self.slots)
             .filter(|node| load == 0 || !view.followers.is_slow(*node))
+            .filter(|node| view.outgrown_node(group.place()) != Some(*node))
             .collect();
         let agents = self.place.state().current()?.agents();
         Some(Lead { group, load, agents, transferees, preferred_leader, is_tied })

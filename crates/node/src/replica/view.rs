@@ -80,10 +80,21 @@ impl View {
         members.filter(|(_, state)| state.alive_since.is_some())
     }
 
-    /// The accounts of the disks that limit the place. It carries on without a follower whose disk is full.
+    /// The one node of a place whose disk is tight, if two others are alive and theirs are not. The place then carries
+    /// on as it would if that node were dead.
+    pub fn outgrown_node(&self, place: PlaceId) -> Option<NodeId> {
+        let is_tight = |it: &NodeState| it.account.is_disk_tight() || it.is_short_of_disk;
+        let (node, _) = self.living_members(place).find(|(_, it)| is_tight(it))?;
+        (self.living_members(place).filter(|(_, it)| !is_tight(it)).count() >= 2).then_some(node)
+    }
+
+    /// The accounts of the disks that limit the place. It carries on without a follower whose disk is full or outgrown.
     fn disk_accounts(&self, place: PlaceId) -> impl Iterator<Item = Account> {
-        let members = self.living_members(place);
-        members.filter(|(node, it)| *node == self.me || !it.is_short_of_disk).map(|it| it.1.account)
+        let outgrown = self.outgrown_node(place);
+        let members = self.living_members(place).filter(move |(node, it)| {
+            *node == self.me || (!it.is_short_of_disk && Some(*node) != outgrown)
+        });
+        members.map(|(_, it)| it.account)
     }
 
     /// Whether every majority of the replicas has one that is known to be short of disk.

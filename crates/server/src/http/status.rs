@@ -207,6 +207,7 @@ fn node_status(view: &waypoint_node::Status) -> NodeStatus {
     NodeStatus {
         up: true,
         disk_full: view.is_disk_full,
+        disk_short: view.is_disk_overdrawn,
         disk_hung: view.is_disk_hung,
         stopping: view.is_stopping,
         version: Some(view.release.clone()),
