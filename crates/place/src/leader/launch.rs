@@ -15,7 +15,7 @@ use crate::agent::resident::Resident;
 use crate::command::{Rejection, Reply, Ticket};
 use crate::home::Verdict;
 use crate::host::{Context, Output};
-use crate::ids::{LaunchKey, Moment, PlaceId};
+use crate::ids::{LaunchKey, Moment, PlaceId, owner_of};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
 
@@ -216,18 +216,20 @@ impl Leader {
 
 /// Whether the place has room to record one more launch of this owner's.
 fn check_room(state: &State, context: Context<'_>, launch: &NewLaunch) -> Result<(), Rejection> {
-    check_room_of(state, context, launch.terms.launch.owner(), launch.size_bytes() as u64)
+    check_room_of(state, context, &launch.terms.launch.batch, launch.size_bytes() as u64)
 }
 
 pub fn check_room_of(
     state: &State,
     context: Context<'_>,
-    owner: &str,
+    batch: &str,
     bytes: u64,
 ) -> Result<(), Rejection> {
-    let usage = state.usage_of(owner);
-    let is_overloaded =
-        context.is_short_of_room && usage.load_bytes() + bytes > context.room.share_bytes;
+    let usage = state.usage_of(owner_of(batch));
+    // Failed agents' states never go by themselves, so they hold back only the batch that may add more of them.
+    let saved = state.homes.values().filter_map(|home| Some(home.batch(batch)?.saved_bytes as u64));
+    let load_bytes = usage.agent_bytes + usage.waiting_bytes + saved.sum::<u64>();
+    let is_overloaded = context.is_short_of_room && load_bytes + bytes > context.room.share_bytes;
     let held_bytes = usage.total_bytes + usage.name_bytes;
     match room::check(state, context, Priority::Launch, held_bytes, bytes) {
         _ if context.is_short_of_disk => Err(Rejection::ShortOfDisk),

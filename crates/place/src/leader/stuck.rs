@@ -34,14 +34,20 @@ impl Leader {
         *refuses_launches = self.shortfall(context, prefix);
     }
 
-    /// Why the place takes no launches from some owner under this prefix, if that is so.
+    /// Why the place takes no launches from some owner or batch under this prefix, if that is so.
     fn shortfall(&self, context: Context<'_>, prefix: &Name) -> Option<Shortfall> {
         let state = self.draft.state();
         let ledgers = state
             .homes
             .values()
             .flat_map(|it| [&it.bytes, it.claims.bytes(), it.witnessed.bytes()]);
-        let owners = ledgers.flat_map(|it| it.owners()).filter(|it| it.starts_with(&**prefix));
+        let batches = state.homes.values().flat_map(|home| home.batches_under(prefix));
+        let failing = batches.max_by_key(|(_, it)| it.saved_bytes).map(|(name, _)| name);
+        // An owner's prefix stands for a new batch of that owner's.
+        let owners = ledgers
+            .flat_map(|it| it.owners())
+            .chain(failing)
+            .filter(|it| it.starts_with(&**prefix));
         let refusal = |owner: &Name| check_room_of(state, context, owner, LAUNCH_BYTES).err();
         let (resource, node) = match owners.chain([prefix]).find_map(refusal)? {
             Rejection::ShortOfDisk => (Resource::Disk, context.room.node_with_least_disk),

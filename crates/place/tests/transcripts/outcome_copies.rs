@@ -254,6 +254,21 @@ fn an_awaited_outcome_is_reported_as_lost_once_its_witness_is_lost_too() {
     assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
 }
 
+#[test]
+fn failed_states_that_fill_the_memory_for_agents_hold_back_only_their_own_batch() {
+    let mut world = World::new();
+    world.room = |_, _| Room { share_bytes: 64 << 10, ..Room::default() };
+    launch(&mut world, A, "a", "def main(cargo):\n    cargo = 'x' * 1_000_000\n    1 / 0\n");
+    world.pass(1.0);
+    world.set_short_of_room(Some(A));
+    assert_ne!(launch(&mut world, A, "b", QUICK), Reply::Done);
+    assert_eq!(stuck(&mut world, A).1.map(|it| it.resource), Some(Resource::Memory));
+    let first = world.new_launch(Limits::default(), QUICK, "[0]");
+    let launch = LaunchKey { batch: "next".into(), ..the_launch() };
+    let terms = Arc::new(Terms { launch, home: A, ..Terms::clone(&first.terms) });
+    assert_eq!(world.submit(NewLaunch { terms, ..first }), Reply::Done);
+}
+
 /// The arguments and the results have the sizes and the redundancy of the night's.
 #[test]
 fn a_launch_that_has_ended_costs_little_more_than_two_compressed_outcomes() {
