@@ -180,7 +180,7 @@ impl World {
 
     fn request(&mut self, place: &str, machine: &mut Machine, me: Bytes, request: Request) -> bool {
         let wait = match request {
-            Request::Go { place: destination } if PLACES.contains(&destination.as_str()) => {
+            Request::Go { place: destination, .. } if PLACES.contains(&destination.as_str()) => {
                 return self.hop(machine, me, destination);
             }
             Request::Go { .. } => Wait::Answered(Answer::Refused(RefusalReason::Unknown)),

@@ -32,7 +32,7 @@ impl World {
         let mut machine = Machine::launch(program, &arguments, b"", Budget::default()).unwrap();
         loop {
             let answer = match machine.run() {
-                Stop::Request(Request::Go { place }) => self.hop(&mut machine, &place),
+                Stop::Request(Request::Go { place, .. }) => self.hop(&mut machine, &place),
                 Stop::Request(request) => self.answer(request),
                 Stop::Ended(Ending::Json(result)) => return result,
                 other => panic!("{other:?}"),

@@ -36,7 +36,8 @@ pub const NATIVES: &[Native] = &[
         without_arguments(machine, args, Request::TakeCall)
     }),
     Native::function("agent.move", mark_to_move),
-    Native::function("agent.go", go),
+    Native::function("agent.go", go::<false>),
+    Native::function("agent.go_patiently", go::<true>),
     Native::function("agent.me", me),
     Native::function("agent.enclose", enclose),
     Native::function("agent.instances_reached", super::departure::instances_reached),
@@ -192,7 +193,7 @@ fn mark_to_move(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     Ok(Value::object(id))
 }
 
-fn go(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+fn go<const IS_PATIENT: bool>(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [place] = args.exactly()?;
     if !matches!(machine.heap.plain_view(&place)?, View::Str(_)) {
         return Err(machine.heap.expected("the name of a place, as a str", place));
@@ -200,7 +201,7 @@ fn go(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     if machine.has_caller() {
         machine.note_fork()?;
     }
-    machine.request(Request::Go { place: machine.string(place)? })
+    machine.request(Request::Go { place: machine.string(place)?, is_patient: IS_PATIENT })
 }
 
 fn me(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

@@ -36,7 +36,8 @@ pub enum Request {
 
     // The rest are waits: each ends a step.
     /// `Refused` here. Or `Arrived` there, and `Departed` here if a caller stays behind.
-    Go { place: String },
+    /// `is_patient` means that it will ask again for as long as the place is full, and do nothing else.
+    Go { place: String, is_patient: bool },
     /// `Done`.
     Sleep { seconds: f64 },
     /// `Parcel`: the next message. `Missing` once the time is up.

@@ -15,6 +15,7 @@ randbytes = _native("waypoint.randbytes")
 copy = _native("waypoint.copy")
 
 _go = _native("agent.go")
+_go_patiently = _native("agent.go_patiently")
 _steady_clock = _native("agent.steady_clock")
 _table = _native("agent.table")
 _new_handle = _native("agent.new_handle")
@@ -87,7 +88,7 @@ def _keep_trying(place, timeout, verdict):
         pause = backoff * (0.5 + random() / 2)
         sleep(pause if deadline is None else max(0, min(pause, deadline - _steady_clock())))
         backoff = min(2 * backoff, _BACKOFF_LONGEST_SECONDS)
-        verdict = _go(place)
+        verdict = _go_patiently(place) if deadline is None else _go(place)
 
 
 def move(v):

@@ -51,6 +51,8 @@ pub struct Refusals {
     pub since: Option<Timestamp>,
     pub(crate) has_slept: bool,
     pub(crate) backoff: Backoff,
+    /// The agent is in a `travel` with no timeout. See `state/capacity.rs`.
+    pub(crate) is_patient: bool,
 }
 
 /// Where in its program an agent has slept after its refusals, as a fingerprint of its call stack.
@@ -149,6 +151,8 @@ pub struct Traveller {
     /// The clocks of the place that `steady_lead_micros` refers to, when it made or received the offer.
     /// An agent that has never read the time needs none.
     pub clocks: Option<Clocks>,
+    /// See `state/capacity.rs`.
+    pub source_excess: Option<u32>,
     pub form: Form,
 }
 
@@ -282,8 +286,14 @@ impl Resident {
     /// Notes that the resident's hop has been refused as full.
     pub fn count_refusal(&mut self) {
         let Wait::Hop { to: by, .. } = self.wait else { return };
-        let first =
-            Refusals { by, count: 0, since: self.since, has_slept: false, backoff: Backoff::None };
+        let first = Refusals {
+            by,
+            count: 0,
+            since: self.since,
+            has_slept: false,
+            backoff: Backoff::None,
+            is_patient: false,
+        };
         let refusals = self.refusals.get_or_insert_with(|| Box::new(first));
         (refusals.by, refusals.has_slept) = (by, false);
         refusals.count += 1;
@@ -329,6 +339,7 @@ impl Resident {
             last_reading: self.last_reading,
             steady_lead_micros: self.steady_lead_micros,
             clocks: None,
+            source_excess: None,
             form: image.map_or_else(|| self.form.clone(), |image| Form::Image(image.clone())),
         })
     }

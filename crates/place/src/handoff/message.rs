@@ -33,7 +33,13 @@ pub enum Body {
     Offer { floor: Sequence, cargo: Cargo },
     /// An offer without its cargo. Every retry is a probe, and so is the first attempt for a large
     /// cargo.
-    Probe { floor: Sequence, kind: CargoKind, cargo_bytes: u64, attempt: u32 },
+    Probe {
+        floor: Sequence,
+        kind: CargoKind,
+        cargo_bytes: u64,
+        attempt: u32,
+        source_excess: Option<u32>,
+    },
     /// The answer to a probe that has no verdict yet. It asks the source to send the cargo.
     Want { attempt: u32 },
     /// The destination's committed decision on the offer.

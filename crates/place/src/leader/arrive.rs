@@ -11,7 +11,7 @@ use crate::handoff::letter::Letter;
 use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::home::{Inbound, Known, Verdict};
 use crate::host::{Context, Output};
-use crate::ids::{Era, PlaceId, Sequence};
+use crate::ids::{Era, Sequence};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
 
@@ -55,15 +55,13 @@ impl Leader {
             traveller.set_clock_by(self.clock.steady().with_time_of_day(context));
         }
         match message.body {
-            Body::Probe { floor, kind, attempt, .. } => {
-                match self.judge(context, message.to, kind, None) {
-                    Verdict::Accepted => {
-                        let message = answer(&message, Body::Want { attempt });
-                        self.outputs.push_back(Output::Send { message, is_retry: false });
-                    }
-                    refusal => self.record_verdict(&message, floor, kind, refusal),
+            Body::Probe { floor, kind, attempt, .. } => match self.judge(context, &message, kind) {
+                Verdict::Accepted => {
+                    let message = answer(&message, Body::Want { attempt });
+                    self.outputs.push_back(Output::Send { message, is_retry: false });
                 }
-            }
+                refusal => self.record_verdict(&message, floor, kind, refusal),
+            },
             Body::Offer { ref cargo, .. } => {
                 let is_launch = cargo.kind() == CargoKind::Launch;
                 if self.enqueue(Input::Offer(message)) {
@@ -81,16 +79,16 @@ impl Leader {
         state.listens_to(offer.from) && known(state, offer) == Some(Known::New)
     }
 
-    /// Chooses the verdict, and changes nothing. `at` is the place that the offer names, which is not
+    /// Chooses the verdict, and changes nothing. The place that the offer names is not
     /// this one if it has retired and this is its successor.
-    fn judge(
-        &self,
-        context: Context<'_>,
-        at: PlaceId,
-        kind: CargoKind,
-        cargo: Option<&Cargo>,
-    ) -> Verdict {
-        let state = self.draft.state();
+    fn judge(&self, context: Context<'_>, offer: &Message, kind: CargoKind) -> Verdict {
+        let (state, at) = (self.draft.state(), offer.to);
+        let (cargo, source_excess) = match &offer.body {
+            Body::Offer { cargo: cargo @ Cargo::Agent(it), .. } => (Some(cargo), it.source_excess),
+            Body::Offer { cargo, .. } => (Some(cargo), None),
+            Body::Probe { source_excess, .. } => (None, *source_excess),
+            _ => (None, None),
+        };
         let has_room = || match cargo {
             Some(cargo @ Cargo::Agent(traveller)) => {
                 self.lack_for(context, traveller.terms.launch.owner(), cargo.size_bytes()).is_none()
@@ -104,10 +102,7 @@ impl Leader {
             self.judge_launch(context, at, launch)
         } else if at != state.id || state.lifecycle != Lifecycle::Open {
             Verdict::Refused(RefusalReason::Retired)
-        } else if state.residents.agents() >= state.capacity
-            || context.is_short_of_disk
-            || !has_room()
-        {
+        } else if !state.has_capacity(source_excess) || context.is_short_of_disk || !has_room() {
             Verdict::Refused(RefusalReason::Full)
         } else {
             Verdict::Accepted
@@ -161,7 +156,7 @@ impl Leader {
             && context.directory.open_after(message.from).next().is_some();
         let mut verdict = match lacks_witness {
             true => Verdict::Refused(RefusalReason::Full),
-            false => self.judge(context, message.to, kind, Some(cargo)),
+            false => self.judge(context, &message, kind),
         };
         if let Cargo::Agent(traveller) = cargo {
             let launch = &traveller.terms.launch;

@@ -298,6 +298,7 @@ fn cargo(committed: &State, (to, sequence): Key) -> Option<Cargo> {
 fn offer(committed: &State, (to, sequence): Key, mut cargo: Cargo, clocks: Clocks) -> Message {
     if let Cargo::Agent(traveller) = &mut cargo {
         traveller.clocks = traveller.last_reading.and(Some(clocks));
+        traveller.source_excess = committed.excess_behind(to, sequence);
     }
     Message {
         from: committed.id,
@@ -309,11 +310,12 @@ fn offer(committed: &State, (to, sequence): Key, mut cargo: Cargo, clocks: Clock
 
 fn probe(committed: &State, (to, sequence): Key, cargo: &Cargo, attempt: u32) -> Message {
     let (floor, cargo_bytes) = (committed.outbox.floor(to), cargo.size_bytes() as u64);
+    let source_excess = committed.excess_behind(to, sequence);
     Message {
         from: committed.id,
         to,
         sequence,
-        body: Body::Probe { floor, kind: cargo.kind(), cargo_bytes, attempt },
+        body: Body::Probe { floor, kind: cargo.kind(), cargo_bytes, attempt, source_excess },
     }
 }
 

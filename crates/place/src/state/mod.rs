@@ -6,6 +6,7 @@
 mod backlog;
 mod backup;
 mod cancellation;
+mod capacity;
 mod claims;
 mod fence;
 mod flush;

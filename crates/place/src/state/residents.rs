@@ -27,6 +27,7 @@ pub struct Totals {
     pub(crate) servers: u64,
     pub(crate) in_doubt: u64,
     pub(crate) servers_in_doubt: u64,
+    pub(crate) patient: u64,
     pub(crate) bytes: Ledger,
     /// The large answers that no step has used yet.
     pub(crate) answer_bytes: Ledger,
@@ -43,6 +44,7 @@ impl Totals {
         let is_server = resident.boundaries.last().is_some_and(|innermost| innermost.is_server);
         self.in_doubt = change(self.in_doubt, u64::from(is_in_doubt));
         self.servers_in_doubt = change(self.servers_in_doubt, u64::from(is_in_doubt && is_server));
+        self.patient = change(self.patient, u64::from(resident.is_patient()));
         let change = if is_added { Ledger::add } else { Ledger::subtract };
         let owner = resident.terms.launch.owner();
         change(&mut self.bytes, owner, resident.size_bytes());

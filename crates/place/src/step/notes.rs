@@ -38,7 +38,7 @@ impl Run<'_> {
             return Ok(());
         }
         let happening = match request {
-            Request::Go { place } => Happening::Going {
+            Request::Go { place, .. } => Happening::Going {
                 to: place[..place.floor_char_boundary(NAME_BYTES_MAX)].to_owned(),
             },
             Request::Sleep { seconds } => Happening::Sleeping { seconds: *seconds },

@@ -317,7 +317,14 @@ impl Run<'_> {
                 self.post(Post::Reply { server, reply });
                 Answer::Done
             }
-            Request::Go { place } => return self.go(&place),
+            Request::Go { place, is_patient } => {
+                let next = self.go(&place)?;
+                if let Some(refusals) = &mut self.effects.resident.refusals {
+                    refusals.is_patient =
+                        is_patient && matches!(next, Next::Wait(Wait::Hop { .. }));
+                }
+                return Ok(next);
+            }
             Request::Sleep { seconds } => {
                 self.effects.resident.note_sleep(|| self.machine.fingerprint_of_calls());
                 let reading = &mut self.effects.resident.last_reading;

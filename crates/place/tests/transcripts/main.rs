@@ -5,6 +5,7 @@
 mod backstop;
 mod boundaries;
 mod bounds;
+mod capacity;
 mod clients;
 mod clocks;
 mod elision;

@@ -101,6 +101,7 @@ impl Convert for v10::agent::resident::Refusals {
             since: self.since,
             has_slept: self.has_slept,
             backoff: self.backoff.convert(),
+            is_patient: false,
         }
     }
 }
