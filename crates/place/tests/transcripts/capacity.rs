@@ -55,8 +55,11 @@ fn a_closed_place_takes_nobody_and_the_place_before_it_only_one_more() {
     for id in 0..10 {
         launch(&mut world, B, &id.to_string(), &visitor("['a', 'home']"));
     }
-    world.pass(60.0);
-    assert_eq!([HOME, A, B].map(|at| world.summary(at).agents), [0, 4, 3]);
+    world.pass(30.0);
+    // Launches never take a place's last room, so it takes this to make `b` full.
+    world.set_capacity(B, world.summary(B).agents);
+    world.pass(30.0);
+    assert_eq!([HOME, A].map(|at| world.summary(at).agents), [0, 4]);
     world.set_capacity(HOME, 1);
     world.pass(60.0);
     assert_eq!(outcomes(&mut world, B).len(), 10);
