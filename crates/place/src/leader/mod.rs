@@ -18,7 +18,7 @@ mod draft;
 mod fair;
 mod inspect;
 mod launch;
-mod leases;
+mod launchers;
 mod locks;
 mod outage;
 mod outcome_copies;
@@ -106,6 +106,7 @@ pub struct Leader {
     early_steps: Vec<(Moment, AgentStepped)>,
     blocked: BlockedSteps,
     waiting_clients: WaitingClients,
+    pulses: launchers::Pulses,
     announcer: Announcer,
     transmitter: Transmitter,
     watchers: Vec<Watcher>,
@@ -181,6 +182,7 @@ impl Leader {
             early_steps: Vec::new(),
             blocked: BlockedSteps::default(),
             waiting_clients: WaitingClients::default(),
+            pulses: launchers::Pulses::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
             watchers: Vec::new(),
@@ -322,7 +324,6 @@ impl Leader {
         }
         while let Some(change) = self.draft.state().decided_handover(context.directory) {
             self.draft.change(change);
-            leases::copy_leases(&mut self.draft, context.directory, |_| true);
         }
         if self.draft.state().loss_recovery.era() < context.directory.era() {
             self.draft.change(Change::Fence(context.directory.losses().collect()));
