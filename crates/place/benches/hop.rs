@@ -177,7 +177,7 @@ fn main() {
             options: waypoint_place::Options,
         };
         let arguments = format!(r#"[[{route}], "blob", {cargo_bytes}, {number}]"#).into();
-        NewLaunch { terms: Arc::new(terms), arguments }
+        NewLaunch::new(Arc::new(terms), arguments)
     };
     let launches = (0..agents).map(launch).collect();
 

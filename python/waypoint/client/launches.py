@@ -4,23 +4,24 @@ The caller's thread reads the input into a window, and *launch senders* carry it
 goes to a second lane, which has launch senders of its own, so a home that is down or busy holds up only
 its own launches, until they fill the window and no more input is read.
 
-Requests can overtake each other. So a launch whose id is in the window already is never sent, but
-shares the verdict of the first. That is how the first launch with an id always wins.
+Requests can overtake each other. So a launch whose id is in the window already waits for the
+verdict on the first, and shares it if it is the same. That is how the first launch with an id always wins.
 """
 
 import logging
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import ExitStack, suppress
 from dataclasses import asdict, dataclass, field
 from typing import NamedTuple
 
-from .errors import Invalid, PlaceLost, Problem, Silent, is_transient, parse_problem
-from .leases import HeldLease
+from .errors import Conflict, Invalid, PlaceLost, Problem, Silent, is_transient, parse_problem
+from .launchers import Reporter
 from .nodes import Nodes, Request
 from .program import Upload
 from .route import Abandoned, Route, check_place
-from .values import ARGUMENTS_DEPTH_MAX, batch_path, check_name, dump, encode
+from .values import ARGUMENTS_DEPTH_MAX, batch_path, check_name, dump, encode, name_some
 
 _log = logging.getLogger("waypoint")
 
@@ -58,11 +59,19 @@ class Limits:
 LaunchLike = tuple[str, str, Sequence[object]] | tuple[str, str]
 
 
+def first_id(launches: Iterable[LaunchLike]) -> str | None:
+    """The id of the first launch, if it is valid and can be had without reading the input."""
+    match launches:
+        case [[str(id), *_], *_]:
+            with suppress(Invalid):
+                return check_name("a launch's id", id)
+    return None
+
+
 @dataclass
 class _Pending:
     id: str
     text: bytes
-    copies: int = 1
 
 
 @dataclass
@@ -81,14 +90,14 @@ class Launcher:
     def __init__(
         self,
         nodes: Nodes,
-        lease: HeldLease,
+        reporter: Reporter,
         upload: Upload,
         batch: str,
         limits: Limits,
         on_acknowledged: Callable[[str], object] | None,
     ) -> None:
         self._nodes = nodes
-        self._lease = lease
+        self._reporter = reporter
         self._upload = upload
         self._path = batch_path(batch, "launches")
         self._limits = dump(asdict(limits))
@@ -101,8 +110,11 @@ class Launcher:
         to_builder = Route(nodes, first=upload.first_node, abandoned=self._over)
         self._fresh = _Lane(threading.Condition(lock), to_builder)
         self._again = _Lane(threading.Condition(lock), Route(nodes, abandoned=self._over))
-        self._window: dict[str, _Pending] = {}
+        # By id: the later launches that wait for the verdict on the first.
+        self._repeats: dict[str, list[_Pending]] = {}
+        self._window_count = 0
         self._window_bytes = 0
+        self._conflicts: list[str] = []
         self._failure: BaseException | None = None
         # The ids that were refused because their registrars had been lost.
         self._refused: list[str] = []
@@ -115,14 +127,14 @@ class Launcher:
                 for count, launch in enumerate(launches, 1):
                     pending = self._check(count, launch)
                     if count == 1:
-                        self._lease.begin_with(pending.id)
+                        self._reporter.begin_with(pending.id)
                     self._admit(pending)
             except Exception:
                 # Those that came before a bad one stand.
-                self._wait_until(lambda: not self._window)
+                self._wait_until(lambda: not self._window_count)
                 self.report_refused()
                 raise
-            self._wait_until(lambda: not self._window)
+            self._wait_until(lambda: not self._window_count)
             return count
         finally:
             with self._progress:
@@ -133,13 +145,23 @@ class Launcher:
     def report_refused(self) -> None:
         """Raises if a loss has left any ids in doubt."""
         if self._refused:
-            some = ", ".join(self._refused[:5]) + (", ..." if self._refused[5:] else "")
+            some = name_some(self._refused)
             raise PlaceLost(
                 f"{len(self._refused)} launches were refused ({some}): their ids were recorded at a "
                 "place that has been declared lost, so the cluster cannot tell whether they have run "
                 "already",
                 "if you know that they have never been launched, launch them in a new batch",
             )
+
+    def report_conflicts(self) -> None:
+        if self._conflicts:
+            conflict = Conflict(
+                f"{len(self._conflicts)} of the launches ({name_some(self._conflicts)}) were not "
+                "made, for a conflict with the first launch of that id",
+                "give them other ids, or use another batch",
+            )
+            conflict.ids = self._conflicts
+            raise conflict
 
     def _announce_refusals(self) -> None:
         """Refusals are raised only when the input ends, and its producer may be waiting for an answer."""
@@ -166,15 +188,16 @@ class Launcher:
     def _admit(self, pending: _Pending) -> None:
         with self._progress:
             self._wait_until(self._has_room)
-            first = self._window.setdefault(pending.id, pending)
-            if first is pending:
-                self._window_bytes += len(pending.text)
-                self._enqueue(self._fresh, [pending])
+            self._window_count += 1
+            self._window_bytes += len(pending.text)
+            if pending.id in self._repeats:
+                self._repeats[pending.id].append(pending)
             else:
-                first.copies += 1
+                self._repeats[pending.id] = []
+                self._enqueue(self._fresh, [pending])
 
     def _has_room(self) -> bool:
-        return len(self._window) < WINDOW_MAX and self._window_bytes < WINDOW_BYTES_MAX
+        return self._window_count < WINDOW_MAX and self._window_bytes < WINDOW_BYTES_MAX
 
     def _wait_until(self, is_so: Callable[[], bool]) -> None:
         with self._progress:
@@ -251,11 +274,14 @@ class Launcher:
         node = route.pick()
         program = dump(self._upload.name_at(node))
         launches = b",".join(pending.text for pending in share.values())
-        body = b'{"program":%s,"limits":%s,"launches":[%s]}' % (program, self._limits, launches)
-        request = Request("POST", self._path, body, last_check=self._lease.check_not_closed)
+        fields = program, self._limits, dump(self._reporter.tag()), launches
+        body = b'{"program":%s,"limits":%s,"launcher":%s,"launches":[%s]}' % fields
+        request = Request("POST", self._path, body)
         problem: Problem = Silent(f"the response of {node.name} was cut short")
-        self._lease.check_not_closed()
-        with self._nodes.send(node, request, route.timeout(request)) as response:
+        with ExitStack() as stack:
+            with self._reporter.launching():
+                sending = self._nodes.send(node, request, route.timeout(request))
+                response = stack.enter_context(sending)
             for verdict in filter(None, response.lines()):
                 if "error" not in verdict:
                     self._acknowledge(share.pop(verdict["index"]))
@@ -264,6 +290,12 @@ class Launcher:
                     pending = share.pop(verdict["index"])
                     self._refused.append(pending.id)
                     self._release(pending)
+                    continue
+                if verdict["error"]["code"] == "conflict":
+                    _log.warning("conflict: %s", verdict["error"]["message"])
+                    pending = share.pop(verdict["index"])
+                    with self._progress:
+                        self._conflicts += self._release(pending) * [pending.id]
                     continue
                 problem = parse_problem(verdict["error"])
                 if not is_transient(problem):
@@ -276,20 +308,25 @@ class Launcher:
         with self._progress:
             if self._over.is_set():
                 raise Abandoned
+            copies = self._release(pending)
             if self._on_acknowledged is not None:
                 try:
-                    for _ in range(pending.copies):
+                    for _ in range(copies):
                         self._on_acknowledged(pending.id)
-                except Problem as problem:
+                except BaseException as failure:
                     # It is not the request's, so it must not be ridden out.
-                    self._fail(problem)
+                    self._fail(failure)
                     raise Abandoned from None
-            self._release(pending)
 
-    def _release(self, pending: _Pending) -> None:
+    def _release(self, pending: _Pending) -> int:
+        """Counts the launches that share its verdict, and sends the others that waited for it."""
         with self._progress:
-            had_room = self._has_room()
-            del self._window[pending.id]
-            self._window_bytes -= len(pending.text)
-            if not had_room or not self._window:
+            had_room, repeats = self._has_room(), self._repeats.pop(pending.id, [])
+            if others := [repeat for repeat in repeats if repeat.text != pending.text]:
+                self._enqueue(self._fresh, others)
+            copies = 1 + len(repeats) - len(others)
+            self._window_count -= copies
+            self._window_bytes -= copies * len(pending.text)
+            if not had_room or not self._window_count:
                 self._progress.notify()
+            return copies

@@ -175,6 +175,7 @@ impl Job {
     }
 
     async fn launch_and_follow(&self, client: &Client) -> Result<Outcome, Error> {
+        client.found().await?;
         let program = client.put_program(&self.modules).await?;
         let places = client.open_places().await;
         let place = places.first().cloned().unwrap_or_default();
@@ -244,7 +245,7 @@ impl Job {
 
     async fn cancel(&self, client: &Client) -> waypoint_client::Result<()> {
         // The launch may still be on its way, and only a batch that exists can be cancelled.
-        client.take_lease(&self.batch).finish().await?;
+        client.begin_launcher(&self.batch, None, stream::empty())?.finish().await?;
         client.cancel(&self.batch, None).await?;
         client.results(&self.batch, true).try_collect::<Vec<_>>().await.map(drop)
     }

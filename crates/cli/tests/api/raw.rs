@@ -83,9 +83,12 @@ async fn a_value_passes_exactly_from_a_row_through_an_agent_to_a_result() {
                   def main(key):\n    travel('depot-1')\n    return rebind('inventory').get(key)\n";
     let program = parse(&api.ok("POST", "sources/a.py", source))["program"].clone();
     let launch = |key| json!({"id": "a", "place": "depot-0", "args": [key]});
-    let request = json!({"program": program, "launches": [launch("a/b"), launch("second")]});
+    let request =
+        json!({"program": program, "launches": [launch("a/b"), launch("second"), launch("a/b")]});
     let verdicts = api.ok("POST", "batches/b/launches", &request.to_string());
-    assert_eq!(verdicts, "{\"index\":0,\"id\":\"a\"}\n{\"index\":1,\"id\":\"a\"}");
+    let [first, rival, repeat] = Vec::from_iter(verdicts.lines())[..] else { panic!("{verdicts}") };
+    assert_eq!([first, repeat], [r#"{"index":0,"id":"a"}"#, r#"{"index":2,"id":"a"}"#]);
+    assert_eq!(parse(rival)["error"]["code"], "conflict");
 
     let outcome = api.ok("GET", "batches/b/results?wait=true", "").replace(' ', "");
     let rest = r#""output":[],"failures":[],"dead_letters":0"#;
@@ -96,7 +99,11 @@ async fn a_value_passes_exactly_from_a_row_through_an_agent_to_a_result() {
 async fn results_are_refused_where_a_broken_stream_would_look_complete() {
     let (cluster, _) = start(1, 1).await;
     let api = Caller::new(cluster.directory());
-    api.ok("POST", "batches/b/leases", r#"{"id": "mine", "renewal": 0, "state": "finished"}"#);
+    api.ok(
+        "POST",
+        "batches/b/launchers",
+        r#"{"launcher": {"id": "mine"}, "beat": 0, "state": "finished"}"#,
+    );
     for path in ["batches/b/results", "batches/b/results?wait=true"] {
         assert_eq!(api.ok("GET", path, ""), "");
         let (status, body) = api.call_in("HTTP/1.0", "GET", path, "");
@@ -153,7 +160,7 @@ async fn every_error_has_a_code_and_a_remedy() {
 }
 
 #[tokio::test]
-async fn a_mistyped_batch_is_not_found_and_a_lease_keeps_its_results_open() {
+async fn a_mistyped_batch_is_not_found_and_a_launcher_keeps_its_results_open() {
     let (cluster, _) = start(1, 4).await;
     let api = Caller::new(cluster.directory());
     let paths = ["b/results", "b/results?wait=true", "b/failures"].map(|path| ("GET", path));
@@ -162,11 +169,11 @@ async fn a_mistyped_batch_is_not_found_and_a_lease_keeps_its_results_open() {
     }
 
     let program = parse(&api.ok("POST", "sources/a.py", "def main(): pass"))["program"].clone();
-    let write_lease = |renewal: u64, state: &str| {
-        let lease = json!({"id": "mine", "renewal": renewal, "state": state});
-        api.ok("POST", "batches/b/leases", &lease.to_string());
+    let report = |beat: u64, state: &str| {
+        let body = json!({"launcher": {"id": "mine"}, "beat": beat, "state": state});
+        api.ok("POST", "batches/b/launchers", &body.to_string());
     };
-    write_lease(0, "sending");
+    report(0, "sending");
     std::thread::scope(|scope| {
         let reading = scope.spawn(|| api.ok("GET", "batches/b/results?wait=true", ""));
         for number in 1..=3 {
@@ -174,10 +181,21 @@ async fn a_mistyped_batch_is_not_found_and_a_lease_keeps_its_results_open() {
             let launch = json!({"id": number.to_string(), "place": "depot-0", "args": []});
             let request = json!({"program": program, "launches": [launch]});
             api.ok("POST", "batches/b/launches", &request.to_string());
-            write_lease(number, "sending");
+            report(number, "sending");
         }
-        write_lease(4, "finished");
+        report(4, "finished");
         let outcomes = reading.join().unwrap();
         assert_eq!(outcomes.lines().filter(|line| !line.is_empty()).count(), 3);
     });
+    let error_in = |query: &str| {
+        let lines = api.ok("GET", &format!("batches/b/results?{query}"), "");
+        parse(lines.trim_end().lines().last().unwrap())["error"]["code"].clone()
+    };
+    assert_eq!(error_in("wait=true&expect=4"), "unexpected_count");
+    let failed = json!({"launcher": {"id": "other"}, "beat": 1, "state": "failed"}).to_string();
+    api.ok("POST", "batches/b/launchers", &failed);
+    assert_eq!(error_in("wait=true&expect=3"), "lease_expired");
+    assert_eq!(parse(&api.ok("POST", "batches/b/close", ""))["closed"][0]["id"], "other");
+    assert!(error_in("wait=true&expect=3").is_null());
+    assert_eq!(parse(&api.ok("POST", "batches/b/launchers", &failed))["is_closed"], true);
 }

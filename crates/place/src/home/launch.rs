@@ -17,6 +17,7 @@ use waypoint_machine::{Encoding, ProgramHash};
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
 use crate::agent::cancellation::Cancellation;
+use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::{Limits, NewLaunch};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 use crate::agent::post::{Address, End, Post, Posts};
@@ -50,6 +51,7 @@ pub struct Launch {
     pub(crate) limits: Limits,
     /// The launch's arguments, for the report on a lost agent of which nothing newer survives.
     pub(crate) arguments: Bytes,
+    pub(crate) fingerprint: Fingerprint,
     /// The launch's machines, by their outermost agents.
     pub(crate) machines: BTreeMap<AgentId, Correspondent>,
     pub(crate) letters_arrived: u64,
@@ -152,10 +154,11 @@ impl Effects {
 }
 
 impl Launch {
-    pub fn new(NewLaunch { terms, arguments }: &NewLaunch) -> Launch {
+    pub fn new(NewLaunch { terms, arguments, fingerprint, .. }: &NewLaunch) -> Launch {
         Launch {
             limits: terms.limits,
             arguments: arguments.clone(),
+            fingerprint: *fingerprint,
             trace: Trace::new(terms.tracing),
             ..Launch::blank()
         }
@@ -165,6 +168,7 @@ impl Launch {
         Launch {
             limits: Limits::default(),
             arguments: Bytes::new(),
+            fingerprint: Fingerprint::default(),
             machines: BTreeMap::new(),
             letters_arrived: 0,
             members: BTreeMap::new(),
@@ -225,7 +229,8 @@ impl Launch {
         &self.arguments
     }
 
-    pub fn restore_arguments(&mut self, arguments: Bytes) {
+    pub fn restore_arguments(&mut self, arguments: Bytes, fingerprint: Fingerprint) {
+        self.fingerprint = self.fingerprint.or(fingerprint);
         if self.arguments.is_empty() {
             self.arguments = arguments;
         }
@@ -435,6 +440,7 @@ impl Launch {
             trace,
             live_agents,
             arguments: std::mem::take(&mut self.arguments),
+            fingerprint: self.fingerprint,
             ..Launch::blank()
         };
     }

@@ -178,3 +178,8 @@ pub(crate) fn visit_programs(
     }
     stored::decode_without_images(record, |change| change.programs().for_each(&mut visit))
 }
+
+/// The name of a launcher that held a lease, which had only the CRC-32 of its first id.
+pub fn name_of_lease(checksum: u32) -> crate::ids::Name {
+    format!("crc32:{checksum:08x}").into()
+}

@@ -4,20 +4,23 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde_json::json;
+use waypoint_place::launchers::LauncherState;
 use waypoint_place::{
-    Body, Cancellation, Command, Era, InspectQuery, Kill, KnownLaunch, LaunchKey, Lease,
-    LeaseState, Limits, LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply,
-    Standing, State, Terms, VersionedState, View,
+    Body, Cancellation, Command, Era, InspectQuery, Kill, KnownLaunch, LaunchKey, Limits,
+    LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply, Standing, State,
+    Terms, VersionedState, View,
 };
 
+use crate::launchers::report;
 use crate::leftovers::leftovers_of;
 use crate::outcome_copies::lose_next;
 use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
 
 const ARGUMENTS: &str = r#"["order 17"]"#;
+const ELSEWHERE: Reply = Reply::Rejected(Rejection::Conflict(waypoint_place::Difference::Place));
 const COUNT_A_RUN: &str = "def main(*_): return stock.add('runs', 1)";
 
-fn starting_at(world: &mut World, home: PlaceId, id: &str, source: &str) -> NewLaunch {
+pub fn starting_at(world: &mut World, home: PlaceId, id: &str, source: &str) -> NewLaunch {
     let launch = world.new_launch(Limits::default(), source, r#"["order 17"]"#);
     let key = LaunchKey { id: id.into(), ..the_launch() };
     let terms = Arc::new(Terms { launch: key, home, ..Terms::clone(&launch.terms) });
@@ -120,7 +123,7 @@ fn a_launch_is_acknowledged_only_once_its_first_place_has_it() {
     let ticket = world.tell(REGISTRAR, Command::Launch(repeat));
     world.unreachable = None;
     world.pass(0.9);
-    assert_eq!(world.reply(ticket), Some(Reply::Done));
+    assert_eq!(world.reply(ticket), Some(ELSEWHERE));
     assert_eq!([world.row(A, "runs"), world.row(B, "runs")], [Some(json!(1)), None]);
 }
 
@@ -148,7 +151,7 @@ fn a_launch_outlives_its_registrar_and_is_not_run_again_from_another_place() {
     assert_eq!(result(&outcomes(&mut world, A)[0]), json!(1));
 
     lose(&mut world, &[REGISTRAR]);
-    assert_eq!(launch(&mut world, B, "a", source), Reply::Done);
+    assert_eq!(launch(&mut world, B, "a", source), ELSEWHERE);
     assert_eq!(
         world.ask(REGISTRAR, Command::Locate(LaunchKey { id: "a".into(), ..the_launch() })),
         Reply::Home(A)
@@ -542,7 +545,7 @@ fn a_launch_is_reported_with_all_its_arguments_whichever_one_place_knew_of_it() 
         lose(&mut world, &[home]);
         assert_eq!(failures(&outcomes(&mut world, home)[0]), ["PlaceLost"]);
         assert_eq!(saved_text(&mut world, home, "a", None), arguments);
-        assert_eq!(launch(&mut world, B, "a", COUNT_A_RUN), Reply::Done);
+        assert_eq!(launch(&mut world, B, "a", COUNT_A_RUN), ELSEWHERE);
         assert_eq!(launch(&mut world, B, "new", COUNT_A_RUN), Reply::Done);
         assert_eq!(outcomes(&mut world, B).len(), 1);
     }
@@ -1719,20 +1722,16 @@ fn is_in_doubt(world: &mut World, home: PlaceId, batch: &str) -> bool {
 /// The launch `hidden` vanishes with the two places, and no agent of the batch has been at `B`.
 #[test]
 fn two_losses_put_a_batch_in_doubt_whatever_trace_it_has_left() {
-    let lease = |state| {
-        let lease = Lease { id: "launcher".into(), renewal: 1, state, fingerprint: None };
-        Command::WriteLease { batch: "batch".into(), lease }
-    };
     let traces = [
         Command::Witness(KnownLaunch::new(the_launch(), A)),
-        lease(LeaseState::Finished),
-        lease(LeaseState::Abandoned),
+        report("batch", "launcher", LauncherState::Finished),
+        report("batch", "launcher", LauncherState::Failed),
         Command::CancelBatch("batch".into()),
     ];
     let puts_in_doubt = traces.map(|trace| {
         let mut world = World::new();
         launch(&mut world, A, "hidden", COUNT_A_RUN);
-        assert_eq!(world.ask(B, trace), Reply::Done);
+        assert!(matches!(world.ask(B, trace), Reply::Done | Reply::Launchers(_)));
         lose(&mut world, &[REGISTRAR, A]);
         assert!(!is_in_doubt(&mut world, A, "later"));
         is_in_doubt(&mut world, A, "batch")

@@ -248,7 +248,7 @@ impl World {
             tracing: Default::default(),
             options: waypoint_place::Options,
         });
-        NewLaunch { terms, arguments: arguments.into() }
+        NewLaunch::new(terms, arguments.into())
     }
 
     /// The places' only node is down for this long, and then starts in the boot with this id.

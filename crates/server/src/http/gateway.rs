@@ -15,13 +15,14 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_api::{Code, Problem, TIMEOUT_HEADER, name_some};
 use waypoint_config::{ClusterId, Token};
-use waypoint_node::{ClusterMap, Edit, EditError, NodeId, NodeMetrics, Request, Response};
+use waypoint_node::{
+    ClusterMap, Edit, EditError, NodeId, NodeMetrics, Request, Response, TokenHash,
+};
 use waypoint_place::{Command, Directory, PlaceId, Read, Rejection, Reply};
 
 use super::allowance::{Allowance, FREE_BYTES_MAX, Reservation};
 use super::caller::Caller;
 use super::guard::Refused;
-use super::leases::LeaseWrites;
 use super::overview::Overviews;
 use super::pauses::{Pauses, uptime};
 use super::recent::Recent;
@@ -40,7 +41,8 @@ const BUSY_PAUSE: Duration = Duration::from_millis(20);
 pub struct Gateway {
     pub cluster: String,
     pub me: NodeId,
-    pub token: Token,
+    /// Of the operator's token in this node's directory.
+    pub token: TokenHash,
     pub node: NodeHandle,
     /// The cached directory of places, with the version of the map that it was made from.
     directory: Mutex<(u64, Arc<Directory>)>,
@@ -50,7 +52,6 @@ pub struct Gateway {
     pub answers: Allowance,
     pub uploads: Uploads,
     pub sessions: IdleSessions,
-    pub lease_writes: LeaseWrites,
     /// One program is compiled at a time, since each may use a whole budget.
     pub compiler: Arc<Semaphore>,
     /// The same for programs that need more than the default budget, so that they hold up no others.
@@ -73,7 +74,7 @@ impl Gateway {
         Gateway {
             cluster: cluster.to_string(),
             me: node.id(),
-            token,
+            token: token.halves().0.hash(),
             directory: Mutex::new((map.version, Arc::new(map.directory()))),
             node,
             bodies: Allowance::new(),
@@ -81,7 +82,6 @@ impl Gateway {
             answers: Allowance::new(),
             uploads: Uploads::default(),
             sessions: IdleSessions::default(),
-            lease_writes: LeaseWrites::default(),
             compiler: Arc::new(Semaphore::new(1)),
             large_compiler: Arc::new(Semaphore::new(1)),
             renderer: Arc::new(Semaphore::new(1)),
@@ -344,6 +344,8 @@ pub fn rejected(place: &str, rejection: Rejection) -> Problem {
         Rejection::NoSuchTable(_) => Code::NoSuchTable,
         Rejection::NoSuchLaunch => return Problem::new(Code::NoSuchLaunch, rejection.to_string()),
         Rejection::Forgotten(_) => return Problem::new(Code::Forgotten, rejection.to_string()),
+        Rejection::Conflict(_) => Code::Conflict,
+        Rejection::LauncherClosed => return Problem::launcher_closed(),
         Rejection::StillRunning(_) => Code::StillRunning,
         Rejection::SessionExpired => Code::SessionExpired,
         Rejection::AnswersGone => Code::AnswersGone,

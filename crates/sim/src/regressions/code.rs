@@ -141,7 +141,7 @@ fn an_emptied_replica_fetches_each_of_many_programs_once_over_a_long_link() {
                     options: waypoint_place::Options,
                 };
                 let arguments = "[]".into();
-                let launch = Command::Launch(NewLaunch { terms: Arc::new(terms), arguments });
+                let launch = Command::Launch(NewLaunch::new(Arc::new(terms), arguments));
                 Client::new(sim).command_with_code(PLACE, launch, Some(&code)).await;
             }
             sim.sleep(SECOND).await;
