@@ -2,7 +2,8 @@
 
 use waypoint_model::handoff::{self, CAN_FINISH, Handoff, ONE_LIVE_COPY};
 use waypoint_model::recovery::{
-    self, CAN_RECOVER, FIRST_HISTORY_KEPT, NO_FORK, NOTHING_LOST, ONE_LEADER, READS_ARE_CURRENT, RecoveryModel,
+    self, CAN_RECOVER, FIRST_HISTORY_KEPT, NO_FORK, NOTHING_LOST, ONE_LEADER, READS_ARE_CURRENT,
+    RecoveryModel,
 };
 use waypoint_model::{Report, check};
 

@@ -318,6 +318,7 @@ fn probe(committed: &State, (to, sequence): Key, cargo: &Cargo, attempt: u32) ->
         to,
         sequence,
         body: Body::Probe { floor, kind: cargo.kind(), cargo_bytes, attempt, source_excess },
+        options: Options,
     }
 }
 

@@ -129,7 +129,15 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<SameId>, P
         if first == distinct.len() {
             distinct.push(Vec::with_capacity(1));
         }
-        let terms = Terms { launch: key, home, program, limits, tables: tables.cloned(), tracing };
+        let terms = Terms {
+            launch: key,
+            home,
+            program,
+            limits,
+            tables: tables.cloned(),
+            tracing,
+            options: waypoint_place::Options,
+        };
         let launch = NewLaunch::new(Arc::new(terms), launch.args.into_text().into());
         distinct[first].push((position, NewLaunch { launcher: launcher.clone(), ..launch }));
     }
