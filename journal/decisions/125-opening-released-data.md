@@ -28,7 +28,7 @@ Nothing on disk is rewritten. A node reads all its data, raises the format in `i
 
 **How far the frozen code is trimmed.** The compiler's list of dead code took out all that only a leader or a reader used. We kept the packed rows, because a tree of small rows takes several times the memory,
 and a node holds all its old states at once as it starts. We kept the counts and the compression of outcomes, a few hundred lines, because with them the frozen code can be compared with the release byte for byte.
-It gave the same state after every record of 1,071 logs from the release's transcripts, which have 37 of the 38 kinds of change. The 964 smallest are a test.
+It gave the same state after every record of 1,071 logs from the release's transcripts, which have 37 of the 38 kinds of change. 944 of them are a test.
 
 **The next version needs no frozen copy.** There is now one version number, which the map names. The greeting has a range, and seven structs end in an empty list of options (`place/src/common/version.rs`).
 The map has none, because its bytes begin with the number of their format, and converting it takes 30 lines. Nothing raises the map's version yet.
