@@ -38,7 +38,10 @@ async fn announce_lack_of_room(client: &Client, batch: &str) -> std::convert::In
         let Ok(stuck) = client.stuck(Some(ROOM_PATIENCE.as_secs_f64())).await else { continue };
         for group in stuck.groups {
             if let Some(advice) = group.advice
-                && matches!(group.wait.cause, Cause::Refused | Cause::NotStarted | Cause::Reporting)
+                && matches!(
+                    group.wait.cause,
+                    Cause::Refused | Cause::Credit | Cause::NotStarted | Cause::Reporting
+                )
                 && group.examples.iter().any(|it| it.batch == batch)
             {
                 output::note(&format!("some agents are {}: {advice}", group.title));

@@ -31,7 +31,7 @@ mod state;
 mod step;
 mod store;
 
-pub use agent::hints::{Hint, Hints, Holding, Holdings};
+pub use agent::hints::{Hint, Hints};
 pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 pub use agent::report::{Outcome, Report};

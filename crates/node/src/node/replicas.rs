@@ -155,9 +155,6 @@ impl Node {
             let led_before = self.scheduler.end_run(self.now.moment, id, summary, &self.writer);
             if led_before != summary.leading_term {
                 self.counters.elections += u64::from(summary.leading_term.is_some());
-                if led_before.is_some() {
-                    self.hints.set_holdings(id.place(), Default::default());
-                }
                 // A deposed leader has dropped offers, and a leader that has hung sends no redirects.
                 // Telling recent senders of the change saves them a timeout.
                 for from in self.router.correspondents(self.now.moment) {
@@ -200,7 +197,6 @@ impl Node {
                     self.peers.send(node, Item::Hint(hint.clone()));
                 }
             }
-            Output::Holdings(holdings) => self.hints.set_holdings(id.place(), holdings),
             Output::Write(write) => self.scheduler.note_write(id, self.writer.write(write)),
             Output::WriteInBackground(write) => _ = self.writer.write(write),
             Output::AwaitSync(ready) => self.scheduler.await_sync(id, ready, &mut self.writer),

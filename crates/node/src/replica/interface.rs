@@ -135,7 +135,6 @@ pub enum Output {
     /// The snapshot for this node need not be sent any more.
     CancelSnapshot(NodeId),
     Broadcast(Hint),
-    Holdings(waypoint_place::Holdings),
     Write(Write),
     /// A write that [`Output::SendOnceSynced`] and [`Output::AwaitSync`] need not wait for.
     WriteInBackground(Write),

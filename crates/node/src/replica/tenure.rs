@@ -170,7 +170,6 @@ impl Tenure {
                 FromPlace::Run(step) => Output::Job(Work::Step(outputs.group, step)),
                 FromPlace::ConfirmMap => Output::ConfirmMap,
                 FromPlace::Broadcast(hint) => Output::Broadcast(hint),
-                FromPlace::Holdings(holdings) => Output::Holdings(holdings),
                 FromPlace::Hopped(time) => Output::Event(Event::Hopped(time)),
             };
             outputs.push(output);

@@ -25,10 +25,11 @@ pub enum Cancellation {
     PlaceLost,
     TooManyAgents,
     TooMuchOutput,
-    /// This is the only reason that stops one agent and lets the rest of the launch continue.
+    /// An earlier release has dropped messages for this agent. It is the only reason that stops one agent and lets
+    /// the rest of the launch continue.
     MailboxFull,
     TooMuchKept,
-    /// The launch is much of the reason why a place has no room left. See `leader/room.rs`.
+    /// The launch cannot go on without more of a place than one launch may hold. See `leader/shares.rs`.
     OutOfRoom,
     /// Some letters from the launch's agents to their home were lost with a place.
     LettersLost,
@@ -39,6 +40,8 @@ pub enum Cancellation {
     /// Only servers are left, but an agent that made or called one has failed. They may hold its work, so they
     /// are reported.
     EndedWithFailures,
+    /// Senders wait for full mailboxes, and every other agent waits too. See `home/credits.rs`.
+    Flooded,
 }
 
 impl Cancellation {
@@ -79,9 +82,13 @@ impl Cancellation {
                 BUDGET_EXCEEDED,
                 "the agent's mailbox is full: receive sooner, or raise --max-mailbox",
             ),
+            Cancellation::Flooded => (
+                BUDGET_EXCEEDED,
+                "a mailbox is full, and none of the launch's agents can go on to empty it: receive sooner, or raise --max-mailbox (for the count) or --max-memory (for the size)",
+            ),
             Cancellation::OutOfRoom => (
                 BUDGET_EXCEEDED,
-                "the launch's agents, messages or rows have outgrown the room at a place: hold less, or make room with `waypoint forget` and by deleting rows",
+                "the launch has outgrown the room at a place, and cannot go on without more: hold fewer or smaller agents, messages and results at once, or use hosts with more memory",
             ),
             Cancellation::TooMuchKept => (
                 BUDGET_EXCEEDED,

@@ -73,7 +73,7 @@ pub enum Post {
     /// batch before the home does. Without this post, another agent could mistake the end for an
     /// ordinary failure and carry on.
     Cancelled,
-    /// The launch must stop, because it has outgrown the memory of a place's nodes.
+    /// The launch must stop, because it needs more than a place can ever hold.
     OutOfRoom,
     /// A trace note, which is sent only if the launch is traced.
     Note(Box<Note>),
@@ -84,10 +84,21 @@ pub enum Post {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Awaited {
-    Message { timeout_seconds: Option<f64> },
-    End { agent: AgentId },
-    Reply { server: AgentId, call: Bytes },
+    Message {
+        timeout_seconds: Option<f64>,
+    },
+    End {
+        agent: AgentId,
+    },
+    Reply {
+        server: AgentId,
+        call: Bytes,
+    },
     Call,
+    /// See `credit.rs`.
+    Credit {
+        has_spawned: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

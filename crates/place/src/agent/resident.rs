@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use waypoint_machine::Answer;
 
 use crate::agent::cancellation::Cancellation;
+use crate::agent::credit::Spent;
 use crate::agent::launch::{NewLaunch, Terms};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
@@ -29,6 +30,7 @@ pub struct Resident {
     pub boundaries: SmallVec<[Boundary; 1]>,
     /// How many letters this machine has sent to its launch's home.
     pub letters_sent: u64,
+    pub spent: Option<Box<Spent>>,
     /// The machine's last reading of `now()`, plus the time that it has slept since. See
     /// `step/clock.rs`.
     pub last_reading: Option<Timestamp>,
@@ -142,6 +144,7 @@ pub struct Traveller {
     pub terms: Arc<Terms>,
     pub boundary: Boundary,
     pub letters_sent: u64,
+    pub spent: Option<Box<Spent>>,
     pub last_reading: Option<Timestamp>,
     pub steady_lead_micros: i64,
     /// The clocks of the place that `steady_lead_micros` refers to, when it made or received the offer.
@@ -217,6 +220,7 @@ impl Resident {
             terms,
             boundaries: [Boundary::new(AgentId::FIRST, false)].into(),
             letters_sent: 0,
+            spent: None,
             last_reading: None,
             steady_lead_micros: 0,
             form: Form::Arguments(arguments),
@@ -231,6 +235,11 @@ impl Resident {
         self.boundaries.first().map_or(AgentId::FIRST, |boundary| boundary.agent)
     }
 
+    /// Whether the machine is any other than that of `main`.
+    pub fn is_child(&self) -> bool {
+        self.outermost() != AgentId::FIRST
+    }
+
     /// The agent that is running or waiting.
     pub fn innermost(&self) -> Option<AgentId> {
         self.boundaries.last().map(|boundary| boundary.agent)
@@ -242,7 +251,9 @@ impl Resident {
             _ => 0,
         };
         let inboxes = self.boundaries.iter().flat_map(|boundary| &boundary.inbox);
-        let unread = inboxes.map(Bytes::len).sum::<usize>() + self.answer_bytes();
+        let unread = inboxes.map(Bytes::len).sum::<usize>()
+            + self.answer_bytes()
+            + self.spent.as_ref().map_or(0, |it| it.size_bytes());
         sizes::RESIDENT + self.form.bytes().len() + traveller + unread
     }
 
@@ -309,6 +320,7 @@ impl Resident {
             terms: self.terms.clone(),
             boundary: self.boundaries.last()?.clone(),
             letters_sent: if image.is_some() { 0 } else { self.letters_sent },
+            spent: if image.is_some() { None } else { self.spent.clone() },
             last_reading: self.last_reading,
             steady_lead_micros: self.steady_lead_micros,
             clocks: None,
@@ -341,12 +353,20 @@ impl Traveller {
         self.boundary.hops = self.boundary.hops.saturating_add(1);
         self.boundary.trail.leave(from);
         let Traveller {
-            terms, boundary, letters_sent, last_reading, steady_lead_micros, form, ..
+            terms,
+            boundary,
+            letters_sent,
+            spent,
+            last_reading,
+            steady_lead_micros,
+            form,
+            ..
         } = self;
         Resident {
             terms,
             boundaries: [boundary].into(),
             letters_sent,
+            spent,
             last_reading,
             steady_lead_micros,
             form,

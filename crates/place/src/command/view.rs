@@ -166,6 +166,8 @@ pub enum Cause {
     Table,
     /// Room at a place that has refused it as full.
     Refused,
+    /// Credit to send or spawn more: for its messages to be received, or its launch to hold less.
+    Credit,
     /// Its launch waits to be let in at its first place.
     NotStarted,
     /// Nothing: it is taking a step, or is in line for one.

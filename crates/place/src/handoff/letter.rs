@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, TableOperation};
 
 use crate::agent::cancellation::{Cancellation, Cancellations, Target};
+use crate::agent::credit::ShareNews;
 use crate::agent::launch::KnownLaunch;
 use crate::agent::post::{Address, LiveAgents, Post, Posts};
 use crate::agent::report::Report;
@@ -50,6 +51,8 @@ pub enum Letter {
     HandoverState(Box<HandoverState>),
     /// To a place that may have only just begun to keep this batch's leases.
     Leases { batch: Name, leases: Vec<Lease> },
+    /// Between a place and a home, about a launch that has used up its share of that place.
+    Share { launch: LaunchKey, news: ShareNews },
 }
 
 /// What a retired place leaves behind. Tables and agents are never part of it.
@@ -106,6 +109,7 @@ impl Letter {
         match self {
             Letter::Posts(Posts { launch, .. })
             | Letter::TableCall { launch, .. }
+            | Letter::Share { launch, .. }
             | Letter::Stranded { launch, .. } => launch.owner(),
             Letter::Wakeup { owner, .. } => owner,
             Letter::Copies(launches) if let [launch] = &launches[..] => launch.key.owner(),
@@ -117,6 +121,9 @@ impl Letter {
         let contents = match self {
             Letter::Posts(letter) => letter.posts.iter().map(Post::size_bytes).sum(),
             Letter::Wakeup { wakeup, .. } => wakeup.size_bytes(),
+            Letter::Share { news: ShareNews::Stalled(stall), .. } => {
+                (stall.blocked.len() + stall.waiting.len()) * sizes::LETTER_COUNT
+            }
             Letter::TableCall { operation, .. } => crate::store::tables::operation_bytes(operation),
             Letter::HandoverState(handover_state) => handover_state.size_bytes(),
             Letter::Stranded { report, .. } => report.size_bytes() + report.saved_bytes(),

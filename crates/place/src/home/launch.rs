@@ -14,6 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Encoding, ProgramHash};
 
+use super::credits::Credits;
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
 use crate::agent::cancellation::Cancellation;
@@ -42,7 +43,7 @@ const WHOLE_FAILURES_BYTES_MAX: u64 = 128 << 20;
 const GIST_BYTES_MAX: usize = 80;
 /// What a living child takes besides its resident and its member: the slack of the trees that hold those, its
 /// alarm, its copy of the terms, and a part of the report that a cancel would make.
-pub const CHILD_BYTES: usize = 1024;
+pub const CHILD_BYTES: usize = 384;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Launch {
@@ -91,6 +92,8 @@ pub struct Launch {
     /// The agents that have joined one with a large result, and have yet to be given it. They are
     /// listed by the place where they wait, each with the agent that it has joined.
     pub(crate) owed: BTreeMap<PlaceId, VecDeque<(AgentId, AgentId)>>,
+    /// `None` until a message has had to wait, or a machine has asked for credit.
+    pub(crate) credits: Option<Box<Credits>>,
 }
 
 /// A machine, as its home knows it.
@@ -131,6 +134,8 @@ pub struct Effects {
     /// The launch has been stopped because of lost letters, and may have agents that its home does not
     /// know of. Its cancellation must therefore outlast it.
     pub leaves_orphans: bool,
+    /// The place at which the launch may exceed its share.
+    pub go_ahead: Option<PlaceId>,
 }
 
 impl Effects {
@@ -143,6 +148,7 @@ impl Effects {
             has_news: false,
             failed_children: Vec::new(),
             leaves_orphans: false,
+            go_ahead: None,
         }
     }
 }
@@ -188,6 +194,7 @@ impl Launch {
             kept_bytes: 0,
             mail_bytes: 0,
             owed: BTreeMap::new(),
+            credits: None,
         }
     }
 
@@ -526,6 +533,10 @@ impl Launch {
                 .is_none_or(|each| !each.is_announced || each.letters_read < sent)
     }
 
+    pub(super) fn letters_read(&self, machine: AgentId) -> Option<u64> {
+        self.machines.get(&machine).filter(|it| it.is_announced).map(|it| it.letters_read)
+    }
+
     pub(super) fn has_unread_letters(&self, machine: AgentId) -> bool {
         self.machines.get(&machine).is_some_and(|each| !each.early.is_empty())
     }
@@ -601,11 +612,13 @@ impl Launch {
             Post::Cancelled => self.cancel(Cancellation::Requested, effects),
             Post::OutOfRoom => self.cancel(Cancellation::OutOfRoom, effects),
             Post::Born { agent, is_server } => self.admit(agent, is_server, effects),
+            // A caller that has waited for credit says so twice.
+            Post::Parted { agent } if self.has_seen_end_of(agent) => {}
             Post::Parted { agent } => {
                 self.machines.entry(agent).or_default().is_announced = true;
                 return Some(agent);
             }
-            Post::Send { to, message } => self.deposit(to, message, effects),
+            Post::Send { to, message } => self.deposit(machine, to, message, effects),
             Post::Reply { server, reply } => self.reply(server, reply, effects),
             Post::Await { agent, awaited } => self.wait(agent, machine, address, awaited, effects),
             Post::Ended { agent, end, unreceived, mut inbox, answer } => {
@@ -662,6 +675,11 @@ impl Launch {
         if !self.members.contains_key(&agent) {
             self.admit(agent, false, effects);
         }
+    }
+
+    /// Whether so many agents live that births should wait, lest the launch reach its limit.
+    pub(super) fn is_crowded(&self) -> bool {
+        self.live() > self.limits.children.saturating_add(AGENTS_HEADROOM / 2)
     }
 
     fn admit(&mut self, agent: AgentId, is_server: bool, effects: &mut Effects) {

@@ -10,8 +10,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Problem};
 
+use super::credits::Asker;
 use super::launch::{Effects, Launch};
 use crate::agent::cancellation::Cancellation;
+use crate::agent::credit::Mail;
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 use crate::agent::post::{Address, Awaited, End};
 use crate::agent::resident::{Wakeup, answer_bytes};
@@ -35,6 +37,7 @@ pub struct Member {
     pub(crate) is_server: bool,
     pub(crate) messages: VecDeque<Bytes>,
     pub(crate) message_bytes: u64,
+    /// An earlier release has dropped messages for it, so it is being stopped.
     pub(crate) has_overflowed: bool,
     /// Whether it has ever called a server.
     pub(crate) has_called: bool,
@@ -68,11 +71,13 @@ pub enum Wants {
     Call,
     /// The end of another agent, or a server's reply. That other member records who is waiting for it.
     Other,
+    Credit,
 }
 
 impl Waiter {
+    /// Whether only another agent can end the wait.
     fn is_untimed(&self) -> bool {
-        !matches!(self.wants, Wants::Message { due: Some(_) })
+        !matches!(self.wants, Wants::Message { due: Some(_) } | Wants::Credit)
     }
 }
 
@@ -138,6 +143,10 @@ fn mail_bytes(parcel: &Bytes) -> usize {
     sizes::MESSAGE + parcel.len()
 }
 
+pub(super) fn stored_bytes(mail: Mail) -> u64 {
+    mail.bytes + mail.messages * sizes::MESSAGE as u64
+}
+
 fn gone() -> Answer {
     Answer::Error(Problem::Gone, "the server has failed".to_owned())
 }
@@ -152,9 +161,14 @@ impl Launch {
         self.members.iter().flat_map(|(agent, it)| it.messages.iter().map(|each| (*agent, each)))
     }
 
+    pub(super) fn mail_for(&self, agent: AgentId) -> Mail {
+        let mail =
+            |it: &Member| Mail { messages: it.messages.len() as u64, bytes: it.message_bytes };
+        self.members.get(&agent).map(mail).unwrap_or_default()
+    }
+
     pub fn mailbox_bytes(&self, agent: AgentId) -> u64 {
-        let bytes = |it: &Member| it.message_bytes + (it.messages.len() * sizes::MESSAGE) as u64;
-        self.members.get(&agent).map_or(0, bytes)
+        stored_bytes(self.mail_for(agent))
     }
 
     pub fn knows(&self, agent: AgentId) -> bool {
@@ -174,6 +188,7 @@ impl Launch {
         let (cause, due) = match waiter.wants {
             Wants::Message { due } => (Cause::Message, due),
             Wants::Call => (Cause::Call, None),
+            Wants::Credit => (Cause::Credit, None),
             Wants::Other if is_calling() => (Cause::Reply, None),
             Wants::Other => (Cause::Join, None),
         };
@@ -190,6 +205,9 @@ impl Launch {
         self.untimed_waiters -= u64::from(waiter.is_untimed());
         if let Wants::Message { due: Some(due) } = waiter.wants {
             effects.alarms.push((agent, due, false));
+        }
+        if let Some(credits) = &mut self.credits {
+            credits.askers.remove(&agent);
         }
         if let Some(machine) = self.machines.get_mut(&waiter.machine) {
             machine.calling = None;
@@ -222,6 +240,7 @@ impl Launch {
             }
             Awaited::Call => Wants::Call,
             Awaited::End { .. } | Awaited::Reply { .. } => Wants::Other,
+            Awaited::Credit { .. } => Wants::Credit,
         };
         member.has_called |= matches!(awaited, Awaited::Reply { .. });
         let waiter = Waiter { machine, address, wants, since: effects.clock };
@@ -237,6 +256,12 @@ impl Launch {
             Awaited::Message { .. } | Awaited::Call => self.hand_over(agent, effects),
             Awaited::End { agent: other } => self.join(agent, other, effects),
             Awaited::Reply { server, call } => self.call(agent, machine, server, call, effects),
+            Awaited::Credit { has_spawned } => {
+                self.credits
+                    .get_or_insert_default()
+                    .askers
+                    .insert(agent, Asker { machine, has_spawned });
+            }
         }
     }
 
@@ -257,8 +282,9 @@ impl Launch {
         parcel: Bytes,
         bytes_max: usize,
     ) {
-        let is_flood = self.cancellation == Some(Cancellation::OutOfRoom)
-            || self.members.get(&agent).is_some_and(|member| member.has_overflowed);
+        let is_flood =
+            matches!(self.cancellation, Some(Cancellation::OutOfRoom | Cancellation::Flooded))
+                || self.members.get(&agent).is_some_and(|member| member.has_overflowed);
         let bytes_max = if is_flood { SAMPLE_BYTES_MAX } else { bytes_max };
         self.leftovers().push(Leftover::parcel(kind, agent, parcel), bytes_max);
     }
@@ -273,7 +299,7 @@ impl Launch {
         match member.wants() {
             Some(Wants::Message { .. }) if !member.messages.is_empty() => {
                 let messages = member.take_messages();
-                self.discount_mail(&messages);
+                self.discount_messages(agent, &messages);
                 self.wake(agent, Wakeup::Messages(messages), effects);
             }
             Some(Wants::Call) => {
@@ -283,6 +309,18 @@ impl Launch {
                 self.answer(agent, Answer::Parcel(call), effects);
             }
             _ => {}
+        }
+    }
+
+    /// Notes that these, the oldest messages for `to`, have left its mailbox.
+    fn discount_messages<'a>(
+        &mut self,
+        to: AgentId,
+        messages: impl IntoIterator<Item = &'a Bytes>,
+    ) {
+        for message in messages {
+            self.discount_mail([message]);
+            self.credits.iter_mut().for_each(|it| it.note_taken(to, message));
         }
     }
 
@@ -302,7 +340,13 @@ impl Launch {
         self.answer(agent, Answer::Missing, effects);
     }
 
-    pub(super) fn deposit(&mut self, to: AgentId, message: Bytes, effects: &mut Effects) {
+    pub(super) fn deposit(
+        &mut self,
+        from: AgentId,
+        to: AgentId,
+        message: Bytes,
+        effects: &mut Effects,
+    ) {
         let open = self
             .members
             .get_mut(&to)
@@ -313,20 +357,14 @@ impl Launch {
             let bytes_max = if has_failed { LEFTOVERS_BYTES_MAX } else { SAMPLE_BYTES_MAX };
             return self.keep(LeftoverKind::Message, to, message, bytes_max);
         };
+        // The mailbox of an agent that waits for a message is empty.
+        if let Some(Wants::Message { .. }) = member.wants() {
+            return self.wake(to, Wakeup::Messages(vec![message]), effects);
+        }
+        self.credits.get_or_insert_default().note_sent(from, to, &message);
         self.mail_bytes += mail_bytes(&message);
         member.message_bytes += message.len() as u64;
         member.messages.push_back(message);
-        self.hand_over(to, effects);
-        let Some(member) = self.members.get_mut(&to) else { return };
-        if member.messages.len() as u64 > self.limits.mailbox
-            || member.message_bytes > self.limits.memory_bytes
-        {
-            member.has_overflowed = true;
-            match member.is_waiting() {
-                true => self.wake(to, Wakeup::Cancelled(Cancellation::MailboxFull), effects),
-                false => effects.cancellations.push((Some(to), Cancellation::MailboxFull)),
-            }
-        }
     }
 
     fn join(&mut self, agent: AgentId, other: AgentId, effects: &mut Effects) {
@@ -428,7 +466,9 @@ impl Launch {
             ..Member::new(member.is_server)
         };
         let member = std::mem::replace(member, ended);
-        self.discount_mail(member.messages.iter().chain(member.calls.iter().map(|it| &it.1)));
+        self.discount_messages(agent, &member.messages);
+        self.discount_mail(member.calls.iter().map(|it| &it.1));
+        self.credits.iter_mut().for_each(|it| _ = it.askers.remove(&agent));
         self.dead_letters += member.messages.len() as u64;
         let bytes_max = match end {
             // The home has had room for them so far, and the launch is about to end.

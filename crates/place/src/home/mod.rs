@@ -3,7 +3,8 @@
 
 mod batch;
 pub mod claims;
-pub mod inbound;
+pub mod credits;
+mod inbound;
 pub mod launch;
 pub mod leases;
 pub mod loss_check;
@@ -19,6 +20,7 @@ use waypoint_machine::{ProgramHash, SavedState};
 pub use self::batch::Batch;
 pub use self::claims::Claim;
 use self::claims::Claims;
+pub use self::credits::{CreditDecision, Fill, Fills};
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{CHILD_BYTES, Effects, Launch};
 use crate::agent::launch::KnownLaunch;

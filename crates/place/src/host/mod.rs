@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Program, ProgramHash};
 
-use crate::agent::hints::{Hint, Hints, Holdings};
+use crate::agent::hints::{Hint, Hints};
 use crate::command::{Reply, Ticket};
 use crate::common::backstop::Backstop;
 use crate::common::directory::Directory;
@@ -151,8 +151,6 @@ pub enum Output {
     Run(Box<Step>),
     /// Send this to every node, including this one. Delivery need not be reliable.
     Broadcast(Hint),
-    /// Give this to [`Hints::set_holdings`], and withdraw it when the leader is deposed.
-    Holdings(Holdings),
     /// An agent from this place was accepted. The duration runs from the first offer to the verdict,
     /// minus the time for which the verdict was held. It is for display only.
     Hopped(Duration),

@@ -5,7 +5,6 @@ use waypoint_machine::RefusalReason;
 
 use super::admission::is_crowded;
 use super::draft::Held;
-use super::room::Lack;
 use super::{Input, Leader};
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
@@ -93,7 +92,7 @@ impl Leader {
         let state = self.draft.state();
         let has_room = || match cargo {
             Some(cargo @ Cargo::Agent(traveller)) => {
-                self.lack_for(context, traveller.terms.launch.owner(), cargo.size_bytes()).is_none()
+                self.has_room_for_arrival(context, traveller, cargo.size_bytes())
             }
             _ => true,
         };
@@ -158,15 +157,11 @@ impl Leader {
             true => Verdict::Refused(RefusalReason::Full),
             false => self.judge(context, message.to, kind, Some(cargo)),
         };
-        if let Cargo::Agent(traveller) = cargo {
-            let launch = &traveller.terms.launch;
-            if verdict == Verdict::Accepted {
-                self.blame.note_growth(launch);
-            } else if self.lack_for(context, launch.owner(), cargo.size_bytes())
-                == Some(Lack::Memory)
-            {
-                self.blame_arrival(context, launch);
-            }
+        if let Cargo::Agent(traveller) = cargo
+            && verdict != Verdict::Accepted
+            && !self.has_room_for_arrival(context, traveller, cargo.size_bytes())
+        {
+            self.shortage.note_refusal(context.now);
         }
         // A witness's copies are counted as part of their launches, and not as letters.
         let counted_as = match cargo {

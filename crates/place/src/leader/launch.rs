@@ -10,6 +10,7 @@ use super::Leader;
 use super::admission::{SATURATED_PERCENT, weight};
 use super::draft::Held;
 use super::room::{self, Lack, Priority};
+use super::shares::Shares;
 use crate::agent::launch::NewLaunch;
 use crate::agent::resident::Resident;
 use crate::command::{Rejection, Reply, Ticket};
@@ -106,7 +107,7 @@ impl Leader {
             }
             None => {
                 let home = launch.terms.home;
-                check_new_claim(state, context, at, &launch)?;
+                check_new_claim(state, &self.shares, context, at, &launch)?;
                 if state.homes.contains_key(&home) {
                     self.prepare_own_launch(context, &launch)?;
                 }
@@ -175,7 +176,7 @@ impl Leader {
             Verdict::Refused(RefusalReason::Retired)
         } else if is_held
             || state.is_newcomer
-            || check_room(state, context, launch).is_err()
+            || check_room(state, &self.shares, context, launch).is_err()
             || (is_queue_full && !is_minor && at == state.id)
         {
             Verdict::Refused(RefusalReason::Full)
@@ -194,7 +195,9 @@ impl Leader {
         debug_assert_eq!(state.lifecycle, Lifecycle::Open, "closing a place empties its queue");
         let owners = || state.queue.bytes().owners();
         let later = owners().filter(|owner| Some(*owner) > self.last_starter.as_ref());
-        let Some(owner) = later.chain(owners()).find(|it| may_start(state, context, it)) else {
+        let Some(owner) =
+            later.chain(owners()).find(|it| may_start(state, &self.shares, context, it))
+        else {
             self.admission.put_off(context.now);
             return false;
         };
@@ -215,10 +218,16 @@ impl Leader {
 }
 
 /// Whether the place has room to record one more launch of this owner's.
-fn check_room(state: &State, context: Context<'_>, launch: &NewLaunch) -> Result<(), Rejection> {
+fn check_room(
+    state: &State,
+    shares: &Shares,
+    context: Context<'_>,
+    launch: &NewLaunch,
+) -> Result<(), Rejection> {
     let (usage, bytes) = (state.usage_of(launch.terms.launch.owner()), launch.size_bytes() as u64);
-    let is_overloaded =
-        context.is_short_of_room && usage.load_bytes() + bytes > context.room.share_bytes;
+    let is_overloaded = context.is_short_of_room
+        && usage.load_bytes() + bytes
+            > context.room.share_bytes + shares.held_back_bytes(state, launch.terms.launch.owner());
     let held_bytes = usage.total_bytes + usage.name_bytes;
     match room::check(state, context, Priority::Launch, held_bytes, bytes) {
         _ if context.is_short_of_disk => Err(Rejection::ShortOfDisk),
@@ -229,9 +238,10 @@ fn check_room(state: &State, context: Context<'_>, launch: &NewLaunch) -> Result
 }
 
 /// The launches that wait are not held against their owner, because only starting makes them fewer.
-fn may_start(state: &State, context: Context<'_>, owner: &str) -> bool {
+fn may_start(state: &State, shares: &Shares, context: Context<'_>, owner: &str) -> bool {
     let usage = state.usage_of(owner);
-    let is_overloaded = context.holds_starts && usage.agent_bytes >= context.room.share_bytes;
+    let is_overloaded = context.holds_starts
+        && usage.agent_bytes >= context.room.share_bytes + shares.held_back_bytes(state, owner);
     // Without agents here, the owner has nothing that will end and make room. Its first step may still
     // be held back.
     !is_overloaded
@@ -241,6 +251,7 @@ fn may_start(state: &State, context: Context<'_>, owner: &str) -> bool {
 
 fn check_new_claim(
     state: &State,
+    shares: &Shares,
     context: Context<'_>,
     at: PlaceId,
     launch: &NewLaunch,
@@ -253,7 +264,7 @@ fn check_new_claim(
     {
         return Err(Rejection::Lost);
     }
-    check_room(state, context, launch)?;
+    check_room(state, shares, context, launch)?;
     if !context.programs.contains_key(&launch.terms.program) {
         return Err(Rejection::Busy);
     }

@@ -8,9 +8,9 @@ mod admission;
 mod announce;
 mod answers;
 mod arrive;
-mod blame;
 mod clock;
 mod command;
+mod credits;
 mod data_loss;
 mod draft;
 mod fair;
@@ -18,13 +18,13 @@ mod inspect;
 mod launch;
 mod leases;
 mod locks;
-mod outage;
 mod rest;
 mod retire;
 mod room;
 mod salvage;
 mod scan;
 mod schedule;
+mod shares;
 mod transmit;
 mod window;
 mod witness;
@@ -37,10 +37,10 @@ use waypoint_machine::ProgramHash;
 use self::admission::Admission;
 use self::announce::Announcer;
 use self::answers::PutOff;
-use self::blame::Blame;
 use self::clock::Clock;
 pub use self::clock::SteadyClock;
 use self::command::Watcher;
+use self::credits::CreditReviews;
 use self::draft::{Draft, Held};
 use self::fair::{FairQueue, Tenant};
 use self::inspect::{Asker, InspectQueue};
@@ -48,6 +48,7 @@ use self::launch::WaitingClients;
 use self::locks::Locks;
 use self::room::Shortage;
 use self::schedule::{BlockedSteps, Scheduler};
+use self::shares::Shares;
 use self::transmit::Transmitter;
 use crate::agent::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
@@ -84,7 +85,8 @@ pub struct Leader {
     /// With the [`Occupancy::handover_bytes`](crate::Occupancy::handover_bytes) at which it was measured.
     handover_fit: Option<(u64, crate::command::HandoverFit)>,
     intake: salvage::Intake,
-    blame: Blame,
+    shares: Shares,
+    credit_reviews: CreditReviews,
     admission: Admission,
     /// The owner of the launch that started last.
     last_starter: Option<Name>,
@@ -154,7 +156,8 @@ impl Leader {
             shortage: Shortage::default(),
             handover_fit: None,
             intake: salvage::Intake::default(),
-            blame: Blame::default(),
+            shares: Shares::default(),
+            credit_reviews: CreditReviews::new(committed),
             admission: Admission::default(),
             last_starter: None,
             scheduler: Scheduler::new(committed, seed),
@@ -189,7 +192,6 @@ impl Leader {
         self.queued_offers = self.queued_offers.clone();
         self.scheduler = self.scheduler.clone();
         self.blocked = self.blocked.clone();
-        self.shortage.repack();
         self.waiting_clients = self.waiting_clients.clone();
         self.transmitter = self.transmitter.clone();
         self.watchers.shrink_to_fit();
@@ -220,7 +222,6 @@ impl Leader {
             return self.draft.change(Change::Halt);
         }
         let Message { from, sequence, .. } = message;
-        self.transmitter.outages.end(from);
         match message.body {
             Body::Offer { .. } | Body::Probe { .. } => {
                 self.outputs.extend(data_loss::reminder(committed, &message));
@@ -279,6 +280,7 @@ impl Leader {
         }
         while let Some(change) = self.draft.state().decided_handover(context.directory) {
             self.draft.change(change);
+            self.credit_reviews = CreditReviews::new(self.draft.state());
             leases::copy_leases(&mut self.draft, context.directory, |_| true);
         }
         if self.draft.state().loss_recovery.era() < context.directory.era() {
@@ -318,7 +320,7 @@ impl Leader {
                 break;
             }
         }
-        self.survey_holdings(context);
+        self.review_credits(context);
         self.review_witness(context);
         if self.draft.state().is_ready_to_hand_over() {
             // Update the clock first, so that the time left on each timeout is right even if the place
@@ -361,6 +363,7 @@ impl Leader {
         for event in self.draft.drain_events() {
             match event {
                 Event::Runnable(id) => self.scheduler.wake(id),
+                Event::CreditMayBeDue(home, launch) => self.credit_reviews.hasten((home, *launch)),
                 Event::Outbound { .. } | Event::News | Event::BlockFull { .. } => {}
                 Event::Ended { .. } | Event::Cancelled(..) => {}
             }
@@ -444,6 +447,7 @@ impl Leader {
             self.draft.next_deadline(now),
             self.blocked.next_deadline(),
             self.shortage.next_deadline(&self.blocked),
+            self.credit_reviews.next_deadline().map(|due| due.max(now)),
             self.locks.next_deadline(),
             self.draft.rests.next_deadline(),
             start.filter(|_| self.can_work()),

@@ -19,21 +19,13 @@
 //! A large step also waits while the copies of letters that are on their way take its room. That stops no launch. Since
 //! those letters may be waiting for it, one such step goes ahead every few seconds.
 //!
-//! A letter stays at its source until it is read, so on shared nodes it may take the very room that it waits for. Once
-//! letters have been *jammed* like that for long, they may use the room that large growth leaves free. One that does not
-//! fit even then stops its launch, if it is large and would not fit if the nodes held nothing but letters.
-//!
 //! Whatever does not grow the place always goes ahead: reads, deletes, cancelling and forgetting.
 //!
-//! A launch is *at fault* if it accounts for much of a large holder that has no room in memory, and for more
-//! than others could free. Once the place has been short for some seconds, such a launch is stopped, with a report. A lack of disk stops no launch,
-//! because another program may be the cause. Nor does an outage (`outage.rs`). `blame.rs` finds the faults that one place cannot see.
+//! Nothing here depends on how long something has waited, so an outage fails no launch. `shares.rs` keeps one launch
+//! from taking all of its owner's room, and finds those that can never fit.
 //!
-//! Innocent launches may each need a little more before any of them can end and free what it holds. So one
+//! Many launches may each need a little more before any of them can end and free what it holds. So one
 //! of them at a time is *favoured*: its holder may take half of the room that it would otherwise leave.
-//!
-//! The same goes for a *consumer*: an agent that has messages to receive, and sends only to mailboxes that hold less
-//! than its own. It may have to print or reply before it can free their room, and their senders must not take that from it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -42,10 +34,13 @@ use waypoint_machine::{RefusalReason, TableOperation};
 
 use super::Leader;
 use super::schedule::BlockedSteps;
+use super::shares::Addition;
 use crate::agent::cancellation::Cancellation;
-use crate::agent::hints::Holding;
+use crate::agent::credit::ShareNews;
+use crate::agent::launch::Terms;
 use crate::agent::post::{Post, Posts};
-use crate::agent::resident::{Resident, Wait, Wakeup};
+use crate::agent::resident::{Resident, Traveller, Wait, Wakeup};
+use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
 use crate::handoff::letter::Letter;
 use crate::home::{CHILD_BYTES, Verdict};
 use crate::host::{Context, Headroom, Room};
@@ -60,25 +55,32 @@ const PLACE_BYTES_MAX: u64 = 3584 << 20;
 const HELD_PER_FREE_BYTE: i64 = 6;
 /// Growth up to this size is small. An agent that leaves or ends may always grow by this much.
 const SMALL_BYTES_MAX: u64 = 16 << 10;
-/// A launch is at fault only if it accounts for one part in this many of all the room.
-const FAULT_FRACTION: u64 = 16;
-/// How long the place must have been short of memory before a launch is stopped.
-const GRACE: Duration = Duration::from_secs(5);
+/// A holder that is alone can grow in large steps to a little over this part of the whole.
+const ALONE_THIRTY_SECONDS_MAX: u64 = 24;
+/// What an owner's letters may take of the free room, before every step that posts must wait for them.
+const BACKLOG_FRACTION: i64 = 8;
+/// How long one launch is favoured at least. Finding out whether it has left takes a walk through the residents.
+const FAVOUR_INTERVAL: Duration = Duration::from_secs(1);
+/// What still waits for room is offered again well within this time.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(10);
 /// How often a step goes ahead although letters have taken its room.
 const EXEMPTION_INTERVAL: Duration = Duration::from_secs(2);
-const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
+pub const RECHECK_INTERVAL: Duration = Duration::from_millis(200);
 const REVIEWED_AT_ONCE_MAX: usize = 2048;
 const BULK_BYTES_MAX: usize = 4 << 20;
 /// How much of the steps that busy nodes have held up is tried again at each review.
 const RETRIED_BYTES_MAX: usize = 16 << 20;
-const WRITERS_MAX: usize = 1024;
 
 /// What asks for room. Each value is how many thirty-seconds of the whole it must leave free. So new work
 /// stops first, and the work that is under way has room to finish.
 #[derive(Clone, Copy)]
 pub enum Priority {
+    /// More messages from a sender whose earlier ones have not been received.
+    Credit = 8,
     Launch = 5,
     Start = 4,
+    /// Messages that have been sent to a fuller mailbox than their sender's.
+    Flood = 3,
     Large = 2,
     Small = 0,
 }
@@ -100,54 +102,38 @@ enum Holder {
 #[derive(Clone)]
 pub struct Growth {
     holder: Holder,
-    bytes: u64,
-    /// What shows whether it is a consumer's. Only growth that would not fit otherwise needs this.
-    author: Option<Box<Author>>,
+    pub bytes: u64,
+    /// See [`Priority::Flood`].
+    is_flood: bool,
 }
 
 impl Growth {
     fn new(holder: Holder, bytes: u64) -> Growth {
-        Growth { holder, bytes, author: None }
+        Growth { holder, bytes, is_flood: false }
     }
 }
 
-/// The machine that a step or a letter is from.
-#[derive(Clone)]
-struct Author {
+/// Whether the machine sends to a mailbox that holds more than its own. Very many senders can fill a place without
+/// spending their credit, and must leave the receiver room to print or reply.
+fn is_flood(
+    state: &State,
     home: PlaceId,
-    /// The agents in it, as far as they are known.
-    agents: Vec<AgentId>,
-    /// The agents that it sends to.
-    receivers: BTreeSet<AgentId>,
-}
-
-impl Author {
-    /// `None` if it makes children, because there is no end to the room that those may want.
-    fn new(home: PlaceId, mut agents: Vec<AgentId>, posts: &[Post]) -> Option<Box<Author>> {
-        for post in posts {
-            match post {
-                Post::Born { .. } => return None,
-                Post::Await { agent, .. } => agents.push(*agent),
-                _ => {}
-            }
-        }
-        let receivers = posts.iter().filter_map(Post::receiver).collect();
-        Some(Box::new(Author { home, agents, receivers }))
-    }
-
-    fn is_consumer(&self, state: &State, launch: &LaunchKey) -> bool {
-        state.homes.get(&self.home).and_then(|it| it.launch(launch)).is_some_and(|record| {
-            let bytes = |agent: &AgentId| record.mailbox_bytes(*agent);
-            let own_bytes = self.agents.iter().map(bytes).max().unwrap_or(0);
-            own_bytes > self.receivers.iter().map(bytes).max().unwrap_or(0)
-        })
-    }
+    launch: &LaunchKey,
+    machine: AgentId,
+    posts: &[Post],
+) -> bool {
+    posts.iter().filter_map(Post::receiver).any(|to| {
+        let record = state.homes.get(&home).and_then(|it| it.launch(launch));
+        record.is_some_and(|it| it.mailbox_bytes(to) > it.mailbox_bytes(machine))
+    })
 }
 
 /// Why a step is held.
 #[derive(Clone)]
 pub enum Obstacle {
     Growth(Growth),
+    /// It would add this many bytes to a launch that has used up its share.
+    Share(Addition, u64),
     /// It would store this many bytes, and the nodes have many on their way already.
     Busy(usize),
     /// It would fit, but for the copies of the letters that are on their way.
@@ -158,20 +144,15 @@ pub enum Obstacle {
 pub struct Shortage {
     /// Where the next review of the steps that did not fit begins.
     reviewed: ResidentId,
-    /// The size of each launch's residents, and when it was measured.
-    survey: Option<(Moment, BTreeMap<LaunchKey, u64>)>,
-    /// The residents whose next step is to stop their launch.
-    at_fault: BTreeMap<ResidentId, Cancellation>,
     /// It stays favoured until it has no residents here.
     favoured: Option<LaunchKey>,
+    next_favour: Moment,
     /// The residents whose next step need not wait for letters, and when another may join them.
     exempt: BTreeSet<ResidentId>,
     next_exemption: Moment,
     next_check: Moment,
-    /// When the current run of refusals for lack of memory began, and when it last had one.
-    span: Option<(Moment, Moment)>,
-    /// The bytes of rows that the heaviest writers have added under this leader.
-    writers: BTreeMap<LaunchKey, u64>,
+    /// For display: until when a refused arrival or letter may be taken to wait still.
+    short_until: Moment,
 }
 
 impl Shortage {
@@ -179,44 +160,33 @@ impl Shortage {
         blocked.any_lacks_room().then_some(self.next_check)
     }
 
-    pub fn cancellation_of(&self, id: ResidentId) -> Option<Cancellation> {
-        self.at_fault.get(&id).copied()
+    pub fn note_refusal(&mut self, now: Moment) {
+        self.short_until = now + REFUSAL_MEMORY;
     }
 
     pub fn note_step(&mut self, id: ResidentId) {
-        self.at_fault.remove(&id);
         self.exempt.remove(&id);
     }
+}
 
-    /// Notes that the launch has made the tables larger by this much, or smaller.
-    pub fn note_rows(&mut self, launch: &LaunchKey, bytes: i64) {
-        if bytes == 0 {
-            return;
-        }
-        let written = self.writers.entry(launch.clone()).or_default();
-        *written = written.saturating_add_signed(bytes);
-        if self.writers.len() > WRITERS_MAX {
-            let mean = self.writers.values().sum::<u64>() / WRITERS_MAX as u64;
-            self.writers.retain(|_, bytes| *bytes > 2 * mean);
-        }
-    }
+/// One of the limits on a place's size.
+pub struct Bound {
+    pub lack: Lack,
+    pub whole_bytes: u64,
+    /// It is negative if the place or its nodes hold too much already.
+    pub free_bytes: i64,
+}
 
-    pub fn writers(&self) -> impl Iterator<Item = (&LaunchKey, u64)> {
-        self.writers.iter().map(|(launch, bytes)| (launch, *bytes))
-    }
-
-    pub fn repack(&mut self) {
-        self.writers.retain(|_, bytes| *bytes > SMALL_BYTES_MAX);
-        self.survey = None;
-    }
-
-    /// Notes a refusal for lack of memory, and returns whether those have gone on for long.
-    fn has_lasted(&mut self, now: Moment) -> bool {
-        let current = self.span.filter(|(_, last)| now.since(*last) < GRACE);
-        let since = current.map_or(now, |(since, _)| since);
-        self.span = Some((since, now));
-        now.since(since) >= GRACE
-    }
+pub fn bounds(state: &State, context: Context<'_>) -> impl Iterator<Item = Bound> + use<> {
+    let (room, size_bytes) = (context.room, state.size_bytes());
+    let uncounted_bytes = size_bytes.saturating_sub(room.counted_bytes);
+    let snapshot = Headroom::new(PLACE_BYTES_MAX, size_bytes - uncounted_bytes);
+    let all =
+        [(Lack::Memory, Some(snapshot)), (Lack::Memory, room.memory), (Lack::Disk, room.disk)];
+    all.into_iter().filter_map(move |(lack, headroom)| {
+        let free_bytes = headroom?.free_bytes(0) - uncounted_bytes as i64;
+        Some(Bound { lack, whole_bytes: u64::from(headroom?.whole_mib) << 20, free_bytes })
+    })
 }
 
 /// Whether a holder of `held_bytes` may grow by `more_bytes`.
@@ -227,19 +197,23 @@ pub fn check(
     held_bytes: u64,
     more_bytes: u64,
 ) -> Result<(), Lack> {
-    let (room, size_bytes) = (context.room, state.size_bytes());
     let wanted = (held_bytes + more_bytes) as i64;
-    let uncounted_bytes = size_bytes.saturating_sub(room.counted_bytes);
-    let fits = |headroom: Headroom| {
-        let left = headroom.free_bytes(priority as i64) - (uncounted_bytes + more_bytes) as i64;
-        wanted <= room.share_bytes as i64 || wanted <= left.saturating_mul(HELD_PER_FREE_BYTE)
-    };
-    let fits_a_snapshot = size_bytes < PLACE_BYTES_MAX
-        && fits(Headroom::new(PLACE_BYTES_MAX, size_bytes - uncounted_bytes));
-    if !fits_a_snapshot || !room.memory.is_none_or(fits) {
-        return Err(Lack::Memory);
+    if wanted <= context.room.share_bytes as i64 {
+        return (state.size_bytes() < PLACE_BYTES_MAX).then_some(()).ok_or(Lack::Memory);
     }
-    room.disk.is_none_or(fits).then_some(()).ok_or(Lack::Disk)
+    let exceeded = bounds(state, context).find(|bound| {
+        let left =
+            bound.free_bytes - (bound.whole_bytes / 32 * priority as u64 + more_bytes) as i64;
+        wanted > left.saturating_mul(HELD_PER_FREE_BYTE)
+    });
+    exceeded.map_or(Ok(()), |bound| Err(bound.lack))
+}
+
+/// Whether this much would not fit in memory even if the place's nodes held nothing else. A disk is never too small
+/// for good, because another program may be what fills it.
+pub fn can_never_fit(context: Context<'_>, bytes: u64) -> bool {
+    let of_nodes = context.room.memory.map_or(u64::MAX, |it| u64::from(it.whole_mib) << 20);
+    bytes > of_nodes.min(PLACE_BYTES_MAX) / 32 * ALONE_THIRTY_SECONDS_MAX
 }
 
 /// Whether the disks have too little room for what the place holds to be written once more.
@@ -271,8 +245,7 @@ fn beside_mail(context: Context<'_>) -> Context<'_> {
     Context { room: Room { memory, ..context.room }, ..context }
 }
 
-/// How much memory the copies of the letters that are on their way are counted at. That is eight ninths of the most
-/// that the letters themselves take.
+/// How much memory the copies of the letters that are on their way are counted at.
 fn mail_bytes(context: Context<'_>) -> i64 {
     let Room { memory, memory_beside_mail, .. } = context.room;
     memory.zip(memory_beside_mail).map_or(0, |(all, it)| all.free_bytes(0) - it.free_bytes(0))
@@ -284,9 +257,11 @@ fn is_full_of_mail(context: Context<'_>) -> bool {
     bytes > 0 && context.room.memory.is_some_and(|it| bytes >= -it.free_bytes(32) / 4)
 }
 
-fn is_from_consumer(state: &State, home: PlaceId, letter: &Letter) -> bool {
-    let Letter::Posts(Posts { launch, machine, posts, .. }) = letter else { return false };
-    Author::new(home, vec![*machine], posts).is_some_and(|it| it.is_consumer(state, launch))
+/// Whether a letter of this size can never fit. It stays at its source until it is read, which may be on the same
+/// nodes. There it counts for about half, as at any place that is not its node's largest.
+fn can_never_deliver(context: Context<'_>, bytes: u64) -> bool {
+    let at_source = (mail_bytes(context).max(0) as u64).min(bytes / 2);
+    can_never_fit(context, bytes + at_source)
 }
 
 /// What an agent may add to the place as it leaves or ends is not counted, because that frees room.
@@ -313,9 +288,9 @@ impl Leader {
         launch: &LaunchKey,
         growth: &Growth,
     ) -> Result<(), Lack> {
-        let is_favoured = (self.shortage.favoured.as_ref() == Some(launch)
-            && matches!(growth.holder, Holder::Owner(_)))
-            || growth.author.as_ref().is_some_and(|it| it.is_consumer(self.draft.state(), launch));
+        let is_favoured = self.shortage.favoured.as_ref() == Some(launch)
+            && matches!(growth.holder, Holder::Owner(_))
+            && !growth.is_flood;
         let held_bytes = self.held_by(&growth.holder);
         self.check_holder(context, if is_favoured { held_bytes / 2 } else { held_bytes }, growth)
     }
@@ -328,6 +303,7 @@ impl Leader {
     ) -> Result<(), Lack> {
         let priority = match growth.bytes {
             0 => return Ok(()),
+            _ if growth.is_flood => Priority::Flood,
             1..=SMALL_BYTES_MAX => Priority::Small,
             _ => Priority::Large,
         };
@@ -355,6 +331,31 @@ impl Leader {
         self.check_growth(context, &growth).err()
     }
 
+    pub(super) fn has_room_for_arrival(
+        &self,
+        context: Context<'_>,
+        traveller: &Traveller,
+        bytes: usize,
+    ) -> bool {
+        let addition =
+            if traveller.boundary.hops == 0 { Addition::Births } else { Addition::Child };
+        self.lack_for(context, traveller.terms.launch.owner(), bytes).is_none()
+            && (traveller.boundary.agent == AgentId::FIRST
+                || self.is_within_share(context, (None, &traveller.terms), addition, 0))
+    }
+
+    /// Whether the resident's step may post although letters to its home are backed up. Messages and large answers
+    /// keep others from being delivered until a step has used them (`answers.rs`), so such a step goes ahead while
+    /// letters take little of the room.
+    pub(super) fn may_add_to_backlog(&self, context: Context<'_>, resident: &Resident) -> bool {
+        let state = self.draft.state();
+        let bytes = state.outbox.bytes().of(resident.terms.launch.owner()) as i64;
+        (resident.answer_bytes() > SMALL_ANSWER_BYTES_MAX
+            || matches!(resident.wait, Wait::Over(Wakeup::Messages(_))))
+            && bounds(state, beside_mail(context))
+                .all(|it| bytes <= it.free_bytes / BACKLOG_FRACTION)
+    }
+
     /// Why a step cannot be recorded now, if it cannot. `before` is the resident that took it. A step that
     /// only stops its agent needs no room, and is not asked about.
     pub(super) fn lack_for_step(
@@ -375,13 +376,22 @@ impl Leader {
         let is_leaving = effects.spawned.is_empty()
             && (has_ended || matches!(after.wait, Wait::Hop { traveller: None, .. }));
         let bytes = net_bytes(new_bytes.saturating_sub(old_bytes), is_leaving);
-        let mut growth = Growth::new(Holder::Owner(after.terms.launch.owner().into()), bytes);
-        let room = self.check_step(context, &after.terms.launch, &growth).or_else(|_| {
-            let agents = after.boundaries.iter().map(|it| it.agent).collect();
-            growth.author = Author::new(after.terms.home, agents, &effects.posts);
-            self.check_step(context, &after.terms.launch, &growth)
-        });
-        let lacking = match room {
+        let Terms { launch, home, .. } = &*after.terms;
+        let addition = match effects.spawned.is_empty() {
+            false => Some(Addition::Births),
+            true if bytes <= SMALL_BYTES_MAX || is_leaving || !before.is_child() => None,
+            // A child that keeps a message or an answer adds nothing to what its launch holds.
+            true => (after.size_bytes() > before.size_bytes() + SMALL_BYTES_MAX as usize)
+                .then_some(Addition::Child),
+        };
+        if let Some(addition) = addition
+            && !self.is_within_share(context, (Some(id), &after.terms), addition, 0)
+        {
+            return Some(Obstacle::Share(addition, bytes));
+        }
+        let is_flood = is_flood(self.draft.state(), *home, launch, effects.machine, &effects.posts);
+        let growth = Growth { holder: Holder::Owner(launch.owner().into()), bytes, is_flood };
+        let lacking = match self.check_step(context, launch, &growth) {
             Ok(()) if bytes <= SMALL_BYTES_MAX || !self.outruns_disk_accounts(context) => {
                 self.lack_for_writes(context, &effects.writes).map(|(_, growth)| growth)
             }
@@ -410,67 +420,15 @@ impl Leader {
         let state = self.draft.state();
         context.holds_starts
             || context.is_short_of_disk
-            || self.blame.has_refused_any()
+            || self.blocked.any_lacks_room()
+            || context.now < self.shortage.short_until
             || check(state, context, Priority::Start, state.size_bytes(), 0).is_err()
     }
 
-    pub(super) fn must_stop(
-        &self,
-        context: Context<'_>,
-        id: ResidentId,
-        resident: &Resident,
-    ) -> bool {
+    pub(super) fn must_stop(&self, context: Context<'_>, resident: &Resident) -> bool {
         matches!(resident.wait, Wait::Over(Wakeup::Cancelled(_) | Wakeup::Stranded))
             || self.draft.state().cancellation_of(resident).is_some()
             || context.hints.cancellation_of(resident).is_some()
-            || self.shortage.at_fault.contains_key(&id)
-    }
-
-    /// `agent_bytes` is the size of the launch's residents at this place.
-    fn is_at_fault(
-        &self,
-        context: Context<'_>,
-        launch: &LaunchKey,
-        agent_bytes: u64,
-        growth: &Growth,
-    ) -> bool {
-        if self.blame.follows_outage(context.now, launch) {
-            return false;
-        }
-        let own_bytes = match growth.holder {
-            Holder::Table(_) => self.shortage.writers.get(launch).copied().unwrap_or(0),
-            Holder::Owner(_) => {
-                let records = self.draft.state().homes.values().filter_map(|it| it.launch(launch));
-                agent_bytes + records.map(|record| record.size_bytes() as u64).sum::<u64>()
-            }
-        };
-        let of_nodes = context.room.memory.map_or(u64::MAX, |it| u64::from(it.whole_mib) << 20);
-        let (whole_bytes, held_bytes) =
-            (of_nodes.min(PLACE_BYTES_MAX), self.held_by(&growth.holder));
-        // A holder that has little is short because of others, unless it asks for more than can ever fit.
-        let is_to_blame =
-            held_bytes >= whole_bytes / 8 || held_bytes + growth.bytes > whole_bytes * 3 / 4;
-        let wanted_bytes = own_bytes + growth.bytes;
-        // Half will do, so that launches of about one size take turns.
-        let may_wait = wanted_bytes <= whole_bytes * 3 / 4
-            && self.blame.is_outweighed(launch, own_bytes.max(growth.bytes / 2));
-        let here = Some(self.draft.state().id);
-        let elsewhere_bytes = context.hints.held_bytes(&Holding::Launch(launch.clone()), here);
-        (is_to_blame && !may_wait && wanted_bytes > whole_bytes.max(held_bytes) / FAULT_FRACTION)
-            || self.blame.holds_much(context, launch, own_bytes + elsewhere_bytes)
-            || self.blame.is_deadlocked(context, launch, (held_bytes, whole_bytes))
-    }
-
-    /// Whether a jammed letter, which would add this much, is to stop its launch.
-    fn is_at_fault_for_jam(&self, context: Context<'_>, launch: &LaunchKey, bytes: u64) -> bool {
-        let Some(memory) = context.room.memory else { return false };
-        let (whole_bytes, more_bytes) = (i64::from(memory.whole_mib) << 20, bytes as i64);
-        // This would be left if the nodes held only the letters, and a little for programs.
-        let left = whole_bytes - whole_bytes / 32 - mail_bytes(context) * 9 / 8 - more_bytes;
-        bytes > whole_bytes as u64 / FAULT_FRACTION
-            && more_bytes > left * HELD_PER_FREE_BYTE
-            && !self.blame.is_outweighed(launch, bytes)
-            && !self.blame.follows_outage(context.now, launch)
     }
 
     /// Lets some held steps run again, if they now fit or their agents are to stop.
@@ -478,6 +436,8 @@ impl Leader {
         if self.shortage.next_deadline(&self.blocked).is_none_or(|due| context.now < due) {
             return;
         }
+        self.survey_stalls(context);
+        self.review_favour(context);
         let Shortage { reviewed, next_check, .. } = &mut self.shortage;
         let some = self.blocked.lacking_room(*reviewed).take(REVIEWED_AT_ONCE_MAX);
         let some: Vec<_> = some.map(|(id, step)| (id, step.clone())).collect();
@@ -487,10 +447,11 @@ impl Leader {
         };
         // Steps are released only as far as they fit together, or most would be discarded again.
         let mut released: BTreeMap<Holder, u64> = BTreeMap::new();
+        let mut added: BTreeMap<LaunchKey, u64> = BTreeMap::new();
         let mut retried_bytes = 0;
         for (id, step) in some {
             let resident = self.draft.state().residents.get(id);
-            let may_go = resident.is_none_or(|it| self.must_stop(context, id, it))
+            let may_go = resident.is_none_or(|it| self.must_stop(context, it))
                 || match step {
                     Obstacle::Busy(bytes) => {
                         retried_bytes += bytes;
@@ -498,6 +459,15 @@ impl Leader {
                     }
                     Obstacle::Growth(growth) => {
                         self.review_growth(context, id, growth, &mut released)
+                    }
+                    Obstacle::Share(addition, bytes) => {
+                        resident.is_some_and(|Resident { terms, .. }| {
+                            let added = added.entry(terms.launch.clone()).or_default();
+                            let fits =
+                                self.is_within_share(context, (Some(id), terms), addition, *added);
+                            *added += if fits { bytes } else { 0 };
+                            fits
+                        })
                     }
                     Obstacle::Mail(growth) => self.review_mail(context, id, growth, &mut released),
                 };
@@ -532,7 +502,17 @@ impl Leader {
         true
     }
 
-    /// Returns whether the resident's step should run again: because it fits, or to stop its launch.
+    fn review_favour(&mut self, context: Context<'_>) {
+        if context.now >= self.shortage.next_favour {
+            self.shortage.next_favour = context.now + FAVOUR_INTERVAL;
+            let mut residents = self.draft.state().residents.iter();
+            self.shortage
+                .favoured
+                .take_if(|it| !residents.any(|(_, each)| each.terms.launch == *it));
+        }
+    }
+
+    /// Returns whether the resident's step now fits. If not, its launch may become the favoured one.
     fn review_growth(
         &mut self,
         context: Context<'_>,
@@ -546,46 +526,33 @@ impl Leader {
         let Some(launch) = state.residents.get(id).map(|it| &it.terms.launch) else { return false };
         let Err(lack) = self.check_step(context, launch, &together) else {
             released.insert(together.holder, together.bytes);
-            self.blame.note_growth(launch);
             return true;
         };
-        if lack == Lack::Memory {
-            self.blame.note_refusal(context, launch);
-        }
-        if lack != Lack::Memory || earlier.is_some() || !self.shortage.has_lasted(context.now) {
-            return false;
-        }
-        let survey = &mut self.shortage.survey;
-        survey.take_if(|(made_at, _)| context.now.since(*made_at) >= GRACE);
-        let (_, sizes) = survey.get_or_insert_with(|| (context.now, agent_bytes_by_launch(state)));
-        let agent_bytes = sizes.get(launch).copied().unwrap_or(0);
-        self.shortage.favoured.take_if(|favoured| !sizes.contains_key(favoured));
-        // Letters that are on their way will probably make room by themselves.
-        let is_at_fault = self.is_at_fault(context, launch, agent_bytes, &growth)
-            && (state.outbox.bytes().of(launch.owner()) < BULK_BYTES_MAX as u64
-                || self.blame.has_stalled(context.now, launch));
-        if is_at_fault {
-            self.shortage.at_fault.insert(id, Cancellation::OutOfRoom);
-        } else if self.shortage.favoured.is_none()
+        if lack == Lack::Memory
+            && earlier.is_none()
+            && !growth.is_flood
+            && self.shortage.favoured.is_none()
             && matches!(growth.holder, Holder::Owner(_))
             && self.check_holder(context, self.held_by(&growth.holder) / 2, &growth).is_ok()
         {
             self.shortage.favoured = Some(launch.clone());
         }
-        is_at_fault
+        false
     }
 
     /// The launch that a letter is from, and what the letter would add, if it can add anything.
-    fn growth_of(&self, letter: &Letter) -> Option<(LaunchKey, Growth)> {
+    fn growth_of(&self, at: PlaceId, letter: &Letter) -> Option<(LaunchKey, Growth)> {
         match letter {
-            Letter::Posts(Posts { launch, posts, .. }) => {
+            Letter::Posts(Posts { launch, machine, posts, .. }) => {
                 // An agent that only waits or ends is never put off, because others may wait for it.
                 let adds = |post: &Post| matches!(post, Post::Send { .. } | Post::Output(_));
                 let ends = posts.iter().any(|post| matches!(post, Post::Ended { .. }));
                 let births = posts.iter().filter(|it| matches!(it, Post::Born { .. })).count();
                 let is_leaving = births == 0 && (ends || !posts.iter().any(adds));
                 let bytes = net_bytes(letter.size_bytes() + births * CHILD_BYTES, is_leaving);
-                Some((launch.clone(), Growth::new(Holder::Owner(launch.owner().into()), bytes)))
+                let is_flood = is_flood(self.draft.state(), at, launch, *machine, posts);
+                let holder = Holder::Owner(launch.owner().into());
+                Some((launch.clone(), Growth { holder, bytes, is_flood }))
             }
             Letter::TableCall { launch, table, operation, .. } => {
                 let (TableOperation::Put { key, value }
@@ -608,6 +575,9 @@ impl Leader {
         at: PlaceId,
         letter: &mut Letter,
     ) -> Option<Verdict> {
+        if let Letter::Share { launch, news: ShareNews::GoAhead } = letter {
+            self.go_ahead(context, launch);
+        }
         let (mut verdict, letter_bytes) = (Verdict::Accepted, letter.size_bytes());
         if let Letter::Posts(posts) = letter
             && posts.posts.iter().any(|post| post.bulk_bytes() > 0)
@@ -616,41 +586,22 @@ impl Leader {
             posts.take_bulk(RefusalReason::Full);
             verdict = Verdict::Refused(RefusalReason::Full);
         }
-        let Some((launch, growth)) = self.growth_of(letter) else { return Some(verdict) };
-        let is_jammed = self.blame.has_stalled(context.now, &launch) && is_full_of_mail(context);
-        let room = self.check_growth(context, &growth).or_else(|lack| {
-            let (state, held_bytes) = (self.draft.state(), self.held_by(&growth.holder));
-            let fits = check(state, context, Priority::Small, held_bytes, growth.bytes).is_ok();
-            let may_go = (is_jammed && lack == Lack::Memory && fits)
-                || (is_from_consumer(state, at, letter)
-                    && self.check_holder(context, held_bytes / 2, &growth).is_ok());
-            may_go.then_some(()).ok_or(lack)
-        });
-        let Err(lack) = room else {
-            if let Holder::Table(_) = growth.holder {
-                self.shortage.note_rows(&launch, growth.bytes as i64);
-            }
-            if growth.bytes > SMALL_BYTES_MAX {
-                self.blame.note_growth(&launch);
-            }
+        let Some((launch, growth)) = self.growth_of(at, letter) else { return Some(verdict) };
+        let Err(lack) = self.check_growth(context, &growth) else { return Some(verdict) };
+        // Letters that take the room for their own delivery may use what large steps leave free.
+        let (state, held_bytes) = (self.draft.state(), self.held_by(&growth.holder));
+        if lack == Lack::Memory
+            && is_full_of_mail(context)
+            && !growth.is_flood
+            && check(state, context, Priority::Small, held_bytes, growth.bytes).is_ok()
+        {
             return Some(verdict);
-        };
-        if lack == Lack::Memory {
-            self.blame.note_refusal(context, &launch);
         }
-        let state = self.draft.state();
         let record = state.homes.get(&at).and_then(|home| home.launch(&launch));
-        let cancellation = state.cancellation_of_launch(&launch).or_else(|| {
-            let has_lasted = lack == Lack::Memory && self.shortage.has_lasted(context.now);
-            has_lasted.then_some(Cancellation::OutOfRoom)
-        });
-        let is_stopping = state.cancellation_of_launch(&launch).is_some()
-            || record.is_some_and(|record| record.is_cancelled());
-        let is_at_fault = || {
-            self.is_at_fault(context, &launch, 0, &growth)
-                || (is_jammed && self.is_at_fault_for_jam(context, &launch, growth.bytes))
-        };
-        if !is_stopping && (cancellation.is_none() || !is_at_fault()) {
+        let cancellation = state.cancellation_of_launch(&launch);
+        let is_stopping = cancellation.is_some() || record.is_some_and(|it| it.is_cancelled());
+        if !is_stopping && !can_never_deliver(context, growth.bytes) {
+            self.shortage.note_refusal(context.now);
             return None;
         }
         match letter {
@@ -669,7 +620,10 @@ impl Leader {
                 }
             }
             Letter::TableCall { reply_to, .. } => {
-                let wakeup = Wakeup::Cancelled(cancellation.unwrap_or(Cancellation::Requested));
+                let wakeup = Wakeup::Cancelled(cancellation.unwrap_or(match is_stopping {
+                    true => Cancellation::Requested,
+                    false => Cancellation::OutOfRoom,
+                }));
                 let (to, resident) = (reply_to.place, reply_to.resident);
                 let answer = Letter::Wakeup { resident, owner: launch.owner().into(), wakeup };
                 self.draft.change(crate::record::Change::Mail { to, letter: Box::new(answer) });
@@ -680,12 +634,4 @@ impl Leader {
         }
         Some(verdict)
     }
-}
-
-pub fn agent_bytes_by_launch(state: &State) -> BTreeMap<LaunchKey, u64> {
-    let mut sizes = BTreeMap::new();
-    for (_, resident) in state.residents.iter() {
-        *sizes.entry(resident.terms.launch.clone()).or_default() += resident.size_bytes() as u64;
-    }
-    sizes
 }

@@ -15,7 +15,6 @@ use waypoint_machine::RefusalReason;
 use super::Leader;
 use super::admission::{Destinations, PARTS_PER_AGENT, weight};
 use super::clock::SteadyClock;
-use super::outage::Outages;
 use super::window::Windows;
 use crate::agent::resident::{Clocks, Wait};
 use crate::handoff::letter::Letter;
@@ -54,7 +53,6 @@ pub struct Transmitter {
     full: BTreeSet<PlaceId>,
     /// The greatest slowdown by which any timer has been stretched.
     slowdown: u32,
-    pub outages: Outages,
 }
 
 #[derive(Clone, Copy)]
@@ -246,13 +244,11 @@ impl Transmitter {
             // The item is gone if its destination has been declared lost, which needs no verdict.
             let Some(cargo) = cargo(committed, key) else {
                 self.windows.release(key);
-                self.outages.end(key.0);
                 continue;
             };
             let probes = attempts.probes.saturating_add(1);
             let pause = retry_after(context, probes);
             self.destinations.hear_nothing(now, key.0, probes);
-            self.outages.note_probe(now, key.0, &cargo);
             self.track(key, Attempts { due: now + pause, probes, ..attempts });
             outputs.push_back(Output::Send {
                 message: probe(committed, key, &cargo, probes),

@@ -18,7 +18,7 @@ use crate::agent::resident::{Form, Resident, Wait};
 use crate::command::{Document, Lease, LossRecoveryOrder, Once, Salvaged};
 use crate::common::delta::Delta;
 use crate::handoff::letter::Letter;
-use crate::home::Verdict;
+use crate::home::{CreditDecision, Verdict};
 use crate::ids::{
     AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp,
 };
@@ -164,6 +164,12 @@ pub enum Change {
     Remember {
         once: Once,
         answers: Vec<Answer>,
+    },
+    /// At a home: what becomes of a launch's machines that wait for credit.
+    Credit {
+        home: PlaceId,
+        launch: Box<LaunchKey>,
+        decision: CreditDecision,
     },
 }
 

@@ -3,6 +3,7 @@
 
 use super::{Event, Item, Lifecycle, State};
 use crate::agent::cancellation::{Cancellation, Target};
+use crate::agent::credit::ShareNews;
 use crate::agent::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
 use crate::agent::post::{Post, Posts};
 use crate::agent::report::Report;
@@ -326,6 +327,9 @@ impl State {
         let mut effects = Effects::new(self.clock);
         let old_bytes = launch.size_bytes();
         act(launch, &mut effects);
+        if launch.credit_waiters() > 0 {
+            events.push(Event::CreditMayBeDue(home, Box::new(key.clone())));
+        }
         let (has_ended, owes_joins) = (launch.has_ended(), launch.owed_places().next().is_some());
         let (mut new_bytes, mut saved_bytes) = (launch.size_bytes(), 0);
         batch.note_failed_children(&key.id, &effects.failed_children);
@@ -370,6 +374,10 @@ impl State {
     ) {
         for (address, wakeup) in effects.wakeups {
             self.answer(address, key, wakeup, events);
+        }
+        if let Some(place) = effects.go_ahead {
+            let letter = Letter::Share { launch: key.clone(), news: ShareNews::GoAhead };
+            self.outbox.push(place, Item::letter(letter), events);
         }
         for (agent, due, is_set) in effects.alarms {
             let alarm = (due, Alarm::Receive { home, launch: key.clone(), agent });

@@ -34,6 +34,7 @@ pub use session::{Recalled, Sessions};
 use witness::Witness;
 
 use crate::agent::cancellation::{Cancellation, Cancellations, Target};
+use crate::agent::credit::ShareNews;
 use crate::agent::launch::KnownLaunch;
 use crate::agent::post::Address;
 use crate::agent::resident::{Alarm, Wakeup};
@@ -108,6 +109,8 @@ pub enum Event {
     Ended { has_failed: bool },
     /// A block of this batch's outcomes is full.
     BlockFull { home: PlaceId, batch: Name },
+    /// This launch at this home has changed, and has machines that wait for credit.
+    CreditMayBeDue(PlaceId, Box<LaunchKey>),
 }
 
 /// Statistics about a place, for display.
@@ -339,6 +342,11 @@ impl State {
                     launch.answer_join(to, effects)
                 })
             }
+            Change::Credit { home, launch, decision } => {
+                self.with_launch(home, &launch, events, |launch, effects| {
+                    launch.apply_credit(decision, effects)
+                })
+            }
             Change::Cancel { home, launch } => self.cancel(home, &launch, events),
             Change::CancelBatch(batch) => self.cancel_batch(batch, events),
             Change::HoldLaunches { batch, holder, now, until } => {
@@ -401,6 +409,11 @@ impl State {
                     launch.hear_of_stranded(agent, *report)
                 });
             }
+            Letter::Share { launch, news: ShareNews::Stalled(stall) } => {
+                self.with_launch(at, &launch, events, |launch, _| launch.hear_of_stall(from, stall))
+            }
+            // Only the leader acts on this.
+            Letter::Share { news: ShareNews::GoAhead, .. } => {}
             Letter::LiveAgents(all) => {
                 for (launch, live_agents) in all {
                     self.with_launch(at, &launch, events, |launch, _| {

@@ -12,7 +12,7 @@ use crate::agent::post::Posts;
 use crate::common::by_place::ByPlace;
 use crate::common::ledger::Ledger;
 use crate::handoff::letter::Letter;
-use crate::ids::{Era, PlaceId, ResidentId, Sequence};
+use crate::ids::{Era, LaunchKey, PlaceId, ResidentId, Sequence};
 
 /// The limit on one owner's unsettled letters and launches towards one place. The step that crosses the
 /// limit is still committed in full.
@@ -143,6 +143,14 @@ impl Outbox {
     pub fn has_leases(&self) -> bool {
         let is_lease = |letter: &Letter| matches!(letter, Letter::Leases { .. });
         self.items.values().any(|item| matches!(item, Item::Letter(letter) if is_lease(letter)))
+    }
+
+    /// The launches about whose share a letter is on its way.
+    pub fn share_news(&self) -> impl Iterator<Item = &LaunchKey> {
+        self.items.values().filter_map(|item| {
+            let Item::Letter(letter) = item else { return None };
+            if let Letter::Share { launch, .. } = &**letter { Some(launch) } else { None }
+        })
     }
 
     /// The letters that hold posts, each with its home.

@@ -9,7 +9,7 @@ use super::{Event, Item, State};
 use crate::agent::resident::{Alarm, Resident, Wait, Wakeup};
 use crate::common::ledger::{Ledger, SMALL_ANSWER_BYTES_MAX};
 use crate::home::Verdict;
-use crate::ids::ResidentId;
+use crate::ids::{LaunchKey, ResidentId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Residents {
@@ -30,6 +30,8 @@ pub struct Totals {
     pub(crate) bytes: Ledger,
     /// The large answers that no step has used yet.
     pub(crate) answer_bytes: Ledger,
+    /// The size of each launch's machines, other than that of `main`. None is zero.
+    pub(crate) children_bytes: BTreeMap<LaunchKey, u64>,
 }
 
 impl Totals {
@@ -43,6 +45,14 @@ impl Totals {
         let is_server = resident.boundaries.last().is_some_and(|innermost| innermost.is_server);
         self.in_doubt = change(self.in_doubt, u64::from(is_in_doubt));
         self.servers_in_doubt = change(self.servers_in_doubt, u64::from(is_in_doubt && is_server));
+        if resident.is_child() {
+            let launch = &resident.terms.launch;
+            let bytes = self.children_bytes.entry(launch.clone()).or_default();
+            *bytes = change(*bytes, resident.size_bytes() as u64);
+            if *bytes == 0 {
+                self.children_bytes.remove(launch);
+            }
+        }
         let change = if is_added { Ledger::add } else { Ledger::subtract };
         let owner = resident.terms.launch.owner();
         change(&mut self.bytes, owner, resident.size_bytes());
@@ -93,6 +103,10 @@ impl Residents {
 
     pub fn bytes(&self) -> &Ledger {
         &self.totals.bytes
+    }
+
+    pub fn children_bytes(&self, launch: &LaunchKey) -> u64 {
+        self.totals.children_bytes.get(launch).copied().unwrap_or(0)
     }
 
     pub fn answer_bytes(&self) -> &Ledger {

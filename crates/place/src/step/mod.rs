@@ -172,6 +172,11 @@ impl AgentStep {
         if let Some(fault) = self.fault {
             return Some((self.blamed(fault), unread));
         }
+        if self.resident.is_out_of_credit() {
+            let mut resident = self.resident.clone();
+            let posts = resident.ask_for_credit();
+            return Some((Effects { resident, posts, ..self.no_effects() }, unread));
+        }
         // Catch panics, so that a bug in the interpreter cannot crash each new leader in turn.
         let ran = catch_unwind(AssertUnwindSafe(|| run::run(self, fuel)));
         match ran.unwrap_or_else(|_| Err(failure::dropped("MachineFault", "the machine panicked")))

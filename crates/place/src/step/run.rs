@@ -193,6 +193,7 @@ impl Run<'_> {
 
     fn post(&mut self, post: Post) {
         self.posted_bytes += post.size_bytes();
+        self.effects.resident.spend_on(&post);
         self.effects.posts.push(post);
     }
 
@@ -418,6 +419,7 @@ impl Run<'_> {
             terms: self.step.resident.terms.clone(),
             boundaries: [Boundary::new(agent, is_server)].into(),
             letters_sent: 0,
+            spent: None,
             last_reading: self.effects.resident.last_reading,
             steady_lead_micros: self.step.resident.steady_lead_micros,
             form: Form::Task(task),

@@ -265,7 +265,7 @@ impl World {
         let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
         place.advance(context);
         self.peak_uncommitted_bytes = self.peak_uncommitted_bytes.max(place.uncommitted_bytes());
-        let (mut hints, mut holdings) = (Vec::new(), None);
+        let mut hints = Vec::new();
         while let Some(output) = place.poll_output() {
             match output {
                 Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
@@ -275,11 +275,9 @@ impl World {
                 Output::Run(step) if self.parks_steps => self.parked.push(*step),
                 Output::Run(step) => place.handle_stepped(context, step.run()),
                 Output::Broadcast(hint) if !self.loses_hints => hints.push(hint),
-                Output::Holdings(newest) => holdings = Some(newest),
                 Output::Broadcast(_) | Output::Hopped(_) | Output::ConfirmMap => {}
             }
         }
-        holdings.into_iter().for_each(|it| self.around.hints.set_holdings(at, it));
         for hint in hints {
             self.around.hints.add(self.around.now, hint);
             self.places.iter_mut().for_each(|place| _ = place.handle_hints(&self.around.hints));

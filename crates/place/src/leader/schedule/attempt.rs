@@ -66,7 +66,13 @@ impl Leader {
         Some((why, resident))
     }
 
-    fn prepare(&mut self, context: Context<'_>, id: ResidentId, resident: Resident) -> AgentStep {
+    fn prepare(
+        &mut self,
+        context: Context<'_>,
+        id: ResidentId,
+        mut resident: Resident,
+    ) -> AgentStep {
+        let from_home = resident.resume_after_credit();
         let state = self.draft.state();
         let program = context.programs.get(&resident.terms.program);
         AgentStep {
@@ -82,7 +88,7 @@ impl Leader {
             cancellation: state
                 .cancellation_of(&resident)
                 .or_else(|| context.hints.cancellation_of(&resident))
-                .or_else(|| self.shortage.cancellation_of(id)),
+                .or(from_home),
             resident,
             host_memory_bytes: context.backstop.memory_bytes_max(),
             fault: None,

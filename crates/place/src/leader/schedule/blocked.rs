@@ -175,7 +175,7 @@ impl Leader {
                 }
                 _ => false,
             };
-            if is_over || self.must_stop(context, id, self.runnable(id)) {
+            if is_over || self.must_stop(context, self.runnable(id)) {
                 self.blocked.remove(id);
                 self.scheduler.wake(id);
             } else {

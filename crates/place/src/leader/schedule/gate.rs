@@ -109,7 +109,7 @@ impl Leader {
         }
         // A long step was asked this before it began, because it is too dear to discard for so little.
         if !effects.posts.is_empty() && !step.is_long() {
-            self.check_outbox(before)?;
+            self.check_outbox(context, before)?;
         }
         if !effects.only_stops
             && let Some(obstacle) = self.lack_for_step(context, id, before, effects)
@@ -142,12 +142,19 @@ impl Leader {
         Ok(())
     }
 
-    pub(super) fn check_outbox(&self, resident: &Resident) -> Result<(), Blocked> {
+    pub(super) fn check_outbox(
+        &self,
+        context: Context<'_>,
+        resident: &Resident,
+    ) -> Result<(), Blocked> {
         let (home, owner) = (resident.terms.home, resident.terms.launch.owner());
         // Letters to a lost home drain only after the loss recovery, which waits for stranded agents.
         // Blocking a stranded agent would therefore deadlock.
         let is_stranded = resident.wait == Wait::Over(Wakeup::Stranded);
-        match !is_stranded && self.draft.state().outbox.is_backed_up(home, owner) {
+        match !is_stranded
+            && self.draft.state().outbox.is_backed_up(home, owner)
+            && !self.may_add_to_backlog(context, resident)
+        {
             true => Err(Blocked::Outbox(home, owner.into())),
             false => Ok(()),
         }

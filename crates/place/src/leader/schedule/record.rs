@@ -36,10 +36,7 @@ impl Leader {
         }
         self.draft.counters().steps += 1;
         self.draft.change(Change::Clock(self.clock.now()));
-        let (launch, rows_bytes) = (&resident.terms.launch, self.draft.tables().size_bytes());
         writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));
-        self.shortage
-            .note_rows(launch, self.draft.tables().size_bytes() as i64 - rows_bytes as i64);
         let (home, number) = (resident.terms.home, resident.letters_sent);
         let mut posts = (!posts.is_empty()).then(|| {
             resident.letters_sent += 1;

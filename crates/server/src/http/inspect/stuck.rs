@@ -163,10 +163,16 @@ fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::Wait
         title: waits::title(cause, name),
         count: group.count,
         needs_attention,
-        advice: towards.zip(name).and_then(|(place, name)| troubles.advise(cause, place, name)),
+        advice: match cause {
+            Cause::Credit => Some(CREDIT_ADVICE.to_owned()),
+            _ => towards.zip(name).and_then(|(place, name)| troubles.advise(cause, place, name)),
+        },
         examples: group.longest.iter().map(example).collect(),
     })
 }
+
+const CREDIT_ADVICE: &str = "a mailbox that they send to is full, or their launch has no room for more messages or \
+    children.\nThey go on when the messages are received, or children end. If that will never happen: `waypoint cancel`";
 
 impl Troubles {
     /// Whether a group of waits needs attention. Launches also wait to start in a healthy cluster
@@ -176,6 +182,7 @@ impl Troubles {
             (Cause::NotStarted, Some(start)) => {
                 [&self.silent, &self.full, &self.short_of_room].iter().any(|it| it.contains(&start))
             }
+            (Cause::Credit, _) => true,
             _ => towards.is_some(),
         }
     }

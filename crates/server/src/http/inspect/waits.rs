@@ -41,6 +41,7 @@ pub fn title(cause: Cause, towards: Option<&str>) -> String {
         Cause::Reporting => format!("ended, and reporting to {place}"),
         Cause::Table => format!("waiting for a table at {place}"),
         Cause::Refused => format!("refused by {place}, and retrying"),
+        Cause::Credit => "waiting for credit to send or spawn more".to_owned(),
         Cause::NotStarted => format!("waiting to start at {place}"),
         Cause::Running => "running".to_owned(),
         Cause::Reply => "waiting for a reply".to_owned(),

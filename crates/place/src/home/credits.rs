@@ -1,0 +1,213 @@
+//! When a home renews the credit of a machine that has asked (`agent/credit.rs`).
+//!
+//! A machine waits while it has more than one credit of unreceived messages in a mailbox that is over its budget.
+//! It also waits while the launch's messages or children, whichever it adds to, fill the launch's share of the
+//! home. That is only a delay for as long as any other agent of the launch can go on, even one whose place is down.
+//!
+//! A *standstill* is a state in which every machine waits, and none has a timeout. No delay can cause one, or end
+//! one. So only then does the home choose between letting the launch hold more and failing it. It fails only if no
+//! machine could go on even so: because its own messages overfill a mailbox, or the launch holds the most that one
+//! may. Counting each sender's own messages makes that independent of which sender was quicker.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::Answer;
+
+use super::launch::{Effects, Launch};
+use super::mailbox::stored_bytes;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::credit::{Mail, Stall};
+use crate::agent::resident::Wakeup;
+use crate::ids::{AgentId, PlaceId};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Credits {
+    /// The agents that wait for credit.
+    pub(super) askers: BTreeMap<AgentId, Asker>,
+    /// What is in the mailboxes, by sending machine and receiver. None is zero.
+    unreceived: BTreeMap<(AgentId, AgentId), Mail>,
+    /// Who sent each mailbox's messages, as runs of one sender. A message from an earlier release has no sender.
+    senders: BTreeMap<AgentId, VecDeque<(Option<AgentId>, u64)>>,
+    /// What places have last reported. It may be out of date.
+    stalls: BTreeMap<PlaceId, Stall>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Asker {
+    pub machine: AgentId,
+    pub has_spawned: bool,
+}
+
+/// How much of a place something takes, as its leader sees it. See `leader/shares.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fill {
+    WithinShare,
+    /// It may grow only at a standstill.
+    OverShare,
+    /// It may not grow, but disks can gain room.
+    TooMuchForDisk,
+    TooMuchForMemory,
+}
+
+/// How much of its home a launch takes.
+#[derive(Clone, Copy)]
+pub struct Fills {
+    pub agents: Fill,
+    pub mail: Fill,
+}
+
+/// The leader decides, because only it knows how much room there is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CreditDecision {
+    Renew(Vec<AgentId>),
+    /// Lets the launch exceed its share of this place.
+    GoAhead(PlaceId),
+    Stop(Cancellation),
+}
+
+impl Credits {
+    /// For mailboxes that hold so many messages from unknown senders.
+    pub(crate) fn with_unknown_senders(counts: impl Iterator<Item = (AgentId, u64)>) -> Credits {
+        let runs = counts.filter(|it| it.1 > 0).map(|(to, count)| (to, [(None, count)].into()));
+        Credits { senders: runs.collect(), ..Credits::default() }
+    }
+
+    pub(super) fn note_sent(&mut self, from: AgentId, to: AgentId, message: &[u8]) {
+        self.unreceived.entry((from, to)).or_default().add(message);
+        let runs = self.senders.entry(to).or_default();
+        match runs.back_mut() {
+            Some((sender, count)) if *sender == Some(from) => *count += 1,
+            _ => runs.push_back((Some(from), 1)),
+        }
+    }
+
+    /// Notes that the oldest message has left a mailbox.
+    pub(super) fn note_taken(&mut self, to: AgentId, message: &[u8]) {
+        let Some(runs) = self.senders.get_mut(&to) else { return };
+        let Some(&(sender, count)) = runs.front() else { return };
+        match (count, runs.len()) {
+            (..=1, 1) => drop(self.senders.remove(&to)),
+            (..=1, _) => drop(runs.pop_front()),
+            _ => runs[0].1 -= 1,
+        }
+        if let Some(from) = sender
+            && let Some(mail) = self.unreceived.get_mut(&(from, to))
+        {
+            mail.messages = mail.messages.saturating_sub(1);
+            mail.bytes = mail.bytes.saturating_sub(message.len() as u64);
+            if mail.messages == 0 {
+                self.unreceived.remove(&(from, to));
+            }
+        }
+    }
+
+    /// Each receiver that has yet to take some of the machine's messages, and how much.
+    fn sent_by(&self, machine: AgentId) -> impl Iterator<Item = (AgentId, Mail)> {
+        let all = self.unreceived.range((machine, AgentId(0))..=(machine, AgentId(u128::MAX)));
+        all.map(|((_, to), mail)| (*to, *mail))
+    }
+}
+
+impl Launch {
+    /// How many machines wait for a [`CreditDecision`], or may. Making one takes time for each.
+    pub fn credit_waiters(&self) -> usize {
+        let credits = self.credits.as_deref();
+        credits.map_or(0, |it| {
+            it.askers.len() + it.stalls.values().map(|it| it.blocked.len()).sum::<usize>()
+        })
+    }
+
+    /// What should happen now, if anything.
+    pub fn decide_credit(&self, fills: Fills) -> Option<CreditDecision> {
+        let credits = self.credits.as_deref()?;
+        let (budget, credit) = (Mail::budget(self.limits), Mail::credit(self.limits));
+        let renew = |fill_max: Fill, is_too_much: &dyn Fn(AgentId, Mail) -> bool| {
+            let askers = credits.askers.iter().filter(|(agent, asker)| {
+                self.fill_for(credits, **agent, **asker, fills) <= fill_max
+                    && !credits.sent_by(asker.machine).any(|(to, own)| is_too_much(to, own))
+            });
+            let agents: Vec<AgentId> = askers.map(|(agent, _)| *agent).collect();
+            (!agents.is_empty()).then_some(CreditDecision::Renew(agents))
+        };
+        let crowds = |to, own: Mail| own.exceeds(credit) && self.mail_for(to).exceeds(budget);
+        if let Some(decision) = renew(Fill::WithinShare, &crowds) {
+            return Some(decision);
+        }
+        let stalls = self.standstill(credits)?;
+        if let Some((place, _)) = stalls.iter().find(|(_, it)| !it.is_hopeless) {
+            return Some(CreditDecision::GoAhead(*place));
+        }
+        if let Some(decision) = renew(Fill::OverShare, &|_, own| own.exceeds(budget)) {
+            return Some(decision);
+        }
+        let mut reason = (!stalls.is_empty()).then_some(Cancellation::OutOfRoom);
+        for (agent, asker) in &credits.askers {
+            if credits.sent_by(asker.machine).any(|(_, own)| own.exceeds(budget)) {
+                reason.get_or_insert(Cancellation::Flooded);
+            } else if self.fill_for(credits, *agent, *asker, fills) == Fill::TooMuchForMemory {
+                reason = Some(Cancellation::OutOfRoom);
+            } else {
+                return None;
+            }
+        }
+        reason.map(CreditDecision::Stop)
+    }
+
+    /// The greater fill of those that the machine adds to.
+    fn fill_for(&self, credits: &Credits, agent: AgentId, asker: Asker, fills: Fills) -> Fill {
+        let of_agents = match asker.has_spawned {
+            true if self.is_crowded() => fills.agents.max(Fill::OverShare),
+            true => fills.agents,
+            false => Fill::WithinShare,
+        };
+        if fills.mail <= of_agents {
+            return of_agents;
+        }
+        // A machine that has more to receive than it has sent is the one that can make room.
+        let sent_bytes: u64 = credits.sent_by(asker.machine).map(|it| stored_bytes(it.1)).sum();
+        let allowed = [Mail::credit(self.limits), self.mail_for(agent)].map(stored_bytes);
+        if sent_bytes > allowed.iter().sum() { fills.mail } else { of_agents }
+    }
+
+    /// If the launch is at a standstill, the stalls that are part of it. A machine that waits here has no letter in
+    /// flight, and nor has a blocked one whose letters have all been read.
+    fn standstill<'a>(&self, credits: &'a Credits) -> Option<Vec<(PlaceId, &'a Stall)>> {
+        let all_wait = |others| self.untimed_waiters as usize + others >= self.machines.len();
+        if !all_wait(self.credit_waiters()) || !self.owed.is_empty() {
+            return None;
+        }
+        let is_read = |(machine, sent): &(AgentId, u64)| self.letters_read(*machine) == Some(*sent);
+        let stalls = credits.stalls.iter().map(|(place, stall)| (*place, stall));
+        let stalls: Vec<_> =
+            stalls.filter(|(_, it)| it.blocked.iter().chain(&it.waiting).all(is_read)).collect();
+        let blocked = BTreeSet::from_iter(stalls.iter().flat_map(|(_, it)| &it.blocked));
+        all_wait(credits.askers.len() + blocked.len()).then_some(stalls)
+    }
+
+    pub fn apply_credit(&mut self, decision: CreditDecision, effects: &mut Effects) {
+        match decision {
+            CreditDecision::Renew(agents) => agents
+                .into_iter()
+                .for_each(|it| self.wake(it, Wakeup::Answer(Answer::Done), effects)),
+            CreditDecision::GoAhead(place) => {
+                self.credits.get_or_insert_default().stalls.remove(&place);
+                effects.go_ahead = Some(place);
+            }
+            CreditDecision::Stop(reason) => {
+                self.credits.get_or_insert_default().stalls.clear();
+                self.cancel(reason, effects);
+            }
+        }
+    }
+
+    pub fn hear_of_stall(&mut self, place: PlaceId, stall: Stall) {
+        let mut stalls = std::mem::take(&mut self.credits.get_or_insert_default().stalls);
+        let may_hold = |(machine, sent): &(AgentId, u64)| {
+            !self.has_seen_end_of(*machine) && self.letters_read(*machine) <= Some(*sent)
+        };
+        stalls.insert(place, stall);
+        stalls.retain(|_, it| it.blocked.iter().chain(&it.waiting).all(may_hold));
+        self.credits.get_or_insert_default().stalls = stalls;
+    }
+}
