@@ -4,7 +4,7 @@
 mod batch;
 pub mod claims;
 pub mod credits;
-mod inbound;
+pub mod inbound;
 pub mod launch;
 pub mod leases;
 pub mod loss_check;
