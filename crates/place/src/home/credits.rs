@@ -166,8 +166,9 @@ impl Launch {
         }
         // A machine that has more to receive than it has sent is the one that can make room.
         let sent_bytes: u64 = credits.sent_by(asker.machine).map(|it| stored_bytes(it.1)).sum();
-        let allowed = [Mail::credit(self.limits), self.mail_for(agent)].map(stored_bytes);
-        if sent_bytes > allowed.iter().sum() { fills.mail } else { of_agents }
+        let own_bytes = if fills.mail == Fill::OverShare { self.mailbox_bytes(agent) } else { 0 };
+        let allowed_bytes = stored_bytes(Mail::credit(self.limits)) + own_bytes;
+        if sent_bytes > allowed_bytes { fills.mail } else { of_agents }
     }
 
     /// If the launch is at a standstill, the stalls that are part of it. A machine that waits here has no letter in

@@ -23,11 +23,20 @@ const BACKLOG_BYTES_MAX: u64 = 2 << 20;
 pub struct Outbox {
     pub(crate) next: ByPlace<Sequence>,
     pub(crate) items: BTreeMap<(PlaceId, Sequence), Item>,
-    /// Only for places that have letters or launches on their way. Answers (`true`) are counted apart,
-    /// because they may wait for a step that must itself post before it can finish. Calls that read
-    /// a row may wait for those answers, so they are in neither count. An agent has at most one of them.
-    pub(crate) backlog_bytes: BTreeMap<(PlaceId, bool), Ledger>,
+    /// Only for places that have letters or launches on their way. Calls that read a row may wait for answers, so
+    /// they are in no count. An agent has at most one of them.
+    pub(crate) backlog_bytes: BTreeMap<(PlaceId, Backlog), Ledger>,
     pub(crate) bytes: Ledger,
+}
+
+/// Items that are counted apart, because their destination may put off one kind until another has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Backlog {
+    /// They may wait for a step that must post before it can finish.
+    Answers,
+    /// Letters with messages. They may wait for a receiver that must post before it can receive.
+    Messages,
+    Others,
 }
 
 /// One entry of the outbox. Nearly all are hops, so the other variants are boxed to keep the tree
@@ -57,22 +66,31 @@ impl Item {
 
 impl Outbox {
     pub fn count(&mut self, to: PlaceId, item: &Item, change: fn(&mut Ledger, &str, usize)) {
-        let (owner, bytes, is_answer) = match item {
+        let (owner, bytes, kind) = match item {
             // Its agent is counted among the residents.
             Item::Hop(_) => return,
-            Item::Launch(it) => (it.launch.terms.launch.owner(), it.launch.size_bytes(), false),
+            Item::Launch(it) => {
+                (it.launch.terms.launch.owner(), it.launch.size_bytes(), Backlog::Others)
+            }
             Item::Letter(it) => {
-                (it.owner(), it.size_bytes(), matches!(**it, Letter::Wakeup { .. }))
+                let kind = match &**it {
+                    Letter::Wakeup { .. } => Backlog::Answers,
+                    Letter::Posts(it) if it.posts.iter().any(|post| post.receiver().is_some()) => {
+                        Backlog::Messages
+                    }
+                    _ => Backlog::Others,
+                };
+                (it.owner(), it.size_bytes(), kind)
             }
         };
         change(&mut self.bytes, owner, bytes);
         if item.is_read() {
             return;
         }
-        let backlog = self.backlog_bytes.entry((to, is_answer)).or_default();
+        let backlog = self.backlog_bytes.entry((to, kind)).or_default();
         change(backlog, owner, bytes);
         if backlog.total() == 0 {
-            self.backlog_bytes.remove(&(to, is_answer));
+            self.backlog_bytes.remove(&(to, kind));
         }
     }
 
@@ -97,11 +115,21 @@ impl Outbox {
     /// Whether the owner's agents must wait before they post more to this place, and its clients before
     /// they launch.
     pub fn is_backed_up(&self, to: PlaceId, owner: &str) -> bool {
-        self.backlog_bytes.get(&(to, false)).is_some_and(|it| it.of(owner) >= BACKLOG_BYTES_MAX)
+        self.backlog(to, Backlog::Messages, owner) + self.backlog(to, Backlog::Others, owner)
+            >= BACKLOG_BYTES_MAX
+    }
+
+    /// The same for a step that sends no message.
+    pub fn is_backed_up_without_messages(&self, to: PlaceId, owner: &str) -> bool {
+        self.backlog(to, Backlog::Others, owner) >= BACKLOG_BYTES_MAX
+    }
+
+    fn backlog(&self, to: PlaceId, kind: Backlog, owner: &str) -> u64 {
+        self.backlog_bytes.get(&(to, kind)).map_or(0, |it| it.of(owner))
     }
 
     pub fn are_answers_backed_up(&self, to: PlaceId, owner: &str) -> bool {
-        self.backlog_bytes.get(&(to, true)).is_some_and(|it| it.of(owner) >= BACKLOG_BYTES_MAX)
+        self.backlog(to, Backlog::Answers, owner) >= BACKLOG_BYTES_MAX
     }
 
     pub fn are_any_answers_backed_up(&self, owner: &str) -> bool {

@@ -109,7 +109,8 @@ impl Leader {
         }
         // A long step was asked this before it began, because it is too dear to discard for so little.
         if !effects.posts.is_empty() && !step.is_long() {
-            self.check_outbox(context, before)?;
+            let may_send = effects.posts.iter().any(|post| post.receiver().is_some());
+            self.check_outbox(context, before, may_send)?;
         }
         if !effects.only_stops
             && let Some(obstacle) = self.lack_for_step(context, id, before, effects)
@@ -146,15 +147,18 @@ impl Leader {
         &self,
         context: Context<'_>,
         resident: &Resident,
+        may_send: bool,
     ) -> Result<(), Blocked> {
         let (home, owner) = (resident.terms.home, resident.terms.launch.owner());
         // Letters to a lost home drain only after the loss recovery, which waits for stranded agents.
         // Blocking a stranded agent would therefore deadlock.
         let is_stranded = resident.wait == Wait::Over(Wakeup::Stranded);
-        match !is_stranded
-            && self.draft.state().outbox.is_backed_up(home, owner)
-            && !self.may_add_to_backlog(context, resident)
-        {
+        let outbox = &self.draft.state().outbox;
+        let is_backed_up = match may_send {
+            true => outbox.is_backed_up(home, owner),
+            false => outbox.is_backed_up_without_messages(home, owner),
+        };
+        match !is_stranded && is_backed_up && !self.may_add_to_backlog(context, resident) {
             true => Err(Blocked::Outbox(home, owner.into())),
             false => Ok(()),
         }

@@ -212,7 +212,7 @@ impl Leader {
             let resident = self.draft.state().residents.get(id);
             resident.is_some_and(|it| context.backstop.is_isolated(&it.terms.launch))
         }) {
-            match self.check_outbox(context, self.runnable(id)) {
+            match self.check_outbox(context, self.runnable(id), true) {
                 Ok(()) => self.start_long(context, id, is_isolated),
                 Err(reason) => self.put_off(context, id, reason.into()),
             }
