@@ -1,22 +1,17 @@
-"""Overflows a child's mailbox, which fails that child and nobody else."""
+"""Overfills the mailbox of a child that waits for its sender, so that neither can go on."""
 
-from waypoint import AgentFailed, send, sleep, spawn, travel
-
-from trail import Trail
+from waypoint import me, send, sleep, spawn, travel
 
 
-def deaf(place):
+def deaf(parent, place):
     travel(place)
-    sleep(1e6)
+    parent.join()
 
 
 def main(launch, place, messages):
-    trail = Trail(launch, "main")
-    child = spawn(deaf, place)
+    stage = "flooding"
+    child = spawn(deaf, me(), place)
     for number in range(messages):
         send(child, number)
-    try:
-        child.join()
-    except AgentFailed:
-        trail.mark("survived")
-        return True
+    sleep(0)
+    return stage

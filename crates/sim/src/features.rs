@@ -131,6 +131,12 @@ pub struct Features {
     #[arg(long)]
     pub tellers: bool,
 
+    // It checks that no fault changes how such a launch ends (journal/decisions/145-senders-wait.md). It is off
+    // because another workload changes what every seed does. Use it after changing credits or mailboxes.
+    /// Adds launches whose senders keep running out of credit.
+    #[arg(long)]
+    pub credits: bool,
+
     // It keeps known issues from hiding new bugs or passing for planted ones
     // (journal/decisions/114-how-the-fault-tests-differ.md). Its gain was not measured. No reason for its
     // being off is recorded, but it would also excuse a known issue that had spread. Use it on
@@ -165,6 +171,7 @@ impl Features {
         scenario.workloads.extend(self.references.then_some(workloads::REFERENCES));
         scenario.workloads.extend(self.conversations.then(|| workloads::talkative(self.losses)));
         scenario.workloads.extend(self.tellers.then_some(workloads::TELLERS));
+        scenario.workloads.extend(self.credits.then(|| workloads::short_of_credit(self.losses)));
         scenario.allows_known_issues = self.known_issues;
         if self.timed {
             scenario.keep_default_settings();

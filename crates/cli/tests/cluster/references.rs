@@ -170,9 +170,9 @@ fn what_would_never_end_ends_in_its_error() {
     let [deaf, cycle, fast, slow] =
         names.map(|name| outcomes.iter().find(|outcome| outcome["id"] == name).unwrap());
 
-    assert!(deaf["result"].as_str().unwrap().contains("mailbox is full"), "{deaf}");
+    assert!(deaf["error"]["message"].as_str().unwrap().contains("mailbox is full"), "{deaf}");
     assert_eq!(deaf["failures"][0]["error"]["type"], "BudgetExceeded", "{deaf}");
-    assert_eq!(deaf["dead_letters"], 150);
+    assert_eq!(deaf["dead_letters"], 101);
     assert_eq!(cycle["result"], json!(["deadlock", "answered"]));
     // A step is dropped with all the children that it made. Those of earlier steps are cancelled.
     for (outcome, children) in [(fast, 0), (slow, 100)] {

@@ -112,19 +112,17 @@ def main():
 }
 
 #[test]
-fn an_inner_boundarys_full_mailbox_spares_its_caller() {
+fn an_inner_agent_that_overfills_its_own_mailbox_stops_its_launch() {
     let source = "
 def inner():
     for number in range(10):
         send(me(), number)
-    sleep(1e9)
+    sleep(1)
 def main():
     agent(inner)
-    return 'alive'
 ";
     let outcome = World::run(Limits { mailbox: 3, ..Limits::default() }, source);
-    assert_eq!((result(&outcome), failures(&outcome)), (json!("alive"), vec!["BudgetExceeded"]));
-    assert_eq!(outcome.dead_letters, 10);
+    assert_eq!((failures(&outcome), outcome.dead_letters), (vec!["BudgetExceeded"; 2], 10));
 }
 
 #[test]

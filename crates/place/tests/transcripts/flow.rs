@@ -98,9 +98,7 @@ fn result_of_bystander(world: &mut World) -> Option<Value> {
     results.outcomes.first().map(|outcome| result(outcome))
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "the other launch waits"]
 fn answers_that_wait_for_a_home_that_is_down_hold_up_no_other_launch() {
     let mut world = readers_without_a_home(World::new(), 50, 500_000);
     assert_eq!(result_of_bystander(&mut world), Some(json!(6000)), "the other launch waits");
@@ -160,9 +158,7 @@ fn answers_that_wait_for_a_home_do_not_keep_it_from_being_declared_lost() {
     assert_eq!(result_of_bystander(&mut world), Some(json!(6000)));
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "the consumer is stuck"]
 fn a_consumer_beside_its_producer_can_empty_the_mailbox_that_has_filled_its_home() {
     let source = "
 def consume():
@@ -182,9 +178,8 @@ def main():
     assert_eq!(world.summary(HOME).launches_running, 0, "the consumer is stuck");
 }
 
-/// This is an open bug, which the README lists among the known issues. A pause stands for a home that is slow.
+/// A pause stands for a home that is slow.
 #[test]
-#[should_panic = "the children pile up"]
 fn a_parent_spawns_no_faster_than_its_children_can_read_at_their_home() {
     let source = "
 from waypoint import resource

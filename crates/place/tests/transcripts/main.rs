@@ -7,6 +7,7 @@ mod boundaries;
 mod bounds;
 mod clients;
 mod clocks;
+mod credits;
 mod elision;
 mod flow;
 mod handoff;

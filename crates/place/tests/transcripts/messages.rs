@@ -98,14 +98,18 @@ fn a_server_that_is_still_working_for_a_failed_caller_does_not_hold_up_the_end()
 class Slow:
     def work(self):
         sleep(1e9)
-def caller():
-    ref(Slow()).work()
+def caller(server):
+    travel('b')
+    server.work()
 def main():
-    child = spawn(caller)
-    sleep(1)
-    for number in range(10):
-        send(child, number)
+    spawn(caller, ref(Slow()))
 ";
-    let outcome = World::run(Limits { mailbox: 3, ..Limits::default() }, source);
-    assert_eq!(failures(&outcome), ["BudgetExceeded", "Cancelled"]);
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(1.0);
+    crate::talk::lose(&mut world, crate::world::B, crate::world::A);
+    assert_eq!(
+        failures(&crate::launches::outcomes(&mut world, crate::world::HOME)[0]),
+        ["PlaceLost", "Cancelled"]
+    );
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde_json::json;
 use waypoint_machine::TableOperation;
 use waypoint_place::{
-    Command, Headroom, InspectQuery, LaunchKey, Lease, LeaseState, Limits, NewLaunch, Once,
+    Cause, Command, Headroom, InspectQuery, LaunchKey, Lease, LeaseState, Limits, NewLaunch, Once,
     PlaceId, Rejection, Reply, Room, Terms, View,
 };
 
@@ -24,12 +24,12 @@ pub fn little_memory(_: PlaceId, size_bytes: u64) -> Room {
     }
 }
 
-fn little_disk(at: PlaceId, size_bytes: u64) -> Room {
+pub fn little_disk(at: PlaceId, size_bytes: u64) -> Room {
     let room = little_memory(at, size_bytes);
     Room { memory: None, disk: room.memory, ..room }
 }
 
-fn launch_as(world: &mut World, batch: &str, id: usize, source: &str) -> Reply {
+pub fn launch_as(world: &mut World, batch: &str, id: usize, source: &str) -> Reply {
     let first = world.new_launch(Limits::default(), source, "[]");
     let launch = LaunchKey { batch: batch.into(), id: id.to_string().into() };
     let terms = Arc::new(Terms { launch, home: A, ..Terms::clone(&first.terms) });
@@ -47,13 +47,9 @@ fn write(world: &mut World, key: usize, value: Option<String>) -> Reply {
     world.ask(A, Command::Table { name: "stock".into(), operations, once })
 }
 
+/// Forgets the batch, which must free all that it held.
 #[track_caller]
-fn assert_stopped_in_time(source: &str) {
-    let mut world = World::new();
-    world.room = little_memory;
-    world.launch(Limits::default(), source);
-    let outcome = world.finish();
-    assert!(failures(&outcome).contains(&"BudgetExceeded"), "{:?}", failures(&outcome));
+fn assert_bounded_and_freed(world: &mut World) {
     assert!(world.peak_bytes < WHOLE_BYTES * 5 / 4, "a place reached {}", world.peak_bytes);
     for at in [HOME, A, B] {
         assert_eq!(world.ask(at, Command::Forget("batch".into())), Reply::Done);
@@ -62,9 +58,48 @@ fn assert_stopped_in_time(source: &str) {
     }
 }
 
+#[track_caller]
+fn assert_finishes_in_waves(source: &str) {
+    let mut world = World::new();
+    world.room = little_memory;
+    world.launch(Limits::default(), source);
+    world.pass(300.0);
+    assert_eq!(failures(&world.finish()), [""; 0]);
+    assert_bounded_and_freed(&mut world);
+}
+
+/// The launch cannot be told from one that will go on, so it must wait where `stuck` shows it, let another owner
+/// work at every place, and end when it is cancelled.
+#[track_caller]
+pub fn assert_waits_harmlessly(world: &mut World) {
+    world.pass(60.0);
+    assert_eq!(world.summary(HOME).launches_running, 1);
+    let causes = crate::credits::causes(world);
+    let is_shown = [Cause::Refused, Cause::Credit, Cause::Table, Cause::Reporting];
+    assert!(is_shown.iter().any(|it| causes.contains(it)), "{causes:?}");
+    let tour = "def main():\n    for place in 'home', 'b', 'a': travel(place)\n    return 1\n";
+    assert_eq!(launch_as(world, "@ann/tour", 0, tour), Reply::Done);
+    assert_eq!(crate::credits::results_at_a(world, "@ann/tour"), [json!(1)]);
+    world.ask(HOME, Command::Cancel(the_launch()));
+    assert!(failures(&world.finish()).iter().all(|it| *it == "Cancelled"));
+    assert!(world.peak_bytes < WHOLE_BYTES * 5 / 4, "a place reached {}", world.peak_bytes);
+    for at in [A, HOME, B] {
+        assert_eq!(world.ask(at, Command::Forget("@ann/tour".into())), Reply::Done);
+    }
+    assert_bounded_and_freed(world);
+}
+
+#[track_caller]
+fn assert_waits_in_little_memory(source: &str) {
+    let mut world = World::new();
+    world.room = little_memory;
+    world.launch(Limits::default(), source);
+    assert_waits_harmlessly(&mut world);
+}
+
 #[test]
-fn a_launch_whose_agents_keep_spawning_is_stopped() {
-    assert_stopped_in_time(
+fn a_tree_of_agents_that_do_not_fit_together_finishes_in_waves() {
+    assert_finishes_in_waves(
         "
 def split(depth):
     cargo = 'x' * 100_000
@@ -79,6 +114,8 @@ def main():
     );
 }
 
+/// At its home it fails, once its sleepers have ended and only agents that want to spawn are left. Away from there no
+/// one place holds enough of it to be sure.
 #[test]
 fn a_launch_whose_tiny_agents_keep_spawning_is_stopped_with_room_left_for_their_reports() {
     let source = "
@@ -89,6 +126,13 @@ def split():
 def main():
     split()
 ";
+    let mut world = World::new();
+    world.room = little_memory;
+    launch_as(&mut world, "batch", 0, source);
+    world.pass(3000.0);
+    assert!(failures(&crate::launches::outcomes(&mut world, A)[0]).contains(&"BudgetExceeded"));
+    assert!(world.peak_bytes < WHOLE_BYTES * 5 / 4, "a place reached {}", world.peak_bytes);
+
     let rooms: [fn(PlaceId, u64) -> Room; 2] =
         [
             little_memory,
@@ -100,15 +144,17 @@ def main():
         let mut world = World::new();
         (world.room, world.shares_nodes) = (room, true);
         world.launch(Limits::default(), source);
-        assert!(failures(&world.finish()).contains(&"BudgetExceeded"));
+        world.pass(300.0);
+        world.ask(HOME, Command::Cancel(the_launch()));
+        assert!(!failures(&world.finish()).is_empty());
         let bytes = if is_home_smaller { world.state(HOME).size_bytes() } else { world.peak_bytes };
         assert!(bytes < WHOLE_BYTES * 5 / 4, "a place reached {bytes}");
     }
 }
 
 #[test]
-fn a_launch_that_fills_mailboxes_is_stopped() {
-    assert_stopped_in_time(
+fn messages_that_do_not_fit_together_are_sent_in_waves() {
+    assert_finishes_in_waves(
         "
 def main():
     for _ in range(50):
@@ -119,8 +165,8 @@ def main():
 }
 
 #[test]
-fn a_launch_that_keeps_adding_rows_is_stopped() {
-    assert_stopped_in_time(
+fn a_launch_that_keeps_adding_rows_waits() {
+    assert_waits_in_little_memory(
         "
 def main():
     for number in range(50):
@@ -131,8 +177,8 @@ def main():
 }
 
 #[test]
-fn a_launch_that_keeps_adding_rows_from_another_place_is_stopped() {
-    assert_stopped_in_time(
+fn a_launch_that_keeps_adding_rows_from_another_place_waits() {
+    assert_waits_in_little_memory(
         "
 from waypoint import resource
 def main():
@@ -377,9 +423,8 @@ fn a_report_outlives_the_place_that_kept_its_state() {
     assert!(matches!(*view, View::SavedState(None)), "{view:?}");
 }
 
-/// Each place gets a little, and the last one too little to look guilty.
 #[test]
-fn a_launch_that_is_spread_over_the_places_of_a_node_is_stopped() {
+fn a_launch_that_is_spread_over_the_places_of_a_node_waits() {
     for leave in ["spawn(hold, cargo)", "stock.put(str(number), cargo)"] {
         let source = format!(
             "
@@ -397,12 +442,12 @@ def main():
         let mut world = World::new();
         (world.room, world.shares_nodes) = (|at, bytes| little_memory(at, bytes + (2 << 20)), true);
         world.launch(Limits::default(), &source);
-        assert_eq!(failures(&world.finish())[0], "BudgetExceeded");
+        assert_waits_harmlessly(&mut world);
     }
 }
 
 #[test]
-fn small_launches_that_all_wait_for_room_for_ever_are_stopped_and_another_batch_is_not() {
+fn small_launches_that_all_wait_for_room_for_ever_hold_up_no_other_owner() {
     let greedy = "
 def main():
     cargo = []
@@ -416,13 +461,16 @@ def main():
     for id in 0..60 {
         assert_eq!(launch_as(&mut world, "batch", id, greedy), Reply::Done);
     }
+    assert_eq!(launch_as(&mut world, "@ann/other", 0, modest), Reply::Done);
     assert_eq!(launch_as(&mut world, "other", 0, modest), Reply::Done);
     world.pass(120.0);
-    assert_eq!(world.ask(A, Command::Forget("batch".into())), Reply::Done);
+    assert_eq!(crate::credits::results_at_a(&mut world, "@ann/other"), [json!(null)]);
+    assert!(crate::credits::causes(&mut world).contains(&Cause::Refused));
+    assert_eq!(world.ask(A, Command::CancelBatch("batch".into())), Reply::Done);
     world.pass(10.0);
-    let results = world.ask(A, Command::Results { batch: "other".into(), from: 0, wait: false });
-    let Reply::Results(results) = results else { panic!() };
-    assert_eq!(result(&results.outcomes[0]), json!(null));
+    assert_eq!(world.ask(A, Command::Forget("batch".into())), Reply::Done);
+    assert_eq!(crate::credits::results_at_a(&mut world, "other"), [json!(null)]);
+    assert!(world.peak_bytes < WHOLE_BYTES, "a place reached {}", world.peak_bytes);
 }
 
 #[test]
@@ -457,7 +505,7 @@ fn leases_and_the_names_of_closed_batches_are_counted_and_bounded() {
 }
 
 #[test]
-fn a_launch_whose_own_agents_keep_its_traveller_out_for_ever_is_stopped() {
+fn a_launch_whose_own_agents_keep_its_traveller_out_waits() {
     let source = "
 def hold(cargo):
     travel('b')
@@ -471,7 +519,7 @@ def main():
     world.room =
         |at, bytes| if at == B { little_memory(at, bytes + (6 << 20)) } else { Room::default() };
     world.launch(Limits::default(), source);
-    assert!(failures(&world.finish()).contains(&"BudgetExceeded"));
+    assert_waits_harmlessly(&mut world);
 }
 
 const LARGE_TRAVELLER: &str = "
@@ -634,9 +682,10 @@ fn large_launches_of_one_batch_that_do_not_fit_together_take_turns() {
     );
 }
 
-/// The others hold more than each launch does at the place where it waits, but they wait too.
+/// This is an open bug, which `docs/known-issues.md` lists as H1k.
 #[test]
-fn large_launches_that_wait_for_each_other_at_different_places_are_stopped() {
+#[should_panic = "they all still wait"]
+fn large_launches_that_wait_for_each_other_at_different_places_end() {
     let mut world = World::new();
     (world.room, world.shares_nodes) = (little_memory, true);
     for (number, (first, second)) in [("home", "b"), ("b", "home")].repeat(3).iter().enumerate() {
@@ -825,39 +874,19 @@ fn a_launch_is_not_stopped_for_what_piles_up_during_an_outage() {
     assert_outage_fails_nobody(little_memory, "a", "spawn(deliver, ['b'], parcel)");
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "BudgetExceeded"]
 fn what_an_outage_has_piled_up_at_two_places_leaves_room_for_its_arrival_on_the_same_nodes() {
     assert_outage_fails_nobody(little_memory, "a", "spawn(deliver, ['home', 'b'], parcel)");
 }
 
-/// This is an open bug, which the README lists among the known issues.
-#[test]
-#[should_panic = "BudgetExceeded"]
-fn an_outage_that_keeps_a_receiver_from_its_mailbox_does_not_overflow_it() {
-    for at in ["home", "a"] {
-        assert_outage_fails_nobody(|_, _| Room::default(), at, "send(consumer, parcel)");
-    }
-}
-
 /// The parcels come to 60 MB, and the mailbox has a budget of 24 MiB.
 #[test]
-fn a_mailbox_that_overflows_in_an_outage_fails_only_its_receiver() {
+fn an_outage_that_keeps_a_receiver_from_its_mailbox_does_not_overflow_it() {
     for at in ["home", "a"] {
         let mut world = world_after_an_outage(|_, _| Room::default(), at, "send(consumer, parcel)");
         let outcome = world.finish();
+        assert_eq!((failures(&outcome), outcome.dead_letters), (vec![], 0), "at {at}");
         assert!(world.peak_bytes < 30 << 20, "a place reached {}", world.peak_bytes);
-        assert_eq!(result(&outcome), json!(null));
-        assert!(outcome.failures.len() <= 1, "{:?} at {at}", failures(&outcome));
-        for report in &outcome.failures {
-            assert!(
-                report.failure.message.contains("mailbox is full"),
-                "{}",
-                report.failure.message
-            );
-            assert!(outcome.dead_letters > 0, "the messages are not accounted for");
-        }
     }
 }
 
@@ -893,9 +922,8 @@ def main():
     assert_eq!(result(&world.finish()), json!(750));
 }
 
-/// This is an open bug, which the README lists among the known issues. The place `b` takes its next step a minute late.
+/// The place `b` takes its next step a minute late.
 #[test]
-#[should_panic = "BudgetExceeded"]
 fn an_outage_that_a_home_cannot_see_overflows_no_mailbox() {
     let source = "
 def consume():
@@ -924,7 +952,7 @@ def main():
 fn a_launch_that_keeps_growing_is_stopped_once_an_outage_is_over() {
     let source = "
 def hold(cargo):
-    sleep(10_000)
+    receive()
 def main():
     spawn(travel, 'b')
     while True:
@@ -987,10 +1015,8 @@ fn a_launch_is_stopped_if_its_result_leaves_no_room_for_its_own_delivery() {
     assert!(world.state(HOME).size_bytes() < 20_000);
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "it still waits"]
-fn a_launch_ends_although_the_results_of_its_batch_fill_other_places_of_its_nodes() {
+fn a_launch_waits_while_the_results_of_its_batch_fill_other_places_of_its_nodes() {
     let mut world = World::new();
     (world.room, world.shares_nodes) = (little_memory, true);
     for id in 0..12 {
@@ -999,7 +1025,9 @@ fn a_launch_ends_although_the_results_of_its_batch_fill_other_places_of_its_node
     }
     world.launch(Limits::default(), "def main():\n    travel('b')\n    return 'x' * 4_000_000\n");
     world.pass(300.0);
-    assert_eq!(world.summary(HOME).launches_running, 0, "it still waits");
+    assert_eq!(crate::credits::causes(&mut world), [Cause::Refused]);
+    world.shares_nodes = false;
+    assert_eq!(result(&world.finish()).as_str().map(str::len), Some(4_000_000));
 }
 
 #[test]
@@ -1069,9 +1097,7 @@ def main():
     }
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "the consumer is stuck"]
 fn a_consumer_that_makes_children_can_empty_the_mailbox_that_has_filled_its_home() {
     let source = "
 def consume():
@@ -1156,9 +1182,8 @@ def main():
     assert_eq!(result(&world.finish()), json!(4_000_000));
 }
 
-/// This is an open bug, which the README lists among the known issues. The room is a ninth of a 1 GB host's.
+/// The room is a ninth of a 1 GB host's.
 #[test]
-#[should_panic = "BudgetExceeded"]
 fn tiny_children_that_their_nodes_could_hold_are_not_stopped() {
     let mut world = World::new();
     world.room = little_memory;

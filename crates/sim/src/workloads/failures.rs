@@ -34,9 +34,10 @@ pub fn failure(draw: &mut Draw<'_>) -> Plan {
 pub fn flood(draw: &mut Draw<'_>) -> Plan {
     let messages = draw.random.number(5..=9);
     let arguments = json!([draw.place(), messages]);
-    let mut plan = Plan::new(source!("flood"), arguments, Ending::Returns(json!(true)));
+    let variable = ("stage", "'flooding'");
+    let ending = Ending::Fails { kind: "BudgetExceeded", place: draw.start(), variable };
+    let mut plan = Plan::new(source!("flood"), arguments, ending);
     plan.limits.mailbox = 4;
-    plan.marks("main", "survived", [&draw.start()]);
     Plan { failures: vec!["BudgetExceeded"], dead_letters: messages, ..plan }
 }
 

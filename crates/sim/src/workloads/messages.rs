@@ -90,3 +90,19 @@ pub fn tellers(draw: &mut Draw<'_>) -> Plan {
     }
     plan
 }
+
+pub fn rationed(draw: &mut Draw<'_>) -> Plan {
+    let (routes, place) = (draw.routes(3, 4), draw.place());
+    let (burst, budget) = (draw.random.number(1..=6), draw.random.number(1..=4));
+    let children = draw.random.pick(&[0, 0, 0, 70]);
+    let count = budget + burst * routes.iter().map(|it| it.len() as u64).sum::<u64>();
+    let arguments = json!([routes, burst, budget, place, children]);
+    let mut plan = Plan::new(source!("rationed"), arguments, Ending::Returns(json!(count)));
+    plan.limits.mailbox = budget;
+    for (number, route) in routes.iter().enumerate() {
+        plan.marks(&format!("sender{number}"), "visit", route);
+    }
+    plan.marks("modest", "visit", [&place]);
+    plan.marks("main", "received", [&place]);
+    plan
+}

@@ -65,6 +65,15 @@ pub fn talkative(has_losses: bool) -> Workload {
     if has_losses { travel::hermits } else { messages::partners }
 }
 
+/// A workload whose senders keep running out of credit.
+pub fn short_of_credit(has_losses: bool) -> Workload {
+    fn hermits(draw: &mut Draw<'_>) -> Plan {
+        let plan = travel::hermits(draw);
+        Plan { limits: Limits { mailbox: 1, ..plan.limits }, ..plan }
+    }
+    if has_losses { hermits } else { messages::rationed }
+}
+
 pub enum Ending {
     Returns(Value),
     /// `variable` is one that the report must show, with its `repr`.

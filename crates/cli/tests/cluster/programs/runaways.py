@@ -1,6 +1,6 @@
 """Agents that would go on for ever, or fill a place, if nothing stopped them."""
 
-from waypoint import AgentFailed, Deadlock, places, ref, send, sleep, spawn, travel
+from waypoint import Deadlock, me, places, ref, send, sleep, spawn, travel
 
 
 def idle():
@@ -8,15 +8,16 @@ def idle():
     sleep(1e9)
 
 
+def deaf(parent):
+    travel(places()[1])
+    parent.join()
+
+
 def deaf_receiver():
-    receiver = spawn(idle)
+    receiver = spawn(deaf, me())
     for number in range(150):
         travel(places()[number % 3])
         send(receiver, number)
-    try:
-        receiver.join()
-    except AgentFailed as error:
-        return str(error)
 
 
 class Relay:
