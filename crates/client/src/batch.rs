@@ -6,7 +6,7 @@ use serde::de::IgnoredAny;
 use tokio::time::sleep;
 use waypoint_map::NodeId;
 
-use crate::api::{Code, Lines, Problem, Progress, check_name};
+use crate::api::{Code, Problem, Progress, check_name};
 use crate::due_queue::produce;
 use crate::request::{Request, RetryReason};
 use crate::route::Route;
@@ -25,9 +25,10 @@ impl Client {
                 let request = Request { path, ..request.clone() };
                 let mut progress: Progress = client.call(&mut route, &request).await?;
                 if let Some(outcome) = &progress.outcome
-                    && let Some(unread) = unread_after_a_loss(&read, &outcome.output)
+                    && outcome.output_incomplete
                 {
-                    progress.output = unread;
+                    // If the home was lost, a position in its output means nothing.
+                    progress.output = outcome.output.without(&read).into_text();
                 }
                 read += &progress.output;
                 if let Some(trace) = &progress.trace {
@@ -104,35 +105,5 @@ fn in_doubt(refusal: &Problem, unanswered_at: NodeId) -> Problem {
             refusal.message
         ),
         remedy: "do not count on this batch's outcomes being kept once it has ended".to_owned(),
-    }
-}
-
-/// If the launch's home was lost, the output that survives may lack lines that have been read, and a
-/// position in the old output then means nothing. In that case, returns the lines that are new.
-fn unread_after_a_loss(read: &str, whole: &Lines) -> Option<String> {
-    let (mut lines, mut earlier) = (whole.iter(), read.split_terminator('\n'));
-    let continues = |piece: &str| {
-        let line = piece.strip_suffix('\n');
-        lines.next().is_some_and(|it| line.map_or(it.starts_with(piece), |line| it == line))
-    };
-    if read.split_inclusive('\n').all(continues) {
-        return None;
-    }
-    let unread = whole.iter().skip_while(|line| earlier.any(|it| it == *line));
-    Some(unread.flat_map(|line| [line, "\n"]).collect())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn output_that_survives_a_lost_home_is_neither_skipped_nor_torn() {
-        let unread = |read, whole| unread_after_a_loss(read, &Lines::of(whole));
-        assert_eq!(unread("one\ntw", "one\ntwo\nthree"), None);
-        assert_eq!(unread("", "one\n"), None);
-        assert_eq!(unread("one\n", "second\n").unwrap(), "second\n");
-        assert_eq!(unread("one\ntwo\n", "two\nthree\n").unwrap(), "three\n");
-        assert_eq!(unread("one\ntwo\n", "").unwrap(), "");
     }
 }

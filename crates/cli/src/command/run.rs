@@ -192,7 +192,7 @@ impl Job {
 
     async fn follow(&self, client: &Client, mut narrator: Narrator) -> Result<Outcome, Error> {
         let mut news = client.follow(&self.batch, LAUNCH_ID);
-        let mut printed_bytes = 0;
+        let mut printed = String::new();
         let mut checks = tokio::time::interval(WAIT_CHECK_INTERVAL);
         loop {
             let progress = tokio::select! {
@@ -203,9 +203,15 @@ impl Job {
                 }
             };
             let Some(progress) = progress else { break };
-            self.show(&progress, printed_bytes, &mut narrator)?;
-            printed_bytes += progress.output.len();
+            self.show(&progress, printed.len(), &mut narrator)?;
+            printed += &progress.output;
             let Some(mut outcome) = progress.outcome else { continue };
+            // Some lines may have been shown before the gap was known.
+            if let Some(after_gap) = &mut outcome.output_after_gap {
+                let mut all = outcome.output.clone();
+                after_gap.iter().for_each(|line| all.push(line));
+                *after_gap = all.without(&printed);
+            }
             narrator.finish().inspect(|line| output::note(line));
             if self.shows_memory {
                 let peak = progress.trace.and_then(|trace| trace.peak);

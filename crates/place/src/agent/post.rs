@@ -13,7 +13,7 @@ use crate::agent::report::Report;
 use crate::agent::resident::Boundary;
 use crate::agent::trace::Note;
 use crate::common::sizes;
-use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
+use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Stamp};
 
 /// Everything that one step has to tell the launch's home. Each item is a *post*.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +23,7 @@ pub struct Posts {
     /// order.
     pub machine: AgentId,
     pub number: u64,
+    pub stamp: Stamp,
     pub address: Address,
     pub posts: Vec<Post>,
 }

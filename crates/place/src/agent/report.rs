@@ -24,6 +24,9 @@ pub struct Outcome {
     pub output: String,
     /// How much of the end of `output` was printed after letters had been lost.
     pub after_gap_bytes: usize,
+    /// The starts and ends of the parts of the output, in the order in which readers of the running launch got them.
+    /// It is empty if that is the output's own order.
+    pub arrival: Vec<(usize, usize)>,
     /// The reports of the launch's other agents that failed.
     pub failures: Vec<Report>,
     pub dead_letters: u64,
@@ -46,12 +49,33 @@ pub struct Report {
 }
 
 impl Outcome {
+    /// The output before the gap that a reader lacks who has followed the running launch for so many bytes.
+    pub fn output_unread_after(&self, read_bytes: usize) -> String {
+        let (before_gap, _) = self.output_around_gap();
+        // A trace gives positions in what readers got.
+        if self.arrival.is_empty() || (read_bytes == 0 && self.trace.is_none()) {
+            return before_gap.get(read_bytes..).unwrap_or_default().to_owned();
+        }
+        let mut to_skip = read_bytes;
+        let parts = self.arrival.iter().filter_map(|&(start, end)| {
+            let skipped = to_skip.min(end.saturating_sub(start));
+            to_skip -= skipped;
+            before_gap.get(start + skipped..end.min(before_gap.len()))
+        });
+        parts.collect()
+    }
+
     /// Roughly its size, with the whole states of its failed agents.
     pub(crate) fn size_bytes(&self) -> usize {
         let reports = self.reports().map(Report::size_bytes);
         let trace = self.trace.as_ref().map_or(0, |trace| trace.size_bytes());
-        let texts = self.id.len() + self.output.len() + self.result.as_ref().map_or(0, String::len);
+        let texts =
+            self.id.len() + self.output_bytes() + self.result.as_ref().map_or(0, String::len);
         sizes::OUTCOME + texts + trace + reports.sum::<usize>() + self.saved_bytes()
+    }
+
+    fn output_bytes(&self) -> usize {
+        self.output.len() + self.arrival.len() * sizes::OUTPUT_PART
     }
 
     /// Drops the whole states of its failed agents, and keeps their short forms.
@@ -97,7 +121,7 @@ pub(crate) fn outcome_bytes(outcome: &Outcome) -> usize {
     sizes::OUTCOME
         + outcome.id.len()
         + result
-        + outcome.output.len()
+        + outcome.output_bytes()
         + outcome.trace.as_ref().map_or(0, |trace| trace.size_bytes())
         + outcome.failures.iter().map(Report::size_bytes).sum::<usize>()
 }

@@ -22,7 +22,7 @@ pub use lease::{Lease, LeaseState};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
 pub use reply::{Rejection, Reply, Results};
-pub use salvage::{Evidence, Found, LettersPrinted, Printed, Salvaged, SalvagedLeftovers, Trust};
+pub use salvage::{Evidence, Found, Printed, Salvaged, SalvagedLeftovers, Trust};
 
 /// Pairs a reply with its command. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

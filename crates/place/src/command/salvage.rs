@@ -9,6 +9,7 @@ use waypoint_machine::{ProgramHash, SavedState};
 use crate::agent::leftovers::{Leftovers, Origin};
 use crate::agent::report::{Outcome, Report};
 use crate::common::sizes;
+pub use crate::home::output::Printed;
 use crate::ids::{AgentId, Era, Name, Timestamp};
 
 /// What a surviving replica of a lost place had of one batch, for one home.
@@ -38,34 +39,6 @@ pub struct SalvagedLeftovers {
     /// Of two from one origin, the one with the greater age is kept.
     pub age: u64,
     pub leftovers: Arc<Leftovers>,
-}
-
-/// What a running launch had printed, as a replica of its lost home has it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Printed {
-    pub text: String,
-    pub letters: LettersPrinted,
-}
-
-/// The letters that an output covers.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LettersPrinted {
-    /// How many of each machine's letters. Their senders may send them again.
-    pub counts: BTreeMap<AgentId, u64>,
-    /// The launch's machine, if it had only one after those letters. Then that machine's next letter is known to come
-    /// next in the output. Among several, any line may follow from a line of another that is lost or yet to come.
-    pub sole_machine: Option<AgentId>,
-}
-
-impl Printed {
-    pub(crate) fn size_bytes(&self) -> usize {
-        sizes::PRINTED + self.text.len() + self.letters.counts.len() * sizes::LETTER_COUNT
-    }
-
-    /// This is greater for a replica that is more up to date.
-    pub(crate) fn extent(&self) -> (usize, u128) {
-        (self.text.len(), self.letters.counts.values().copied().map(u128::from).sum())
-    }
 }
 
 /// An outcome that a replica of a lost place has.

@@ -20,6 +20,7 @@ pub const MEMBER_ENTRY: usize = 304;
 pub const MESSAGE: usize = 32;
 pub const NAME: usize = 24;
 pub const OUTCOME: usize = 136;
+pub const OUTPUT_PART: usize = 16;
 pub const POST: usize = 160;
 pub const PRINTED: usize = 96;
 pub const REPORT: usize = 256;

@@ -16,7 +16,7 @@ use crate::agent::launch::ClaimedLaunch;
 use crate::agent::resident::Traveller;
 use crate::handoff::letter::Letter;
 use crate::home::Verdict;
-use crate::ids::{PlaceId, Sequence};
+use crate::ids::{PlaceId, Sequence, Stamp};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
@@ -30,7 +30,7 @@ pub struct Message {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Body {
     /// The source has committed the verdicts on everything below `floor`.
-    Offer { floor: Sequence, cargo: Cargo },
+    Offer { floor: Sequence, stamp: Stamp, cargo: Cargo },
     /// An offer without its cargo. Every retry is a probe, and so is the first attempt for a large
     /// cargo.
     Probe { floor: Sequence, kind: CargoKind, cargo_bytes: u64, attempt: u32 },

@@ -6,7 +6,6 @@
 //! post that announced the machine. The home therefore sees events in causal order, and can tell that
 //! the launch has ended by counting the agents that were born and the agents that ended.
 
-use std::cmp::max_by_key;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -17,6 +16,7 @@ use waypoint_machine::{Encoding, ProgramHash};
 use super::credits::Credits;
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
+use super::output::{Mark, Printed, Sorted, announced};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::{Limits, NewLaunch};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
@@ -25,11 +25,9 @@ use crate::agent::report::{Outcome, Report};
 use crate::agent::resident::Wakeup;
 use crate::agent::trace::{Happening, Note, Trace};
 use crate::command::view::Failed;
-use crate::command::{LettersPrinted, Printed};
 use crate::common::sizes;
-use crate::ids::{AgentId, Name, PlaceId, Timestamp};
+use crate::ids::{AgentId, Name, PlaceId, Stamp, Timestamp};
 
-const OUTPUT_BYTES_MAX: usize = 64 << 20;
 /// The budget of children applies to each agent, so it cannot stop a deep tree of agents. The launch as
 /// a whole may therefore have only this many living agents more than one agent's budget.
 const AGENTS_HEADROOM: u64 = 100_000;
@@ -52,7 +50,6 @@ pub struct Launch {
     pub(crate) arguments: Bytes,
     /// The launch's machines, by their outermost agents.
     pub(crate) machines: BTreeMap<AgentId, Correspondent>,
-    pub(crate) letters_arrived: u64,
     pub(crate) members: BTreeMap<AgentId, Member>,
     pub(crate) cancellation: Option<Cancellation>,
     pub(crate) dead_letters: u64,
@@ -69,15 +66,8 @@ pub struct Launch {
     pub(crate) is_rebuilt: bool,
     pub(crate) live_agents: u64,
     pub(crate) live_servers: u64,
-    pub(crate) output: String,
+    pub(crate) output: Printed,
     pub(crate) has_dropped_output: bool,
-    /// What was printed after letters were lost. It is shown only with the outcome, because a reader that
-    /// has seen the lost output could not tell where to go on from.
-    pub(crate) output_after_gap: String,
-    /// How much of the start of that is from a replica of the lost home, and so follows `output` with no gap.
-    pub(crate) restored_bytes: usize,
-    /// The letters that the output up to there covers, unless that is just those that were read.
-    pub(crate) letters_printed: Option<Box<LettersPrinted>>,
     pub(crate) trace: Option<Box<Trace>>,
     pub(crate) result: Option<Result<String, Box<Report>>>,
     /// The program that can show the values which children have returned.
@@ -101,6 +91,8 @@ pub struct Launch {
 pub struct Correspondent {
     pub(crate) is_announced: bool,
     pub(crate) letters_read: u64,
+    /// That of the last letter that was read, or else of the machine's birth.
+    pub(crate) stamp: Stamp,
     pub(crate) early: BTreeMap<u64, Unread>,
     /// The server whose reply it waits for.
     pub calling: Option<AgentId>,
@@ -109,8 +101,7 @@ pub struct Correspondent {
 /// A letter that cannot be read yet.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Unread {
-    /// How many of the launch's letters had arrived before it.
-    pub(crate) arrival: u64,
+    pub(crate) stamp: Stamp,
     pub(crate) address: Address,
     pub(crate) posts: Vec<Post>,
 }
@@ -168,7 +159,6 @@ impl Launch {
             limits: Limits::default(),
             arguments: Bytes::new(),
             machines: BTreeMap::new(),
-            letters_arrived: 0,
             members: BTreeMap::new(),
             cancellation: None,
             dead_letters: 0,
@@ -180,11 +170,8 @@ impl Launch {
             is_rebuilt: false,
             live_agents: 1,
             live_servers: 0,
-            output: String::new(),
+            output: Printed::default(),
             has_dropped_output: false,
-            output_after_gap: String::new(),
-            restored_bytes: 0,
-            letters_printed: None,
             trace: None,
             result: None,
             program: ProgramHash::default(),
@@ -217,7 +204,7 @@ impl Launch {
             + self.live().saturating_sub(1) as usize * CHILD_BYTES
             + (self.kept_bytes + self.saved_bytes) as usize;
         // Copies of the state share nearly everything, but not the output.
-        let texts = self.arguments.len() + 2 * self.output.len();
+        let texts = self.arguments.len() + 2 * self.output.size_bytes();
         let of_mail = self.mail_bytes + self.leftovers.as_ref().map_or(0, |it| it.size_bytes());
         sizes::LAUNCH + texts + of_main + of_agents + of_mail
     }
@@ -232,70 +219,32 @@ impl Launch {
         }
     }
 
+    /// What readers may see of the output so far.
     pub fn output(&self) -> &str {
-        &self.output
+        self.output.streamed()
     }
 
-    /// The output up to its first gap.
+    /// The output, and which letters it covers.
     pub fn printed(&self) -> Printed {
-        let letters = self.letters_printed.as_deref().cloned().unwrap_or_else(|| {
-            let announced = self.machines.iter().filter(|(_, it)| it.is_announced);
-            let mut counts: BTreeMap<_, _> =
-                announced.map(|(id, it)| (*id, it.letters_read)).collect();
-            let sole_machine = counts.keys().next().copied().filter(|_| counts.len() == 1);
-            let ended = self.members.iter().filter(|(_, it)| !it.has_mailbox());
-            counts.extend(ended.map(|(id, _)| (*id, u64::MAX)));
-            LettersPrinted { counts, sole_machine }
-        });
-        let restored = self.output_after_gap.get(..self.restored_bytes).unwrap_or_default();
-        Printed { text: self.output.clone() + restored, letters }
+        let mut printed = self.output.clone();
+        printed.stop_at(self.marks());
+        printed
+    }
+
+    pub(super) fn marks(&self) -> BTreeMap<AgentId, Mark> {
+        let announced = self.machines.iter().filter(|(_, it)| it.is_announced);
+        let living =
+            announced.map(|(id, it)| (*id, Mark { letters: it.letters_read, stamp: it.stamp }));
+        let ended = self.members.iter().filter(|(_, it)| !it.has_mailbox());
+        let first = [(AgentId::FIRST, Mark::default())];
+        let mut marks = BTreeMap::from(first);
+        marks.extend(living.chain(ended.map(|(id, _)| (*id, Mark::ENDED))));
+        marks
     }
 
     /// Leaves out what has been printed since this record was `earlier`.
     pub fn take_back_output(&mut self, earlier: Option<&Launch>) {
-        self.output.truncate(earlier.map_or(0, |it| it.output.len()));
-        self.restored_bytes = earlier.map_or(0, |it| it.restored_bytes);
-        self.letters_printed =
-            Some(earlier.map(Launch::printed).unwrap_or_default().letters.into());
-    }
-
-    /// Adds the output that the lost home had, if that is more than is here, and that of the letters which continue it.
-    pub(super) fn restore_output(&mut self, salvaged: Printed) {
-        let Printed { text, letters } = max_by_key(salvaged, self.printed(), Printed::extent);
-        let Some(lost) = text.strip_prefix(&self.output) else { return };
-        self.output_after_gap.insert_str(0, lost);
-        (self.restored_bytes, self.letters_printed) = (lost.len(), Some(letters.into()));
-        let mut machines = std::mem::take(&mut self.machines);
-        for (id, machine) in &mut machines {
-            for (number, letter) in &mut machine.early {
-                self.continue_output(*id, *number, &mut letter.posts);
-            }
-        }
-        self.machines = machines;
-    }
-
-    /// Takes the output out of a letter, if the restored output has it already, or if it is the next letter of the
-    /// launch's only machine.
-    fn continue_output(&mut self, machine: AgentId, number: u64, posts: &mut Vec<Post>) {
-        let Some(letters) = self.letters_printed.as_deref_mut() else { return };
-        let Some(count) = letters.counts.get_mut(&machine) else { return };
-        let is_next = number == *count && letters.sole_machine == Some(machine);
-        if is_next {
-            *count += 1;
-            letters
-                .sole_machine
-                .take_if(|_| posts.iter().any(|it| matches!(it, Post::Parted { .. })));
-        } else if number >= *count {
-            return;
-        }
-        posts.retain(|post| {
-            let Post::Output(text) = post else { return true };
-            if is_next && self.output.len() + self.restored_bytes <= OUTPUT_BYTES_MAX {
-                self.output_after_gap.insert_str(self.restored_bytes, text);
-                self.restored_bytes += text.len();
-            }
-            false
-        });
+        self.output = earlier.map_or_else(|| Launch::blank().printed(), Launch::printed);
     }
 
     pub fn trace(&self) -> Option<&Trace> {
@@ -397,7 +346,7 @@ impl Launch {
         let (leftovers, has_dropped_output) = (leftovers.map(Arc::from), self.has_dropped_output);
         let message = "the launch's home lost count of its agents";
         let miscounted = || Err(Box::new(Report::bare("MachineFault", message, home)));
-        let Launch { result, output, output_after_gap, failures, dead_letters, trace, .. } = self;
+        let Launch { result, output, failures, dead_letters, trace, .. } = self;
         let result = match result.unwrap_or_else(miscounted) {
             // `main` may return before the cancellation reaches it, or before a child prints.
             Ok(json) if self.has_dropped_output => {
@@ -406,13 +355,13 @@ impl Launch {
             }
             result => result,
         };
-        let after_gap_bytes = output_after_gap.len().saturating_sub(self.restored_bytes);
-        let output = output + &output_after_gap;
+        let Sorted { output, after_gap_bytes, arrival } = output.into_sorted();
         Outcome {
             id,
             result,
             output,
             after_gap_bytes,
+            arrival,
             failures,
             dead_letters,
             trace,
@@ -428,8 +377,8 @@ impl Launch {
     /// Ends a rebuilt launch with the outcome that it had before its home was lost.
     pub fn end_with(&mut self, outcome: Outcome, effects: &mut Effects) {
         effects.failed_children.extend(outcome.failed_children(effects.clock));
-        let (output, output_after_gap) = outcome.output_around_gap();
-        let (output, output_after_gap) = (output.to_owned(), output_after_gap.to_owned());
+        let (before_gap, after_gap) = outcome.output_around_gap();
+        let output = Printed::around_gap(before_gap, after_gap);
         let Outcome { result, failures, dead_letters, trace, .. } = outcome;
         let (result, live_agents) = (Some(result), 0);
         *self = Launch {
@@ -437,7 +386,6 @@ impl Launch {
             leftovers: outcome.leftovers.map(|it| Box::new(Arc::unwrap_or_clone(it))),
             result,
             output,
-            output_after_gap,
             failures,
             dead_letters,
             trace,
@@ -476,31 +424,33 @@ impl Launch {
         }
     }
 
-    pub fn read(&mut self, mut letter: Posts, effects: &mut Effects) {
+    pub fn read(&mut self, letter: Posts, effects: &mut Effects) {
         self.meet_first_agent();
         if self.has_lost_letters {
             // The launch must wait for an agent that was born after the loss recovery had counted them.
             births(&letter.posts).for_each(|agent| self.admit_if_unknown(agent, effects));
-            self.continue_output(letter.machine, letter.number, &mut letter.posts);
+            self.output.read_later(letter.machine, letter.number, letter.stamp, &letter.posts);
             return self.read_after_gap(letter.address, letter.posts, effects);
         }
         self.mail_bytes += posts_bytes(&letter.posts);
         let correspondent = self.machines.entry(letter.machine).or_default();
-        let Posts { address, posts, .. } = letter;
-        let arrival = self.letters_arrived;
-        self.letters_arrived += 1;
-        correspondent.early.insert(letter.number, Unread { arrival, address, posts });
-        let mut readable = vec![letter.machine];
-        // One letter may let those of several machines be read. They are merged by their arrival.
-        let mut ready = BTreeSet::new();
-        loop {
-            ready.extend(readable.drain(..).filter_map(|id| self.first_arrival(id)));
-            let Some((_, machine)) = ready.pop_first() else { break };
-            let Some((address, posts)) = self.next_letter(machine) else { continue };
-            for post in posts {
-                readable.extend(self.read_post(machine, address, post, effects));
+        let Posts { stamp, address, posts, .. } = letter;
+        correspondent.early.insert(letter.number, Unread { stamp, address, posts });
+        // One letter may let those of several machines be read. They are merged by stamp.
+        let mut ready = BTreeSet::from([(stamp, letter.machine)]);
+        while let Some((_, machine)) = ready.pop_first() {
+            let Some((earlier, Unread { stamp, address, posts })) = self.next_letter(machine)
+            else {
+                continue;
+            };
+            for (child, is_spawned) in announced(&posts) {
+                self.announce(child, if is_spawned { stamp } else { earlier });
+                ready.extend(self.first_unread(child));
             }
-            readable.push(machine);
+            posts
+                .into_iter()
+                .for_each(|post| self.read_post(machine, stamp, address, post, effects));
+            ready.extend(self.first_unread(machine));
         }
         self.close_servers_if_alone(effects);
         self.stop_if_deadlocked_by_loss(effects);
@@ -550,37 +500,33 @@ impl Launch {
         letters.flat_map(|(_, it)| births(&it.posts)).collect()
     }
 
-    /// Takes the letters that wait behind one that will never come. They are in the order of their arrival, except
-    /// that none is before an earlier letter of its own machine, or before the one that announces that machine.
-    pub(super) fn take_unread(&mut self) -> Vec<(Address, Vec<Post>)> {
-        let parted =
-            |post: &Post| if let Post::Parted { agent } = post { Some(*agent) } else { None };
-        let letters = self.machines.values().flat_map(|machine| machine.early.values());
-        let announced_later =
-            BTreeSet::from_iter(letters.flat_map(|it| &it.posts).filter_map(parted));
-        let mut joining = Vec::from_iter(
-            self.machines.keys().copied().filter(|id| !announced_later.contains(id)),
-        );
-        // Each machine that may go on, by the arrival of its next letter.
-        let (mut ready, mut unread) = (BTreeSet::new(), Vec::new());
-        loop {
-            ready.extend(joining.drain(..).filter_map(|id| self.first_arrival(id)));
-            let Some((_, id)) = ready.pop_first() else { return unread };
-            if let Some((_, letter)) =
-                self.machines.get_mut(&id).and_then(|it| it.early.pop_first())
-            {
-                joining.extend(letter.posts.iter().filter_map(parted).chain([id]));
-                unread.push((letter.address, letter.posts));
+    /// Stops reading letters in order, and reads those that wait behind one that will never come.
+    pub(super) fn read_all_after_gap(&mut self, effects: &mut Effects) {
+        self.output.stop_at(self.marks());
+        let mut unread = Vec::new();
+        for (id, machine) in &mut self.machines {
+            for (number, letter) in std::mem::take(&mut machine.early) {
+                self.output.read_later(*id, number, letter.stamp, &letter.posts);
+                unread.push(letter);
             }
+        }
+        unread.into_iter().for_each(|it| self.read_after_gap(it.address, it.posts, effects));
+    }
+
+    /// Lets a new machine's letters be read. A caller that has waited for credit announces it twice.
+    fn announce(&mut self, machine: AgentId, stamp: Stamp) {
+        if !self.has_seen_end_of(machine) && self.letters_read(machine).is_none() {
+            let correspondent = self.machines.entry(machine).or_default();
+            (correspondent.is_announced, correspondent.stamp) = (true, stamp);
         }
     }
 
-    /// When the first of a machine's unread letters arrived, and the machine.
-    fn first_arrival(&self, machine: AgentId) -> Option<(u64, AgentId)> {
-        Some((self.machines.get(&machine)?.early.first_key_value()?.1.arrival, machine))
+    fn first_unread(&self, machine: AgentId) -> Option<(Stamp, AgentId)> {
+        Some((self.machines.get(&machine)?.early.first_key_value()?.1.stamp, machine))
     }
 
-    fn next_letter(&mut self, machine: AgentId) -> Option<(Address, Vec<Post>)> {
+    /// Takes the machine's next letter, if it can be read. It comes with the machine's stamp before it.
+    fn next_letter(&mut self, machine: AgentId) -> Option<(Stamp, Unread)> {
         let correspondent = self.machines.get_mut(&machine).filter(|each| each.is_announced)?;
         let Unread { posts, .. } = correspondent.early.get(&correspondent.letters_read)?;
         if posts.last() == Some(&Post::Interrupted) {
@@ -593,31 +539,30 @@ impl Launch {
             correspondent.early = BTreeMap::new();
         }
         self.mail_bytes = self.mail_bytes.saturating_sub(posts_bytes(&letter.posts));
-        Some((letter.address, letter.posts))
+        Some((std::mem::replace(&mut correspondent.stamp, letter.stamp), letter))
     }
 
-    /// Acts on one post. If the post announces a new machine, returns that machine, whose letters may
-    /// now be read.
     fn read_post(
         &mut self,
         machine: AgentId,
+        stamp: Stamp,
         address: Address,
         post: Post,
         effects: &mut Effects,
-    ) -> Option<AgentId> {
+    ) {
         match post {
-            Post::Output(text) => self.print(&text, effects),
-            Post::Interrupted => {}
+            Post::Output(text) if self.output.print(machine, stamp, &text) => {
+                effects.has_news = true
+            }
+            Post::Output(_) => {
+                self.has_dropped_output = true;
+                self.cancel(Cancellation::TooMuchOutput, effects);
+            }
+            Post::Interrupted | Post::Parted { .. } => {}
             Post::Note(note) => self.note(*note, address, effects),
             Post::Cancelled => self.cancel(Cancellation::Requested, effects),
             Post::OutOfRoom => self.cancel(Cancellation::OutOfRoom, effects),
             Post::Born { agent, is_server } => self.admit(agent, is_server, effects),
-            // A caller that has waited for credit says so twice.
-            Post::Parted { agent } if self.has_seen_end_of(agent) => {}
-            Post::Parted { agent } => {
-                self.machines.entry(agent).or_default().is_announced = true;
-                return Some(agent);
-            }
             Post::Send { to, message } => self.deposit(machine, to, message, effects),
             Post::Reply { server, reply } => self.reply(server, reply, effects),
             Post::Await { agent, awaited } => self.wait(agent, machine, address, awaited, effects),
@@ -637,7 +582,6 @@ impl Launch {
                 self.count_kept(kept_bytes, effects);
             }
         }
-        None
     }
 
     fn count_kept(&mut self, bytes: usize, effects: &mut Effects) {
@@ -648,24 +592,9 @@ impl Launch {
         }
     }
 
-    fn print(&mut self, text: &str, effects: &mut Effects) {
-        if self.output.len() > OUTPUT_BYTES_MAX {
-            self.has_dropped_output = true;
-            return self.cancel(Cancellation::TooMuchOutput, effects);
-        }
-        self.output += text;
-        effects.has_news = true;
-    }
-
-    pub(super) fn print_after_gap(&mut self, text: &str) {
-        if self.output.len() + self.output_after_gap.len() <= OUTPUT_BYTES_MAX {
-            self.output_after_gap += text;
-        }
-    }
-
     fn note(&mut self, note: Note, address: Address, effects: &mut Effects) {
         if let Some(trace) = &mut self.trace {
-            trace.file(note, address.place, self.output.len() as u64);
+            trace.file(note, address.place, self.output.text.len() as u64);
             effects.has_news = true;
         }
     }

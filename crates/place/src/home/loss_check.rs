@@ -52,7 +52,8 @@ impl Launch {
         }
         reports.into_iter().for_each(|report| self.hear_of_stranded(report.agent, report));
         if may_lack_births && self.is_rebuilt {
-            self.restore_output(printed);
+            self.output.stop_at(self.marks());
+            self.output.merge(printed);
         }
     }
 
@@ -121,9 +122,7 @@ impl Launch {
             self.cancel(cancellation, effects);
             effects.cancellations.push((None, cancellation));
             effects.leaves_orphans = true;
-            for (address, posts) in self.take_unread() {
-                self.read_after_gap(address, posts, effects);
-            }
+            self.read_all_after_gap(effects);
         }
         for agent in unseen {
             self.admit_if_unknown(agent, effects);
@@ -156,6 +155,9 @@ impl Launch {
         if let Some(known) = own.or(copy) {
             report = report.with_state_of(known);
         }
+        if let Some(machine) = self.machines.get(&agent) {
+            self.output.note_gap(machine.stamp);
+        }
         self.end(agent, End::Failed(Box::new(report)), Vec::new(), effects);
     }
 
@@ -175,7 +177,6 @@ impl Launch {
                 Post::Await { .. } => {
                     effects.wakeups.push((address, Wakeup::Cancelled(Cancellation::LettersLost)))
                 }
-                Post::Output(text) => self.print_after_gap(&text),
                 Post::Send { to, message } => {
                     self.keep(LeftoverKind::Message, to, message, LEFTOVERS_BYTES_MAX)
                 }

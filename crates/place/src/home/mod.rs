@@ -10,6 +10,7 @@ pub mod leases;
 pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;
+pub mod output;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -297,17 +298,19 @@ impl Home {
 
     /// A launch's output from this byte on, its trace from this entry on, and any outcome.
     pub fn progress(&self, key: &LaunchKey, from: u64, notes_from: u64) -> Option<Reply> {
-        let reply = |output: &str, trace: Option<&Trace>, outcome| Reply::Progress {
-            output: output.get(from as usize..).unwrap_or_default().to_owned(),
+        let reply = |output: String, trace: Option<&Trace>, outcome| Reply::Progress {
+            output,
             trace: trace.map(|trace| trace.starting_at(notes_from)),
             outcome,
         };
         let batch = self.batches.get(&key.batch)?;
         if let Some(launch) = batch.running.get(&key.id) {
-            return Some(reply(launch.output(), launch.trace(), None));
+            let output = launch.output().get(from as usize..).unwrap_or_default();
+            return Some(reply(output.to_owned(), launch.trace(), None));
         }
         let outcome = batch.outcomes.get(&key.id)?;
-        Some(reply(&outcome.output, outcome.trace.as_deref(), Some(outcome.clone())))
+        let output = outcome.output_unread_after(from as usize);
+        Some(reply(output, outcome.trace.as_deref(), Some(outcome.clone())))
     }
 
     pub fn results(&self, batch: &Name, from: u64) -> Results {

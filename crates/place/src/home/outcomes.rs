@@ -250,6 +250,7 @@ mod tests {
             dead_letters: 0,
             trace: None,
             after_gap_bytes: 0,
+            arrival: Vec::new(),
             has_dropped_output: false,
             leftovers: None,
         }

@@ -136,7 +136,10 @@ impl Leader {
     /// Decides an offer that has reached the front of the input queue.
     pub(super) fn decide(&mut self, context: Context<'_>, mut message: Message) {
         let was_queued = self.queued_offers.remove(&(message.to, message.from, message.sequence));
-        let Body::Offer { floor, ref cargo } = message.body else { return };
+        let Body::Offer { floor, stamp, ref cargo } = message.body else { return };
+        if stamp > self.draft.state().stamp && self.is_undecided(&message) {
+            self.draft.change_without_urgency(Change::Stamp(stamp), context);
+        }
         let kind = cargo.kind();
         self.queued_launches -= usize::from(was_queued && kind == CargoKind::Launch);
         let has_code = message.programs().all(|program| context.programs.contains_key(&program));

@@ -298,7 +298,7 @@ fn offer(committed: &State, (to, sequence): Key, mut cargo: Cargo, clocks: Clock
         from: committed.id,
         to,
         sequence,
-        body: Body::Offer { floor: committed.outbox.floor(to), cargo },
+        body: Body::Offer { floor: committed.outbox.floor(to), stamp: committed.stamp, cargo },
     }
 }
 

@@ -20,7 +20,7 @@ use crate::common::delta::Delta;
 use crate::handoff::letter::Letter;
 use crate::home::{CreditDecision, Verdict};
 use crate::ids::{
-    AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp,
+    AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp,
 };
 use crate::store::tables::Write;
 
@@ -171,6 +171,8 @@ pub enum Change {
         launch: Box<LaunchKey>,
         decision: CreditDecision,
     },
+    /// Raises the place's stamp to that of an offer.
+    Stamp(Stamp),
 }
 
 impl Change {

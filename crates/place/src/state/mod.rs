@@ -45,7 +45,7 @@ use crate::common::ledger::{Ledger, Usage};
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::leases::Leases;
 use crate::home::{Home, Launch, Verdict};
-use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
+use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp};
 use crate::record::{Change, Lifecycle};
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
@@ -93,6 +93,7 @@ pub struct State {
     pub(crate) sessions: Sessions,
     pub(crate) leases: Leases,
     pub(crate) document: Document,
+    pub(crate) stamp: Stamp,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -163,6 +164,7 @@ impl State {
             sessions: Sessions::default(),
             leases: Leases::default(),
             document: Document::default(),
+            stamp: Stamp::default(),
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
         state
@@ -308,6 +310,9 @@ impl State {
             Change::Remove { id } => drop(self.take(id)),
             Change::Mail { to, letter } => {
                 self.loss_recovery.notice_letter(to, &letter);
+                if let Letter::Posts(posts) = &*letter {
+                    self.stamp = self.stamp.max(posts.stamp);
+                }
                 match *letter {
                     Letter::Posts(posts) if self.is_here(to) => self.read_posts(to, posts, events),
                     Letter::Wakeup { resident, wakeup, .. } if self.is_here(to) => {
@@ -365,6 +370,7 @@ impl State {
                 self.end_handover(from, is_taken_over, events)
             }
             Change::Fence(losses) => self.fence(losses, events),
+            Change::Stamp(stamp) => self.stamp = self.stamp.max(stamp),
             Change::Halt => self.is_halted = true,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {

@@ -131,6 +131,7 @@ impl State {
                         result: Err(report.into()),
                         output,
                         after_gap_bytes: 0,
+                        arrival: Vec::new(),
                         trace: None,
                         ..outcome
                     };
@@ -164,7 +165,12 @@ impl State {
             }
             let printed = home.running_from(None).map(|(key, launch)| (key, launch.printed()));
             for (key, printed) in printed.filter(|(_, it)| *it != Printed::default()) {
-                let part = parts.with_room(*id, &key.batch, None, printed.size_bytes());
+                let part = parts.with_room(
+                    *id,
+                    &key.batch,
+                    None,
+                    crate::common::sizes::PRINTED + printed.size_bytes(),
+                );
                 part.printed.push((key.id, printed));
             }
         }
@@ -386,10 +392,7 @@ impl State {
         }
         for (id, printed) in printed {
             if is_due || home.may_yet_learn_of(&key(&id)) {
-                let kept = &mut home.remains.entry(key(&id)).or_default().printed;
-                if kept.extent() <= printed.extent() {
-                    *kept = printed;
-                }
+                home.remains.entry(key(&id)).or_default().printed.merge(printed);
             } else if home.outcome(&key(&id)).is_none_or(|it| !it.output.starts_with(&printed.text))
             {
                 let (age, output) =

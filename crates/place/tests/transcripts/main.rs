@@ -15,6 +15,7 @@ mod inspection;
 mod launches;
 mod leftovers;
 mod messages;
+mod output;
 mod reports;
 mod retirement;
 mod room;

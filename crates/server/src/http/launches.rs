@@ -72,11 +72,9 @@ pub async fn follow(
     let home = call.find_home(&launch).await?;
     let read = Read::Follow { launch, from, notes_from };
     let (reply, held) = call.watching().read(home, read, FREE_BYTES_MAX).await?;
-    let Reply::Progress { mut output, trace, outcome } = reply else {
+    let Reply::Progress { output, trace, outcome } = reply else {
         return Err(unexpected().into());
     };
-    let after_gap = outcome.as_ref().map_or("", |outcome| outcome.output_around_gap().1);
-    output.truncate(output.strip_suffix(after_gap).map_or(0, str::len));
     let directory = call.directory();
     let trace = trace.map(|trace| trace::publish(&directory, *trace));
     let progress = Progress { output, trace, outcome: None };

@@ -1,14 +1,27 @@
 //! Turning the effects of a step that has passed the gate into changes.
 
-use crate::agent::post::{Address, Posts};
+use crate::agent::post::{Address, Post, Posts};
 use crate::agent::resident::Wait;
 use crate::handoff::letter::Letter;
 use crate::host::Context;
-use crate::ids::ResidentId;
+use crate::ids::{ResidentId, Stamp};
 use crate::leader::Leader;
 use crate::leader::room::is_short_of_disk;
 use crate::record::Change;
 use crate::step::{Effects, TableCall};
+
+/// A stamp never falls, and spreads to every place. So a host whose clock is further than this ahead of all the others
+/// must not use it.
+const STAMP_LEAD_MAX_SECONDS: f64 = 2.0;
+
+fn stamp_for(posts: &[Post], latest: Stamp, context: Context<'_>) -> Stamp {
+    if !posts.iter().any(|post| matches!(post, Post::Output(_))) {
+        return latest;
+    }
+    let limit = context.wall_clocks_heard.map(|[_, it]| it.after_seconds(STAMP_LEAD_MAX_SECONDS));
+    let time_of_day = limit.map_or(context.wall_clock, |it| it.min(context.wall_clock));
+    Stamp(latest.0.saturating_add(1).max(time_of_day.0))
+}
 
 impl Leader {
     /// Turns the effects of a finished step into changes, all in the same record.
@@ -40,7 +53,8 @@ impl Leader {
         let (home, number) = (resident.terms.home, resident.letters_sent);
         let mut posts = (!posts.is_empty()).then(|| {
             resident.letters_sent += 1;
-            Posts { launch: resident.terms.launch.clone(), machine, number, address, posts }
+            let stamp = stamp_for(&posts, self.draft.state().stamp, context);
+            Posts { launch: resident.terms.launch.clone(), machine, number, stamp, address, posts }
         });
         if let Some(posts) = &mut posts
             && is_short_of_disk(context)
