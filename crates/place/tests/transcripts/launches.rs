@@ -1420,7 +1420,7 @@ def main(_):
     assert_eq!(outputs, [["start\n", "confirmed\n"]; 3]);
 }
 
-/// In the first launch no letter is lost, but the replica does not show what woke `main`. In the second, the replica
+/// In the first launch no letter is lost. In the second, the replica
 /// lacks the only letter of a child that has ended.
 #[test]
 fn a_line_that_follows_from_another_agents_line_through_a_row_never_leaves_a_hole() {
@@ -1455,7 +1455,7 @@ def main(_):
 ";
     let outputs =
         [after_a_wait, after_an_end].map(|it| output_from_a_replica(&format!("{common}{it}"), 3.0));
-    assert_eq!(outputs, [["start\n", "ordered\nconfirmed\n"], ["start\n", "confirmed\n"]]);
+    assert_eq!(outputs, [["start\nordered\nconfirmed\n", ""], ["start\n", "confirmed\n"]]);
 }
 
 #[test]
@@ -1473,7 +1473,7 @@ def main(_):
     spawn(count, 1)
     count(0)
 ";
-    assert_eq!(output_from_a_replica(source, 0.0), ["start\n", "0\n1\n2\n3\n4\n5\n"]);
+    assert_eq!(output_from_a_replica(source, 0.0), ["start\n0\n1\n2\n3\n4\n5\n", ""]);
 }
 
 /// No letter is lost, but the replica cannot show that.
@@ -1497,7 +1497,7 @@ def main(_):
 }
 
 #[test]
-fn output_goes_on_for_as_long_as_a_launch_has_one_machine() {
+fn output_goes_on_for_as_long_as_no_letter_is_missing() {
     let until_a_birth = "
 def main(_):
     spawn(int).join()
@@ -1526,7 +1526,7 @@ def main(_):
 ";
     let outputs = [until_a_birth, after_a_wait, in_its_first_letter]
         .map(|source| output_from_a_replica(source, 3.0));
-    assert_eq!(outputs, [["alone\n", "child\nparent\n"], ["line\n", ""], ["line\n", ""]]);
+    assert_eq!(outputs, [["alone\nchild\nparent\n", ""], ["line\n", ""], ["line\n", ""]]);
 }
 
 /// Runs `main` at `B`, which cannot reach the home for 20 s. The letters from the other places arrive meanwhile.
@@ -1561,7 +1561,7 @@ def lead(who):
 ";
 
 #[test]
-fn letters_that_have_waited_for_the_same_one_are_read_in_the_order_of_their_arrival() {
+fn lines_that_have_waited_for_the_same_letter_are_in_causal_order() {
     let mains = [
         "spawn(play, 0); spawn(play, 1)",
         "spawn(play, 1); play(0)",
@@ -1571,10 +1571,8 @@ fn letters_that_have_waited_for_the_same_one_are_read_in_the_order_of_their_arri
     assert_eq!(outputs, ["0 1 2 3 4 5 ", "0 1 2 3 4 5 ", "first leading 0 1 2 3 4 5 "]);
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "the lines are sorted by agent"]
-fn letters_that_have_waited_for_different_ones_are_read_in_the_order_of_their_arrival() {
+fn lines_that_have_waited_for_different_letters_are_in_causal_order() {
     let main = "spawn(play, 0); sleep(0.2); spawn(play, 1)";
     let output = output_after_the_letters_of_b_are_late(PRINT_IN_TURN, main);
     assert_eq!(output, "0 1 2 3 4 5 ", "the lines are sorted by agent");

@@ -6,6 +6,7 @@ pub mod elision;
 pub mod failover;
 pub mod launch;
 pub mod losses;
+pub mod output;
 pub mod regions;
 pub mod replicas;
 pub mod tickets;

@@ -237,9 +237,11 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
         // If the home was lost, the output that survives need not continue what has been read.
         let is_home_lost = matches!(sim.map().standing(order.home), Some(Standing::Lost { .. }));
         let salvaged = outcome.as_ref().filter(|it| is_home_lost && losses::is_written_off(it));
-        let new_lines = match salvaged {
-            Some(outcome) => losses::unread_lines(&read, &outcome.output)?,
-            None => output.lines().collect(),
+        let new_lines = match &outcome {
+            Some(outcome) if outcome.may_lack_output() => {
+                losses::unread_lines(&read, &outcome.output)?
+            }
+            _ => output.lines().collect(),
         };
         for line in new_lines {
             let mark = Mark::parse(line)?;
@@ -250,11 +252,10 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
         let has_gaps = salvaged.is_some();
         read += &output;
         if let Some(outcome) = outcome {
-            require!(
-                has_gaps || read == outcome.output,
-                "it printed\n{read}and then\n{}",
-                outcome.output
-            );
+            output::check_order(&outcome)?;
+            if !has_gaps {
+                output::check_stream(&read, &outcome)?;
+            }
             ledger.note_outcome(&outcome)?;
             if sim.scenario.may_lose(order.home) {
                 let is_early = sim.map().directory().era() == Era(0);
