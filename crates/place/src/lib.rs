@@ -25,6 +25,7 @@ mod host;
 mod ids;
 mod inspect;
 mod leader;
+mod legacy;
 mod place;
 mod record;
 mod state;
@@ -59,6 +60,7 @@ pub use ids::{
 };
 pub use inspect::place_summary::{OldestDoubt, PlaceSummary};
 pub use leader::SteadyClock;
+pub use legacy::VersionedState;
 pub use place::Place;
 pub use record::stored::Elided;
 pub use state::{State, Summary};
