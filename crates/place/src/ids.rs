@@ -155,3 +155,8 @@ impl Era {
 /// destination's to that. So it stands still, and costs no record, while nothing prints.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp(pub u64);
+
+impl Stamp {
+    /// That of a place where nothing has printed yet, and of all that an earlier release has printed.
+    pub const NONE: Stamp = Stamp(0);
+}

@@ -68,9 +68,12 @@ pub enum CreditDecision {
 
 impl Credits {
     /// For mailboxes that hold so many messages from unknown senders.
-    pub(crate) fn with_unknown_senders(counts: impl Iterator<Item = (AgentId, u64)>) -> Credits {
+    pub(crate) fn with_unknown_senders(
+        counts: impl Iterator<Item = (AgentId, u64)>,
+    ) -> Option<Box<Credits>> {
         let runs = counts.filter(|it| it.1 > 0).map(|(to, count)| (to, [(None, count)].into()));
-        Credits { senders: runs.collect(), ..Credits::default() }
+        let senders = BTreeMap::from_iter(runs);
+        (!senders.is_empty()).then(|| Box::new(Credits { senders, ..Credits::default() }))
     }
 
     pub(super) fn note_sent(&mut self, from: AgentId, to: AgentId, message: &[u8]) {

@@ -236,10 +236,7 @@ impl Launch {
         let living =
             announced.map(|(id, it)| (*id, Mark { letters: it.letters_read, stamp: it.stamp }));
         let ended = self.members.iter().filter(|(_, it)| !it.has_mailbox());
-        let first = [(AgentId::FIRST, Mark::default())];
-        let mut marks = BTreeMap::from(first);
-        marks.extend(living.chain(ended.map(|(id, _)| (*id, Mark::ENDED))));
-        marks
+        living.chain(ended.map(|(id, _)| (*id, Mark::ENDED))).collect()
     }
 
     /// Leaves out what has been printed since this record was `earlier`.

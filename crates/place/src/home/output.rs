@@ -91,9 +91,9 @@ impl Printed {
     /// For a launch of which only the outcome is known.
     pub(crate) fn around_gap(before: &str, after: &str) -> Printed {
         let mut printed = Printed::default();
-        printed.append(AgentId::FIRST, Stamp(0), before);
+        printed.append(AgentId::FIRST, Stamp::NONE, before);
         if !after.is_empty() {
-            printed.note_gap(Stamp(0));
+            printed.note_gap(Stamp::NONE);
             printed.append(AgentId::FIRST, Stamp(1), after);
         }
         printed
@@ -102,6 +102,11 @@ impl Printed {
     pub(crate) fn size_bytes(&self) -> usize {
         let marks = self.marks().map_or(0, BTreeMap::len);
         self.text.len() + (self.pieces.len() + marks) * sizes::LETTER_COUNT
+    }
+
+    /// Whether it says nothing of any letter.
+    pub(crate) fn is_blank(&self) -> bool {
+        self.text.is_empty() && self.marks().is_none_or(BTreeMap::is_empty)
     }
 
     fn marks(&self) -> Option<&BTreeMap<AgentId, Mark>> {
@@ -146,7 +151,7 @@ impl Printed {
     }
 
     /// Notes that the home stops reading letters in order, unless it has already.
-    pub(super) fn stop_at(&mut self, marks: BTreeMap<AgentId, Mark>) {
+    pub(crate) fn stop_at(&mut self, marks: BTreeMap<AgentId, Mark>) {
         let losses = self.losses.get_or_insert_default();
         if losses.marks.is_none() {
             (losses.marks, losses.streamed_bytes) = (Some(marks), self.text.len());
@@ -168,7 +173,7 @@ impl Printed {
         }
         for post in posts {
             if let Post::Output(text) = post {
-                // A letter of an earlier release has the stamp 0, and must not come before the gap.
+                // A letter of an earlier release has no stamp, and must not come before the gap.
                 self.print(machine, stamp.max(Stamp(1)), text);
             }
         }
@@ -180,10 +185,16 @@ impl Printed {
 
     /// Adds what another replica of a lost home had read, and this one had not.
     pub(crate) fn merge(&mut self, other: Printed) {
+        let (own, others) = (self.unstamped(), other.unstamped());
+        if let Some(rest) = others.strip_prefix(&own) {
+            self.print(AgentId::FIRST, Stamp::NONE, rest);
+        } else if !own.starts_with(&others) {
+            self.losses.get_or_insert_default().gap = Some(Stamp::NONE);
+        }
         // No two steps of one machine print with the same stamp.
         let known = BTreeSet::from_iter(self.pieces.iter().map(|it| (it.machine, it.stamp)));
         for (Piece { machine, stamp, .. }, span) in other.spans() {
-            if !known.contains(&(machine, stamp)) {
+            if stamp != Stamp::NONE && !known.contains(&(machine, stamp)) {
                 self.print(machine, stamp, other.text.get(span).unwrap_or_default());
             }
         }
@@ -194,6 +205,12 @@ impl Printed {
             let own = own.marks.get_or_insert_default().entry(machine).or_default();
             *own = mark.max(*own);
         }
+    }
+
+    /// What an earlier release has printed.
+    fn unstamped(&self) -> String {
+        let spans = self.spans().filter(|(piece, _)| piece.stamp == Stamp::NONE);
+        spans.filter_map(|(_, span)| self.text.get(span)).collect()
     }
 
     fn gap(&self) -> Option<Stamp> {

@@ -32,7 +32,7 @@ use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers, Origin};
 use crate::agent::post::{End, Post};
 use crate::agent::report::{Outcome, Report};
 use crate::agent::resident::{Form, Resident};
-use crate::command::{Command, Evidence, Found, Printed, Salvaged, SalvagedLeftovers, Trust};
+use crate::command::{Command, Evidence, Found, Salvaged, SalvagedLeftovers, Trust};
 use crate::common::directory::{Directory, Standing};
 use crate::home::{Home, Launch, Loss, Remains};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp};
@@ -164,7 +164,7 @@ impl State {
                     .push(found);
             }
             let printed = home.running_from(None).map(|(key, launch)| (key, launch.printed()));
-            for (key, printed) in printed.filter(|(_, it)| *it != Printed::default()) {
+            for (key, printed) in printed.filter(|(_, it)| !it.is_blank()) {
                 let part = parts.with_room(
                     *id,
                     &key.batch,

@@ -1607,10 +1607,8 @@ def main(_):
     assert_eq!(outcomes(&mut world, A).remove(0).output, "at b\nat home\n");
 }
 
-/// This is an open bug, which the README lists among the known issues. The child's letter goes down with `B`, and
-/// `main` has read the row there before that.
+/// The child's letter goes down with `B`, and `main` has read the row there before that.
 #[test]
-#[should_panic = "the output has a hole"]
 fn a_line_that_its_home_has_read_does_not_follow_from_one_that_is_lost_later() {
     let source = "
 def order():

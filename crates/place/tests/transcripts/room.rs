@@ -127,11 +127,14 @@ def main():
     split()
 ";
     let mut world = World::new();
-    world.room = little_memory;
+    world.room = |at, bytes| Room {
+        memory: Some(Headroom::new(WHOLE_BYTES / 4, bytes)),
+        ..little_memory(at, bytes)
+    };
     launch_as(&mut world, "batch", 0, source);
     world.pass(3000.0);
     assert!(failures(&crate::launches::outcomes(&mut world, A)[0]).contains(&"BudgetExceeded"));
-    assert!(world.peak_bytes < WHOLE_BYTES * 5 / 4, "a place reached {}", world.peak_bytes);
+    assert!(world.peak_bytes < WHOLE_BYTES / 4 * 5 / 4, "a place reached {}", world.peak_bytes);
 
     let rooms: [fn(PlaceId, u64) -> Room; 2] =
         [

@@ -14,7 +14,7 @@ use super::inspector::inspect_at_rest;
 use super::table_client::read_counter;
 use super::{Client, Ledger};
 use crate::check::launch::Mark;
-use crate::check::{Checked, losses, require};
+use crate::check::{Checked, losses, output, require};
 use crate::sim::Sim;
 use crate::world::Stop;
 
@@ -151,6 +151,7 @@ fn check_losses(ledger: &Ledger, rows: &[String]) -> Checked {
         let rows = by_launch.remove(&**id).unwrap_or_default();
         let checked = ledger.outcomes.borrow().get(id).map_or(Ok(()), |outcome| {
             losses::check_none_is_doubled(&rows)?;
+            output::check_causes(outcome, &rows)?;
             losses::check_castaways(outcome, &rows, *children)
         });
         checked.map_err(|violation| format!("{id}: {violation}"))?;

@@ -15,8 +15,8 @@ use waypoint_place::{
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
 use super::{Client, Ledger};
 use crate::check::launch::{Launched, Mark};
-use crate::check::losses;
 use crate::check::{Checked, require};
+use crate::check::{losses, output};
 use crate::programs;
 use crate::random::Random;
 use crate::sim::Sim;

@@ -9,6 +9,7 @@ use crate::common::by_place::ByPlace;
 use crate::common::ledger::Ledger;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::inbound::{Inbound, Verdict, Window};
+use crate::ids::Stamp;
 use crate::legacy::v10;
 use crate::state::{Item, Outbox};
 
@@ -115,6 +116,7 @@ impl Convert for v10::agent::post::Posts {
             launch: self.launch,
             machine: self.machine,
             number: self.number,
+            stamp: Stamp::NONE,
             address: self.address.convert(),
             posts: self.posts.convert(),
         }

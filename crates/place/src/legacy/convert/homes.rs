@@ -95,6 +95,7 @@ impl Convert for v10::agent::report::Outcome {
             result: self.result.convert(),
             output: self.output,
             after_gap_bytes: self.after_gap_bytes,
+            arrival: Vec::new(),
             failures: self.failures.convert(),
             dead_letters: self.dead_letters,
             trace: self.trace.convert(),

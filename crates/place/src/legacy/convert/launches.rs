@@ -1,20 +1,23 @@
 //! The records of running launches, with their mailboxes.
 
 use super::Convert;
-use crate::command::{LettersPrinted, Printed};
+use crate::home::credits::Credits;
 use crate::home::launch::{Correspondent, Launch, Unread};
 use crate::home::mailbox::{Member, Waiter, Wants};
+use crate::ids::Stamp;
 use crate::legacy::v10;
 
 impl Convert for v10::home::launch::Launch {
     type New = Launch;
 
     fn convert(self) -> Launch {
+        let output = super::output::of_launch(&self);
+        let counts = self.members.iter().map(|(agent, it)| (*agent, it.messages.len() as u64));
+        let credits = Credits::with_unknown_senders(counts);
         Launch {
             limits: self.limits.convert(),
             arguments: self.arguments,
             machines: self.machines.convert(),
-            letters_arrived: self.letters_arrived,
             members: self.members.convert(),
             cancellation: self.cancellation.convert(),
             dead_letters: self.dead_letters,
@@ -26,11 +29,8 @@ impl Convert for v10::home::launch::Launch {
             is_rebuilt: self.is_rebuilt,
             live_agents: self.live_agents,
             live_servers: self.live_servers,
-            output: self.output,
+            output,
             has_dropped_output: self.has_dropped_output,
-            output_after_gap: self.output_after_gap,
-            restored_bytes: self.restored_bytes,
-            letters_printed: self.letters_printed.convert(),
             trace: self.trace.convert(),
             result: self.result.convert(),
             program: self.program,
@@ -40,6 +40,7 @@ impl Convert for v10::home::launch::Launch {
             kept_bytes: self.kept_bytes,
             mail_bytes: self.mail_bytes,
             owed: self.owed,
+            credits,
         }
     }
 }
@@ -51,6 +52,7 @@ impl Convert for v10::home::launch::Correspondent {
         Correspondent {
             is_announced: self.is_announced,
             letters_read: self.letters_read,
+            stamp: Stamp::NONE,
             early: self.early.convert(),
             calling: self.calling,
         }
@@ -61,11 +63,7 @@ impl Convert for v10::home::launch::Unread {
     type New = Unread;
 
     fn convert(self) -> Unread {
-        Unread {
-            arrival: self.arrival,
-            address: self.address.convert(),
-            posts: self.posts.convert(),
-        }
+        Unread { stamp: Stamp::NONE, address: self.address.convert(), posts: self.posts.convert() }
     }
 }
 
@@ -112,21 +110,5 @@ impl Convert for v10::home::mailbox::Wants {
             Self::Call => Wants::Call,
             Self::Other => Wants::Other,
         }
-    }
-}
-
-impl Convert for v10::command::LettersPrinted {
-    type New = LettersPrinted;
-
-    fn convert(self) -> LettersPrinted {
-        LettersPrinted { counts: self.counts, sole_machine: self.sole_machine }
-    }
-}
-
-impl Convert for v10::command::Printed {
-    type New = Printed;
-
-    fn convert(self) -> Printed {
-        Printed { text: self.text, letters: self.letters.convert() }
     }
 }

@@ -16,6 +16,7 @@ mod homes;
 mod launches;
 mod leases;
 mod losses;
+mod output;
 mod reports;
 mod residents;
 mod state;

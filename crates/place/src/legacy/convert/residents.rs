@@ -23,6 +23,7 @@ impl Convert for v10::agent::resident::Resident {
             terms: self.terms.convert(),
             boundaries: self.boundaries.convert(),
             letters_sent: self.letters_sent,
+            spent: None,
             last_reading: self.last_reading,
             steady_lead_micros: self.steady_lead_micros,
             form: self.form.convert(),

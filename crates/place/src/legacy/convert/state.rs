@@ -3,7 +3,7 @@
 use super::Convert;
 use crate::command::Document;
 use crate::common::ledger::{Ledger, name_bytes};
-use crate::ids::owner_of;
+use crate::ids::{Stamp, owner_of};
 use crate::legacy::v10;
 use crate::record::Lifecycle;
 use crate::state::State;
@@ -40,6 +40,7 @@ impl Convert for v10::state::State {
             sessions: self.sessions.convert(),
             leases: self.leases.convert(),
             document: self.document.convert(),
+            stamp: Stamp::NONE,
         };
         *state.tables.catch_up() = self.tables.convert();
         let cancelled = state.cancellations.cancelled_batches.iter();
