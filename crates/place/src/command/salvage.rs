@@ -1,6 +1,5 @@
 //! What a surviving replica of a lost place gives to its stand-in.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +7,6 @@ use waypoint_machine::{ProgramHash, SavedState};
 
 use crate::agent::leftovers::{Leftovers, Origin};
 use crate::agent::report::{Outcome, Report};
-use crate::common::sizes;
 pub use crate::home::output::Printed;
 use crate::ids::{AgentId, Era, Name, Timestamp};
 
