@@ -41,6 +41,8 @@ pub struct Holdings {
     pub moving_bytes: u64,
     /// The part of `state_bytes` that is being sent from place to place.
     pub mail_bytes: u64,
+    /// The part of `state_bytes` that is held by launches which can go on only with more memory.
+    pub standstill_bytes: u64,
     /// The size of the programs in memory, and of their modules on the disk.
     pub code_bytes: u64,
     pub module_bytes: u64,
@@ -52,6 +54,8 @@ pub struct Account {
     pub memory: Option<Headroom>,
     /// See [`waypoint_place::Room::memory_beside_mail`].
     pub memory_beside_mail: Option<Headroom>,
+    /// See [`waypoint_place::Room::standstill_bytes`].
+    pub standstill_mib: u32,
     pub disk: Option<Headroom>,
     /// What the log could write now, with nothing set aside.
     pub free_disk_mib: Option<u32>,
@@ -80,6 +84,7 @@ impl Account {
             .is_some_and(|it| it.free_bytes < needed_bytes + (it.usable_bytes / 8).min(256 << 20));
         Account {
             memory: memory_beside(0),
+            standstill_mib: memory_beside(0).map_or(0, |it| held.standstill_part_of(it)),
             memory_beside_mail: memory_beside(MAIL_COPIES * held.mail_bytes),
             free_disk_mib: disk.map(|it| u32::try_from(it.free_bytes >> 20).unwrap_or(u32::MAX)),
             is_disk_cramped,
@@ -118,6 +123,12 @@ impl Account {
 }
 
 impl Holdings {
+    fn standstill_part_of(self, memory: Headroom) -> u32 {
+        let used_mib = memory.whole_mib.saturating_add_signed(-memory.free_mib);
+        (u64::from(used_mib) * self.standstill_bytes.min(self.state_bytes)
+            / self.state_bytes.max(1)) as u32
+    }
+
     /// Each byte of every state costs `of_all` half bytes, because a leader has two copies of some parts, and a
     /// log has entries besides its checkpoints. Each byte of the largest costs `of_largest` more, for its
     /// copies. The result is in terms of the growth of that one, which costs most.
@@ -145,6 +156,7 @@ mod tests {
                 largest_state_bytes: 64 << 20,
                 moving_bytes: 0,
                 mail_bytes,
+                standstill_bytes: 0,
                 code_bytes: 0,
                 module_bytes: 0,
             };

@@ -251,6 +251,7 @@ impl Replica {
                 load_bytes: usage.load_bytes() as usize,
                 uncommitted_bytes: self.place.uncommitted_bytes(),
                 mail_bytes: self.place.mail_bytes() as usize,
+                standstill_bytes: self.place.standstill_bytes() as usize,
                 state_bytes: self.outputs.counted_bytes as usize,
                 retained_bytes: self.raft.log().size_bytes(),
             },

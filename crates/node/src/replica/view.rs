@@ -110,9 +110,12 @@ impl View {
     /// The context for a call in which the place decides what may grow.
     pub fn context_at(&self, place: PlaceId, counted_bytes: u64) -> Context<'_> {
         let accounts = || self.living_members(place).map(|(_, it)| it.account);
+        let memory = Headroom::least(accounts().filter_map(|it| it.memory));
+        let fullest = accounts().find(|it| it.memory == memory);
         let room = waypoint_place::Room {
-            memory: Headroom::least(accounts().filter_map(|it| it.memory)),
+            memory,
             memory_beside_mail: Headroom::least(accounts().filter_map(|it| it.memory_beside_mail)),
+            standstill_bytes: fullest.map_or(0, |it| u64::from(it.standstill_mib) << 20),
             disk: Headroom::least(self.disk_accounts(place).filter_map(|it| it.disk)),
             free_disk: self.free_disk(place),
             share_bytes: self.pressure.share_bytes,

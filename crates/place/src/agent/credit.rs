@@ -62,26 +62,37 @@ impl Spent {
     }
 }
 
-/// What a place and a home tell each other about a launch that has used up its share of that place. See
-/// `leader/shares.rs`.
+/// What a place and a home tell each other about a launch that lacks room at that place. See `leader/shares.rs`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ShareNews {
     /// To the home.
     Stalled(Stall),
     /// To the place: no other agent of the launch can go on, so those here may exceed the share.
     GoAhead,
+    /// To each place where the launch is: none of its agents can go on until others free some memory.
+    Standstill,
 }
 
 /// All of a launch's machines at one place, at a moment when none of them could go on. Each is listed with the
 /// number of letters that it had sent, which shows the home whether this is still so.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stall {
     /// Those whose steps wait for room.
     pub blocked: Vec<(AgentId, u64)>,
     /// Those that wait for the home.
     pub waiting: Vec<(AgentId, u64)>,
-    /// Whether none of the steps would fit even if the launch had the place to itself.
-    pub is_hopeless: bool,
+    /// The least that any of the steps needs.
+    pub need: Need,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Need {
+    /// Leave to exceed the launch's share.
+    Pass,
+    /// Memory that others hold.
+    Memory,
+    /// More than it can ever get.
+    TooMuch,
 }
 
 impl Resident {

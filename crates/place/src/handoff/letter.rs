@@ -51,7 +51,7 @@ pub enum Letter {
     HandoverState(Box<HandoverState>),
     /// To a place that may have only just begun to keep this batch's leases.
     Leases { batch: Name, leases: Vec<Lease> },
-    /// Between a place and a home, about a launch that has used up its share of that place.
+    /// Between a place and a home, about a launch that lacks room there.
     Share { launch: LaunchKey, news: ShareNews },
 }
 

@@ -17,7 +17,7 @@ use waypoint_machine::Answer;
 use super::launch::{Effects, Launch};
 use super::mailbox::stored_bytes;
 use crate::agent::cancellation::Cancellation;
-use crate::agent::credit::{Mail, Stall};
+use crate::agent::credit::{Mail, Need, ShareNews, Stall};
 use crate::agent::resident::Wakeup;
 use crate::ids::{AgentId, PlaceId};
 
@@ -63,6 +63,8 @@ pub enum CreditDecision {
     Renew(Vec<AgentId>),
     /// Lets the launch exceed its share of this place.
     GoAhead(PlaceId),
+    /// Tells the places where the launch is that it is at a standstill. See `leader/gridlock.rs`.
+    Announce(BTreeSet<PlaceId>),
     Stop(Cancellation),
 }
 
@@ -122,7 +124,7 @@ impl Launch {
     }
 
     /// What should happen now, if anything.
-    pub fn decide_credit(&self, fills: Fills) -> Option<CreditDecision> {
+    pub fn decide_credit(&self, home: PlaceId, fills: Fills) -> Option<CreditDecision> {
         let credits = self.credits.as_deref()?;
         let (budget, credit) = (Mail::budget(self.limits), Mail::credit(self.limits));
         let renew = |fill_max: Fill, is_too_much: &dyn Fn(AgentId, Mail) -> bool| {
@@ -138,11 +140,17 @@ impl Launch {
             return Some(decision);
         }
         let stalls = self.standstill(credits)?;
-        if let Some((place, _)) = stalls.iter().find(|(_, it)| !it.is_hopeless) {
+        if let Some((place, _)) = stalls.iter().find(|(_, it)| it.need == Need::Pass) {
             return Some(CreditDecision::GoAhead(*place));
         }
         if let Some(decision) = renew(Fill::OverShare, &|_, own| own.exceeds(budget)) {
             return Some(decision);
+        }
+        if stalls.iter().any(|(_, it)| it.need == Need::Memory) {
+            let waiters =
+                self.members.values().filter_map(|it| Some(it.waiter.as_ref()?.address.place));
+            let places = waiters.chain(stalls.iter().map(|it| it.0)).chain([home]);
+            return Some(CreditDecision::Announce(places.collect()));
         }
         let mut reason = (!stalls.is_empty()).then_some(Cancellation::OutOfRoom);
         for (agent, asker) in &credits.askers {
@@ -196,7 +204,11 @@ impl Launch {
                 .for_each(|it| self.wake(it, Wakeup::Answer(Answer::Done), effects)),
             CreditDecision::GoAhead(place) => {
                 self.credits.get_or_insert_default().stalls.remove(&place);
-                effects.go_ahead = Some(place);
+                effects.share_news.push((place, ShareNews::GoAhead));
+            }
+            CreditDecision::Announce(places) => {
+                self.credits.get_or_insert_default().stalls.clear();
+                effects.share_news.extend(places.into_iter().map(|it| (it, ShareNews::Standstill)));
             }
             CreditDecision::Stop(reason) => {
                 self.credits.get_or_insert_default().stalls.clear();
@@ -206,6 +218,7 @@ impl Launch {
     }
 
     pub fn hear_of_stall(&mut self, place: PlaceId, stall: Stall) {
+        self.meet_first_agent();
         let mut stalls = std::mem::take(&mut self.credits.get_or_insert_default().stalls);
         let may_hold = |(machine, sent): &(AgentId, u64)| {
             !self.has_seen_end_of(*machine) && self.letters_read(*machine) <= Some(*sent)

@@ -18,6 +18,7 @@ use super::loss_check::LossCheck;
 use super::mailbox::Member;
 use super::output::{Mark, Printed, Sorted, announced};
 use crate::agent::cancellation::Cancellation;
+use crate::agent::credit::ShareNews;
 use crate::agent::launch::{Limits, NewLaunch};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 use crate::agent::post::{Address, End, Post, Posts};
@@ -125,8 +126,7 @@ pub struct Effects {
     /// The launch has been stopped because of lost letters, and may have agents that its home does not
     /// know of. Its cancellation must therefore outlast it.
     pub leaves_orphans: bool,
-    /// The place at which the launch may exceed its share.
-    pub go_ahead: Option<PlaceId>,
+    pub share_news: Vec<(PlaceId, ShareNews)>,
 }
 
 impl Effects {
@@ -139,7 +139,7 @@ impl Effects {
             has_news: false,
             failed_children: Vec::new(),
             leaves_orphans: false,
-            go_ahead: None,
+            share_news: Vec::new(),
         }
     }
 }

@@ -15,6 +15,7 @@ mod credits;
 mod data_loss;
 mod draft;
 mod fair;
+mod gridlock;
 mod inspect;
 mod launch;
 mod leases;
@@ -89,6 +90,7 @@ pub struct Leader {
     handover_fit: Option<(u64, crate::command::HandoverFit)>,
     intake: salvage::Intake,
     shares: Shares,
+    gridlock: gridlock::Gridlock,
     credit_reviews: CreditReviews,
     admission: Admission,
     /// The owner of the launch that started last.
@@ -166,6 +168,7 @@ impl Leader {
             handover_fit: None,
             intake: salvage::Intake::default(),
             shares: Shares::default(),
+            gridlock: gridlock::Gridlock::default(),
             credit_reviews: CreditReviews::new(committed),
             admission: Admission::default(),
             last_starter: None,
@@ -349,6 +352,7 @@ impl Leader {
                 break;
             }
         }
+        self.survey_stalls(context);
         self.review_credits(context);
         self.review_witness(context);
         if self.draft.state().is_ready_to_hand_over() {
@@ -480,6 +484,7 @@ impl Leader {
             self.blocked.next_deadline(),
             self.shortage.next_deadline(&self.blocked),
             self.credit_reviews.next_deadline().map(|due| due.max(now)),
+            self.next_survey().map(|due| due.max(now)),
             self.locks.next_deadline(),
             self.draft.rests.next_deadline(),
             start.filter(|_| self.can_work() && self.may_run_agents()),

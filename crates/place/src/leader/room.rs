@@ -22,7 +22,8 @@
 //! Whatever does not grow the place always goes ahead: reads, deletes, cancelling and forgetting.
 //!
 //! Nothing here depends on how long something has waited, so an outage fails no launch. `shares.rs` keeps one launch
-//! from taking all of its owner's room, and finds those that can never fit.
+//! from taking all of its owner's room, and finds those that can never fit. `gridlock.rs` finds those that cannot
+//! fit together.
 //!
 //! Many launches may each need a little more before any of them can end and free what it holds. So one
 //! of them at a time is *favoured*: its holder may take half of the room that it would otherwise leave.
@@ -277,7 +278,7 @@ impl Leader {
         }
     }
 
-    fn check_growth(&self, context: Context<'_>, growth: &Growth) -> Result<(), Lack> {
+    pub(super) fn check_growth(&self, context: Context<'_>, growth: &Growth) -> Result<(), Lack> {
         self.check_holder(context, self.held_by(&growth.holder), growth)
     }
 
@@ -436,7 +437,6 @@ impl Leader {
         if self.shortage.next_deadline(&self.blocked).is_none_or(|due| context.now < due) {
             return;
         }
-        self.survey_stalls(context);
         self.review_favour(context);
         let Shortage { reviewed, next_check, .. } = &mut self.shortage;
         let some = self.blocked.lacking_room(*reviewed).take(REVIEWED_AT_ONCE_MAX);
@@ -526,6 +526,7 @@ impl Leader {
         let Some(launch) = state.residents.get(id).map(|it| &it.terms.launch) else { return false };
         let Err(lack) = self.check_step(context, launch, &together) else {
             released.insert(together.holder, together.bytes);
+            self.shares.note_progress(context.now);
             return true;
         };
         if lack == Lack::Memory
@@ -575,8 +576,12 @@ impl Leader {
         at: PlaceId,
         letter: &mut Letter,
     ) -> Option<Verdict> {
-        if let Letter::Share { launch, news: ShareNews::GoAhead } = letter {
-            self.go_ahead(context, launch);
+        match letter {
+            Letter::Share { launch, news: ShareNews::GoAhead } => self.go_ahead(context, launch),
+            Letter::Share { launch, news: ShareNews::Standstill } => {
+                self.gridlock.hear_of_standstill(context.now, launch)
+            }
+            _ => {}
         }
         let (mut verdict, letter_bytes) = (Verdict::Accepted, letter.size_bytes());
         if let Letter::Posts(posts) = letter

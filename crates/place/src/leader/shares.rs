@@ -16,7 +16,7 @@ use std::time::Duration;
 use super::Leader;
 use super::room::{self, Lack, Obstacle, Priority};
 use super::schedule::Blocked;
-use crate::agent::credit::{ShareNews, Stall};
+use crate::agent::credit::{Need, ShareNews, Stall};
 use crate::agent::launch::Terms;
 use crate::agent::resident::{Resident, Wait};
 use crate::handoff::letter::Letter;
@@ -36,6 +36,9 @@ const SHARED_PER_FREE_BYTE: u64 = 5;
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 /// A survey visits every resident, so a crowded place makes one more seldom.
 const SURVEY_PAUSE_PER_AGENT: Duration = Duration::from_micros(10);
+/// How often a stall is reported again. One for memory is reported only once no step has got any for this long.
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+const REPORTS_AT_ONCE_MAX: usize = 1024;
 const HELD_BACK_MAX: usize = 16;
 
 /// What a launch would add. Each value is its share for that, in thirty-seconds.
@@ -52,14 +55,20 @@ pub enum Addition {
 pub struct Shares {
     /// For each resident that has a pass, how much its launch may hold here.
     passes: BTreeMap<ResidentId, u64>,
-    /// The stalls that homes have been told of.
-    reported: BTreeMap<LaunchKey, Stall>,
+    /// The stalls that homes have been told of lately, and when.
+    reported: BTreeMap<LaunchKey, (Moment, Stall)>,
+    /// When a step last got the room that it had waited for, or none waited.
+    last_progress: Moment,
     /// The largest of the launches that waited for their share at the last survey.
     held_back: Vec<LaunchKey>,
     next_survey: Moment,
 }
 
 impl Shares {
+    pub fn note_progress(&mut self, now: Moment) {
+        self.last_progress = now;
+    }
+
     /// What the owner's children hold in launches that can grow no further. It keeps no other launch from starting.
     pub fn held_back_bytes(&self, state: &State, owner: &str) -> u64 {
         let launches = self.held_back.iter().filter(|it| it.owner() == owner);
@@ -147,29 +156,39 @@ impl Leader {
         }
     }
 
-    /// Tells homes of their launches' stalls. Call it only while some step waits for room.
+    pub(super) fn next_survey(&self) -> Option<Moment> {
+        let is_needed =
+            self.blocked.any_lacks_room() || self.gridlock.needs_surveys(self.draft.state());
+        is_needed.then_some(self.shares.next_survey)
+    }
+
+    /// Tells homes of their launches' stalls.
     pub(super) fn survey_stalls(&mut self, context: Context<'_>) {
-        let state = self.draft.state();
-        if context.now < self.shares.next_survey {
-            return;
+        match self.next_survey() {
+            None => return self.shares.note_progress(context.now),
+            Some(due) if context.now < due => return,
+            Some(_) => self.survey_gridlock(context),
         }
+        let state = self.draft.state();
         let pause = SURVEY_INTERVAL + SURVEY_PAUSE_PER_AGENT * state.agents() as u32;
         self.shares.next_survey = context.now + pause;
         self.shares.passes.retain(|id, _| state.residents.get(*id).is_some());
         self.shares.held_back = self.held_back_launches();
 
         let stalls = self.stalls(context);
-        self.shares
-            .reported
-            .retain(|launch, it| stalls.get(launch).is_some_and(|new| new.1 == *it));
+        self.shares.reported.retain(|launch, (then, stall)| {
+            context.now.since(*then) < REPORT_INTERVAL
+                && stalls.get(launch).is_some_and(|it| it.1 == *stall)
+        });
         // Letters may overtake each other, and would pile up for a home that is down. So they go one at a time.
-        let on_their_way: BTreeSet<LaunchKey> = state.outbox.share_news().cloned().collect();
-        for (launch, (to, stall)) in stalls {
-            if !self.shares.reported.contains_key(&launch) && !on_their_way.contains(&launch) {
-                self.shares.reported.insert(launch.clone(), stall.clone());
-                let letter = Box::new(Letter::Share { launch, news: ShareNews::Stalled(stall) });
-                self.draft.change(Change::Mail { to, letter });
-            }
+        let on_their_way: BTreeSet<&LaunchKey> = state.outbox.share_news().collect();
+        let news = stalls.into_iter().filter(|(launch, _)| {
+            !self.shares.reported.contains_key(launch) && !on_their_way.contains(launch)
+        });
+        for (launch, (to, stall)) in news.take(REPORTS_AT_ONCE_MAX).collect::<Vec<_>>() {
+            self.shares.reported.insert(launch.clone(), (context.now, stall.clone()));
+            let letter = Box::new(Letter::Share { launch, news: ShareNews::Stalled(stall) });
+            self.draft.change(Change::Mail { to, letter });
         }
     }
 
@@ -182,16 +201,15 @@ impl Leader {
         by_size.into_iter().rev().take(HELD_BACK_MAX).map(|(_, it)| it.clone()).collect()
     }
 
-    /// The launches whose machines here all wait, for their home or because of what the launch itself holds. Each
-    /// comes with its home.
+    /// The launches whose machines here all wait, for their home or for memory. Each comes with its home.
     fn stalls(&self, context: Context<'_>) -> BTreeMap<LaunchKey, (PlaceId, Stall)> {
         let (residents, mut stalls) = (&self.draft.state().residents, BTreeMap::new());
         for (id, obstacle) in self.blocked.lacking_room(ResidentId(0)) {
             if let Some(resident @ Resident { terms, .. }) = residents.get(id)
                 && !stalls.contains_key(&terms.launch)
-                && self.own_fill(context, resident, obstacle).is_some()
+                && self.need(context, resident, obstacle).is_some()
             {
-                let stall = Stall { is_hopeless: true, ..Stall::default() };
+                let stall = Stall { blocked: Vec::new(), waiting: Vec::new(), need: Need::TooMuch };
                 stalls.insert(terms.launch.clone(), (terms.home, stall));
             }
         }
@@ -204,10 +222,10 @@ impl Leader {
             if let Wait::Home { .. } = resident.wait {
                 stall.waiting.push(machine);
             } else if let Some(Blocked::Room(obstacle)) = self.blocked.get(id)
-                && let Some(fill) = self.own_fill(context, resident, obstacle)
+                && let Some(need) = self.need(context, resident, obstacle)
             {
                 stall.blocked.push(machine);
-                stall.is_hopeless &= fill == Fill::TooMuchForMemory;
+                stall.need = stall.need.min(need);
             } else {
                 stalls.remove(&resident.terms.launch);
             }
@@ -215,22 +233,26 @@ impl Leader {
         stalls
     }
 
-    /// How much its own launch holds, if that is why the step is blocked. `None` if others can make room for it.
-    fn own_fill(
-        &self,
-        context: Context<'_>,
-        resident: &Resident,
-        obstacle: &Obstacle,
-    ) -> Option<Fill> {
+    /// `None` if the step waits for a disk, or only for a moment.
+    fn need(&self, context: Context<'_>, resident: &Resident, obstacle: &Obstacle) -> Option<Need> {
         let state = self.draft.state();
         let bytes = held_bytes(state, &resident.terms);
         match obstacle {
-            Obstacle::Share(addition, _) => Some(fill(state, context, *addition, bytes))
-                .filter(|it| matches!(it, Fill::OverShare | Fill::TooMuchForMemory)),
+            Obstacle::Share(addition, _) => match fill(state, context, *addition, bytes) {
+                Fill::OverShare => Some(Need::Pass),
+                Fill::TooMuchForMemory => Some(Need::TooMuch),
+                Fill::WithinShare | Fill::TooMuchForDisk => None,
+            },
             Obstacle::Growth(growth) => {
                 let own_bytes = if resident.is_child() { 0 } else { resident.size_bytes() as u64 };
-                room::can_never_fit(context, bytes + own_bytes + growth.bytes)
-                    .then_some(Fill::TooMuchForMemory)
+                if room::can_never_fit(context, bytes + own_bytes + growth.bytes)
+                    || self.gridlock.must_fail(&resident.terms.launch)
+                {
+                    return Some(Need::TooMuch);
+                }
+                let has_lasted = context.now.since(self.shares.last_progress) >= REPORT_INTERVAL;
+                (has_lasted && self.check_growth(context, growth) == Err(Lack::Memory))
+                    .then_some(Need::Memory)
             }
             Obstacle::Busy(_) | Obstacle::Mail(_) => None,
         }

@@ -178,6 +178,10 @@ pub enum Change {
     },
     /// Raises the place's stamp to that of an offer.
     Stamp(Stamp),
+    /// Sets [`State::standstill_bytes`](crate::State).
+    Standstill {
+        bytes: u64,
+    },
     Backup(BackupChange),
 }
 

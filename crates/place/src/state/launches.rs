@@ -3,7 +3,6 @@
 
 use super::{Event, Item, Lifecycle, State};
 use crate::agent::cancellation::{Cancellation, Target};
-use crate::agent::credit::ShareNews;
 use crate::agent::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
 use crate::agent::post::{Post, Posts};
 use crate::agent::report::Report;
@@ -375,8 +374,8 @@ impl State {
         for (address, wakeup) in effects.wakeups {
             self.answer(address, key, wakeup, events);
         }
-        if let Some(place) = effects.go_ahead {
-            let letter = Letter::Share { launch: key.clone(), news: ShareNews::GoAhead };
+        for (place, news) in effects.share_news {
+            let letter = Letter::Share { launch: key.clone(), news };
             self.outbox.push(place, Item::letter(letter), events);
         }
         for (agent, due, is_set) in effects.alarms {

@@ -97,6 +97,8 @@ pub struct State {
     pub(crate) leases: Leases,
     pub(crate) document: Document,
     pub(crate) stamp: Stamp,
+    /// What launches hold here that can go on only with more memory. See `leader/gridlock.rs`.
+    pub(crate) standstill_bytes: u64,
     pub(crate) backup: backup::BackupState,
 }
 
@@ -169,7 +171,8 @@ impl State {
             sessions: Sessions::default(),
             leases: Leases::default(),
             document: Document::default(),
-            stamp: Stamp::default(),
+            stamp: Stamp::NONE,
+            standstill_bytes: 0,
             backup: Default::default(),
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
@@ -375,6 +378,7 @@ impl State {
             Change::Fence(losses) => self.fence(losses, events),
             Change::Stamp(stamp) => self.stamp = self.stamp.max(stamp),
             Change::Backup(change) => self.apply_backup(change),
+            Change::Standstill { bytes } => self.standstill_bytes = bytes,
             Change::Halt => self.is_halted = true,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
@@ -423,7 +427,7 @@ impl State {
                 self.with_launch(at, &launch, events, |launch, _| launch.hear_of_stall(from, stall))
             }
             // Only the leader acts on this.
-            Letter::Share { news: ShareNews::GoAhead, .. } => {}
+            Letter::Share { news: ShareNews::GoAhead | ShareNews::Standstill, .. } => {}
             Letter::LiveAgents(all) => {
                 for (launch, live_agents) in all {
                     self.with_launch(at, &launch, events, |launch, _| {

@@ -295,3 +295,33 @@ def main():
         assert!(world.peak_bytes < 16 << 20, "a place reached {}", world.peak_bytes);
     }
 }
+
+/// The launch that wants to grow is at a standstill. Those that hold the memory would be too, but for their children at `b`.
+#[test]
+fn launches_that_wait_for_a_place_that_is_down_are_no_gridlock() {
+    let holder = "
+def main():
+    cargo = bytes(2_200_000)
+    spawn(travel, 'b').join()
+";
+    let grower = "def main():\n    sleep(1)\n    cargo = bytes(3_500_000)\n    sleep(1)\n";
+    let mut world = World::new();
+    (world.room, world.shares_nodes, world.severed) = (little_memory, true, Some((A, B)));
+    for number in 0..6 {
+        assert_eq!(launch_as(&mut world, &format!("@{number}/batch"), 0, holder), Reply::Done);
+        world.pass(0.5);
+    }
+    world.launch(Limits::default(), grower);
+    world.pass(200.0);
+    assert!(causes(&mut world).contains(&Cause::Refused));
+    world.severed = None;
+    assert_eq!(failures(&world.finish()), [""; 0]);
+}
+
+#[test]
+fn a_lone_agent_that_can_never_fit_fails() {
+    let mut world = World::new();
+    world.room = little_memory;
+    world.launch(Limits::default(), "def main():\n    cargo = bytes(20_000_000)\n    sleep(1)\n");
+    assert_eq!(failures(&world.finish()), ["BudgetExceeded"]);
+}

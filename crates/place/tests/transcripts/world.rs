@@ -261,7 +261,11 @@ impl World {
         self.peak_bytes = self.peak_bytes.max(size_bytes);
         let of_all = self.places.iter().map(|place| place.state().size_bytes()).sum();
         let room = (self.room)(at, if self.shares_nodes { of_all } else { size_bytes });
-        self.around.rooms[at.0 as usize] = Room { counted_bytes: size_bytes, ..room };
+        let sharers = [HOME, A, B].into_iter().filter(|it| self.shares_nodes || *it == at);
+        let standstill_bytes =
+            sharers.map(|it| self.places[it.0 as usize].standstill_bytes()).sum();
+        self.around.rooms[at.0 as usize] =
+            Room { counted_bytes: size_bytes, standstill_bytes, ..room };
         let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
         place.advance(context);
         self.peak_uncommitted_bytes = self.peak_uncommitted_bytes.max(place.uncommitted_bytes());

@@ -41,6 +41,7 @@ impl Convert for v10::state::State {
             leases: self.leases.convert(),
             document: self.document.convert(),
             stamp: Stamp::NONE,
+            standstill_bytes: 0,
             backup: Default::default(),
         };
         *state.tables.catch_up() = self.tables.convert();

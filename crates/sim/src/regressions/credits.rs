@@ -1,0 +1,82 @@
+//! Launches that need more than their nodes' memory, with and without an outage.
+
+use futures_util::future::join;
+
+use super::*;
+use crate::programs::{Source, release};
+
+fn small_nodes(nodes: u32, places: u32) -> Scenario {
+    let mut scenario = cluster(nodes, places);
+    scenario.settings.memory_bytes = Some(120 << 20);
+    scenario
+}
+
+#[test]
+fn parcels_that_would_fill_the_nodes_wait_for_a_place_that_is_down() {
+    let text = "
+from waypoint import receive, send, sleep, spawn, travel
+def take():
+    travel('depot-1')
+    return sum(len(receive()) for _ in range(50))
+def deliver(parcel):
+    travel('depot-1')
+    return len(parcel)
+def main():
+    children = [spawn(take)]
+    sleep(2)
+    for _ in range(50):
+        send(children[0], bytes(300_000))
+        children.append(spawn(deliver, bytes(300_000)))
+        sleep(0.2)
+    return sum(child.join() for child in children)
+";
+    let script = async |sim: &Sim| {
+        let (map, code) = (sim.map(), release(Source { name: "parcels", text }, 0));
+        let far = map.replicas(PlaceId(1)).iter().filter(|it| !map.replicas(PLACE).contains(it));
+        let far: Vec<NodeId> = far.copied().collect();
+        require!(far.len() >= 2, "the places share their nodes");
+        launch_agent(sim, PLACE, &code, "[]").await;
+        let outage = async {
+            sim.sleep(SECOND).await;
+            far.iter().for_each(|node| isolate(sim, &[*node]));
+            sim.sleep(60 * SECOND).await;
+            heal(sim);
+        };
+        let (outcome, ()) = join(run_agent(sim, PLACE, &code, "[]"), outage).await;
+        require!(outcome.result == Ok("30000000".to_owned()), "{:?}", outcome.result);
+        Ok(())
+    };
+    run(|| small_nodes(6, 2), script);
+}
+
+#[test]
+fn launches_that_together_fill_the_nodes_and_all_need_more_do_not_all_wait_for_ever() {
+    let text = "
+from waypoint import sleep
+def main():
+    cargo = []
+    while True:
+        sleep(1)
+        cargo.append(bytes(500_000))
+";
+    let script = async |sim: &Sim| {
+        let (mut client, code) = (Client::new(sim), release(Source { name: "greedy", text }, 0));
+        let launches = || (0..6).map(|number| (format!("batch-{number}"), PlaceId(number % 3)));
+        for (batch, home) in launches() {
+            launch_in(sim, &batch, home, &code, "[]").await;
+        }
+        sim.sleep(90 * SECOND).await;
+        let mut kinds = Vec::new();
+        for (batch, home) in launches() {
+            let results = Command::Results { batch: batch.into(), from: 0, wait: false };
+            if let Reply::Results(results) = client.command(home, results).await {
+                let reports = results.outcomes.iter().filter_map(|it| it.result.as_ref().err());
+                kinds.extend(reports.map(|it| it.failure.kind.clone()));
+            }
+        }
+        kinds.dedup();
+        require!(kinds == ["BudgetExceeded"], "the launches have ended with {kinds:?}");
+        Ok(())
+    };
+    run(|| small_nodes(3, 3), script);
+}
