@@ -1,4 +1,4 @@
-//! The rows of one table: an ordered map from text to text that is cheap to copy.
+//! The rows that a table has in memory: an ordered map from text to text that is cheap to copy.
 //!
 //! Most rows are a few dozen bytes, and an entry in a tree would take several times that. So
 //! neighbouring rows are packed end to end into a *page*, and pages are listed in *volumes* of some
@@ -53,13 +53,13 @@ impl Rows {
     }
 
     /// How much larger the rows would be after this call of [`Rows::set`].
-    pub fn growth_bytes(&self, key: &str, value: Option<&str>) -> i64 {
+    fn growth_bytes(&self, key: &str, value: Option<&str>) -> i64 {
         let size = |value: Option<&str>| value.map_or(0, |value| row_bytes(key, value) as i64);
         size(value) - size(self.get(key))
     }
 
-    pub fn has_large(&self, key: &str) -> bool {
-        self.large.contains_key(key)
+    pub fn large_len(&self) -> usize {
+        self.large.len()
     }
 
     pub fn get(&self, key: &str) -> Option<&str> {
@@ -162,11 +162,11 @@ impl Rows {
     }
 }
 
-fn is_paged(key: &str, value: &str) -> bool {
+pub fn is_paged(key: &str, value: &str) -> bool {
     key.len() + value.len() <= PAGED_ROW_BYTES_MAX
 }
 
-fn row_bytes(key: &str, value: &str) -> u64 {
+pub fn row_bytes(key: &str, value: &str) -> u64 {
     let overhead = if is_paged(key, value) { 12 } else { 128 };
     (overhead + key.len() + value.len()) as u64
 }

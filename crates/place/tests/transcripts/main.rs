@@ -10,6 +10,7 @@ mod clocks;
 mod credits;
 mod elision;
 mod flow;
+mod flushing;
 mod handoff;
 mod inspection;
 mod launches;
