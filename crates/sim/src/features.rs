@@ -135,6 +135,11 @@ pub struct Features {
     /// Adds launches in which several agents talk to one.
     #[arg(long)]
     pub tellers: bool,
+    // It checks that every handler runs once, to its end (journal/decisions/136-cancelling-unwinds.md). It is
+    // off to keep plain seeds as they are. Use it after a change to cancellation or to messages.
+    /// Adds launches whose agents undo their work when they are cancelled.
+    #[arg(long, conflicts_with = "losses")]
+    pub unwinding: bool,
 
     // It checks that no fault changes how such a launch ends (journal/decisions/145-senders-wait.md). It is off
     // because another workload changes what every seed does. Use it after changing credits or mailboxes.
@@ -178,6 +183,7 @@ impl Features {
         scenario.workloads.extend(self.tellers.then_some(workloads::TELLERS));
         scenario.workloads.extend(self.credits.then(|| workloads::short_of_credit(self.losses)));
         scenario.takes_a_backup = self.backups;
+        scenario.workloads.extend([workloads::BORROWERS; 3].iter().filter(|_| self.unwinding));
         scenario.allows_known_issues = self.known_issues;
         if self.timed {
             scenario.keep_default_settings();

@@ -80,6 +80,8 @@ pub struct Boundary {
     pub children: u64,
     /// Messages that the mailbox has handed over ahead of need.
     pub inbox: VecDeque<Bytes>,
+    /// The cancellation for which `Cancelled` has been raised in it, or after which a server was born.
+    pub cancellation: Option<Cancellation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -178,6 +180,7 @@ impl Boundary {
             trail: Trail::default(),
             children: 0,
             inbox: VecDeque::new(),
+            cancellation: None,
         }
     }
 }
@@ -238,6 +241,20 @@ impl Resident {
     /// Whether the machine is any other than that of `main`.
     pub fn is_child(&self) -> bool {
         self.outermost() != AgentId::FIRST
+    }
+
+    /// The cancellation that the machine itself has been told of.
+    pub fn cancellation(&self) -> Option<Cancellation> {
+        match self.wait {
+            Wait::Over(Wakeup::Cancelled(cancellation)) => Some(cancellation),
+            _ => self.boundaries.iter().find_map(|boundary| boundary.cancellation),
+        }
+    }
+
+    /// Whether this cancellation keeps the innermost agent from waiting.
+    pub fn is_interrupted_by(&self, cancellation: Cancellation) -> bool {
+        let is_due = |it: &Boundary| !it.is_server && it.cancellation.is_none();
+        cancellation.kills() || self.boundaries.last().is_some_and(is_due)
     }
 
     /// The agent that is running or waiting.

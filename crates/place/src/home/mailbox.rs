@@ -39,6 +39,8 @@ pub struct Member {
     pub(crate) message_bytes: u64,
     /// An earlier release has dropped messages for it, so it is being stopped.
     pub(crate) has_overflowed: bool,
+    /// Whether `Cancelled` has been raised in it.
+    pub(crate) is_unwinding: bool,
     /// Whether it has ever called a server.
     pub(crate) has_called: bool,
     /// The calls that wait for this server, each with its caller.
@@ -228,8 +230,9 @@ impl Launch {
         effects: &mut Effects,
     ) {
         self.note_progress(agent);
+        let interruption = self.interruption_of(agent, matches!(awaited, Awaited::Reply { .. }));
         let Some(member) = self.members.get_mut(&agent) else { return };
-        if let Awaited::End { agent: other } = awaited {
+        if let (&Awaited::End { agent: other }, None) = (&awaited, interruption) {
             member.joins = Some(other);
         }
         let wants = match awaited {
@@ -248,7 +251,7 @@ impl Launch {
         let earlier = member.waiter.replace(waiter);
         self.untimed_waiters -= u64::from(earlier.is_some_and(|it| it.is_untimed()));
         if let Some(cancellation) =
-            self.cancellation.or(member.has_overflowed.then_some(Cancellation::MailboxFull))
+            interruption.or(member.has_overflowed.then_some(Cancellation::MailboxFull))
         {
             return self.wake(agent, Wakeup::Cancelled(cancellation), effects);
         }
@@ -367,7 +370,7 @@ impl Launch {
         member.messages.push_back(message);
     }
 
-    fn join(&mut self, agent: AgentId, other: AgentId, effects: &mut Effects) {
+    pub(super) fn join(&mut self, agent: AgentId, other: AgentId, effects: &mut Effects) {
         match self.members.get_mut(&other) {
             Some(Member { end: Some(end), .. }) if answer_bytes(end) <= SMALL_ANSWER_BYTES_MAX => {
                 let end = end.clone();

@@ -9,6 +9,7 @@ mod announce;
 mod answers;
 mod arrive;
 mod backup;
+mod cancel;
 mod clock;
 mod command;
 mod credits;

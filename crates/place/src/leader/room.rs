@@ -426,12 +426,6 @@ impl Leader {
             || check(state, context, Priority::Start, state.size_bytes(), 0).is_err()
     }
 
-    pub(super) fn must_stop(&self, context: Context<'_>, resident: &Resident) -> bool {
-        matches!(resident.wait, Wait::Over(Wakeup::Cancelled(_) | Wakeup::Stranded))
-            || self.draft.state().cancellation_of(resident).is_some()
-            || context.hints.cancellation_of(resident).is_some()
-    }
-
     /// Lets some held steps run again, if they now fit or their agents are to stop.
     pub(super) fn review_held_steps(&mut self, context: Context<'_>) {
         if self.shortage.next_deadline(&self.blocked).is_none_or(|due| context.now < due) {
@@ -604,7 +598,7 @@ impl Leader {
         }
         let record = state.homes.get(&at).and_then(|home| home.launch(&launch));
         let cancellation = state.cancellation_of_launch(&launch);
-        let is_stopping = cancellation.is_some() || record.is_some_and(|it| it.is_cancelled());
+        let is_stopping = cancellation.is_some() || record.is_some_and(|it| it.is_killed());
         if !is_stopping && !can_never_deliver(context, growth.bytes) {
             self.shortage.note_refusal(context.now);
             return None;
@@ -617,7 +611,7 @@ impl Leader {
                     posts.take_bulk(RefusalReason::TooLarge);
                     verdict = Verdict::Refused(RefusalReason::TooLarge);
                 }
-                if record.is_some_and(|record| record.is_cancelled()) {
+                if record.is_some_and(|record| record.is_killed()) {
                     posts.drop_messages();
                 }
                 if !is_stopping {
@@ -626,7 +620,7 @@ impl Leader {
             }
             Letter::TableCall { reply_to, .. } => {
                 let wakeup = Wakeup::Cancelled(cancellation.unwrap_or(match is_stopping {
-                    true => Cancellation::Requested,
+                    true => Cancellation::Killed,
                     false => Cancellation::OutOfRoom,
                 }));
                 let (to, resident) = (reply_to.place, reply_to.resident);

@@ -325,3 +325,24 @@ fn a_lone_agent_that_can_never_fit_fails() {
     world.launch(Limits::default(), "def main():\n    cargo = bytes(20_000_000)\n    sleep(1)\n");
     assert_eq!(failures(&world.finish()), ["BudgetExceeded"]);
 }
+
+#[test]
+fn a_sender_that_is_cancelled_while_it_waits_for_credit_unwinds() {
+    let source = "
+def main():
+    sleeper = spawn(sleep, 1000)
+    try:
+        while True:
+            for _ in range(10): send(sleeper, 0)
+            travel('b')
+    finally:
+        travel('a')
+        stock.put('undone', 1)
+";
+    let mut world = World::new();
+    world.launch(small_mailbox(), source);
+    world.pass(10.0);
+    world.ask(HOME, Command::Cancel(crate::world::the_launch()));
+    assert_eq!(failures(&world.finish()), ["Cancelled"; 2]);
+    assert_eq!(world.row(A, "undone"), Some(json!(1)));
+}

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde_json::json;
 use waypoint_machine::TableOperation;
 use waypoint_place::{
-    Cause, Command, Headroom, InspectQuery, LaunchKey, Lease, LeaseState, Limits, NewLaunch, Once,
-    PlaceId, Rejection, Reply, Room, Terms, View,
+    Cause, Command, Headroom, InspectQuery, Kill, LaunchKey, Lease, LeaseState, Limits, NewLaunch,
+    Once, PlaceId, Rejection, Reply, Room, Terms, View,
 };
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
@@ -80,7 +80,10 @@ pub fn assert_waits_harmlessly(world: &mut World) {
     let tour = "def main():\n    for place in 'home', 'b', 'a': travel(place)\n    return 1\n";
     assert_eq!(launch_as(world, "@ann/tour", 0, tour), Reply::Done);
     assert_eq!(crate::credits::results_at_a(world, "@ann/tour"), [json!(1)]);
-    world.ask(HOME, Command::Cancel(the_launch()));
+    // A step that adds rows still needs room for them in a launch that is unwinding.
+    let has_rows = [HOME, A, B].iter().any(|at| world.summary(*at).rows > 1);
+    let kill = Command::Kill(Kill::Launch(the_launch()));
+    world.ask(HOME, if has_rows { kill } else { Command::Cancel(the_launch()) });
     assert!(failures(&world.finish()).iter().all(|it| *it == "Cancelled"));
     assert!(world.peak_bytes < WHOLE_BYTES * 5 / 4, "a place reached {}", world.peak_bytes);
     for at in [A, HOME, B] {
@@ -153,7 +156,7 @@ def main():
             is_stopped || causes.iter().any(|it| matches!(it, Cause::Refused | Cause::Home)),
             "{causes:?}"
         );
-        world.ask(HOME, Command::Cancel(the_launch()));
+        world.ask(HOME, Command::Kill(Kill::Launch(the_launch())));
         let kind = if is_stopped { "BudgetExceeded" } else { "Cancelled" };
         assert!(failures(&world.finish()).contains(&kind));
         let bytes = if is_home_smaller { world.state(HOME).size_bytes() } else { world.peak_bytes };
@@ -602,7 +605,7 @@ fn a_cancel_on_a_full_disk_writes_no_state_again() {
 }
 
 #[test]
-fn a_state_that_a_cancel_has_not_written_again_is_whole_at_a_replica_that_comes_late() {
+fn a_state_that_a_kill_has_not_written_again_is_whole_at_a_replica_that_comes_late() {
     for call in ["hold()", "agent(hold)"] {
         let source = format!(
             "def hold():\n    cargo = bytes(10**6)\n    sleep(1000)\n\
@@ -613,7 +616,7 @@ fn a_state_that_a_cancel_has_not_written_again_is_whole_at_a_replica_that_comes_
         world.pass(1.0);
         world.room = |at, size_bytes| little_disk(at, size_bytes + WHOLE_BYTES);
         let earlier_bytes = world.stored_bytes();
-        world.ask(HOME, Command::Cancel(the_launch()));
+        world.ask(HOME, Command::Kill(Kill::Launch(the_launch())));
         assert_eq!(failures(&world.finish())[0], "Cancelled");
         assert!(world.stored_bytes() < earlier_bytes + 100_000);
 
@@ -743,13 +746,13 @@ fn a_state_that_was_left_at_a_lost_place_is_salvaged() {
 }
 
 #[test]
-fn a_long_step_that_ends_after_a_cancel_still_needs_room() {
+fn a_long_step_that_ends_after_a_kill_still_needs_room() {
     let mut world = World::new();
     (world.room, world.parks_steps) = (little_memory, true);
     world.launch(Limits::default(), "def main():\n    return 'x' * 20_000_000\n");
     world.pass(1.0);
     let steps: Vec<_> = world.parked.drain(..).map(|step| step.run()).collect();
-    world.ask(HOME, Command::Cancel(the_launch()));
+    world.ask(HOME, Command::Kill(Kill::Launch(the_launch())));
     world.pass(2.0);
     world.parks_steps = false;
     steps.into_iter().for_each(|stepped| world.hand_in(A, stepped));
@@ -791,11 +794,11 @@ fn a_large_row_goes_to_one_place_at_a_time_while_memory_is_in_demand() {
 }
 
 #[test]
-fn a_cancelled_launch_is_sent_no_more_copies_of_a_large_row() {
+fn a_killed_launch_is_sent_no_more_copies_of_a_large_row() {
     let mut world = launch_readers(|_, _| Room::default());
     let _lost = world.intercept(B, A);
     let earlier_bytes = world.stored_bytes();
-    assert_eq!(world.ask(A, Command::CancelBatch("batch".into())), Reply::Done);
+    assert_eq!(world.ask(A, Command::Kill(Kill::Batch("batch".into()))), Reply::Done);
     world.pass(10.0);
     assert_eq!(world.summary(A).launches_running, 0);
     assert!(world.stored_bytes() < earlier_bytes + (15 << 20), "the reads go on");

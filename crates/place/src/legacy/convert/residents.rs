@@ -45,6 +45,7 @@ impl Convert for v10::agent::resident::Boundary {
             trail: self.trail,
             children: self.children,
             inbox: self.inbox,
+            cancellation: None,
         }
     }
 }
