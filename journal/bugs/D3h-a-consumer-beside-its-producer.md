@@ -1,7 +1,5 @@
 # D3h. A consumer whose messages have filled its home's disk waits for ever if it is at the same place as its producer.
 
-This bug is open.
-
 **How it showed.** `main` sent 80 MB of messages to a child that slept, at the same place. Their home was another place, with a disk of 64 MiB. The launch never ended.
 
 A developer found it while testing a fix of [L2i](L2i-answers-behind-a-dead-home.md), which was later undone.
@@ -12,3 +10,5 @@ So the consumer never reaches the room that [D3f's fix](D3f-a-consumer-could-not
 **What was tried.** No fix was built. A step that only asks for a message could go ahead, but a consumer that prints or replies would still be held, and this place cannot see whose mailbox is full.
 
 **Test.** `a_consumer_beside_its_producer_can_empty_the_mailbox_that_has_filled_its_home`, in `crates/place/tests/transcripts/flow.rs`, is expected to fail.
+
+**Since then.** Closed by credits: see [145](../decisions/145-senders-wait.md).

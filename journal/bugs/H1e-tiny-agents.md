@@ -17,3 +17,5 @@ We measured whether that is too much. With 99,000 children a node's peak was 580
 sixty trees took a node of 3,000 MB to 1,930 MB instead of 1,420, and paused another owner for longer. So we kept the charge.
 
 **Still open.** That launch should finish. `tiny_children_that_their_nodes_could_hold_are_not_stopped`, in the same file, shows it at a ninth of the size, and is expected to fail.
+
+**Since then.** Births now stop at half of a place, so a child is charged 384 bytes: see [145](../decisions/145-senders-wait.md).

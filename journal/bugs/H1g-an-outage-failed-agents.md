@@ -41,3 +41,5 @@ for small steps. We did not try that, because every place would count on the sam
 The tests, which are expected to fail, are `an_outage_that_keeps_a_receiver_from_its_mailbox_does_not_overflow_it`, `an_outage_that_a_home_cannot_see_overflows_no_mailbox`
 and `what_an_outage_has_piled_up_at_two_places_leaves_room_for_its_arrival_on_the_same_nodes`.
 `a_mailbox_that_overflows_in_an_outage_fails_only_its_receiver` checks what still holds in the first: the launch ends with its result, only the receiver fails, and the home's size is bounded.
+
+**Since then.** H1h is closed by credits: see [145](../decisions/145-senders-wait.md).

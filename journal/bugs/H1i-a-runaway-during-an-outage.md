@@ -1,4 +1,4 @@
-# H1i. During an outage, a runaway launch holds up its owner's other launches (open)
+# H1i. During an outage, a runaway launch holds up its owner's other launches
 
 **How it showed.** A tester who read [H1g's fix](H1g-an-outage-failed-agents.md), which caused it, found it. On hosts of 1 GB, one agent was bound for a dead place, and another launch of its owner spawned without end. The owner's other launches at that place waited. The larger ones went on only after the runaway was forgotten.
 
@@ -13,3 +13,5 @@
 **Why it is not fixed.** A home does not know where its running agents are, so to excuse fewer launches is to fail more correct ones, as in H1h. We kept H1g's fix, because the old bug failed correct programs, and this one needs a runaway.
 
 **The test** is the case `runaway:runaway_during_an_outage`, which is expected to fail.
+
+**Since then.** A runaway now waits within its share, which leaves its owner room: see [145](../decisions/145-senders-wait.md).

@@ -23,3 +23,5 @@ places that hold next to nothing, and the batch cannot be forgotten until it is 
 The fix above does not reach them, because it is no longer letters that take the room. A leader sees only what the places that its own node leads hold, so it cannot tell its batch's results from another owner's agents, which will end.
 To stop every large step that has waited for long would fail the launches that wait for those, as [H1d](H1d-waiting-for-another-batch.md) did.
 The test, which is expected to fail, is `a_launch_ends_although_the_results_of_its_batch_fill_other_places_of_its_nodes`.
+
+**Since then.** L2f is now a documented limit, since such results cannot fit, and the timers above are gone: see [145](../decisions/145-senders-wait.md).

@@ -23,3 +23,5 @@ the children pile up. It always did so if the table was at any other place. We k
 The reads could hold only those steps that have no large answer to use. We did not build that. Such a step may be the one that would free the room which a reader's step needs, and the circle would then be back.
 Holding only steps that spawn avoids that, but a long step is held before anyone knows what it does.
 The test, which is expected to fail, is `a_parent_spawns_no_faster_than_its_children_can_read_at_their_home`.
+
+**Since then.** L2k is closed by credits: see [145](../decisions/145-senders-wait.md).

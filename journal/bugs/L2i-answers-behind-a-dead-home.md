@@ -1,4 +1,4 @@
-# L2i. While one launch's home is down, the owner's other launches get no large answers at a healthy place. This is open.
+# L2i. While one launch's home is down, the owner's other launches get no large answers at a healthy place.
 
 **How it shows.** Fifty agents each read a row of 500 KB and return it, while their home is down. Another launch of that owner, which uses only healthy places, then waits for the whole outage to join a child whose result has 2,000 bytes.
 Messages, replies and remote reads of over 1 KiB wait too. With twenty readers they do not.
@@ -16,3 +16,5 @@ With half of the room instead of an eighth, a correct launch also failed with `B
 It would not be enough either, because the answers that are put off fill the limit of the table's place, which does not know their homes.
 
 **Tests.** `answers_that_wait_for_a_home_that_is_down_hold_up_no_other_launch`, in `crates/place/tests/transcripts/flow.rs`, is expected to fail. The three tests after it check what any fix must keep.
+
+**Since then.** Closed: see [145](../decisions/145-senders-wait.md).

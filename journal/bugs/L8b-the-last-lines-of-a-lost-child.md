@@ -1,4 +1,4 @@
-# L8b. A `done` launch can lack the last lines that a lost child printed, but now says so (partly open)
+# L8b. A `done` launch can lack the last lines that a lost child printed, but now says so
 
 **How it showed.** By reading, and then in the simulator. A child printed while its place was cut off from its home, and that place was then declared lost. `main` caught the `PlaceLost` and returned. The launch was `done`, with the child among its failures, and without that line.
 The line was dropped even if a replica of the place survived.
@@ -15,3 +15,5 @@ If a replica survives, the lines and messages that it had yet to deliver become 
 `what_a_lost_child_had_yet_to_deliver_is_kept_and_the_output_is_not_called_whole`, in `transcripts/leftovers.rs`.
 
 **Cost.** The status is still `done`, so a reader that needs every line must look at the new field. It is also set if the lost child had printed nothing.
+
+**Since then.** The rest cannot be fixed, and the guarantees state it: see [146](../decisions/146-causal-stamps.md).

@@ -1,4 +1,4 @@
-# P1l. After an outage of the home, the lines of several agents may be out of order (open)
+# P1l. After an outage of the home, the lines of several agents may be out of order
 
 **How it showed.** A tester who read [P1k's fix](P1k-siblings-sorted-again.md) found it. Two children printed 0 to 5 in turn while their home was down. After its loss, `output` was `0 2 4` and `output_after_gap` was `1 3 5`. After a mere outage, `output` was `1 3 5 0 2 4`. Both are older than that fix.
 
@@ -15,3 +15,5 @@ Neither change would order letters that arrive in the wrong order.
 
 **The tests**, which are expected to fail, are the case `promises:siblings-born-apart` for a loss, and `letters_that_have_waited_for_different_ones_are_read_in_the_order_of_their_arrival`,
 in `crates/place/tests/transcripts/launches.rs`, for an outage.
+
+**Since then.** Closed by stamps: see [146](../decisions/146-causal-stamps.md).

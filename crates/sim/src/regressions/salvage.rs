@@ -304,11 +304,9 @@ fn a_launch_that_is_done_without_what_its_lost_child_had_printed_says_so() {
     lose_a_child_that_has_printed(|outcome| outcome.result.is_ok() && outcome.may_lack_output());
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "L8b"]
-fn a_launch_is_not_done_without_what_its_lost_child_had_printed() {
-    lose_a_child_that_has_printed(|outcome| outcome.result.is_err() || !outcome.output.is_empty());
+fn a_line_that_may_follow_from_a_lost_childs_last_is_after_the_gap() {
+    lose_a_child_that_has_printed(|outcome| outcome.output_around_gap() == ("", "gone\n"));
 }
 
 fn lose_a_child_that_has_printed(is_right: fn(&waypoint_place::Outcome) -> bool) {
@@ -321,7 +319,7 @@ def child():
     sleep(3600)
 def main():
     try: spawn(child).join()
-    except Exception: return 'without it'
+    except Exception: return print('gone') or 'without it'
 ";
     let script = async |sim: &Sim| {
         lose(sim, PlaceId(3)).await?;
@@ -347,7 +345,7 @@ def main():
         let (outcome, lost) =
             join(run_agent(sim, PLACE, &code, "[]"), lose_after_it_has_printed).await;
         lost?;
-        require!(is_right(&outcome), "L8b: {outcome:?}");
+        require!(is_right(&outcome), "{outcome:?}");
         Ok(())
     };
     run(|| cluster(9, 5), script);

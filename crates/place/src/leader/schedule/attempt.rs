@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::gate::{Discarded, Finished};
+use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::Resident;
 use crate::host::long::{Done, Step, Stepped, Work};
 use crate::host::{Context, Output};
