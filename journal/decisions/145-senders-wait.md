@@ -10,7 +10,7 @@ Each exception for outages had caused another bug (H1i, L2k, D3g, D3h), and two 
 |---|---|---|
 | Credit | After 256 messages, 256 KiB or 64 births, a machine puts off its next step and asks its home. | `agent/credit.rs`, `home/credits.rs` |
 | Share | A launch's children stop at about half of a place. At a standstill they may take 22/32, which still lets the owner launch. | `leader/shares.rs` |
-| Gridlock | Nodes add up what launches at a standstill hold. If that alone leaves no room, the younger half fail. | `leader/gridlock.rs` |
+| Gridlock | Nodes add up what launches at a standstill hold. If that alone leaves no room, the larger half fail. | `leader/gridlock.rs` |
 
 An agent that neither sends nor spawns carries one more byte, and never asks.
 
@@ -30,6 +30,7 @@ An agent that neither sends nor spawns carries one more byte, and never asks.
 - Children piled up at two places of the same nodes, and left a third no room to take them. Births now leave as much free as launches do.
 - Three hundred senders filled a home without spending their credit, and their letters kept the receiver's from leaving. Letters with messages now have a backlog of their own, and less room.
 - An agent that flooded itself passed for a consumer, and was never stopped. That exemption now ends at the hard limit.
+- A gridlock first failed its youngest launches, and so a small one of another batch that only waited for the others.
 - A home did not know the machine of a launch that had never written to it, and so saw no standstill.
 
 ## The other bugs

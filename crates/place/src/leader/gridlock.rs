@@ -2,7 +2,7 @@
 //!
 //! When every agent of a launch waits, and some wait for memory, its home tells the places where they are
 //! (`home/credits.rs`). Each place records how much it holds for such launches, and each node adds that up. If a step
-//! would not fit beside that sum alone, no other work can ever make room for it, and the younger launches fail.
+//! would not fit beside that sum alone, no other work can ever make room for it, and the larger launches fail.
 //!
 //! Only news counts, and it lapses unless the home repeats it. So a place that is down makes the sum smaller, and an
 //! agent that waits for such a place is not in it.
@@ -21,6 +21,8 @@ use crate::state::State;
 const NEWS_LIFETIME: Duration = Duration::from_secs(15);
 /// How long a gridlock must last. By then, all news that was out of date at its start has lapsed.
 const CONFIRMATION_TIME: Duration = Duration::from_secs(20);
+/// The same for a launch that holds little here. It may hold much elsewhere, or only wait for those that do.
+const BYSTANDER_TIME: Duration = Duration::from_secs(60);
 /// How long the launches that fail are given to free their room, before more must.
 const FAILURE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -28,8 +30,9 @@ const FAILURE_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Gridlock {
     /// The launches that are at a standstill, and when that news lapses.
     standstills: BTreeMap<LaunchKey, Moment>,
-    /// While there is a gridlock: when launches must next fail.
-    next_failure: Option<Moment>,
+    /// When the current gridlock began, if there is one.
+    since: Option<Moment>,
+    next_failure: Moment,
     failing: BTreeSet<LaunchKey>,
 }
 
@@ -46,24 +49,31 @@ impl Gridlock {
         self.failing.contains(launch)
     }
 
-    /// What the launches hold here. That includes the states of their batches' failed agents, because a batch cannot
-    /// be forgotten while one of its launches runs.
-    fn held_bytes(&self, state: &State) -> u64 {
-        if self.standstills.is_empty() {
-            return 0;
-        }
-        let residents = state.residents.iter().map(|(_, it)| it);
-        let residents = residents.filter(|it| self.standstills.contains_key(&it.terms.launch));
-        let mut bytes: usize = residents.map(|it| it.size_bytes()).sum();
-        for home in state.homes.values() {
-            let mut batches = BTreeSet::new();
-            for key in self.standstills.keys() {
-                let Some(record) = home.launch(key) else { continue };
-                let batch = home.batch(&key.batch).filter(|_| batches.insert(&key.batch));
-                bytes += record.size_bytes() + batch.map_or(0, |it| it.saved_bytes);
+    /// What each of the launches holds here.
+    fn held_bytes(&self, state: &State) -> BTreeMap<LaunchKey, u64> {
+        let of_record = |key| {
+            state
+                .homes
+                .values()
+                .find_map(|home| home.launch(key))
+                .map_or(0, |it| it.size_bytes() as u64)
+        };
+        let mut held =
+            BTreeMap::from_iter(self.standstills.keys().map(|it| (it.clone(), of_record(it))));
+        for (_, resident) in state.residents.iter().take_while(|_| !self.standstills.is_empty()) {
+            if let Some(bytes) = held.get_mut(&resident.terms.launch) {
+                *bytes += resident.size_bytes() as u64;
             }
         }
-        bytes as u64
+        held
+    }
+
+    /// The states of their batches' failed agents. A batch cannot be forgotten while one of its launches runs.
+    fn saved_bytes(&self, state: &State) -> u64 {
+        let names = BTreeSet::from_iter(self.standstills.keys().map(|it| &it.batch));
+        let batches =
+            state.homes.values().flat_map(|home| names.iter().filter_map(|it| home.batch(it)));
+        batches.map(|it| it.saved_bytes as u64).sum()
     }
 }
 
@@ -71,22 +81,25 @@ impl Leader {
     pub(super) fn survey_gridlock(&mut self, context: Context<'_>) {
         let (state, gridlock, now) = (self.draft.state(), &mut self.gridlock, context.now);
         gridlock.standstills.retain(|_, lapses_at| now < *lapses_at);
-        let mut seen = BTreeSet::new();
+        let held = gridlock.held_bytes(state);
         let stuck = self.blocked.lacking_room(ResidentId(0)).filter_map(|(id, obstacle)| {
             let Obstacle::Growth(growth) = obstacle else { return None };
-            let launch = &state.residents.get(id)?.terms.launch;
-            let is_stuck = gridlock.standstills.contains_key(launch)
-                && room::can_never_fit(context, context.room.standstill_bytes + growth.bytes);
-            (is_stuck && seen.insert(launch)).then_some(launch)
+            let (launch, bytes) = held.get_key_value(&state.residents.get(id)?.terms.launch)?;
+            let patience =
+                if *bytes < growth.bytes / 2 { BYSTANDER_TIME } else { CONFIRMATION_TIME };
+            room::can_never_fit(context, context.room.standstill_bytes + growth.bytes)
+                .then_some((*bytes, launch, patience))
         });
-        let stuck: Vec<&LaunchKey> = stuck.collect();
+        let mut stuck = BTreeSet::from_iter(stuck);
         if stuck.is_empty() {
-            (gridlock.next_failure, gridlock.failing) = Default::default();
-        } else if *gridlock.next_failure.get_or_insert(now + CONFIRMATION_TIME) <= now {
-            gridlock.next_failure = Some(now + FAILURE_INTERVAL);
-            gridlock.failing = stuck[stuck.len() / 2..].iter().copied().cloned().collect();
+            (gridlock.since, gridlock.failing) = Default::default();
+        } else if gridlock.next_failure <= now {
+            let length = now.since(*gridlock.since.get_or_insert(now));
+            stuck.retain(|(.., patience)| length >= *patience);
+            gridlock.failing = stuck.iter().skip(stuck.len() / 2).map(|it| it.1.clone()).collect();
+            gridlock.next_failure = now + FAILURE_INTERVAL;
         }
-        let bytes = gridlock.held_bytes(state);
+        let bytes = held.values().sum::<u64>() + gridlock.saved_bytes(state);
         if bytes != state.standstill_bytes {
             self.draft.change(Change::Standstill { bytes });
         }
