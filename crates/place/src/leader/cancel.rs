@@ -3,13 +3,12 @@
 use super::Leader;
 use super::command::{CommandResult, progress};
 use crate::agent::cancellation::{Cancellation, Kill};
-use crate::agent::resident::{Resident, Wait, Wakeup};
+use crate::agent::resident::Resident;
 use crate::command::{Command, Reply};
 use crate::host::Context;
 use crate::ids::{LaunchKey, Name, PlaceId};
 use crate::record::Change;
 use crate::state::State;
-use crate::step::ends_unrun;
 
 impl Leader {
     pub(super) fn cancel_launch(
@@ -42,16 +41,6 @@ impl Leader {
             self.draft.state().cancellation_of(resident),
             context.hints.cancellation_of(resident),
         ])
-    }
-
-    /// Whether the resident's next step will only stop its agent, and run none of the program.
-    pub(super) fn must_stop(&self, context: Context<'_>, resident: &Resident) -> bool {
-        let is_killed = |cancellation| {
-            let program = context.programs.get(&resident.terms.program);
-            program.is_some_and(|program| ends_unrun(cancellation, resident, program))
-        };
-        resident.wait == Wait::Over(Wakeup::Stranded)
-            || self.cancellation_of(context, resident).is_some_and(is_killed)
     }
 }
 
