@@ -16,10 +16,10 @@ fn parcels_that_would_fill_the_nodes_wait_for_a_place_that_is_down() {
     let text = "
 from waypoint import receive, send, sleep, spawn, travel
 def take():
-    travel('depot-1')
+    travel('depot-3')
     return sum(len(receive()) for _ in range(50))
 def deliver(parcel):
-    travel('depot-1')
+    travel('depot-3')
     return len(parcel)
 def main():
     children = [spawn(take)]
@@ -32,7 +32,7 @@ def main():
 ";
     let script = async |sim: &Sim| {
         let (map, code) = (sim.map(), release(Source { name: "parcels", text }, 0));
-        let far = map.replicas(PlaceId(1)).iter().filter(|it| !map.replicas(PLACE).contains(it));
+        let far = map.replicas(PlaceId(3)).iter().filter(|it| !map.replicas(PLACE).contains(it));
         let far: Vec<NodeId> = far.copied().collect();
         require!(far.len() >= 2, "the places share their nodes");
         launch_agent(sim, PLACE, &code, "[]").await;
@@ -46,7 +46,7 @@ def main():
         require!(outcome.result == Ok("30000000".to_owned()), "{:?}", outcome.result);
         Ok(())
     };
-    run(|| small_nodes(6, 2), script);
+    run(|| small_nodes(6, 4), script);
 }
 
 #[test]
