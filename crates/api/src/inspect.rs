@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Cause, Frame, Memory, Outcome, Path, Problem, Report};
+use super::{Cause, Frame, Memory, Outcome, Path, Problem, Report, Resource};
 
 /// Batches that have not been forgotten, by name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -176,6 +176,9 @@ pub struct Stuck {
     pub older_than: f64,
     /// Those that need attention come first. Then they are in the order of [`Cause`], longest first.
     pub groups: Vec<WaitGroup>,
+    /// The nodes that have so little room that places refuse launches.
+    #[serde(default)]
+    pub shortages: Vec<Shortage>,
     /// Some failed children of launches that still run, whose other agents may be waiting for them.
     #[serde(default)]
     pub failed_children: Vec<FailedChild>,
@@ -183,6 +186,14 @@ pub struct Stuck {
     /// Why the answer is not whole, if it is not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<Problem>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Shortage {
+    pub node: String,
+    pub lacks: Resource,
+    /// The places that refuse launches for that reason.
+    pub places: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

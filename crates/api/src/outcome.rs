@@ -215,6 +215,9 @@ pub struct Page {
     /// How many of the batch's launches were running here when they were last counted.
     #[serde(default)]
     pub running: u64,
+    /// How many of those have ended, but at a lost home whose stand-in has no room for their outcomes.
+    #[serde(default)]
+    pub awaited: u64,
     /// The home was declared lost, and another place answers in its name.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_stand_in: bool,

@@ -45,6 +45,7 @@ class Reader:
         self._unfinished: set[str] = set()
         self._lost_homes: set[str] = set()
         self._stand_ins: set[str] = set()
+        self._lack_of_room: Problem | None = None
         self._is_known = False
         self._ended_places = self._count_ended_places()
 
@@ -167,6 +168,8 @@ class Reader:
         problem = parse_problem(page["error"]) if "error" in page else None
         if isinstance(problem, PlaceLost):
             self._lost_homes.add(page["home"])
+            if page["awaited"]:
+                self._lack_of_room = problem
             page["finished"] = True
             return None
         if problem is not None and not is_transient(problem):
@@ -177,6 +180,8 @@ class Reader:
 
     def _report_losses(self) -> None:
         """A batch of which no trace is left cannot be told from one that never was."""
+        if self._lack_of_room is not None:
+            raise self._lack_of_room
         homes = self._lost_homes or (set() if self._is_known else self._stand_ins)
         if homes:
             names = ", ".join(sorted(homes))

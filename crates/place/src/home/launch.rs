@@ -369,8 +369,7 @@ impl Launch {
     /// Ends a rebuilt launch with the outcome that it had before its home was lost.
     pub fn end_with(&mut self, outcome: Outcome, effects: &mut Effects) {
         effects.failed_children.extend(outcome.failed_children(effects.clock));
-        let (before_gap, after_gap) = outcome.output_around_gap();
-        let output = Printed::around_gap(before_gap, after_gap);
+        let output = Printed::of_outcome(&outcome);
         let Outcome { result, failures, dead_letters, trace, .. } = outcome;
         let (result, live_agents) = (Some(result), 0);
         *self = Launch {
@@ -385,21 +384,6 @@ impl Launch {
             arguments: std::mem::take(&mut self.arguments),
             ..Launch::blank()
         };
-    }
-
-    /// Gives the report on a lost agent the state from a replica that has come late, and says if it did.
-    pub fn add_state(&mut self, copy: &Report) -> bool {
-        if let Some(Err(report)) = self.result.as_mut().filter(|_| copy.agent == AgentId::FIRST) {
-            return report.take_newer_state(copy);
-        }
-        let Some(report) = self.failures.iter_mut().find(|it| it.agent == copy.agent) else {
-            return false;
-        };
-        let earlier_bytes = report.saved_bytes() as u64;
-        let is_taken = report.take_newer_state(copy);
-        self.saved_bytes =
-            (self.saved_bytes + report.saved_bytes() as u64).saturating_sub(earlier_bytes);
-        is_taken
     }
 
     pub fn abandon(&mut self, report: Report, effects: &mut Effects) {

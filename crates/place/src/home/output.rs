@@ -15,6 +15,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::agent::post::Post;
+use crate::agent::report::Outcome;
 use crate::common::sizes;
 use crate::ids::{AgentId, Stamp};
 
@@ -80,7 +81,7 @@ pub fn announced(posts: &[Post]) -> impl Iterator<Item = (AgentId, bool)> {
     })
 }
 
-/// The output of a launch that has ended. See the fields of [`Outcome`](crate::Outcome).
+/// The output of a launch that has ended. See the fields of [`Outcome`].
 pub struct Sorted {
     pub output: String,
     pub after_gap_bytes: usize,
@@ -88,7 +89,21 @@ pub struct Sorted {
 }
 
 impl Printed {
-    /// For a launch of which only the outcome is known.
+    /// The inverse of [`Printed::into_sorted`]. Each part's position serves as its stamp.
+    pub(super) fn of_outcome(outcome: &Outcome) -> Printed {
+        let (mut printed, gap) = (Printed::default(), outcome.output_around_gap().0.len());
+        let whole = outcome.arrival.is_empty().then_some((0, outcome.output.len()));
+        for (start, end) in outcome.arrival.iter().copied().chain(whole) {
+            for part in [start..end.min(gap), start.max(gap)..end] {
+                let stamp = Stamp(part.end as u64);
+                printed.append(AgentId::FIRST, stamp, outcome.output.get(part).unwrap_or_default());
+            }
+        }
+        printed.note_gap(Stamp(gap as u64));
+        printed
+    }
+
+    /// For text that has no stamps.
     pub(crate) fn around_gap(before: &str, after: &str) -> Printed {
         let mut printed = Printed::default();
         printed.append(AgentId::FIRST, Stamp::NONE, before);

@@ -224,10 +224,20 @@ fn check_room(
     context: Context<'_>,
     launch: &NewLaunch,
 ) -> Result<(), Rejection> {
-    let (usage, bytes) = (state.usage_of(launch.terms.launch.owner()), launch.size_bytes() as u64);
+    check_room_of(state, shares, context, launch.terms.launch.owner(), launch.size_bytes() as u64)
+}
+
+pub fn check_room_of(
+    state: &State,
+    shares: &Shares,
+    context: Context<'_>,
+    owner: &str,
+    bytes: u64,
+) -> Result<(), Rejection> {
+    let usage = state.usage_of(owner);
     let is_overloaded = context.is_short_of_room
         && usage.load_bytes() + bytes
-            > context.room.share_bytes + shares.held_back_bytes(state, launch.terms.launch.owner());
+            > context.room.share_bytes + shares.held_back_bytes(state, owner);
     let held_bytes = usage.total_bytes + usage.name_bytes;
     match room::check(state, context, Priority::Launch, held_bytes, bytes) {
         _ if context.is_short_of_disk => Err(Rejection::ShortOfDisk),

@@ -21,6 +21,7 @@ mod inspect;
 mod launch;
 mod leases;
 mod locks;
+mod outcome_copies;
 mod rest;
 mod restore;
 mod retire;
@@ -30,6 +31,7 @@ mod saving;
 mod scan;
 mod schedule;
 mod shares;
+mod stuck;
 mod transmit;
 mod window;
 mod witness;
@@ -97,6 +99,7 @@ pub struct Leader {
     shares: Shares,
     gridlock: gridlock::Gridlock,
     credit_reviews: CreditReviews,
+    copier: outcome_copies::Copier,
     admission: Admission,
     /// The owner of the launch that started last.
     last_starter: Option<Name>,
@@ -176,6 +179,7 @@ impl Leader {
             shares: Shares::default(),
             gridlock: gridlock::Gridlock::default(),
             credit_reviews: CreditReviews::new(committed),
+            copier: outcome_copies::Copier::default(),
             admission: Admission::default(),
             last_starter: None,
             scheduler: Scheduler::new(committed, seed),
@@ -365,6 +369,7 @@ impl Leader {
         self.survey_stalls(context);
         self.review_credits(context);
         self.review_witness(context);
+        self.review_outcome_copies(context);
         if self.draft.state().is_ready_to_hand_over() {
             // Update the clock first, so that the time left on each timeout is right even if the place
             // has been idle.
@@ -408,7 +413,8 @@ impl Leader {
                 Event::Runnable(id) => self.scheduler.wake(id),
                 Event::CreditMayBeDue(home, launch) => self.credit_reviews.hasten((home, *launch)),
                 Event::Outbound { .. } | Event::News | Event::BlockFull { .. } => {}
-                Event::Ended { .. } | Event::Cancelled(..) => {}
+                Event::Ended { .. } | Event::CopiesOwed => self.copier.note_owed(),
+                Event::Cancelled(..) => {}
             }
         }
     }
@@ -500,6 +506,7 @@ impl Leader {
             start.filter(|_| self.can_work() && self.may_run_agents()),
             self.cutter.next_deadline(),
             self.announcer.next_deadline(),
+            self.copier.next_deadline(now),
             self.transmitter.next_deadline(now),
             watcher,
             self.inspect_queue.has_work().then_some(now),

@@ -25,6 +25,7 @@ use crate::home::{CreditDecision, Verdict};
 use crate::ids::{
     AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp,
 };
+use crate::state::CopyChange;
 use crate::store::tables::Write;
 
 /// One change to a place's state. Most changes are small, and each is moved in memory many times, so
@@ -184,6 +185,8 @@ pub enum Change {
         bytes: u64,
     },
     Backup(BackupChange),
+    /// About the second copies of outcomes.
+    Outcomes(Box<CopyChange>),
 }
 
 impl Change {

@@ -16,6 +16,7 @@ mod inspection;
 mod launches;
 mod leftovers;
 mod messages;
+mod outcome_copies;
 mod output;
 mod reports;
 mod retirement;
