@@ -265,6 +265,7 @@ impl Machine {
             }
             self.remember_frame();
             self.unwind_generators(exception, self.frame().base as usize)?;
+            self.unwind_views(exception)?;
             self.leave_generators_to_caught()?;
             if let (Role::Generator, generator) = self.pop_frame() {
                 self.finish_generator(generator)?;
@@ -294,6 +295,7 @@ impl Machine {
             pc = handler.target;
         };
         self.unwind_generators(exception, height)?;
+        self.unwind_views_of_comprehension(exception, handler.target, height)?;
         self.note_catcher(exception)?;
         let operands = &mut self.unwound.latest.operands;
         let room = OPERANDS_KEPT - operands.len();
