@@ -14,4 +14,6 @@ def main(launch, place, messages):
     for number in range(messages):
         send(child, number)
     sleep(0)
+    # Only a cancellation lets it get here.
+    child.join()
     return stage

@@ -359,12 +359,15 @@ impl Home {
             let output = launch.output().get(from as usize..).unwrap_or_default();
             return Some(reply(output.to_owned(), launch.trace(), None));
         }
-        let Some(outcome) = batch.outcomes.get(&key.id).filter(|_| batch.is_shown(&key.id)) else {
-            let is_known = batch.awaited.contains(&key.id) || batch.outcomes.contains(&key.id);
-            return is_known.then(|| reply(String::new(), None, None));
+        let Some(outcome) = batch.outcomes.get(&key.id) else {
+            return batch.awaited.contains(&key.id).then(|| reply(String::new(), None, None));
         };
-        let output = outcome.output_unread_after(from as usize);
-        Some(reply(output, outcome.trace.as_deref(), Some(outcome.clone())))
+        let shown = batch.is_shown(&key.id).then(|| outcome.clone());
+        // The rest of an output that was reordered may not end at any position, so it comes only with the outcome.
+        if shown.is_none() && !outcome.arrival.is_empty() {
+            return Some(reply(String::new(), None, None));
+        }
+        Some(reply(outcome.output_unread_after(from as usize), outcome.trace.as_deref(), shown))
     }
 
     pub fn results(&self, batch: &Name, from: u64) -> Results {

@@ -1034,7 +1034,7 @@ fn a_launch_waits_while_the_results_of_its_batch_fill_other_places_of_its_nodes(
     }
     world.launch(Limits::default(), "def main():\n    travel('b')\n    return 'x' * 4_000_000\n");
     world.pass(300.0);
-    assert_eq!(crate::credits::causes(&mut world), [Cause::Refused]);
+    assert_eq!(crate::credits::causes(&mut world), [Cause::Reporting]);
     world.shares_nodes = false;
     assert_eq!(result(&world.finish()).as_str().map(str::len), Some(4_000_000));
 }
