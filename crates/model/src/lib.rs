@@ -5,6 +5,7 @@
 //! [`recovery`] runs the node's real `Recovery` type inside a minimal Raft whose disks can lose
 //! data, and whose replicas move through the map's real `Configuration` type. [`cut`] models a backup.
 //! [`outcomes`] models the two copies of an outcome, while places are lost or retire.
+//! [`launchers`] models how a reader of results knows that a batch is whole.
 //!
 //! Liveness ("the protocol can always finish") is checked as an invariant: from each reachable
 //! state, a fixed script without faults must reach the end. That needs no assumption about
@@ -14,6 +15,7 @@
 
 pub mod cut;
 pub mod handoff;
+pub mod launchers;
 pub mod outcomes;
 pub mod recovery;
 

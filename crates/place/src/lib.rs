@@ -24,6 +24,7 @@ mod home;
 mod host;
 mod ids;
 mod inspect;
+pub mod launchers;
 mod leader;
 mod legacy;
 mod place;
@@ -33,6 +34,7 @@ mod step;
 mod store;
 
 pub use agent::cancellation::{Cancellation, Kill};
+pub use agent::fingerprint::{Difference, Fingerprint};
 pub use agent::hints::{Hint, Hints};
 pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};
@@ -45,8 +47,8 @@ pub use command::view::{
 };
 pub use command::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
 pub use command::{
-    ClosedBatches, Command, Document, HandoverFit, Lease, LeaseState, LossRecoveryOrder, Occupancy,
-    Once, Phase, Read, Rejection, Reply, Results, RowCursor, Ticket,
+    ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,
+    Rejection, Reply, Results, RowCursor, Ticket,
 };
 pub use command::{Revision, SaveCommand, Saving};
 pub use common::backstop::{Backstop, Fault, unmetered_time};

@@ -13,6 +13,7 @@ from .client import Client
 from .errors import (
     AnswersGone,
     ConditionFailed,
+    Conflict,
     Error,
     Forbidden,
     Forgotten,
@@ -34,6 +35,7 @@ from .errors import (
     TooLarge,
     Unauthorized,
     Unavailable,
+    UnexpectedCount,
     WrongCluster,
 )
 from .launches import Launch, Limits
@@ -42,9 +44,10 @@ from .program import Program
 from .tables import Operation, Row, Table
 
 __all__ = [
-    "Client", "Error", "Failure", "Forbidden", "Forgotten", "Incomplete", "Internal", "Invalid",
+    "Client", "Conflict",
+    "Error", "Failure", "Forbidden", "Forgotten", "Incomplete", "Internal", "Invalid",
     "Launch", "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
     "NoSuchPlace", "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem",
     "Program", "Row", "SessionExpired", "StaleCursor", "StillRunning", "Table", "TooLarge", "Unauthorized",
-    "Unavailable", "WrongCluster", "AnswersGone", "ConditionFailed",
+    "Unavailable", "UnexpectedCount", "WrongCluster", "AnswersGone", "ConditionFailed",
 ]  # fmt: skip

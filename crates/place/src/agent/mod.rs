@@ -2,6 +2,7 @@
 
 pub mod cancellation;
 pub mod credit;
+pub mod fingerprint;
 pub mod hints;
 pub mod launch;
 pub mod leftovers;

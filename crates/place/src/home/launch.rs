@@ -19,6 +19,7 @@ use super::mailbox::Member;
 use super::output::{Mark, Printed, Sorted, announced};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::ShareNews;
+use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::{Limits, NewLaunch};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 use crate::agent::post::{Address, End, Post, Posts};
@@ -49,6 +50,7 @@ pub struct Launch {
     pub(crate) limits: Limits,
     /// The launch's arguments, for the report on a lost agent of which nothing newer survives.
     pub(crate) arguments: Bytes,
+    pub(crate) fingerprint: Fingerprint,
     /// The launch's machines, by their outermost agents.
     pub(crate) machines: BTreeMap<AgentId, Correspondent>,
     pub(crate) members: BTreeMap<AgentId, Member>,
@@ -147,10 +149,11 @@ impl Effects {
 }
 
 impl Launch {
-    pub fn new(NewLaunch { terms, arguments }: &NewLaunch) -> Launch {
+    pub fn new(NewLaunch { terms, arguments, fingerprint, .. }: &NewLaunch) -> Launch {
         Launch {
             limits: terms.limits,
             arguments: arguments.clone(),
+            fingerprint: *fingerprint,
             trace: Trace::new(terms.tracing),
             ..Launch::blank()
         }
@@ -160,6 +163,7 @@ impl Launch {
         Launch {
             limits: Limits::default(),
             arguments: Bytes::new(),
+            fingerprint: Fingerprint::default(),
             machines: BTreeMap::new(),
             members: BTreeMap::new(),
             cancellation: None,
@@ -216,7 +220,8 @@ impl Launch {
         &self.arguments
     }
 
-    pub fn restore_arguments(&mut self, arguments: Bytes) {
+    pub fn restore_arguments(&mut self, arguments: Bytes, fingerprint: Fingerprint) {
+        self.fingerprint = self.fingerprint.or(fingerprint);
         if self.arguments.is_empty() {
             self.arguments = arguments;
         }
@@ -382,6 +387,7 @@ impl Launch {
             trace,
             live_agents,
             arguments: std::mem::take(&mut self.arguments),
+            fingerprint: self.fingerprint,
             ..Launch::blank()
         };
     }

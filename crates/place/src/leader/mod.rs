@@ -19,7 +19,7 @@ mod fair;
 mod gridlock;
 mod inspect;
 mod launch;
-mod leases;
+mod launchers;
 mod locks;
 mod outcome_copies;
 mod rest;
@@ -110,6 +110,7 @@ pub struct Leader {
     early_steps: Vec<(Moment, AgentStepped)>,
     blocked: BlockedSteps,
     waiting_clients: WaitingClients,
+    pulses: launchers::Pulses,
     announcer: Announcer,
     transmitter: Transmitter,
     watchers: Vec<Watcher>,
@@ -187,6 +188,7 @@ impl Leader {
             early_steps: Vec::new(),
             blocked: BlockedSteps::default(),
             waiting_clients: WaitingClients::default(),
+            pulses: launchers::Pulses::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
             watchers: Vec::new(),
@@ -327,7 +329,6 @@ impl Leader {
         while let Some(change) = self.draft.state().decided_handover(context.directory) {
             self.draft.change(change);
             self.credit_reviews = CreditReviews::new(self.draft.state());
-            leases::copy_leases(&mut self.draft, context.directory, |_| true);
         }
         if self.draft.state().loss_recovery.era() < context.directory.era() {
             self.draft.change(Change::Fence(context.directory.losses().collect()));

@@ -169,11 +169,6 @@ impl Outbox {
         self.items.iter().map(|((to, sequence), item)| (*to, *sequence, item))
     }
 
-    pub fn has_leases(&self) -> bool {
-        let is_lease = |letter: &Letter| matches!(letter, Letter::Leases { .. });
-        self.items.values().any(|item| matches!(item, Item::Letter(letter) if is_lease(letter)))
-    }
-
     /// The launches about whose share a letter is on its way.
     pub fn share_news(&self) -> impl Iterator<Item = &LaunchKey> {
         self.items.values().filter_map(|item| {

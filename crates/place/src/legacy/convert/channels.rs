@@ -73,7 +73,9 @@ impl Convert for v10::letter::Letter {
             Self::Copies(it) => Letter::Copies(it.convert()),
             Self::ClosedBatches(it) => Letter::ClosedBatches(it.convert()),
             Self::HandoverState(it) => Letter::HandoverState(it.convert()),
-            Self::Leases { batch, leases } => Letter::Leases { batch, leases: leases.convert() },
+            Self::Leases { batch, leases } => Letter::Launchers(
+                leases.into_iter().map(|it| (batch.clone(), it.convert())).collect(),
+            ),
         }
     }
 }
@@ -91,7 +93,7 @@ impl Convert for v10::letter::HandoverState {
             batches: self.batches,
             closed: self.closed.convert(),
             launch_holds: self.launch_holds,
-            leases: self.leases.convert(),
+            launchers: self.leases.convert(),
         }
     }
 }

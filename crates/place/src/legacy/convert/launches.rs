@@ -16,6 +16,7 @@ impl Convert for v10::home::launch::Launch {
         let credits = Credits::with_unknown_senders(counts);
         Launch {
             limits: self.limits.convert(),
+            fingerprint: super::claims::fingerprint_of(&self.arguments),
             arguments: self.arguments,
             machines: self.machines.convert(),
             members: self.members.convert(),
