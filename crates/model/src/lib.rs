@@ -3,7 +3,8 @@
 //! The simulator runs the real code through a sample of long histories. These models run an
 //! abstraction through *all* the short ones. [`handoff`] models agents that move between places.
 //! [`recovery`] runs the node's real `Recovery` type inside a minimal Raft whose disks can lose
-//! data, and whose replicas move through the map's real `Configuration` type. [`cut`] models a backup.
+//! data, and whose replicas move through the map's real `Configuration` type. [`cut`] models a backup, and
+//! [`founding`] the birth of a group.
 //! [`outcomes`] models the two copies of an outcome, while places are lost or retire.
 //! [`launchers`] models how a reader of results knows that a batch is whole.
 //!
@@ -14,6 +15,7 @@
 //! Each model can be given a *flaw*, a deliberate bug, to show that its checks can fail.
 
 pub mod cut;
+pub mod founding;
 pub mod handoff;
 pub mod launchers;
 pub mod outcomes;

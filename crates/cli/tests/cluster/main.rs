@@ -15,6 +15,7 @@ mod disks;
 mod documents;
 mod doubt;
 mod examples;
+mod founding;
 mod harness;
 mod inspect;
 mod inspect_edges;
