@@ -130,7 +130,6 @@ pub enum Output {
     /// The snapshot for this node need not be sent any more.
     CancelSnapshot(NodeId),
     Broadcast(Hint),
-    Holdings(waypoint_place::Holdings),
     Write(Write),
     /// A write that [`Output::SendOnceSynced`] and [`Output::AwaitSync`] need not wait for.
     WriteInBackground(Write),
@@ -210,6 +209,7 @@ pub struct Totals {
     pub state_bytes: usize,
     pub uncommitted_bytes: usize,
     pub mail_bytes: usize,
+    pub standstill_bytes: usize,
     pub retained_bytes: usize,
 }
 
@@ -222,6 +222,7 @@ impl Totals {
         self.uncommitted_bytes =
             self.uncommitted_bytes + new.uncommitted_bytes - old.uncommitted_bytes;
         self.mail_bytes = self.mail_bytes + new.mail_bytes - old.mail_bytes;
+        self.standstill_bytes = self.standstill_bytes + new.standstill_bytes - old.standstill_bytes;
         self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;
         self.retained_bytes = self.retained_bytes + new.retained_bytes - old.retained_bytes;
     }

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::gate::{Discarded, Finished};
+use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::Resident;
 use crate::host::long::{Done, Step, Stepped, Work};
 use crate::host::{Context, Output};
@@ -66,7 +67,13 @@ impl Leader {
         Some((why, resident))
     }
 
-    fn prepare(&mut self, context: Context<'_>, id: ResidentId, resident: Resident) -> AgentStep {
+    fn prepare(
+        &mut self,
+        context: Context<'_>,
+        id: ResidentId,
+        mut resident: Resident,
+    ) -> AgentStep {
+        let from_home = resident.resume_after_credit();
         let state = self.draft.state();
         let program = context.programs.get(&resident.terms.program);
         AgentStep {
@@ -79,7 +86,10 @@ impl Leader {
             time_of_day: self.clock.time_of_day(),
             starts_at: self.clock.time_for_step(),
             seed: self.scheduler.seed_for(id),
-            cancellation: self.cancellation_of(context, id, &resident),
+            cancellation: Cancellation::strongest([
+                from_home,
+                self.cancellation_of(context, &resident),
+            ]),
             resident,
             host_memory_bytes: context.backstop.memory_bytes_max(),
             fault: None,
@@ -122,7 +132,7 @@ impl Leader {
         id: ResidentId,
     ) -> bool {
         let known = self.scheduler.retries.get(&id).and_then(|retry| retry.cancellation);
-        self.cancellation_of(context, id, self.runnable(id)).is_some_and(|it| it.outranks(known))
+        self.cancellation_of(context, self.runnable(id)).is_some_and(|it| it.outranks(known))
     }
 
     /// Stops the long steps that must begin again, and finishes those that have waited for the time.
