@@ -78,6 +78,8 @@ pub struct Survey {
     pub removed: BTreeSet<NodeId>,
     /// The reports of the nodes that are up.
     pub reports: BTreeMap<NodeId, Report>,
+    /// The nodes that have yet to answer an earlier request, and so may have died since their reports.
+    pub overdue: BTreeSet<NodeId>,
     /// The nodes that have had time to report, and have not. It is empty when a survey has just begun.
     pub silent: BTreeSet<NodeId>,
     /// Those of them that have been silent for too long to be merely paused or slow.
@@ -316,8 +318,10 @@ impl ClusterMap {
         let is_removed = |member| self.membership(member) == Membership::Removed;
         let is_newcomer_sound = self.is_sound(survey, place, node);
         let mut others = current.members().filter(|member| Some(*member) != from);
-        let has_a_copy =
-            |voter| survey.reports.get(voter).is_some_and(|it| !it.lacking.contains(&place));
+        let has_a_copy = |voter| {
+            !survey.overdue.contains(voter)
+                && survey.reports.get(voter).is_some_and(|it| !it.lacking.contains(&place))
+        };
         let next = match stage {
             Stage::Recovering if is_newcomer_sound => {
                 Configuration { arrival: None, ..current.clone() }
@@ -680,7 +684,9 @@ mod tests {
         assert!(!is_cancelled(Survey::default()));
         assert!(is_cancelled(Survey { removed: [node].into(), ..Survey::default() }));
         let reports = [(voter, Report::default())].into();
-        assert!(is_cancelled(Survey { reports, ..Survey::default() }));
+        let survey = Survey { reports, ..Survey::default() };
+        assert!(!is_cancelled(Survey { overdue: [voter].into(), ..survey.clone() }));
+        assert!(is_cancelled(survey));
     }
 
     #[test]

@@ -240,7 +240,9 @@ impl Node {
             (silent_for(Duration::ZERO), silent_for(settings.presumed_dead_after));
         members.reports.retain(|node, _| remaining.contains(node) && !silent.contains(node));
         members.stalled_at.retain(|_, at| now.since(*at) < settings.stall_after * UNFIT_FOR);
+        let overdue = members.unanswered.iter().filter(|(_, (asked_at, _))| *asked_at < now);
         let survey = Survey {
+            overdue: overdue.map(|(node, _)| *node).collect(),
             removed: self.topology.removed.clone(),
             silent,
             long_silent,
