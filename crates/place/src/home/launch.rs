@@ -191,6 +191,7 @@ impl Launch {
             mail_bytes: 0,
             owed: BTreeMap::new(),
             credits: None,
+            options: Options,
         }
     }
 

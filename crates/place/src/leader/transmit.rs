@@ -302,6 +302,7 @@ fn offer(committed: &State, (to, sequence): Key, mut cargo: Cargo, clocks: Clock
         to,
         sequence,
         body: Body::Offer { floor: committed.outbox.floor(to), stamp: committed.stamp, cargo },
+        options: Options,
     }
 }
 

@@ -1,6 +1,7 @@
 //! The records of running launches, with their mailboxes.
 
 use super::Convert;
+use crate::common::version::Options;
 use crate::home::credits::Credits;
 use crate::home::launch::{Correspondent, Launch, Unread};
 use crate::home::mailbox::{Member, Waiter, Wants};
@@ -43,6 +44,7 @@ impl Convert for v10::home::launch::Launch {
             mail_bytes: self.mail_bytes,
             owed: self.owed,
             credits,
+            options: Options,
         }
     }
 }
