@@ -19,7 +19,7 @@ use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
 /// The version that counts as heard from a lost place, so that no list of its own is heard again.
 const LAST_VERSION: u64 = u64::MAX;
 
-/// Why an agent must stop. The first two reasons unwind it, and all the others kill it.
+/// Why an agent must stop. Those that [`Cancellation::as_kill`] changes unwind it, and the others kill it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cancellation {
     Requested,
@@ -49,6 +49,8 @@ pub enum Cancellation {
     Killed,
     /// `MainFailed`, as a kill.
     KilledWithMain,
+    /// `WaitsForStoppedAgent`, as a kill.
+    KilledWithStoppedAgent,
 }
 
 /// What an owner kills.
@@ -63,6 +65,7 @@ impl Cancellation {
         match self {
             Cancellation::Requested => Cancellation::Killed,
             Cancellation::MainFailed => Cancellation::KilledWithMain,
+            Cancellation::WaitsForStoppedAgent => Cancellation::KilledWithStoppedAgent,
             kill => kill,
         }
     }
@@ -110,7 +113,7 @@ impl Cancellation {
                 "PlaceLost",
                 "another agent of the launch was lost with a place, and all those that were left waited for each other with no timeout, so they were stopped",
             ),
-            Cancellation::WaitsForStoppedAgent => (
+            Cancellation::WaitsForStoppedAgent | Cancellation::KilledWithStoppedAgent => (
                 "Unsupported",
                 "another agent of the launch did something that is not supported, and all those that were left waited for each other with no timeout, so they were stopped",
             ),

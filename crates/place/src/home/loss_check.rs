@@ -220,6 +220,10 @@ impl Launch {
             let reason = Cancellation::WaitsForStoppedAgent;
             if self.failures.iter().any(|report| report.failure.kind == reason.describe().0) {
                 self.cancel(reason, effects);
+                // None of the waits could be interrupted.
+                if self.untimed_waiters == self.machines.len() as u64 {
+                    self.cancel(reason.as_kill(), effects);
+                }
             }
         }
     }

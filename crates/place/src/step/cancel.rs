@@ -41,8 +41,8 @@ impl AgentStep {
     /// Begins the step's letter, if it has one, with what the home may not know of the cancellation. That is
     /// not worth a letter of its own, whose loss with a place would kill the launch.
     pub(super) fn tell_home_of_cancellation(&self, effects: &mut Effects) {
-        use Cancellation::{Killed, MainFailed, Requested};
-        if let Some(reason @ (Requested | MainFailed | Killed)) = self.cancellation
+        if let Some(reason) = self.cancellation
+            && (!reason.kills() || reason == Cancellation::Killed)
             && !effects.posts.is_empty()
         {
             let innermost = effects.resident.boundaries.last();
@@ -108,11 +108,11 @@ impl Run<'_> {
         Err(dropped("MachineFault", "the machine did not enter the boundary that it asked for"))
     }
 
-    /// Reports any exception that ends an unwinding agent as `Cancelled`.
+    /// Reports any exception that ends an unwinding agent with its cancellation's type.
     pub(super) fn as_cancelled(&mut self, mut failure: Failure) -> Result<Failure, Dropped> {
         let Some(cancellation) = self.innermost()?.cancellation else { return Ok(failure) };
         let (kind, message) = cancellation.describe();
-        if failure.kind != kind {
+        if failure.kind != "Cancelled" {
             // It stays an exception, so that it counts as a failure which the owner should look at.
             failure.message = format!(
                 "{message}, and the agent then failed: {}: {}",
@@ -126,6 +126,6 @@ impl Run<'_> {
         if is_new && !self.has_effects() {
             return Err(Dropped::NothingToUndo(cancellation));
         }
-        Ok(Failure { is_exception: false, ..failure })
+        Ok(Failure { kind: kind.to_owned(), is_exception: false, ..failure })
     }
 }

@@ -447,3 +447,13 @@ fn a_cancel_kills_a_program_whose_library_has_no_cancelled() {
         }
     }
 }
+
+#[test]
+fn agents_that_wait_in_vain_for_one_that_met_unsupported_unwind_until_they_all_wait_again() {
+    for last in ["pass", "receive()"] {
+        let source = reserving("b", "spawn(lambda: ''.__sizeof__); receive()");
+        let mut world = launched(&format!("{source}        {last}"));
+        assert_eq!(failures(&world.finish()), ["Unsupported"; 2]);
+        assert_eq!(world.row(A, "shelf"), Some(json!(0)));
+    }
+}
