@@ -94,10 +94,23 @@ class StillRunning(Problem):
     code = "still_running"
 
 
+class Conflict(Problem):
+    """Some `ids` have been launched with another first place, other arguments or other source."""
+
+    code = "conflict"
+    ids: list[str]
+
+
 class LeaseExpired(Problem):
-    """A launcher fell silent, so a reader of results may lack some outcomes."""
+    """A launcher has not finished, so a reader may lack outcomes. In a launcher: it was closed."""
 
     code = "lease_expired"
+
+
+class UnexpectedCount(Problem):
+    """The batch has another number of outcomes than the reader expected."""
+
+    code = "unexpected_count"
 
 
 class StaleCursor(Problem):

@@ -8,7 +8,7 @@ use waypoint_machine::Answer;
 use crate::agent::report::{Outcome, outcome_bytes};
 use crate::agent::trace::Trace;
 use crate::command::view::View;
-use crate::command::{ClosedBatches, Document, Lease, Occupancy, RowCursor};
+use crate::command::{ClosedBatches, Document, Occupancy, RowCursor};
 use crate::ids::{Era, Name, PlaceId, SessionId};
 use crate::store::tables::answer_bytes;
 
@@ -24,7 +24,7 @@ pub enum Reply {
         doubtful: Option<Vec<Name>>,
     },
     Published(Document),
-    Leases(Vec<Lease>),
+    Launchers(Vec<crate::launchers::Roll>),
     KnowsBatch(bool),
     Session(SessionId),
     Home(PlaceId),
@@ -176,4 +176,8 @@ pub enum Rejection {
         "the write has applied, but its answers were dropped to make room for those of later writes"
     )]
     AnswersGone,
+    #[error("the launcher has been closed")]
+    LauncherClosed,
+    #[error("the id has been launched with {0}")]
+    Conflict(crate::Difference),
 }

@@ -8,15 +8,16 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, TableOperation};
 
 use crate::agent::cancellation::{Cancellation, Cancellations, Target};
+use crate::agent::credit::ShareNews;
 use crate::agent::launch::KnownLaunch;
 use crate::agent::post::{Address, LiveAgents, Post, Posts};
 use crate::agent::report::Report;
 use crate::agent::resident::{Alarm, Wakeup};
-use crate::command::{ClosedBatches, Lease};
+use crate::command::ClosedBatches;
 use crate::common::sizes;
 use crate::home::Home;
-use crate::home::leases::Leases;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
+use crate::launchers::{Launcher, Launchers};
 use crate::state::CopyLetter;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,10 +50,12 @@ pub enum Letter {
     ClosedBatches(ClosedBatches),
     /// From a retiring place to its successor.
     HandoverState(Box<HandoverState>),
-    /// To a place that may have only just begun to keep this batch's leases.
-    Leases { batch: Name, leases: Vec<Lease> },
     /// About the second copies of outcomes.
     Outcomes(Box<CopyLetter>),
+    /// To a witness: facts about launchers, each with its batch.
+    Launchers(Vec<(Name, Launcher)>),
+    /// Between a place and a home, about a launch that lacks room there.
+    Share { launch: LaunchKey, news: ShareNews },
 }
 
 /// What a retired place leaves behind. Tables and agents are never part of it.
@@ -70,7 +73,7 @@ pub struct HandoverState {
     pub closed: ClosedBatches,
     /// By batch and holder: until when no new launch is accepted, measured by `clock`.
     pub launch_holds: BTreeMap<(Name, u64), Timestamp>,
-    pub leases: Leases,
+    pub launchers: Launchers,
 }
 
 impl HandoverState {
@@ -111,6 +114,7 @@ impl Letter {
         match self {
             Letter::Posts(Posts { launch, .. })
             | Letter::TableCall { launch, .. }
+            | Letter::Share { launch, .. }
             | Letter::Stranded { launch, .. } => launch.owner(),
             Letter::Wakeup { owner, .. } => owner,
             Letter::Copies(launches) if let [launch] = &launches[..] => launch.key.owner(),
@@ -123,6 +127,9 @@ impl Letter {
         let contents = match self {
             Letter::Posts(letter) => letter.posts.iter().map(Post::size_bytes).sum(),
             Letter::Wakeup { wakeup, .. } => wakeup.size_bytes(),
+            Letter::Share { news: ShareNews::Stalled(stall), .. } => {
+                (stall.blocked.len() + stall.waiting.len()) * sizes::LETTER_COUNT
+            }
             Letter::TableCall { operation, .. } => crate::store::tables::operation_bytes(operation),
             Letter::HandoverState(handover_state) => handover_state.size_bytes(),
             Letter::Outcomes(letter) => letter.size_bytes(),
@@ -131,9 +138,7 @@ impl Letter {
                 KnownLaunch::size_bytes(launches)
             }
             Letter::Cancellations { cancellations, .. } => cancellations.len() * sizes::TARGET,
-            Letter::Leases { leases, .. } => {
-                leases.iter().map(|lease| sizes::LEASE + lease.id.len()).sum()
-            }
+            Letter::Launchers(all) => all.iter().map(|(batch, it)| it.size_bytes(batch)).sum(),
             _ => 0,
         };
         sizes::LETTER + contents

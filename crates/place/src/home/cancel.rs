@@ -38,7 +38,9 @@ impl Launch {
             return;
         }
         self.cancellation = Some(cancellation);
-        let is_everyone = self.interrupt_waiters(effects) == self.live();
+        // A wait for credit is not the program's, so its agent may go on without raising `Cancelled`.
+        let has_askers = self.credit_waiters() > 0;
+        let is_everyone = self.interrupt_waiters(effects) == self.live() && !has_askers;
         // Once no agent is left to call it, a server will come to wait here and needs no announcement.
         // The exception is a server that is still working for a caller that has failed.
         let will_all_come = cancellation == Cancellation::LaunchEnded

@@ -10,7 +10,8 @@
 //! ```
 //!
 //! The client is answered only once the home has the launch, so an acknowledged launch no longer
-//! needs its registrar. If the home refuses it, the claim is dropped and the client tries again.
+//! needs its registrar. If the home refuses it, the claim is dropped and the client tries again. A later
+//! launch with the id is acknowledged only if it has the same home and the same fingerprint.
 //!
 //! The claim and the record are two traces of one launch. When either place is lost, the loss recovery
 //! rebuilds its half from the other. If one place holds both, a second place keeps a copy of the claim
@@ -22,6 +23,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::agent::cancellation::Cancellation;
+use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::KnownLaunch;
 use crate::common::ledger::Ledger;
 use crate::common::sizes;
@@ -45,6 +47,7 @@ pub struct Claim {
     pub arguments: Bytes,
     /// How the launch is known to have been cancelled, if at all.
     pub cancellation: Option<Cancellation>,
+    pub fingerprint: Fingerprint,
 }
 
 impl Claim {
@@ -70,6 +73,7 @@ impl Claims {
             wanted.map(move |(id, claim)| KnownLaunch {
                 arguments: claim.arguments.clone(),
                 cancellation: claim.cancellation,
+                fingerprint: claim.fingerprint,
                 ..KnownLaunch::new(key(id), claim.home)
             })
         })
@@ -77,13 +81,15 @@ impl Claims {
 
     /// Adds what another place knows of a launch, and returns whether the launch was unknown here.
     pub fn learn(&mut self, launch: &KnownLaunch) -> bool {
-        let KnownLaunch { ref key, home, ref arguments, cancellation, .. } = *launch;
+        let KnownLaunch { ref key, home, ref arguments, cancellation, fingerprint, .. } = *launch;
         let earlier = self.get(key).cloned();
         let is_new = earlier.is_none();
-        let blank = Claim { home, is_confirmed: true, arguments: Bytes::new(), cancellation };
+        let blank =
+            Claim { home, is_confirmed: true, arguments: Bytes::new(), cancellation, fingerprint };
         let mut claim = earlier.unwrap_or(blank);
         if claim.home == home {
             claim.cancellation = Cancellation::strongest([claim.cancellation, cancellation]);
+            claim.fingerprint = claim.fingerprint.or(fingerprint);
             if claim.arguments.is_empty() {
                 claim.arguments = Bytes::copy_from_slice(arguments);
             }

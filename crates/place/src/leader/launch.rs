@@ -10,12 +10,15 @@ use super::Leader;
 use super::admission::{SATURATED_PERCENT, weight};
 use super::draft::Held;
 use super::room::{self, Lack, Priority};
+use super::shares::Shares;
+use crate::agent::fingerprint::Difference;
 use crate::agent::launch::NewLaunch;
 use crate::agent::resident::Resident;
 use crate::command::{Rejection, Reply, Ticket};
 use crate::home::Verdict;
 use crate::host::{Context, Output};
-use crate::ids::{LaunchKey, Moment, PlaceId};
+use crate::ids::{LaunchKey, Moment, PlaceId, owner_of};
+use crate::launchers::LauncherState;
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
 
@@ -32,9 +35,21 @@ const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The clients that wait at a registrar for their launches' homes to give a verdict.
 #[derive(Clone, Default)]
 pub struct WaitingClients {
-    /// Each with the launch's home, and when to stop waiting for it.
-    clients: BTreeMap<(LaunchKey, Ticket), (PlaceId, Moment)>,
+    clients: BTreeMap<(LaunchKey, Ticket), Waiting>,
     next_check: Option<Moment>,
+}
+
+#[derive(Clone)]
+struct Waiting {
+    home: PlaceId,
+    until: Moment,
+    /// How the client's launch differs from the one that has claimed the id.
+    difference: Option<Difference>,
+}
+
+/// The reply to a launch whose id has been accepted by its home.
+fn reply_once_accepted(difference: Option<Difference>) -> Reply {
+    difference.map_or(Reply::Done, |it| Reply::Rejected(Rejection::Conflict(it)))
 }
 
 impl WaitingClients {
@@ -42,9 +57,9 @@ impl WaitingClients {
         self.next_check
     }
 
-    fn add(&mut self, key: LaunchKey, ticket: Ticket, home: PlaceId, now: Moment) {
-        self.clients.insert((key, ticket), (home, now + VERDICT_TIMEOUT));
-        self.next_check.get_or_insert(now + VERDICT_TIMEOUT);
+    fn add(&mut self, key: LaunchKey, ticket: Ticket, waiting: Waiting) {
+        self.next_check.get_or_insert(waiting.until);
+        self.clients.insert((key, ticket), waiting);
     }
 
     /// The home committed its verdict before it sent it, so the replies wait for no record here.
@@ -54,9 +69,9 @@ impl WaitingClients {
         verdict: Verdict,
         outputs: &mut VecDeque<Output>,
     ) {
-        for (ticket, home) in self.take(key) {
+        for (ticket, Waiting { home, difference, .. }) in self.take(key) {
             let reply = match verdict {
-                Verdict::Accepted => Reply::Done,
+                Verdict::Accepted => reply_once_accepted(difference),
                 Verdict::Refused(RefusalReason::Full) => Reply::Rejected(Rejection::HomeBusy(home)),
                 Verdict::Refused(_) => Reply::Rejected(Rejection::Forgotten(key.batch.clone())),
             };
@@ -64,11 +79,11 @@ impl WaitingClients {
         }
     }
 
-    /// Removes the clients that wait for this launch, each with the launch's home.
-    pub fn take(&mut self, key: &LaunchKey) -> Vec<(Ticket, PlaceId)> {
+    /// Removes the clients that wait for this launch.
+    fn take(&mut self, key: &LaunchKey) -> Vec<(Ticket, Waiting)> {
         let of_launch = (key.clone(), Ticket(0))..=(key.clone(), Ticket(u64::MAX));
         let clients = self.clients.extract_if(of_launch, |_, _| true);
-        let clients = clients.map(|((_, ticket), (home, _))| (ticket, home)).collect();
+        let clients = clients.map(|((_, ticket), waiting)| (ticket, waiting)).collect();
         self.next_check.take_if(|_| self.clients.is_empty());
         clients
     }
@@ -77,7 +92,9 @@ impl WaitingClients {
         if self.next_check.take_if(|due| *due <= now).is_none() {
             return;
         }
-        for ((_, ticket), (home, _)) in self.clients.extract_if(.., |_, (_, due)| *due <= now) {
+        for ((_, ticket), Waiting { home, .. }) in
+            self.clients.extract_if(.., |_, it| it.until <= now)
+        {
             let reply = Reply::Rejected(Rejection::HomeSilent(home));
             outputs.push_back(Output::Reply { ticket, reply });
         }
@@ -92,21 +109,33 @@ impl Leader {
         context: Context<'_>,
         ticket: Ticket,
         at: PlaceId,
-        launch: NewLaunch,
+        mut launch: NewLaunch,
     ) -> Result<Option<Reply>, Rejection> {
         let (state, key) = (self.draft.state(), launch.terms.launch.clone());
         if context.directory.registrar_of(&key) != at {
             return Err(Rejection::Invalid("the launch was sent to the wrong place".to_owned()));
         }
-        let home = match state.home_for(at, &key.batch)?.claims.get(&key) {
-            Some(claim) if claim.is_confirmed => return Ok(Some(Reply::Done)),
+        let launcher =
+            launch.launcher.as_ref().and_then(|it| state.launchers.get(&key.batch, &it.id));
+        if launcher.is_some_and(|it| it.state == LauncherState::Closed) {
+            return Err(Rejection::LauncherClosed);
+        }
+        let claim = state.home_for(at, &key.batch)?.claims.get(&key);
+        let program = context.programs.get(&launch.terms.program).ok_or(Rejection::Busy)?;
+        launch.fingerprint = launch.fingerprint.with_source_of(program);
+        let difference = claim.and_then(|claim| match claim.home == launch.terms.home {
+            true => claim.fingerprint.difference_from(launch.fingerprint),
+            false => Some(Difference::Place),
+        });
+        let home = match claim {
+            Some(claim) if claim.is_confirmed => return Ok(Some(reply_once_accepted(difference))),
             Some(claim) => claim.home,
             None if state.is_being_forgotten(&key.batch) => {
                 return Err(Rejection::Forgotten(key.batch));
             }
             None => {
                 let home = launch.terms.home;
-                check_new_claim(state, context, at, &launch)?;
+                check_new_claim(state, &self.shares, context, at, &launch)?;
                 if state.homes.contains_key(&home) {
                     self.prepare_own_launch(context, &launch)?;
                 }
@@ -116,7 +145,8 @@ impl Leader {
         };
         let witness = &self.draft.state().witness;
         let awaited = witness.place.filter(|_| witness.is_awaited_by(&key)).unwrap_or(home);
-        self.waiting_clients.add(key, ticket, awaited, context.now);
+        let until = context.now + VERDICT_TIMEOUT;
+        self.waiting_clients.add(key, ticket, Waiting { home: awaited, until, difference });
         Ok(None)
     }
 
@@ -144,8 +174,8 @@ impl Leader {
     pub(super) fn acknowledge_witnessed(&mut self, launches: Vec<LaunchKey>) {
         for key in launches {
             if !self.draft.state().witness.is_awaited_by(&key) {
-                for (ticket, _) in self.waiting_clients.take(&key) {
-                    self.draft.hold(Held::Reply(ticket, Reply::Done));
+                for (ticket, waiting) in self.waiting_clients.take(&key) {
+                    self.draft.hold(Held::Reply(ticket, reply_once_accepted(waiting.difference)));
                 }
             }
         }
@@ -175,7 +205,7 @@ impl Leader {
             Verdict::Refused(RefusalReason::Retired)
         } else if is_held
             || state.is_newcomer
-            || check_room(state, context, launch).is_err()
+            || check_room(state, &self.shares, context, launch).is_err()
             || (is_queue_full && !is_minor && at == state.id)
         {
             Verdict::Refused(RefusalReason::Full)
@@ -194,7 +224,9 @@ impl Leader {
         debug_assert_eq!(state.lifecycle, Lifecycle::Open, "closing a place empties its queue");
         let owners = || state.queue.bytes().owners();
         let later = owners().filter(|owner| Some(*owner) > self.last_starter.as_ref());
-        let Some(owner) = later.chain(owners()).find(|it| may_start(state, context, it)) else {
+        let Some(owner) =
+            later.chain(owners()).find(|it| may_start(state, &self.shares, context, it))
+        else {
             self.admission.put_off(context.now);
             return false;
         };
@@ -215,19 +247,29 @@ impl Leader {
 }
 
 /// Whether the place has room to record one more launch of this owner's.
-fn check_room(state: &State, context: Context<'_>, launch: &NewLaunch) -> Result<(), Rejection> {
-    check_room_of(state, context, launch.terms.launch.owner(), launch.size_bytes() as u64)
+fn check_room(
+    state: &State,
+    shares: &Shares,
+    context: Context<'_>,
+    launch: &NewLaunch,
+) -> Result<(), Rejection> {
+    check_room_of(state, shares, context, &launch.terms.launch.batch, launch.size_bytes() as u64)
 }
 
 pub fn check_room_of(
     state: &State,
+    shares: &Shares,
     context: Context<'_>,
-    owner: &str,
+    batch: &str,
     bytes: u64,
 ) -> Result<(), Rejection> {
-    let usage = state.usage_of(owner);
-    let is_overloaded =
-        context.is_short_of_room && usage.load_bytes() + bytes > context.room.share_bytes;
+    let usage = state.usage_of(owner_of(batch));
+    // Failed agents' states never go by themselves, so they hold back only the batch that may add more of them.
+    let saved = state.homes.values().filter_map(|home| Some(home.batch(batch)?.saved_bytes as u64));
+    let load_bytes = usage.agent_bytes + usage.waiting_bytes + saved.sum::<u64>();
+    let is_overloaded = context.is_short_of_room
+        && load_bytes + bytes
+            > context.room.share_bytes + shares.held_back_bytes(state, owner_of(batch));
     let held_bytes = usage.total_bytes + usage.name_bytes;
     match room::check(state, context, Priority::Launch, held_bytes, bytes) {
         _ if context.is_short_of_disk => Err(Rejection::ShortOfDisk),
@@ -238,9 +280,10 @@ pub fn check_room_of(
 }
 
 /// The launches that wait are not held against their owner, because only starting makes them fewer.
-fn may_start(state: &State, context: Context<'_>, owner: &str) -> bool {
+fn may_start(state: &State, shares: &Shares, context: Context<'_>, owner: &str) -> bool {
     let usage = state.usage_of(owner);
-    let is_overloaded = context.holds_starts && usage.agent_bytes >= context.room.share_bytes;
+    let is_overloaded = context.holds_starts
+        && usage.agent_bytes >= context.room.share_bytes + shares.held_back_bytes(state, owner);
     // Without agents here, the owner has nothing that will end and make room. Its first step may still
     // be held back.
     !is_overloaded
@@ -250,6 +293,7 @@ fn may_start(state: &State, context: Context<'_>, owner: &str) -> bool {
 
 fn check_new_claim(
     state: &State,
+    shares: &Shares,
     context: Context<'_>,
     at: PlaceId,
     launch: &NewLaunch,
@@ -262,10 +306,7 @@ fn check_new_claim(
     {
         return Err(Rejection::Lost);
     }
-    check_room(state, context, launch)?;
-    if !context.programs.contains_key(&launch.terms.program) {
-        return Err(Rejection::Busy);
-    }
+    check_room(state, shares, context, launch)?;
     if state.outbox.is_backed_up(home, launch.terms.launch.owner()) {
         return Err(Rejection::HomeBusy(home));
     }

@@ -9,18 +9,18 @@ mod announce;
 mod answers;
 mod arrive;
 mod backup;
-mod blame;
 mod cancel;
 mod clock;
 mod command;
+mod credits;
 mod data_loss;
 mod draft;
 mod fair;
+mod gridlock;
 mod inspect;
 mod launch;
-mod leases;
+mod launchers;
 mod locks;
-mod outage;
 mod outcome_copies;
 mod rest;
 mod restore;
@@ -30,6 +30,7 @@ mod salvage;
 mod saving;
 mod scan;
 mod schedule;
+mod shares;
 mod stuck;
 mod transmit;
 mod window;
@@ -44,10 +45,10 @@ use waypoint_machine::ProgramHash;
 use self::admission::Admission;
 use self::announce::Announcer;
 use self::answers::PutOff;
-use self::blame::Blame;
 use self::clock::Clock;
 pub use self::clock::SteadyClock;
 use self::command::Watcher;
+use self::credits::CreditReviews;
 use self::draft::{Draft, Held};
 use self::fair::{FairQueue, Tenant};
 use self::inspect::{Asker, InspectQueue};
@@ -55,6 +56,7 @@ use self::launch::WaitingClients;
 use self::locks::Locks;
 use self::room::Shortage;
 use self::schedule::{BlockedSteps, Scheduler};
+use self::shares::Shares;
 use self::transmit::Transmitter;
 use crate::agent::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
@@ -94,8 +96,10 @@ pub struct Leader {
     /// With the [`Occupancy::handover_bytes`](crate::Occupancy::handover_bytes) at which it was measured.
     handover_fit: Option<(u64, crate::command::HandoverFit)>,
     intake: salvage::Intake,
+    shares: Shares,
+    gridlock: gridlock::Gridlock,
+    credit_reviews: CreditReviews,
     copier: outcome_copies::Copier,
-    blame: Blame,
     admission: Admission,
     /// The owner of the launch that started last.
     last_starter: Option<Name>,
@@ -106,6 +110,7 @@ pub struct Leader {
     early_steps: Vec<(Moment, AgentStepped)>,
     blocked: BlockedSteps,
     waiting_clients: WaitingClients,
+    pulses: launchers::Pulses,
     announcer: Announcer,
     transmitter: Transmitter,
     watchers: Vec<Watcher>,
@@ -172,8 +177,10 @@ impl Leader {
             shortage: Shortage::default(),
             handover_fit: None,
             intake: salvage::Intake::default(),
+            shares: Shares::default(),
+            gridlock: gridlock::Gridlock::default(),
+            credit_reviews: CreditReviews::new(committed),
             copier: outcome_copies::Copier::default(),
-            blame: Blame::default(),
             admission: Admission::default(),
             last_starter: None,
             scheduler: Scheduler::new(committed, seed),
@@ -181,6 +188,7 @@ impl Leader {
             early_steps: Vec::new(),
             blocked: BlockedSteps::default(),
             waiting_clients: WaitingClients::default(),
+            pulses: launchers::Pulses::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
             watchers: Vec::new(),
@@ -214,7 +222,6 @@ impl Leader {
         self.queued_offers = self.queued_offers.clone();
         self.scheduler = self.scheduler.clone();
         self.blocked = self.blocked.clone();
-        self.shortage.repack();
         self.waiting_clients = self.waiting_clients.clone();
         self.transmitter = self.transmitter.clone();
         self.watchers.shrink_to_fit();
@@ -247,7 +254,6 @@ impl Leader {
             return self.draft.change(Change::Halt);
         }
         let Message { from, sequence, .. } = message;
-        self.transmitter.outages.end(from);
         match message.body {
             Body::Offer { .. } | Body::Probe { .. } => {
                 self.outputs.extend(data_loss::reminder(committed, &message));
@@ -322,7 +328,7 @@ impl Leader {
         }
         while let Some(change) = self.draft.state().decided_handover(context.directory) {
             self.draft.change(change);
-            leases::copy_leases(&mut self.draft, context.directory, |_| true);
+            self.credit_reviews = CreditReviews::new(self.draft.state());
         }
         if self.draft.state().loss_recovery.era() < context.directory.era() {
             self.draft.change(Change::Fence(context.directory.losses().collect()));
@@ -361,7 +367,8 @@ impl Leader {
                 break;
             }
         }
-        self.survey_holdings(context);
+        self.survey_stalls(context);
+        self.review_credits(context);
         self.review_witness(context);
         self.review_outcome_copies(context);
         if self.draft.state().is_ready_to_hand_over() {
@@ -405,6 +412,7 @@ impl Leader {
         for event in self.draft.drain_events() {
             match event {
                 Event::Runnable(id) => self.scheduler.wake(id),
+                Event::CreditMayBeDue(home, launch) => self.credit_reviews.hasten((home, *launch)),
                 Event::Outbound { .. } | Event::News | Event::BlockFull { .. } => {}
                 Event::Ended { .. } | Event::CopiesOwed => self.copier.note_owed(),
                 Event::Cancelled(..) => {}
@@ -492,6 +500,8 @@ impl Leader {
             self.draft.next_deadline(now),
             self.blocked.next_deadline(),
             self.shortage.next_deadline(&self.blocked),
+            self.credit_reviews.next_deadline().map(|due| due.max(now)),
+            self.next_survey().map(|due| due.max(now)),
             self.locks.next_deadline(),
             self.draft.rests.next_deadline(),
             start.filter(|_| self.can_work() && self.may_run_agents()),

@@ -195,6 +195,7 @@ impl Run<'_> {
 
     fn post(&mut self, post: Post) {
         self.posted_bytes += post.size_bytes();
+        self.effects.resident.spend_on(&post);
         self.effects.posts.push(post);
     }
 
@@ -317,7 +318,14 @@ impl Run<'_> {
                 self.post(Post::Reply { server, reply });
                 Answer::Done
             }
-            Request::Go { place } => return self.go(&place),
+            Request::Go { place, is_patient } => {
+                let next = self.go(&place)?;
+                if let Some(refusals) = &mut self.effects.resident.refusals {
+                    refusals.is_patient =
+                        is_patient && matches!(next, Next::Wait(Wait::Hop { .. }));
+                }
+                return Ok(next);
+            }
             Request::Sleep { seconds } => {
                 self.effects.resident.note_sleep(|| self.machine.fingerprint_of_calls());
                 let reading = &mut self.effects.resident.last_reading;
@@ -443,6 +451,7 @@ impl Run<'_> {
             terms: self.step.resident.terms.clone(),
             boundaries: [boundary].into(),
             letters_sent: 0,
+            spent: None,
             last_reading: self.effects.resident.last_reading,
             steady_lead_micros: self.step.resident.steady_lead_micros,
             form: Form::Task(task),

@@ -18,13 +18,14 @@ mod caller;
 mod connection;
 mod console;
 mod current;
+pub mod founding;
 mod gateway;
 mod guard;
 mod halts;
 mod homes;
 mod inspect;
+mod launchers;
 mod launches;
-mod leases;
 mod listen;
 mod lost;
 mod members;
@@ -103,8 +104,10 @@ fn routes() -> Vec<Route> {
         routes!(launches::launch),
         routes!(launches::follow),
         routes!(launches::cancel),
-        routes!(leases::write),
-        routes!(leases::list),
+        routes!(launchers::report),
+        routes!(launchers::list),
+        routes!(launchers::settle),
+        routes!(launchers::close),
         routes!(inspect::progress::batches),
         routes!(inspect::progress::failures),
         routes!(inspect::agents::inspect),
@@ -134,5 +137,6 @@ fn routes() -> Vec<Route> {
         routes!(restore::piece),
         routes!(restore::finish),
         routes!(restore::resume),
+        routes!(founding::found),
     ]
 }

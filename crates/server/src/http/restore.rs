@@ -21,8 +21,8 @@ pub async fn program(call: Call, Path((place, program)): Path<(String, String)>)
     load(&call, &place, Load::Program(parse_name(&call, &program)?)).await
 }
 
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Position {
     /// Where the piece begins. The place ignores it unless that is the offset that it wants.

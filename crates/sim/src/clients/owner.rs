@@ -5,18 +5,19 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::try_join3;
+use futures_util::future::{join, try_join3};
 use serde_json::Value;
+use waypoint_place::launchers::{Launcher, LauncherCommand, LauncherState, LauncherTag, Sighting};
 use waypoint_place::{
-    Cancellation, Command, Era, KnownLaunch, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection,
-    Reply, Report, Standing, Terms, Tracing,
+    Cancellation, Command, Difference, Era, InspectQuery, KnownLaunch, LaunchKey, NewLaunch,
+    Outcome, PlaceId, Rejection, Reply, Report, Standing, Terms, Tracing,
 };
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
 use super::{Client, Ledger};
 use crate::check::launch::{Launched, Mark};
-use crate::check::losses;
 use crate::check::{Checked, require};
+use crate::check::{losses, output};
 use crate::programs;
 use crate::random::Random;
 use crate::sim::Sim;
@@ -26,6 +27,7 @@ use crate::workloads::{Draw, Ending, Plan};
 const RELEASES: u64 = 3;
 /// How long after the storm an owner still hopes for a replica that may have been destroyed.
 const SALVAGE_TIMEOUT: Duration = Duration::from_secs(30);
+const CLOSED_ONE_IN: u128 = 11;
 
 pub struct Order {
     pub key: LaunchKey,
@@ -107,7 +109,10 @@ pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
             let children = plan.arguments[1].as_array().map_or(0, Vec::len);
             ledger.castaways.borrow_mut().insert(id.clone(), children);
         }
-        let reply = launch(sim, order, order.home, order.version).await;
+        let Some(reply) = launch_first(sim, order).await? else {
+            ledger.refused.borrow_mut().insert(id.clone());
+            return Ok(());
+        };
         if reply == Reply::Rejected(Rejection::Lost) && order.may_be_hidden(sim) {
             // The audit fails if this refused launch has left any mark.
             sim.reach("loss: a launch was refused by its registrar's stand-in");
@@ -131,7 +136,52 @@ pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
     owned.await.map_err(|violation| format!("{id} ({name}): {violation}"))
 }
 
+/// Sometimes the launcher is closed while its launch is under way. From then on the home must either have
+/// the launch, or never get it, in which case this returns `None`.
+async fn launch_first(sim: &Sim, order: &Order) -> Result<Option<Reply>, String> {
+    let tag = LauncherTag { id: order.key.id.clone(), name: None, attempt: 0 };
+    let launching = launch_as(sim, order, order.home, order.version, Some(tag.clone()));
+    let is_at_risk = sim.scenario.may_lose(order.home) || sim.scenario.may_lose(order.registrar);
+    if is_at_risk || !order.due.as_micros().is_multiple_of(CLOSED_ONE_IN) {
+        return Ok(Some(launching.await));
+    }
+    let closing = async {
+        let mut client = Client::new(sim);
+        sim.sleep(client.random.millis(1..=30)).await;
+        let closed =
+            Sighting::of(Launcher { state: LauncherState::Closed, ..Launcher::begun(tag) });
+        let learn =
+            LauncherCommand::Learn { batch: order.key.batch.clone(), sightings: vec![closed] };
+        client.command(order.registrar, learn.into()).await;
+        let query = InspectQuery::Launch { launch: order.key.clone(), agents: Vec::new() };
+        client.command(order.home, Command::Inspect(Box::new(query))).await
+    };
+    match join(launching, closing).await {
+        (Reply::Done | Reply::Rejected(Rejection::LauncherClosed), Reply::View(_)) => {
+            sim.reach("launcher: closed after its launch was claimed");
+            Ok(Some(Reply::Done))
+        }
+        (Reply::Rejected(Rejection::LauncherClosed), Reply::Rejected(Rejection::NoSuchLaunch)) => {
+            sim.reach("launcher: closed before its launch was claimed");
+            Ok(None)
+        }
+        (reply, at_home) => {
+            Err(format!("its closed launcher got {reply:?}, and its home said {at_home:?}"))
+        }
+    }
+}
+
 async fn launch(sim: &Sim, order: &Order, home: PlaceId, version: u64) -> Reply {
+    launch_as(sim, order, home, version, None).await
+}
+
+async fn launch_as(
+    sim: &Sim,
+    order: &Order,
+    home: PlaceId,
+    version: u64,
+    launcher: Option<LauncherTag>,
+) -> Reply {
     let Order { key, plan, .. } = order;
     let code = programs::release(plan.source, version);
     let terms = Terms {
@@ -144,7 +194,8 @@ async fn launch(sim: &Sim, order: &Order, home: PlaceId, version: u64) -> Reply 
     };
     let rest = plan.arguments.as_array().into_iter().flatten().cloned();
     let arguments: Value = std::iter::once(Value::from(&*key.id)).chain(rest).collect();
-    let launch = NewLaunch { terms: Arc::new(terms), arguments: arguments.to_string().into() };
+    let launch = NewLaunch::new(Arc::new(terms), arguments.to_string().into());
+    let launch = NewLaunch { launcher: launcher.map(Arc::new), ..launch };
     Client::new(sim).command_with_code(order.registrar, Command::Launch(launch), Some(&code)).await
 }
 
@@ -156,8 +207,8 @@ fn is_record_lost(sim: &Sim, order: &Order, reply: &Reply) -> bool {
         && matches!(reply, Reply::Rejected(Rejection::Lost | Rejection::NoSuchLaunch))
 }
 
-/// A second launch under the same id must change nothing, even if it names a newer release and
-/// another first place.
+/// A second launch under the same id must change nothing. If it names a newer release or another
+/// first place, it must be refused.
 async fn launch_again(sim: &Sim, order: &Order) -> Checked {
     let mut random = sim.random();
     if !random.percent(20) {
@@ -166,10 +217,21 @@ async fn launch_again(sim: &Sim, order: &Order) -> Checked {
     sim.sleep(random.millis(1..=5000)).await;
     sim.reach("client: launched a duplicate");
     // A batch that has run only at lost places cannot be told from a new one.
-    let home =
-        if order.may_lose_both_places(sim) { order.home } else { random.pick(&sim.open_places()) };
-    let reply = launch(sim, order, home, (order.version + 1) % RELEASES).await;
-    require!(reply == Reply::Done, "its repeat was answered with {reply:?}");
+    let home = if order.may_lose_both_places(sim) || random.percent(30) {
+        order.home
+    } else {
+        random.pick(&sim.open_places())
+    };
+    let version = (order.version + random.number(0..=1)) % RELEASES;
+    let expected = match (home == order.home, version == order.version) {
+        (true, true) => Reply::Done,
+        (true, false) => Reply::Rejected(Rejection::Conflict(Difference::Source)),
+        (false, _) => Reply::Rejected(Rejection::Conflict(Difference::Place)),
+    };
+    let reply = launch(sim, order, home, version).await;
+    let may_be_unknown = order.may_lose_both_places(sim) && order.may_be_hidden(sim);
+    let is_right = reply == expected || (may_be_unknown && reply == Reply::Done);
+    require!(is_right, "its repeat was answered with {reply:?}");
     let reply = Client::new(sim).command(order.registrar, Command::Locate(order.key.clone())).await;
     let is_right = reply == Reply::Home(order.home) || is_record_lost(sim, order, &reply);
     require!(is_right, "its registrar gives its home as {reply:?}");
@@ -247,7 +309,12 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
             if sim.has_lost_remains() && sim.now() > sim.scenario.storm + SALVAGE_TIMEOUT {
                 sim.reach("loss: a launch that had left no trace was repeated");
                 let reply = launch(sim, order, order.home, order.version).await;
-                require!(reply == Reply::Done, "its repeat was answered with {reply:?}");
+                // `launch_again` may have taken the id meanwhile.
+                let taken = Reply::Rejected(Rejection::Conflict(Difference::Source));
+                require!(
+                    reply == Reply::Done || reply == taken,
+                    "its repeat was answered with {reply:?}"
+                );
             }
             sim.sleep(client.random.millis(100..=1000)).await;
             continue;
@@ -258,9 +325,11 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
         // If the home was lost, the output that survives need not continue what has been read.
         let is_home_lost = matches!(sim.map().standing(order.home), Some(Standing::Lost { .. }));
         let salvaged = outcome.as_ref().filter(|it| is_home_lost && losses::is_written_off(it));
-        let new_lines = match salvaged {
-            Some(outcome) => losses::unread_lines(&read, &outcome.output)?,
-            None => output.lines().collect(),
+        let new_lines = match &outcome {
+            Some(outcome) if outcome.may_lack_output() => {
+                losses::unread_lines(&read, &outcome.output)?
+            }
+            _ => output.lines().collect(),
         };
         for line in new_lines {
             let mark = Mark::parse(line)?;
@@ -271,11 +340,10 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
         let has_gaps = salvaged.is_some();
         read += &output;
         if let Some(outcome) = outcome {
-            require!(
-                has_gaps || read == outcome.output,
-                "it printed\n{read}and then\n{}",
-                outcome.output
-            );
+            output::check_order(&outcome)?;
+            if !has_gaps {
+                output::check_stream(&read, &outcome)?;
+            }
             ledger.note_outcome(&outcome)?;
             if sim.scenario.may_lose(order.home) {
                 let is_early = sim.map().directory().era() == Era(0);

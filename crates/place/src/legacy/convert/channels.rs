@@ -10,6 +10,7 @@ use crate::common::by_place::ByPlace;
 use crate::common::ledger::Ledger;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::inbound::{Inbound, Verdict, Window};
+use crate::ids::Stamp;
 use crate::legacy::v10;
 use crate::state::{Item, Outbox};
 
@@ -72,7 +73,9 @@ impl Convert for v10::letter::Letter {
             Self::Copies(it) => Letter::Copies(it.convert()),
             Self::ClosedBatches(it) => Letter::ClosedBatches(it.convert()),
             Self::HandoverState(it) => Letter::HandoverState(it.convert()),
-            Self::Leases { batch, leases } => Letter::Leases { batch, leases: leases.convert() },
+            Self::Leases { batch, leases } => Letter::Launchers(
+                leases.into_iter().map(|it| (batch.clone(), it.convert())).collect(),
+            ),
         }
     }
 }
@@ -90,7 +93,7 @@ impl Convert for v10::letter::HandoverState {
             batches: self.batches,
             closed: self.closed.convert(),
             launch_holds: self.launch_holds,
-            leases: self.leases.convert(),
+            launchers: self.leases.convert(),
         }
     }
 }
@@ -116,6 +119,7 @@ impl Convert for v10::agent::post::Posts {
             launch: self.launch,
             machine: self.machine,
             number: self.number,
+            stamp: Stamp::NONE,
             address: self.address.convert(),
             posts: self.posts.convert(),
         }

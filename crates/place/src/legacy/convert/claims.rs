@@ -2,6 +2,7 @@
 
 use super::Convert;
 use crate::agent::cancellation::Cancellation;
+use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::{ClaimedLaunch, KnownLaunch, Limits, NewLaunch, Terms};
 use crate::common::ledger::Ledger;
 use crate::home::claims::{Claim, Claims};
@@ -42,7 +43,7 @@ impl Convert for v10::agent::launch::NewLaunch {
     type New = NewLaunch;
 
     fn convert(self) -> NewLaunch {
-        NewLaunch { terms: self.terms.convert(), arguments: self.arguments }
+        NewLaunch::new(self.terms.convert(), self.arguments)
     }
 }
 
@@ -63,6 +64,8 @@ impl Convert for v10::agent::launch::KnownLaunch {
 
     fn convert(self) -> KnownLaunch {
         KnownLaunch {
+            fingerprint: fingerprint_of(&self.arguments),
+            launcher: None,
             key: self.key,
             home: self.home,
             arguments: self.arguments,
@@ -91,6 +94,7 @@ impl Convert for v10::home::claims::Claim {
 
     fn convert(self) -> Claim {
         Claim {
+            fingerprint: fingerprint_of(&self.arguments),
             home: self.home,
             is_confirmed: self.is_confirmed,
             arguments: self.arguments,
@@ -137,4 +141,9 @@ impl Convert for v10::state::queue::Queued {
     fn convert(self) -> Queued {
         Queued { since: self.since, launch: self.launch.convert() }
     }
+}
+
+/// Version 10 kept no source with a claim, and not always the arguments.
+pub fn fingerprint_of(arguments: &[u8]) -> Fingerprint {
+    if arguments.is_empty() { Fingerprint::default() } else { Fingerprint::of_arguments(arguments) }
 }
