@@ -33,6 +33,8 @@ the front of letters that are sent anyway.
   So a plain `cancel` of sleepers still frees full disks.
 - **A failure of `main` unwinds the others even if it is `BudgetExceeded` or `Unsupported`.** Their own state is sound. Only a lost `main` kills them.
 - **A handler's own exception is reported as `Cancelled`,** with that exception in the message and the traceback, and still counts as a failed child.
+- **A hint carries its home's stamp.** Without that, a handler's line sorted before the line of the failure that caused it, if the handler's clock was behind.
+- **Agents that wait in vain for one that met `Unsupported` unwind too,** and are killed only if they all wait again.
 - **A deadlock among handlers is not detected,** like any other deadlock. `--kill` ends it.
 
 ## Programs without `Cancelled`

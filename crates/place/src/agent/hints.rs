@@ -9,26 +9,29 @@ use serde::{Deserialize, Serialize};
 
 use crate::agent::cancellation::{Cancellation, Target};
 use crate::agent::resident::Resident;
-use crate::ids::Moment;
+use crate::ids::{Moment, Stamp};
 
 const HINT_LIFETIME: Duration = Duration::from_secs(5);
 pub const HINTS_MAX: usize = 4096;
 
-/// These agents are to be stopped, wherever they are.
+/// These agents are to be stopped, wherever they are. It has the stamp of their home, as a letter would.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Hint(pub(crate) Vec<(Target, Cancellation)>);
+pub struct Hint(pub(crate) Vec<(Target, Cancellation)>, pub(crate) Stamp);
 
 /// The hints that a node has been sent, for all its places. Dropping any of them costs only time.
 #[derive(Clone, Default)]
 pub struct Hints {
     cancellations: Arc<BTreeMap<Target, Cancellation>>,
     expiry: Moment,
+    /// The greatest that any hint has had.
+    pub(crate) stamp: Stamp,
 }
 
 impl Hints {
     pub fn add(&mut self, now: Moment, hint: Hint) {
         self.expire(now);
         Arc::make_mut(&mut self.cancellations).extend(hint.0);
+        self.stamp = self.stamp.max(hint.1);
         self.expiry = now + HINT_LIFETIME;
     }
 

@@ -60,7 +60,10 @@ impl Announcer {
     ) {
         if !self.unhinted.is_empty() && self.next_hint <= context.now {
             self.next_hint = context.now + HINT_INTERVAL;
-            outputs.push_back(Output::Broadcast(Hint(std::mem::take(&mut self.unhinted))));
+            outputs.push_back(Output::Broadcast(Hint(
+                std::mem::take(&mut self.unhinted),
+                draft.state().stamp,
+            )));
         }
         if self.announced_places != context.directory.places().len() {
             (self.announced_places, self.announced_version) = (context.directory.places().len(), 0);
@@ -115,6 +118,13 @@ fn tell_added_places(draft: &mut Draft, context: Context<'_>) {
 }
 
 impl Leader {
+    /// What a handler prints must be sorted after the lines that led to its cancellation.
+    pub(super) fn adopt_stamp_of(&mut self, hints: &Hints) {
+        if hints.stamp > self.draft.state().stamp {
+            self.draft.change(Change::Stamp(hints.stamp));
+        }
+    }
+
     /// Wakes the sleeping agents that a hint cancels, and returns whether there were any. Every other
     /// kind of wait ends by itself, and the agent's next step then sees the hint.
     pub fn stop_hinted_sleepers(&mut self, hints: &Hints) -> bool {
@@ -126,6 +136,7 @@ impl Leader {
         if cancelled.is_empty() || self.is_halted() {
             return false;
         }
+        self.adopt_stamp_of(hints);
         for (id, cancellation) in cancelled {
             self.draft.change(Change::StopSleeper { id, cancellation });
         }

@@ -457,3 +457,23 @@ fn agents_that_wait_in_vain_for_one_that_met_unsupported_unwind_until_they_all_w
         assert_eq!(world.row(A, "shelf"), Some(json!(0)));
     }
 }
+
+#[test]
+fn a_handlers_line_comes_after_that_of_the_failure_which_caused_it() {
+    let source = "
+def child():
+    travel('b')
+    try: sleep(1e6)
+    finally: print('undone')
+def main():
+    spawn(child)
+    sleep(5)
+    print('failing')
+    1 / 0";
+    for loses_hints in [true, false] {
+        let mut world = launched(source);
+        world.loses_hints = loses_hints;
+        world.set_clock_ahead(A, 60);
+        assert_eq!(world.finish().output, "failing\nundone\n", "{loses_hints}");
+    }
+}
