@@ -40,7 +40,11 @@ async fn announce_lack_of_room(client: &Client, batch: &str) -> std::convert::In
             if let Some(advice) = group.advice
                 && matches!(
                     group.wait.cause,
-                    Cause::Refused | Cause::Credit | Cause::NotStarted | Cause::Reporting
+                    Cause::Refused
+                        | Cause::Credit
+                        | Cause::NotStarted
+                        | Cause::Reporting
+                        | Cause::Copying
                 )
                 && group.examples.iter().any(|it| it.batch == batch)
             {

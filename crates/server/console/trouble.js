@@ -6,8 +6,8 @@ import { batchLink, launchLink } from "./links.js";
 
 const EXAMPLES_MAX = 3;
 
-export function waitsPanel({ groups, older_than, unreachable }) {
-  const attention = groups.filter((group) => group.needs_attention).length;
+export function waitsPanel({ groups, shortages, older_than, unreachable }) {
+  const attention = groups.filter((group) => group.needs_attention).length + shortages.length;
   const aside = h("span.soft", `over ${duration(older_than)}`);
   const title = h("h2", "Long waits ", attention > 0 && badge("warn", `${attention} to look at`));
   const where = unreachable.length > 0 ? " at the places that answered" : "";
@@ -16,7 +16,12 @@ export function waitsPanel({ groups, older_than, unreachable }) {
     groups.length > 0
       ? h("div.scroll", table(headings, groups.map(waitRow)))
       : empty(`No hop is stuck in doubt, and nothing has waited long${where}.`);
-  return [h("header", title, aside), body];
+  return [h("header", title, aside), ...shortages.map(shortageLine), body];
+}
+
+function shortageLine({ node, lacks, places }) {
+  const where = places.length === 1 ? places[0] : `${count(places.length)} places`;
+  return h("p", h("b.attention", `Launches are refused at ${where}, because ${node} is short of ${lacks}.`));
 }
 
 function waitRow({ title, count: agents, wait, needs_attention, advice, examples }) {
