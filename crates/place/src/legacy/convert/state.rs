@@ -3,6 +3,7 @@
 use super::Convert;
 use crate::command::Document;
 use crate::common::ledger::{Ledger, name_bytes};
+use crate::common::version::Options;
 use crate::ids::{Stamp, owner_of};
 use crate::legacy::v10;
 use crate::record::Lifecycle;
