@@ -120,6 +120,9 @@ fn describe_problem(Status { nodes, places, .. }: &Status) -> Option<String> {
 /// Describes an unfinished membership change. A slot whose node was removed counts as a replica
 /// that is down, and a restarted replica must hear from a newcomer too.
 fn unfinished_change(map: &ClusterMap) -> Option<String> {
+    if map.audit.is_some() {
+        return Some("the audit after `place accept-loss`, which needs every place".to_owned());
+    }
     let assigned = map.groups().flat_map(|group| map.replicas(group));
     let mut memberships = assigned.map(|node| map.membership(*node));
     let is_joining = map.nodes.iter().any(|node| node.membership == Membership::Joining);

@@ -43,6 +43,9 @@ impl ClusterMap {
             (BackupEdit::Begin(_), _) if self.loss_recovery.is_some() => {
                 return Err(EditError::LossRecoveryUnderWay);
             }
+            (BackupEdit::Begin(_), _) if self.audit.is_some() => {
+                return Err(EditError::UnderWay("the audit that follows `place accept-loss`"));
+            }
             // The place would probably be gone before its copy had been read.
             (BackupEdit::Begin(_), _) if self.handover.is_some() => {
                 return Err(EditError::UnderWay("the handover of a retiring place"));

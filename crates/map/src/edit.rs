@@ -68,6 +68,9 @@ pub enum Edit {
     /// Like `AddNode`, and replaces every token if the node is the cluster's second. An image of the first
     /// from before then would serve alone, and must find no client that it accepts.
     Grow(NodeEntry, super::Succession),
+    BeginAudit(BTreeSet<PlaceId>),
+    /// Ends the audit with this number.
+    FinishAudit(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -170,6 +173,13 @@ impl ClusterMap {
             }
             Edit::AddTable(ref name) => next.add_table(name),
             Edit::CopiesDelivered(place) => next.entry_mut(place)?.owes_copies = false,
+            Edit::BeginAudit(ref places) => {
+                let audit = next.audit.get_or_insert_default();
+                if !places.is_subset(&audit.places) {
+                    (audit.number, audit.places) = (self.version + 1, &audit.places | places);
+                }
+            }
+            Edit::FinishAudit(number) => drop(next.audit.take_if(|it| it.number == number)),
             Edit::Backup(edit) => next.edit_backup(edit)?,
             Edit::Arrange(ref survey) => next.arrange(survey),
             Edit::BeginHandover(place) => next.begin_handover(place)?,
@@ -180,7 +190,12 @@ impl ClusterMap {
             }
             Edit::Nothing | Edit::AbandonHandover { .. } | Edit::FinishHandover { .. } => {}
         }
+        if let Some(mut audit) = next.audit.take() {
+            audit.places.retain(|place| !next.replicas(*place).is_empty());
+            next.audit = Some(audit).filter(|audit| !audit.places.is_empty());
+        }
         if !next.listings().eq(self.listings())
+            || next.audit != self.audit
             || next.access != self.access
             || (next.backup, next.restoration) != (self.backup, self.restoration)
         {

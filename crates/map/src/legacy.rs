@@ -63,6 +63,7 @@ impl From<ClusterMap> for crate::ClusterMap {
             founding: Default::default(),
             backup: None,
             restoration: None,
+            audit: None,
         }
     }
 }

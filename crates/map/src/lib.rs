@@ -90,6 +90,16 @@ pub struct ClusterMap {
     pub backup: Option<Backup>,
     #[serde(default)]
     pub restoration: Option<Restoration>,
+    #[serde(default)]
+    pub audit: Option<Audit>,
+}
+
+/// Places that may go on from old copies, and must first learn what the others remember of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    /// It changes whenever a place is added.
+    pub number: u64,
+    pub places: BTreeSet<PlaceId>,
 }
 
 /// A retiring place that is empty, and is handing over to its successor.
@@ -207,6 +217,7 @@ impl ClusterMap {
             founding: Founding::default(),
             backup: None,
             restoration: None,
+            audit: None,
         }
     }
 
@@ -313,6 +324,7 @@ impl ClusterMap {
         let mut directory = Directory::new(self.listings().cloned().collect(), self.registrars);
         directory.backup = self.backup.map(|backup| backup.order);
         directory.restoration = self.restoration;
+        directory.audited = self.audit.clone().unwrap_or_default().places;
         let nodes = self.places.iter().map(|it| it.replicas.iter().map(|node| node.0).collect());
         directory.nodes = nodes.collect();
         directory

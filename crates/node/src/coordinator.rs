@@ -16,6 +16,8 @@ use waypoint_place::{
     BackupCommand, Command, Era, LossRecoveryOrder, Moment, Name, Phase, PlaceId, Reply, Standing,
 };
 
+use crate::audit::{AuditTask, Auditor};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CoordinatorTask {
     /// Closes a retiring place that is not handing over, or thaws it if it believes that it is.
@@ -44,12 +46,14 @@ pub enum CoordinatorTask {
     },
     /// Ends the backup with this id if its client falls silent.
     AwaitSilence(u32),
+    Audit(AuditTask),
 }
 
 #[derive(Default)]
 pub struct Coordinator {
     pub due: Moment,
     loss_recovery: Progress,
+    auditor: Auditor,
     /// The retiring places that were ready to hand over when they last answered, and how much that would be at most.
     ready: BTreeMap<PlaceId, u64>,
     /// The retiring places whose successors had too little room for that, and how much they had.
@@ -72,6 +76,7 @@ impl Coordinator {
     pub fn has_work(map: &ClusterMap) -> bool {
         map.loss_recovery.is_some()
             || map.backup.is_some()
+            || map.audit.is_some()
             || retiring(map).chain(map.places_with_copies_due()).next().is_some()
     }
 
@@ -84,6 +89,8 @@ impl Coordinator {
     ) -> BTreeMap<CoordinatorTask, (PlaceId, Command)> {
         let mut tasks = self.loss_recovery_tasks(map);
         tasks.retain(|_, _| !awaits_outcomes || self.loss_recovery.phase < Phase::Judge);
+        let audit = self.auditor.tasks(map).into_iter();
+        tasks.extend(audit.map(|(task, command)| (CoordinatorTask::Audit(task), command)));
         match map.handover {
             Some(Handover { attempt, successor, .. }) if self.handed_over == Some(attempt) => {
                 let task = CoordinatorTask::DeliverCopies { attempt };
@@ -163,6 +170,7 @@ impl Coordinator {
         reply: Reply,
     ) -> Option<Edit> {
         match (task, reply) {
+            (CoordinatorTask::Audit(task), reply) => self.auditor.handle_reply(map, task, reply),
             (CoordinatorTask::AwaitSilence(id), Reply::Done) => {
                 Some(Edit::Backup(BackupEdit::End(id)))
             }

@@ -32,6 +32,7 @@
 //! message, or when one of its nodes is found to have died or returned.
 
 mod account;
+mod audit;
 mod balance;
 mod code;
 mod condense;

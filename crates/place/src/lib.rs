@@ -45,6 +45,7 @@ pub use command::view::{
     AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Resource, Seen, Shortfall, Tally,
     Undelivered, View, WaitGroup, Waited,
 };
+pub use command::{AuditCommand, Decided};
 pub use command::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
 pub use command::{
     ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,

@@ -141,6 +141,10 @@ async fn accept_loss(client: &Client, named: AtRisk, force: bool) -> Result<(), 
     if !force {
         return Err(Error::Work(format!("{risk}: add --force to accept that")));
     }
+    if halted.map && !lose.map {
+        let message = "the cluster map has halted too, and must go on first: add --map";
+        return Err(Error::Input(message.to_owned()));
+    }
     output::note(&format!("warning: {risk}"));
     Ok(client.accept_loss(&lose).await?)
 }

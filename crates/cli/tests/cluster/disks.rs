@@ -60,6 +60,52 @@ fn a_place_goes_on_from_its_last_copy_only_when_the_loss_is_accepted() {
     assert_eq!(cluster.stock("depot-0", "bolts"), 40);
 }
 
+const LEAVER: &str = "
+from gates import wait_at
+from waypoint import go
+def main(number):
+    wait_at('leave')
+    go('depot-3')
+    wait_at('end')
+";
+
+/// Lets depot-0 go on from a copy that has missed a hop to depot-3, with which it shares no node.
+fn forget_a_hop(is_agent_in_the_copy: bool) -> Cluster {
+    let mut cluster = Cluster::start(6, 4);
+    let row = r#"{"place": "depot-0", "key": "bolts", "value": 40}"#;
+    cluster.run(&["table", "load", "inventory"], row).succeeds();
+    if is_agent_in_the_copy {
+        cluster.launch(LEAVER, "b", &launches(1, "depot-0"));
+        cluster.wait_for_agents_at("depot-0", "leave", 1);
+    }
+    // A restart shows that n2 has caught up.
+    cluster.kill_nodes([2]);
+    cluster.start_nodes([2]);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    cluster.kill_nodes([2]);
+    cluster.launch(LEAVER, "b", &launches(1, "depot-0"));
+    cluster.open_gate("depot-0", "leave");
+    cluster.wait_for_agents_at("depot-3", "end", 1);
+    cluster.kill_nodes([0, 1]);
+    cluster.empty_disks([0, 1]);
+    cluster.blank_watermarks([0, 1]);
+    cluster.start_nodes(0..3);
+    cluster.accept_losses_at("depot-0");
+    cluster
+}
+
+#[test]
+fn a_place_that_has_forgotten_the_hop_of_one_of_its_agents_halts_before_it_makes_another() {
+    wait_until_halted(&forget_a_hop(true), "declare-lost depot-0");
+}
+
+#[test]
+fn an_idle_place_that_has_forgotten_a_hop_goes_on() {
+    let cluster = forget_a_hop(false);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    assert_eq!(cluster.stock("depot-0", "bolts"), 40);
+}
+
 #[test]
 fn a_reader_fails_if_outcomes_that_it_has_read_are_lost_and_others_take_their_positions() {
     const SLEEPER: &str =

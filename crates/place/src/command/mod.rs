@@ -1,6 +1,7 @@
 //! The commands that outside clients send to a place, and their replies. Every command is safe to
 //! repeat.
 
+mod audit;
 mod backup;
 mod loss_recovery;
 mod occupancy;
@@ -20,6 +21,7 @@ use crate::agent::launch::{KnownLaunch, NewLaunch};
 use crate::command::view::InspectQuery;
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
 
+pub use audit::{AuditCommand, Decided};
 pub use backup::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
@@ -150,6 +152,7 @@ pub enum Command {
     /// Like `Cancel` or `CancelBatch`, but the agents end without unwinding.
     Kill(Kill),
     Launchers(Box<crate::launchers::LauncherCommand>),
+    Audit(AuditCommand),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the

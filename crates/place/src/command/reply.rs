@@ -51,6 +51,7 @@ pub enum Reply {
     /// The launch is cancelled, but its agents may be at these places, which have yet to hear of that.
     Unheard(Vec<PlaceId>),
     Backup(super::BackupReply),
+    Decided(Vec<super::Decided>),
 }
 
 impl Reply {

@@ -64,6 +64,7 @@ pub struct Directory {
     open_names_json: String,
     pub backup: Option<BackupOrder>,
     pub restoration: Option<Restoration>,
+    pub audited: BTreeSet<PlaceId>,
     /// For each place, the numbers of the nodes that have its replicas.
     pub nodes: Vec<Vec<u32>>,
 }
@@ -87,6 +88,7 @@ impl Directory {
             open_names_json,
             backup,
             restoration,
+            audited: BTreeSet::new(),
             nodes,
         }
     }

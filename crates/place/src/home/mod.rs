@@ -210,6 +210,10 @@ impl Home {
         self.batches.keys().cloned().chain(claimed).chain(witnessed)
     }
 
+    pub fn has_running_launches(&self) -> bool {
+        self.batches.iter().any(|(_, batch)| batch.running.iter().next().is_some())
+    }
+
     /// Those that have a record, a confirmed claim or a copy here, given that this is the place `id`.
     pub fn known_launches(&self, id: PlaceId) -> impl Iterator<Item = KnownLaunch> {
         let known = move |batch: &Name, launch: &Name| {

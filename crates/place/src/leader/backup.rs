@@ -59,6 +59,7 @@ impl Leader {
 
     /// Call this before acting on anything that came under this directory.
     pub(super) fn follow_backup_and_restore(&mut self, context: Context<'_>) {
+        self.is_audited = context.directory.audited.contains(&self.draft.state().id);
         if context.directory.restoration.is_none() && !self.is_loading() {
             self.restoration = None;
         }

@@ -8,6 +8,7 @@ mod admission;
 mod announce;
 mod answers;
 mod arrive;
+mod audit;
 mod backup;
 mod blame;
 mod cancel;
@@ -115,6 +116,7 @@ pub struct Leader {
     cutter: backup::Cutter,
     /// See `restore.rs`.
     restoration: Option<crate::Restoration>,
+    is_audited: bool,
 }
 
 enum Input {
@@ -189,6 +191,7 @@ impl Leader {
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),
             cutter: backup::Cutter::default(),
+            is_audited: context.directory.audited.contains(&committed.id),
             restoration: restore::restoration_of(committed.id, context),
         }
     }
@@ -242,7 +245,7 @@ impl Leader {
 
     pub fn handle_message(&mut self, committed: &State, context: Context<'_>, message: Message) {
         self.follow_backup_and_restore(context);
-        if self.is_halted() || self.ignores_until_resumed(&message) {
+        if self.is_halted() || self.is_audited || self.ignores_until_resumed(&message) {
             return;
         }
         if data_loss::shows_data_loss(self.draft.state(), &message) {
@@ -274,7 +277,13 @@ impl Leader {
     }
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
-        if self.is_loading() && !matches!(command, Command::Backup(_)) {
+        if let Command::Audit(command) = command {
+            let reply = self.perform_audit(command);
+            return self.reply(ticket, Ok(reply), usize::MAX);
+        }
+        if (self.is_loading() && !matches!(command, Command::Backup(_)))
+            || self.refuses_during_audit(&command)
+        {
             return self.reply(ticket, Err(Rejection::Busy), usize::MAX);
         }
         let is_glance = matches!(command, Command::Glance(_));
@@ -321,6 +330,11 @@ impl Leader {
         if self.is_halted() {
             self.answer_watchers(committed, context.now, false);
             return self.turn_all_away();
+        }
+        if self.is_audited {
+            self.clock.observe(context);
+            while self.can_work() && self.take_input(committed, context) {}
+            return;
         }
         while let Some(change) = self.draft.state().decided_handover(context.directory) {
             self.draft.change(change);
@@ -471,8 +485,8 @@ impl Leader {
     }
 
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
-        if self.is_loading() {
-            return self.deadline_while_loading(now);
+        if self.is_loading() || (self.is_audited && !self.is_halted()) {
+            return self.deadline_of_inputs(now);
         }
         let has_work = self.inputs.len() > 0
             || self.locks.has_work()

@@ -38,7 +38,7 @@ impl Leader {
         self.is_loading() || (is_hop && !self.may_run_agents())
     }
 
-    pub(super) fn deadline_while_loading(&self, now: Moment) -> Option<Moment> {
+    pub(super) fn deadline_of_inputs(&self, now: Moment) -> Option<Moment> {
         let work = (self.inputs.len() > 0 && self.can_work()).then_some(now);
         work.or(self.draft.next_deadline(now))
     }

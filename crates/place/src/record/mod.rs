@@ -174,6 +174,11 @@ pub enum Change {
     Outcomes(Box<CopyChange>),
     /// Facts about launchers, each with its batch.
     Launchers(Vec<(Name, Launcher)>),
+    /// The place once issued the numbers before `next`, and has lost its record of that.
+    Skip {
+        to: PlaceId,
+        next: Sequence,
+    },
 }
 
 impl Change {

@@ -373,6 +373,7 @@ impl State {
             Change::Fence(losses) => self.fence(losses, events),
             Change::Backup(change) => self.apply_backup(change),
             Change::Halt => self.is_halted = true,
+            Change::Skip { to, next } => *self.outbox.next.get_mut(to) = next,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)

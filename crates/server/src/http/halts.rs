@@ -1,9 +1,11 @@
 //! Groups that have halted because more than one of their disks is bad, and the operator's way on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use tokio::time::timeout;
 use waypoint_api::AtRisk;
-use waypoint_node::{ClusterMap, Halt, METADATA_GROUP, Request, Status};
+use waypoint_node::{ClusterMap, Edit, Halt, METADATA_GROUP, Request, Status};
 use waypoint_place::{PlaceId, Standing};
 
 use super::body::{Payload, json};
@@ -11,6 +13,8 @@ use super::gateway::Call;
 use super::guard::Answered;
 use super::members::name_groups;
 use super::status::views;
+
+const EDIT_WAIT: Duration = Duration::from_millis(500);
 
 /// Let halted places, or the map, go on from the best copy that is left.
 ///
@@ -27,14 +31,20 @@ pub async fn accept_loss(call: Call, mut body: Payload) -> Answered {
     Ok(json(&name_groups(&map, halts.map(|(place, _)| place))))
 }
 
-/// Tells the halted replicas of the named groups to go on.
+/// Tells the halted replicas of the named groups to go on. A place must be under audit first, so it stays halted
+/// for as long as the map cannot be edited.
 pub async fn accept(call: &Call, map: &ClusterMap, views: &[Option<Status>], lose: &AtRisk) {
-    for Status { node, incarnation, halted, .. } in views.iter().flatten() {
-        for &(place, halt) in halted {
-            if can_go_on(map, place, halt) && lose.covers(&name_groups(map, [place])) {
-                let request = Request::AcceptLoss { node: *node, incarnation: *incarnation, place };
-                call.gateway.node.request(request).await;
-            }
+    let is_named = |&&(place, halt): &&(PlaceId, Halt)| {
+        can_go_on(map, place, halt) && lose.covers(&name_groups(map, [place]))
+    };
+    let named = |view: &Status| Vec::from_iter(view.halted.iter().filter(is_named).map(|it| it.0));
+    let mut places = BTreeSet::from_iter(views.iter().flatten().flat_map(named));
+    places.remove(&METADATA_GROUP);
+    let is_audited = !places.is_empty()
+        && matches!(timeout(EDIT_WAIT, call.edit_map(Edit::BeginAudit(places))).await, Ok(Ok(_)));
+    for view @ &Status { node, incarnation, .. } in views.iter().flatten() {
+        for place in named(view).into_iter().filter(|it| is_audited || *it == METADATA_GROUP) {
+            call.gateway.node.request(Request::AcceptLoss { node, incarnation, place }).await;
         }
     }
 }

@@ -1,0 +1,58 @@
+//! The *audit* of a place that the operator has let go on from a copy that may be old.
+//!
+//! Such a place may have forgotten offers. If it gave their numbers to new ones, it would take the old verdicts for
+//! theirs, and delete agents that nobody has accepted. So the map puts it under audit before it can have a leader. It then
+//! only serves its tables, until the coordinator has told it the highest numbers that the other places have decided.
+//!
+//! If it has forgotten any, and had no work in hand, it skips them. Work in hand might be done twice, so it then halts.
+
+use super::Leader;
+use crate::command::{AuditCommand, Command, Decided, Reply};
+use crate::ids::{Era, Sequence};
+use crate::record::Change;
+use crate::state::State;
+
+impl Leader {
+    pub(super) fn refuses_during_audit(&self, command: &Command) -> bool {
+        self.is_audited
+            && !matches!(
+                command,
+                Command::OpenSession | Command::Table { .. } | Command::Read { .. }
+            )
+    }
+
+    /// A place answers even if it has halted or is frozen, because others wait for that.
+    pub(super) fn perform_audit(&mut self, command: AuditCommand) -> Reply {
+        let state = self.draft.state();
+        match command {
+            AuditCommand::Recall(sources) => {
+                let decided = state.homes.iter().flat_map(|(&to, home)| {
+                    sources.iter().filter_map(move |&from| {
+                        Some(Decided { from, to, sequence: home.inbound.latest(from)?.0 })
+                    })
+                });
+                Reply::Decided(decided.collect())
+            }
+            AuditCommand::Reconcile(mut forgotten) => {
+                forgotten.retain(|it| !state.outbox.has_issued(it.to, it.sequence));
+                if forgotten.iter().all(|it| can_skip(state, it)) {
+                    for Decided { to, sequence, .. } in forgotten {
+                        self.draft.change(Change::Skip { to, next: Sequence(sequence.0 + 1) });
+                    }
+                } else if !self.is_halted() {
+                    self.draft.change(Change::Halt);
+                }
+                Reply::Done
+            }
+        }
+    }
+}
+
+fn can_skip(state: &State, forgotten: &Decided) -> bool {
+    // A place that has also forgotten a loss would begin the channel again when it heard of that.
+    Era::of(forgotten.sequence) == Era::of(state.outbox.floor(forgotten.to))
+        && state.residents.iter().next().is_none()
+        && state.queue.oldest().is_none()
+        && state.outbox.len() == 0
+        && !state.homes.values().any(|home| home.has_running_launches())
+}
