@@ -62,10 +62,10 @@ fn a_place_goes_on_from_its_last_copy_only_when_the_loss_is_accepted() {
 
 const LEAVER: &str = "
 from gates import wait_at
-from waypoint import go
+from waypoint import travel
 def main(number):
     wait_at('leave')
-    go('depot-3')
+    travel('depot-3')
     wait_at('end')
 ";
 

@@ -520,6 +520,12 @@ impl World {
         self.around.directory = Arc::new(Directory::new(listings.into(), 1));
     }
 
+    pub fn set_audited(&mut self, places: &[PlaceId]) {
+        let mut directory = Directory::new([HOME, A, B].map(|at| self.listing(at)).into(), 1);
+        directory.audited.extend(places);
+        self.around.directory = Arc::new(directory);
+    }
+
     /// Whether the home's node has a map from before `b` was added.
     pub fn set_home_ignorant_of_b(&mut self, is_ignorant: bool) {
         let listings = [HOME, A].map(|at| self.listing(at));
