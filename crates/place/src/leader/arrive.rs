@@ -5,7 +5,6 @@ use waypoint_machine::RefusalReason;
 
 use super::admission::is_crowded;
 use super::draft::Held;
-use super::room::Lack;
 use super::{Input, Leader};
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
@@ -91,7 +90,7 @@ impl Leader {
         };
         let has_room = || match cargo {
             Some(cargo @ Cargo::Agent(traveller)) => {
-                self.lack_for(context, traveller.terms.launch.owner(), cargo.size_bytes()).is_none()
+                self.has_room_for_arrival(context, traveller, cargo.size_bytes())
             }
             _ => true,
         };
@@ -136,7 +135,10 @@ impl Leader {
     /// Decides an offer that has reached the front of the input queue.
     pub(super) fn decide(&mut self, context: Context<'_>, mut message: Message) {
         let was_queued = self.queued_offers.remove(&(message.to, message.from, message.sequence));
-        let Body::Offer { floor, ref cargo } = message.body else { return };
+        let Body::Offer { floor, stamp, ref cargo } = message.body else { return };
+        if stamp > self.draft.state().stamp && self.is_undecided(&message) {
+            self.draft.change_without_urgency(Change::Stamp(stamp), context);
+        }
         let kind = cargo.kind();
         self.queued_launches -= usize::from(was_queued && kind == CargoKind::Launch);
         let has_code = message.programs().all(|program| context.programs.contains_key(&program));
@@ -158,15 +160,11 @@ impl Leader {
             true => Verdict::Refused(RefusalReason::Full),
             false => self.judge(context, &message, kind),
         };
-        if let Cargo::Agent(traveller) = cargo {
-            let launch = &traveller.terms.launch;
-            if verdict == Verdict::Accepted {
-                self.blame.note_growth(launch);
-            } else if self.lack_for(context, launch.owner(), cargo.size_bytes())
-                == Some(Lack::Memory)
-            {
-                self.blame_arrival(context, launch);
-            }
+        if let Cargo::Agent(traveller) = cargo
+            && verdict != Verdict::Accepted
+            && !self.has_room_for_arrival(context, traveller, cargo.size_bytes())
+        {
+            self.shortage.note_refusal(context.now);
         }
         // A witness's copies are counted as part of their launches, and not as letters.
         let counted_as = match cargo {
