@@ -3,10 +3,12 @@
 
 mod backup;
 mod cursors;
+mod founding;
 mod inspect;
 mod json;
 mod launch;
-mod lease;
+mod launcher;
+mod launcher_watch;
 mod lines;
 mod lost;
 mod members;
@@ -24,6 +26,7 @@ use std::borrow::Borrow;
 
 pub use backup::{BackupCut, Loaded, PieceHead};
 pub use cursors::{Cursors, extend_checksum};
+pub use founding::{Found, Founding};
 pub use inspect::{
     Agent, BatchProgress, Batches, FailedChild, FailedLaunch, Failures, Inspection, LaunchStatus,
     Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
@@ -32,7 +35,11 @@ pub use json::{Json, from_slice};
 pub use launch::{
     Compiled, Launch, Launches, Limits, SourceDirectory, SourceFiles, Upload, Uploaded, Verdict,
 };
-pub use lease::{LEASE_TIME, Lease, LeaseState, LeaseStore, LeaseWatch, Leases};
+pub use launcher::{
+    Attempt, ClosedLaunchers, LastBeat, LauncherReport, LauncherStanding, LauncherTag, Launchers,
+    ReportedState, Settle, Settlement, UnfinishedLauncher, UnfinishedState, check_expected,
+};
+pub use launcher_watch::{LauncherSource, LauncherWatch, SILENCE_MAX};
 pub use lines::Lines;
 pub use lost::{DeclareLost, Loss, Losses, awaited_outcomes};
 pub use members::{AtRisk, NewPlace, Removal, Remove};

@@ -180,7 +180,7 @@ impl World {
 
     fn request(&mut self, place: &str, machine: &mut Machine, me: Bytes, request: Request) -> bool {
         let wait = match request {
-            Request::Go { place: destination } if PLACES.contains(&destination.as_str()) => {
+            Request::Go { place: destination, .. } if PLACES.contains(&destination.as_str()) => {
                 return self.hop(machine, me, destination);
             }
             Request::Go { .. } => Wait::Answered(Answer::Refused(RefusalReason::Unknown)),
@@ -247,6 +247,7 @@ impl World {
         match operation {
             TableOperation::Check => {}
             TableOperation::Put { key, value } => drop(rows.insert(key, value)),
+            TableOperation::Clause { .. } => unreachable!("only clients have these"),
             TableOperation::Delete { key } => drop(rows.remove(&key)),
             TableOperation::Get { key } => {
                 return rows.get(&key).cloned().map_or(Answer::Missing, Answer::Json);

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 
-use crate::bytecode::{Code, Constant, Op, Origin, Unit, verify};
+use crate::bytecode::{CAUGHT, Code, Constant, Op, Origin, Unit, verify};
 use crate::heap::{Changed, Complex, Id, Object, Region};
 use crate::interpreter::{Fused, fuse, plain_arity};
 use crate::library::{self, is_public};
@@ -53,6 +53,7 @@ pub struct Program {
     pub(crate) names_views: bool,
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
+    source_hash: OnceLock<[u8; 32]>,
     pub(crate) provenance: Provenance,
     pub(crate) serial: Serial,
     /// Offsets into frozen strings, which all its agents share. See `library/text/offset.rs`.
@@ -97,6 +98,14 @@ pub struct Routine {
 }
 
 impl Routine {
+    /// The exceptions that a frame has caught must learn of its views when it ends, and the fast tier would not tell them.
+    fn return_slowly_if_it_catches(&mut self) {
+        if self.code.locals.iter().any(|name| name == CAUGHT) {
+            let is_return = |it: &&mut Fused| matches!(it, Fused::Return | Fused::ReturnLocal(_));
+            self.fused.iter_mut().filter(is_return).for_each(|it| *it = Fused::Other);
+        }
+    }
+
     /// The op at `pc`, and how many locals and operands a frame has before it; or `None` if no frame
     /// can be there.
     pub(crate) fn slots_before(&self, pc: u32) -> Option<(Op, usize)> {
@@ -146,6 +155,24 @@ impl Program {
         own.map(|module| (module.file.as_str(), module.source.as_str()))
     }
 
+    /// A hash of its own files alone, so another release of the compiler gives the same. The main file's name and
+    /// the ends of lines do not count. Places store it, so it must never change.
+    pub fn source_hash(&self) -> [u8; 32] {
+        *self.source_hash.get_or_init(|| {
+            let mut files = Vec::from_iter(self.sources());
+            files.iter_mut().take(1).for_each(|(name, _)| *name = "");
+            files.sort_unstable();
+            let mut hasher = blake3::Hasher::new();
+            for (name, text) in files {
+                for line in [name].into_iter().chain(text.trim_start_matches('\u{feff}').lines()) {
+                    hasher.update(line.as_bytes()).update(b"\n");
+                }
+                hasher.update(&[0xff]);
+            }
+            hasher.finalize().into()
+        })
+    }
+
     /// Whether its main module defines a `main` to launch.
     pub fn has_main(&self) -> bool {
         self.global(self.main_module(), "main").is_some()
@@ -172,6 +199,7 @@ impl Program {
     pub(crate) fn add_unit(&mut self, unit: Unit) -> Result<ModuleId, String> {
         let depths = verify(&unit).map_err(|error| error.to_string())?;
         let module = ModuleId(self.modules.len() as u32);
+        let had_views = self.names_views;
         let is_view = |name: &String| name == "memoryview" || name == "getbuffer";
         self.names_views |= unit.origin == Origin::Program && unit.globals.iter().any(is_view);
         let first_global = self.global_names.len() as u32;
@@ -210,6 +238,10 @@ impl Program {
                 plain_arity,
                 is_builtin,
             });
+        }
+        if self.names_views {
+            let first = if had_views { first_routine as usize } else { 0 };
+            self.routines[first..].iter_mut().for_each(Routine::return_slowly_if_it_catches);
         }
         self.modules_by_name.insert(unit.name.clone(), module);
         self.modules.push(LinkedModule {

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use waypoint_model::{check, cut, handoff, outcomes, recovery};
+use waypoint_model::{check, cut, founding, handoff, launchers, outcomes, recovery};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -21,8 +21,10 @@ struct Arguments {
 #[derive(clap::Subcommand)]
 enum Protocol {
     Cut(cut::Cut),
+    Founding(founding::FoundingModel),
     Handoff(handoff::Handoff),
     Outcomes(outcomes::Outcomes),
+    Launchers(launchers::Launchers),
     #[command(alias = "rejoin")]
     Recovery(recovery::RecoveryModel),
     /// Takes random walks through the model of recovery, on one thread, instead of visiting every state.
@@ -40,8 +42,10 @@ fn main() -> ExitCode {
     let (Arguments { protocol, threads }, began) = (Arguments::parse(), Instant::now());
     let report = match protocol {
         Protocol::Cut(model) => check(model, threads),
+        Protocol::Founding(model) => check(model, threads),
         Protocol::Handoff(model) => check(model, threads),
         Protocol::Outcomes(model) => check(model, threads),
+        Protocol::Launchers(model) => check(model, threads),
         Protocol::Recovery(model) => check(model, threads),
         Protocol::Walk { walks, from, model } => model.walk(from..from.saturating_add(walks)),
     };

@@ -1,6 +1,6 @@
 //! The node's accounts of memory and of disk: how much larger its places may become. Every packet tells
-//! a neighbour the result, and a place's leader keeps within the least of its replicas' nodes. The module
-//! `leader/room.rs` of `waypoint_place` decides what is put off.
+//! a neighbour the result, and a place's leader keeps within the least of its replicas' nodes, but for one
+//! follower's disk (`replica/view.rs`). The module `leader/room.rs` of `waypoint_place` decides what is put off.
 //!
 //! Both accounts leave room for what a state needs besides itself. It must be possible to checkpoint it, to
 //! send it to a replica, and to read it at a start.
@@ -20,6 +20,9 @@ const DISK_RESERVED_BYTES: u64 = 48 << 20;
 /// The bounds on what each owner and each table may hold at a place in any case.
 const SHARE_BYTES_MIN: u64 = 64 << 10;
 const SHARE_BYTES_MAX: u64 = 16 << 20;
+
+/// The largest owner of a place can launch no more once about this much of an account is free.
+pub const TIGHT_THIRTY_SECONDS: i64 = 9;
 
 const SMALL_PROGRAM_BYTES_MAX: u64 = 8 << 20;
 
@@ -41,6 +44,8 @@ pub struct Holdings {
     pub moving_bytes: u64,
     /// The part of `state_bytes` that is being sent from place to place.
     pub mail_bytes: u64,
+    /// The part of `state_bytes` that is held by launches which can go on only with more memory.
+    pub standstill_bytes: u64,
     /// The size of the programs in memory, and of their modules on the disk.
     pub code_bytes: u64,
     pub module_bytes: u64,
@@ -52,6 +57,8 @@ pub struct Account {
     pub memory: Option<Headroom>,
     /// See [`waypoint_place::Room::memory_beside_mail`].
     pub memory_beside_mail: Option<Headroom>,
+    /// See [`waypoint_place::Room::standstill_bytes`].
+    pub standstill_mib: u32,
     pub disk: Option<Headroom>,
     /// What the log could write now, with nothing set aside.
     pub free_disk_mib: Option<u32>,
@@ -80,6 +87,7 @@ impl Account {
             .is_some_and(|it| it.free_bytes < needed_bytes + (it.usable_bytes / 8).min(256 << 20));
         Account {
             memory: memory_beside(0),
+            standstill_mib: memory_beside(0).map_or(0, |it| held.standstill_part_of(it)),
             memory_beside_mail: memory_beside(MAIL_COPIES * held.mail_bytes),
             free_disk_mib: disk.map(|it| u32::try_from(it.free_bytes >> 20).unwrap_or(u32::MAX)),
             is_disk_cramped,
@@ -88,6 +96,17 @@ impl Account {
             disk: usable_bytes
                 .map(|bytes| held.headroom(bytes, (3, 2), other_bytes + held.module_bytes)),
         }
+    }
+
+    /// Whether the disk has so little room that places may have begun to refuse launches.
+    pub fn is_disk_tight(self) -> bool {
+        self.disk.is_some_and(|it| it.free_bytes(TIGHT_THIRTY_SECONDS) < 0)
+    }
+
+    /// Whether the node holds more than its disk allows, because its places have gone on without regard to it, or
+    /// because another program has taken the room.
+    pub fn is_disk_overdrawn(self) -> bool {
+        self.disk.is_some_and(|it| it.free_mib < 0)
     }
 
     /// Whether a program of this size in memory, and on the disk, may be added to those that are held. Small
@@ -118,6 +137,12 @@ impl Account {
 }
 
 impl Holdings {
+    fn standstill_part_of(self, memory: Headroom) -> u32 {
+        let used_mib = memory.whole_mib.saturating_add_signed(-memory.free_mib);
+        (u64::from(used_mib) * self.standstill_bytes.min(self.state_bytes)
+            / self.state_bytes.max(1)) as u32
+    }
+
     /// Each byte of every state costs `of_all` half bytes, because a leader has two copies of some parts, and a
     /// log has entries besides its checkpoints. Each byte of the largest costs `of_largest` more, for its
     /// copies. The result is in terms of the growth of that one, which costs most.
@@ -145,6 +170,7 @@ mod tests {
                 largest_state_bytes: 64 << 20,
                 moving_bytes: 0,
                 mail_bytes,
+                standstill_bytes: 0,
                 code_bytes: 0,
                 module_bytes: 0,
             };

@@ -24,6 +24,7 @@ mod home;
 mod host;
 mod ids;
 mod inspect;
+pub mod launchers;
 mod leader;
 mod legacy;
 mod place;
@@ -33,7 +34,8 @@ mod step;
 mod store;
 
 pub use agent::cancellation::{Cancellation, Kill};
-pub use agent::hints::{Hint, Hints, Holding, Holdings};
+pub use agent::fingerprint::{Difference, Fingerprint};
+pub use agent::hints::{Hint, Hints};
 pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 pub use agent::report::{Outcome, Report};
@@ -45,8 +47,8 @@ pub use command::view::{
 };
 pub use command::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
 pub use command::{
-    ClosedBatches, Command, Document, HandoverFit, Lease, LeaseState, LossRecoveryOrder, Occupancy,
-    Once, Phase, Read, Rejection, Reply, Results, RowCursor, Ticket,
+    ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,
+    Rejection, Reply, Results, RowCursor, Ticket,
 };
 pub use command::{Revision, SaveCommand, Saving};
 pub use common::backstop::{Backstop, Fault, unmetered_time};
@@ -58,7 +60,9 @@ pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
 pub use host::long::{Step, Stepped};
 pub use host::{Boot, Context, Counters, FreeDisk, Headroom, MapFreshness, Output, Proposal, Room};
-pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
+pub use ids::{
+    AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Stamp, Timestamp,
+};
 pub use inspect::place_summary::{OldestDoubt, PlaceSummary};
 pub use leader::SteadyClock;
 pub use legacy::VersionedState;
@@ -66,3 +70,4 @@ pub use place::Place;
 pub use record::stored::Elided;
 pub use state::{State, Summary};
 pub use store::base::{Base, MemoryBase, Visitor};
+pub use store::clauses::entity_tag;

@@ -6,9 +6,12 @@
 
 mod cancel;
 mod changes;
+mod clause;
 mod departure;
 mod held;
 mod help;
+pub(crate) mod legacy;
+mod lending;
 mod memory;
 mod natives;
 mod report;
@@ -20,6 +23,7 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 
+pub use clause::{Clause, Tags};
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
 pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};

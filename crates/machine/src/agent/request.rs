@@ -36,7 +36,8 @@ pub enum Request {
 
     // The rest are waits: each ends a step.
     /// `Refused` here. Or `Arrived` there, and `Departed` here if a caller stays behind.
-    Go { place: String },
+    /// `is_patient` means that it will ask again for as long as the place is full, and do nothing else.
+    Go { place: String, is_patient: bool },
     /// `Done`.
     Sleep { seconds: f64 },
     /// `Parcel`: the next message. `Missing` once the time is up.
@@ -56,15 +57,33 @@ pub enum TableOperation {
     /// `Done`, if there is such a table.
     Check,
     /// `Json`, or `Missing`.
-    Get { key: String },
+    Get {
+        key: String,
+    },
     /// `Done`.
-    Put { key: String, value: String },
+    Put {
+        key: String,
+        value: String,
+    },
     /// `Json`: the sum, by [`add_json`].
-    Add { key: String, amount: String },
+    Add {
+        key: String,
+        amount: String,
+    },
     /// `Done`.
-    Delete { key: String },
+    Delete {
+        key: String,
+    },
     /// `Json`: an array of `[key, value]`.
-    Scan { prefix: String, after: Option<String>, limit: Option<u64> },
+    Scan {
+        prefix: String,
+        after: Option<String>,
+        limit: Option<u64>,
+    },
+    Clause {
+        key: String,
+        clause: Box<super::Clause>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,6 +138,7 @@ pub enum Problem {
     TypeError,
     ValueError,
     Cancelled,
+    ConditionFailed,
 }
 
 impl Problem {
@@ -129,7 +149,7 @@ impl Problem {
             Problem::Deadlock => Type::Deadlock,
             Problem::Gone => Type::Gone,
             Problem::TypeError => Type::TypeError,
-            Problem::ValueError => Type::ValueError,
+            Problem::ValueError | Problem::ConditionFailed => Type::ValueError,
             Problem::Cancelled => Type::Cancelled,
         }
     }

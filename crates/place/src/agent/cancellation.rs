@@ -29,20 +29,25 @@ pub enum Cancellation {
     PlaceLost,
     TooManyAgents,
     TooMuchOutput,
-    /// This is the only reason that stops one agent and lets the rest of the launch continue.
+    /// An earlier release has dropped messages for this agent. It is the only reason that stops one agent and lets
+    /// the rest of the launch continue.
     MailboxFull,
     TooMuchKept,
-    /// The launch is much of the reason why a place has no room left. See `leader/room.rs`.
+    /// The launch cannot go on without more of a place than one launch may hold. See `leader/shares.rs`.
     OutOfRoom,
     /// Some letters from the launch's agents to their home were lost with a place.
     LettersLost,
     /// Every agent that is left waits for another, after one was lost with a place.
     WaitsForLostAgent,
+    /// The same, after one was stopped with `Unsupported`.
+    WaitsForStoppedAgent,
     /// The launch record was lost with its home, and cannot be rebuilt from the surviving agents.
     HomeLost,
     /// Only servers are left, but an agent that made or called one has failed. They may hold its work, so they
     /// are reported.
     EndedWithFailures,
+    /// Senders wait for full mailboxes, and every other agent waits too. See `home/credits.rs`.
+    Flooded,
     /// `Requested`, as a kill.
     Killed,
     /// `MainFailed`, as a kill.
@@ -108,6 +113,10 @@ impl Cancellation {
                 "PlaceLost",
                 "another agent of the launch was lost with a place, and all those that were left waited for each other with no timeout, so they were stopped",
             ),
+            Cancellation::WaitsForStoppedAgent => (
+                "Unsupported",
+                "another agent of the launch did something that is not supported, and all those that were left waited for each other with no timeout, so they were stopped",
+            ),
             Cancellation::HomeLost => (
                 "PlaceLost",
                 "the place where the launch started was declared lost, and its record with it; it may have run in part, or to its end, and any state shown may be stale",
@@ -120,9 +129,13 @@ impl Cancellation {
                 BUDGET_EXCEEDED,
                 "the agent's mailbox is full: receive sooner, or raise --max-mailbox",
             ),
+            Cancellation::Flooded => (
+                BUDGET_EXCEEDED,
+                "a mailbox is full, and none of the launch's agents can go on to empty it: receive sooner, or raise --max-mailbox (for the count) or --max-memory (for the size)",
+            ),
             Cancellation::OutOfRoom => (
                 BUDGET_EXCEEDED,
-                "the launch's agents, messages or rows have outgrown the room at a place: hold less, or make room with `waypoint forget` and by deleting rows",
+                "the launch has outgrown the room at a place, and cannot go on without more: hold fewer or smaller agents, messages and results at once, or use hosts with more memory",
             ),
             Cancellation::TooMuchKept => (
                 BUDGET_EXCEEDED,

@@ -13,7 +13,7 @@ use crate::agent::report::Report;
 use crate::agent::resident::Boundary;
 use crate::agent::trace::Note;
 use crate::common::sizes;
-use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
+use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Stamp};
 
 /// Everything that one step has to tell the launch's home. Each item is a *post*.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +23,7 @@ pub struct Posts {
     /// order.
     pub machine: AgentId,
     pub number: u64,
+    pub stamp: Stamp,
     pub address: Address,
     pub posts: Vec<Post>,
 }
@@ -76,7 +77,7 @@ pub enum Post {
         /// The machine's innermost agent, if `Cancelled` has been raised in it.
         unwinding: Option<AgentId>,
     },
-    /// The launch must stop, because it has outgrown the memory of a place's nodes.
+    /// The launch must stop, because it needs more than a place can ever hold.
     OutOfRoom,
     /// A trace note, which is sent only if the launch is traced.
     Note(Box<Note>),
@@ -90,10 +91,21 @@ pub enum Post {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Awaited {
-    Message { timeout_seconds: Option<f64> },
-    End { agent: AgentId },
-    Reply { server: AgentId, call: Bytes },
+    Message {
+        timeout_seconds: Option<f64>,
+    },
+    End {
+        agent: AgentId,
+    },
+    Reply {
+        server: AgentId,
+        call: Bytes,
+    },
     Call,
+    /// See `credit.rs`.
+    Credit {
+        has_spawned: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ pub const FRAME: usize = 104;
 pub const HOLDER: usize = 88;
 pub const KNOWN_LAUNCH: usize = 88;
 pub const LAUNCH: usize = 384;
-pub const LEASE: usize = 48;
+pub const LAUNCHER: usize = 128;
 pub const LEFTOVER: usize = 64;
 pub const LEFTOVERS: usize = 40;
 pub const LEFT_STATE: usize = 112;
@@ -22,6 +22,7 @@ pub const NAME: usize = 24;
 pub const OUTCOME: usize = 136;
 /// An outcome's entry in the index of its list.
 pub const OUTCOME_ENTRY: usize = 64;
+pub const OUTPUT_PART: usize = 16;
 pub const POST: usize = 160;
 pub const PRINTED: usize = 96;
 pub const REPORT: usize = 256;

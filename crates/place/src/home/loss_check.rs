@@ -52,7 +52,8 @@ impl Launch {
         }
         reports.into_iter().for_each(|report| self.hear_of_stranded(report.agent, report));
         if may_lack_births && self.is_rebuilt {
-            self.restore_output(printed);
+            self.output.stop_at(self.marks());
+            self.output.merge(printed);
         }
     }
 
@@ -148,9 +149,7 @@ impl Launch {
         self.cancel(cancellation, effects);
         effects.cancellations.push((None, cancellation));
         effects.leaves_orphans = true;
-        for (address, posts) in self.take_unread() {
-            self.read_after_gap(address, posts, effects);
-        }
+        self.read_all_after_gap(effects);
     }
 
     /// Fails an agent with the newest state that survives: its own last report if it has sent one, or
@@ -169,6 +168,9 @@ impl Launch {
             self.loss_check.as_mut().and_then(|loss_check| loss_check.stranded.remove(&agent));
         if let Some(known) = own.or(copy) {
             report = report.with_state_of(known);
+        }
+        if let Some(machine) = self.machines.get(&agent) {
+            self.output.note_gap(machine.stamp);
         }
         self.end(agent, End::Failed(Box::new(report)), Vec::new(), effects);
     }
@@ -189,7 +191,6 @@ impl Launch {
                 Post::Await { .. } => {
                     effects.wakeups.push((address, Wakeup::Cancelled(Cancellation::LettersLost)))
                 }
-                Post::Output(text) => self.print_after_gap(&text),
                 Post::Send { to, message } => {
                     self.keep(LeftoverKind::Message, to, message, LEFTOVERS_BYTES_MAX)
                 }
@@ -215,6 +216,12 @@ impl Launch {
         let all_wait = self.untimed_waiters == self.machines.len() as u64 && self.owed.is_empty();
         if self.has_lost_an_agent && all_wait {
             self.cancel(Cancellation::WaitsForLostAgent, effects);
+        } else if all_wait && self.result.is_none() {
+            // Such a stop runs no handler, so the agent could not tell the others either.
+            let reason = Cancellation::WaitsForStoppedAgent;
+            if self.failures.iter().any(|report| report.failure.kind == reason.describe().0) {
+                self.cancel(reason, effects);
+            }
         }
     }
 }

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Program, ProgramHash};
 
-use crate::agent::hints::{Hint, Hints, Holdings};
+use crate::agent::hints::{Hint, Hints};
 use crate::command::{Reply, Ticket};
 use crate::common::backstop::Backstop;
 use crate::common::directory::Directory;
@@ -75,6 +75,8 @@ pub struct Room {
     /// What is left of that while the letters that are on their way are being copied. It holds back only what would
     /// add to them, because they could never be delivered if they had to leave room for their own copies.
     pub memory_beside_mail: Option<Headroom>,
+    /// How much of that memory is held by launches that can go on only with more. See `leader/gridlock.rs`.
+    pub standstill_bytes: u64,
     pub disk: Option<Headroom>,
     pub free_disk: Option<FreeDisk>,
     /// What each owner and each table may hold at the place, however much the others have taken.
@@ -154,8 +156,6 @@ pub enum Output {
     Run(Box<Step>),
     /// Send this to every node, including this one. Delivery need not be reliable.
     Broadcast(Hint),
-    /// Give this to [`Hints::set_holdings`], and withdraw it when the leader is deposed.
-    Holdings(Holdings),
     /// An agent from this place was accepted. The duration runs from the first offer to the verdict,
     /// minus the time for which the verdict was held. It is for display only.
     Hopped(Duration),

@@ -7,14 +7,13 @@ use waypoint_machine::{Answer, TableOperation};
 use super::Leader;
 use super::cancel::still_unheard;
 use super::draft::Held;
-use super::leases::copy_leases;
-use super::room::{self, Lack, Priority};
+use super::room::Lack;
 use crate::agent::cancellation::Cancellation::{Killed, Requested};
 use crate::agent::cancellation::Kill;
 use crate::command::{Command, LossRecoveryOrder, Once, Phase, Read, Rejection, Reply, Ticket};
 use crate::handoff::letter::Letter;
 use crate::host::{Context, Output};
-use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId, owner_of};
+use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::record::{Change, Lifecycle};
 use crate::state::{Purpose, Recalled, State};
 use crate::store::tables::{Transaction, answer_bytes, is_write, too_many_answers};
@@ -207,21 +206,10 @@ impl Leader {
                 Change::Read { at, from: at, letter }
             }
             Command::CreateTable(name) => Change::CreateTable(name),
-            Command::WriteLease { batch, .. } if state.forgotten.contains(&batch) => {
-                return Ok(Reply::Done);
+            Command::Launchers(it) => return self.pulses.perform(&mut self.draft, context, *it),
+            Command::KnowsBatch(batch) => {
+                return Ok(Reply::KnowsBatch(state.knows_batch(&batch, None)));
             }
-            Command::WriteLease { batch, lease } => {
-                // A lease is enough for a batch to exist, and so for its name to be kept for ever.
-                let held_bytes = state.usage_of(owner_of(&batch)).name_bytes;
-                let bytes = state.leases.growth_bytes(&batch, &lease) as u64;
-                match room::check(state, context, Priority::Small, held_bytes, bytes) {
-                    Err(Lack::Memory) if bytes > 0 => return Err(Rejection::ShortOfMemory),
-                    Err(Lack::Disk) if bytes > 0 => return Err(Rejection::ShortOfDisk),
-                    _ => Change::WriteLease { batch, lease },
-                }
-            }
-            Command::ListLeases(batch) => return Ok(Reply::Leases(state.leases_of(&batch))),
-            Command::KnowsBatch(batch) => return Ok(Reply::KnowsBatch(state.knows_batch(&batch))),
             Command::OpenSession => {
                 own(state, at)?;
                 self.draft.change(Change::Clock(self.clock.now()));
@@ -292,10 +280,6 @@ impl Leader {
             return Err(Rejection::Busy);
         }
         if !loss_recovery.has_begun(&order) {
-            // That phase waits for the letters which are sent before it.
-            if phase == Phase::Report {
-                copy_leases(&mut self.draft, context.directory, |_| true);
-            }
             self.draft.change(Change::Clock(self.clock.now()));
             self.draft.change(Change::LossRecovery(order));
         }
@@ -341,9 +325,7 @@ impl Leader {
                 return Err(Rejection::Busy);
             }
             None | Some(Recalled::New) => {}
-            Some(Recalled::Applied(answers)) if answers.is_empty() && !operations.is_empty() => {
-                return Err(Rejection::SessionExpired);
-            }
+            Some(Recalled::AnswersGone) => return Err(Rejection::AnswersGone),
             Some(Recalled::Applied(answers)) => return answered(answers),
             Some(Recalled::Superseded) => return Err(Rejection::Superseded),
             Some(Recalled::Expired) => return Err(Rejection::SessionExpired),
@@ -355,7 +337,10 @@ impl Leader {
         let error = answers.iter().find(|answer| matches!(answer, Answer::Error(..))).cloned();
         if !self.draft.tables().exists(&name) {
             (answers, writes) = (
-                vec![Answer::Error(waypoint_machine::Problem::NoSuchResource, name.to_string())],
+                vec![Answer::Error(
+                    waypoint_machine::Problem::NoSuchResource,
+                    format!("{name:.80}"),
+                )],
                 Vec::new(),
             );
         } else if let Some(error) = error {
@@ -392,6 +377,9 @@ pub(super) fn answered(answers: Vec<Answer>) -> CommandResult {
     match answers.first() {
         Some(Answer::Error(waypoint_machine::Problem::NoSuchResource, name)) => {
             Err(Rejection::NoSuchTable(name.as_str().into()))
+        }
+        Some(Answer::Error(waypoint_machine::Problem::ConditionFailed, message)) => {
+            Err(Rejection::ConditionFailed(message.clone()))
         }
         Some(Answer::Error(_, message)) => Err(Rejection::Invalid(message.clone())),
         _ => Ok(Reply::Answers(answers)),

@@ -18,13 +18,14 @@ use waypoint_machine::{Answer, Encoding, ProgramHash};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
 use crate::agent::resident::{Form, Resident, Wait};
-use crate::command::{Document, Lease, LossRecoveryOrder, Once, Salvaged};
+use crate::command::{Document, LossRecoveryOrder, Once, Salvaged};
 use crate::common::delta::Delta;
 use crate::handoff::letter::Letter;
-use crate::home::Verdict;
+use crate::home::{CreditDecision, Verdict};
 use crate::ids::{
-    AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp,
+    AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp,
 };
+use crate::launchers::Launcher;
 use crate::state::CopyChange;
 use crate::store::tables::Write;
 
@@ -162,19 +163,29 @@ pub enum Change {
     },
     CreateTable(Name),
     Publish(Document),
-    WriteLease {
-        batch: Name,
-        lease: Lease,
-    },
     OpenSession,
     /// The answers to a client's write, for when it is sent again.
     Remember {
         once: Once,
         answers: Vec<Answer>,
     },
+    /// At a home: what becomes of a launch's machines that wait for credit.
+    Credit {
+        home: PlaceId,
+        launch: Box<LaunchKey>,
+        decision: CreditDecision,
+    },
+    /// Raises the place's stamp to that of an offer.
+    Stamp(Stamp),
+    /// Sets [`State::standstill_bytes`](crate::State).
+    Standstill {
+        bytes: u64,
+    },
     Backup(BackupChange),
     /// About the second copies of outcomes.
     Outcomes(Box<CopyChange>),
+    /// Facts about launchers, each with its batch.
+    Launchers(Vec<(Name, Launcher)>),
 }
 
 impl Change {
@@ -205,6 +216,7 @@ impl Change {
             Change::SalvageOutcomes { salvaged, .. } => salvaged.size_bytes(),
             Change::Salvage { launches, .. } => KnownLaunch::size_bytes(launches),
             Change::Backup(BackupChange::Load(load)) => load.size_bytes(),
+            Change::Launchers(all) => all.iter().map(|(batch, it)| it.size_bytes(batch)).sum(),
             _ => 0,
         };
         32 + contents

@@ -44,6 +44,7 @@ impl State {
         if self.witness.place.is_none() && self.homes.contains_key(&registrar) {
             self.witness.owe_copies();
         }
+        self.note_launcher(&key.batch, launch.launcher.as_deref());
         let record = Launch::new(&launch);
         // If the home is lost, the loss recovery may have found this launch's claim before the offer came.
         let Some(batch) = self.add_record(home, key, record) else { return };
@@ -126,11 +127,15 @@ impl State {
 
     pub(super) fn read_lost_record(&mut self, known: KnownLaunch, events: &mut Vec<Event>) {
         self.hear_of_doubt(&known);
-        let KnownLaunch { key, home, arguments, cancellation, is_batch_in_doubt } = known;
+        let KnownLaunch {
+            key, home, arguments, cancellation, is_batch_in_doubt, fingerprint, ..
+        } = known;
         // A loss recovery finds every living agent. So if a launch first becomes known after the
         // recovery, it has no living agents.
         let is_too_late = self.rebuild_record(home, &key) && self.counted_home(home).is_ok();
-        self.with_launch(home, &key, events, |launch, _| launch.restore_arguments(arguments));
+        self.with_launch(home, &key, events, |launch, _| {
+            launch.restore_arguments(arguments, fingerprint)
+        });
         if let Some(reason) = cancellation {
             self.cancel(home, &key, reason, events);
         }
@@ -171,7 +176,7 @@ impl State {
         }
         self.cancellations.forget(&batch);
         self.loss_recovery.forget(&batch);
-        self.leases.forget(&batch);
+        self.launchers.forget(&batch);
         self.launch_holds.retain(|(held, _), _| *held != batch);
         self.witness.forget(&batch);
         self.forgotten.insert(batch);
@@ -283,6 +288,9 @@ impl State {
         let mut effects = Effects::new(self.clock);
         let old_bytes = launch.size_bytes();
         act(launch, &mut effects);
+        if launch.credit_waiters() > 0 {
+            events.push(Event::CreditMayBeDue(home, Box::new(key.clone())));
+        }
         // A rebuilt launch waits to be judged, because a witness may have the outcome that it had before.
         let has_ended = launch.has_ended() && !launch.is_rebuilt();
         let owes_joins = launch.owed_places().next().is_some();
@@ -295,7 +303,11 @@ impl State {
             if let Some(launch) = ended {
                 // Until the outcome has a second copy, the arguments must outlast the loss of the registrar.
                 let arguments = launch.arguments().clone();
-                home.copies.learn(&KnownLaunch { arguments, ..KnownLaunch::new(key.clone(), at) });
+                home.copies.learn(&KnownLaunch {
+                    arguments,
+                    fingerprint: launch.fingerprint,
+                    ..KnownLaunch::new(key.clone(), at)
+                });
                 let outcome = launch.into_outcome(key.id.clone(), self.id);
                 events.push(Event::Ended { has_failed: outcome.result.is_err() });
                 if home.file(&key.batch, outcome) {
@@ -326,6 +338,10 @@ impl State {
     ) {
         for (address, wakeup) in effects.wakeups {
             self.answer(address, key, wakeup, events);
+        }
+        for (place, news) in effects.share_news {
+            let letter = Letter::Share { launch: key.clone(), news };
+            self.outbox.push(place, Item::letter(letter), events);
         }
         for (agent, due, is_set) in effects.alarms {
             let alarm = (due, Alarm::Receive { home, launch: key.clone(), agent });

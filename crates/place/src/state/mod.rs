@@ -6,12 +6,13 @@
 mod backlog;
 mod backup;
 mod cancellation;
+mod capacity;
 mod claims;
 mod fence;
 mod flush;
 mod judgement;
+mod launchers;
 mod launches;
-mod leases;
 mod left;
 pub mod loss_recovery;
 mod outbox;
@@ -39,6 +40,7 @@ pub use session::{Recalled, Sessions};
 use witness::Witness;
 
 use crate::agent::cancellation::{Cancellation, Cancellations, Target};
+use crate::agent::credit::ShareNews;
 use crate::agent::launch::KnownLaunch;
 use crate::agent::post::Address;
 use crate::agent::resident::{Alarm, Wakeup};
@@ -47,9 +49,9 @@ use crate::common::encoding;
 use crate::common::encoding::Malformed;
 use crate::common::ledger::{Ledger, Usage};
 use crate::handoff::letter::{HandoverState, Letter};
-use crate::home::leases::Leases;
 use crate::home::{Home, Launch, Verdict};
-use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
+use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp};
+use crate::launchers::Launchers;
 use crate::record::{Change, Lifecycle};
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
@@ -97,8 +99,11 @@ pub struct State {
     /// The added places below this number have been sent the names of closed batches from here.
     pub(crate) places_told: PlaceId,
     pub(crate) sessions: Sessions,
-    pub(crate) leases: Leases,
+    pub(crate) launchers: Launchers,
     pub(crate) document: Document,
+    pub(crate) stamp: Stamp,
+    /// What launches hold here that can go on only with more memory. See `leader/gridlock.rs`.
+    pub(crate) standstill_bytes: u64,
     pub(crate) backup: backup::BackupState,
 }
 
@@ -118,6 +123,8 @@ pub enum Event {
     CopiesOwed,
     /// A block of this batch's outcomes is full.
     BlockFull { home: PlaceId, batch: Name },
+    /// This launch at this home has changed, and has machines that wait for credit.
+    CreditMayBeDue(PlaceId, Box<LaunchKey>),
 }
 
 /// Statistics about a place, for display.
@@ -169,8 +176,10 @@ impl State {
             is_newcomer: false,
             places_told: PlaceId(0),
             sessions: Sessions::default(),
-            leases: Leases::default(),
+            launchers: Launchers::default(),
             document: Document::default(),
+            stamp: Stamp::NONE,
+            standstill_bytes: 0,
             backup: Default::default(),
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
@@ -243,7 +252,7 @@ impl State {
             waiting_bytes,
             saved_bytes: homes().map(|home| read(&home.saved_bytes)).sum(),
             total_bytes: agent_bytes + waiting_bytes + of_homes + read(self.outbox.bytes()),
-            name_bytes: read(self.leases.bytes()) + read(&self.closed_bytes),
+            name_bytes: read(self.launchers.bytes()) + read(&self.closed_bytes),
         }
     }
 
@@ -315,6 +324,9 @@ impl State {
             Change::Remove { id } => drop(self.take(id)),
             Change::Mail { to, letter } => {
                 self.loss_recovery.notice_letter(to, &letter);
+                if let Letter::Posts(posts) = &*letter {
+                    self.stamp = self.stamp.max(posts.stamp);
+                }
                 match *letter {
                     Letter::Posts(posts) if self.is_here(to) => self.read_posts(to, posts, events),
                     Letter::Wakeup { resident, wakeup, .. } if self.is_here(to) => {
@@ -353,6 +365,11 @@ impl State {
                     launch.answer_join(to, effects)
                 })
             }
+            Change::Credit { home, launch, decision } => {
+                self.with_launch(home, &launch, events, |launch, effects| {
+                    launch.apply_credit(decision, effects)
+                })
+            }
             Change::Cancel { home, launch, reason } => self.cancel(home, &launch, reason, events),
             Change::CancelBatch(batch, reason) => self.cancel_batch(batch, reason, events),
             Change::HoldLaunches { batch, holder, now, until } => {
@@ -371,7 +388,9 @@ impl State {
                 self.end_handover(from, is_taken_over, events)
             }
             Change::Fence(losses) => self.fence(losses, events),
+            Change::Stamp(stamp) => self.stamp = self.stamp.max(stamp),
             Change::Backup(change) => self.apply_backup(change),
+            Change::Standstill { bytes } => self.standstill_bytes = bytes,
             Change::Halt => self.is_halted = true,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
@@ -379,7 +398,7 @@ impl State {
             }
             Change::CreateTable(name) => self.tables.catch_up().create(name),
             Change::Publish(document) => self.document = document,
-            Change::WriteLease { batch, lease } => self.leases.write(batch, lease),
+            Change::Launchers(launchers) => self.learn_launchers(launchers),
             Change::OpenSession => self.sessions.open(self.clock, self.time_of_day()),
             Change::Remember { once, answers } => self.sessions.remember(once, answers),
         }
@@ -416,6 +435,11 @@ impl State {
                     launch.hear_of_stranded(agent, *report)
                 });
             }
+            Letter::Share { launch, news: ShareNews::Stalled(stall) } => {
+                self.with_launch(at, &launch, events, |launch, _| launch.hear_of_stall(from, stall))
+            }
+            // Only the leader acts on this.
+            Letter::Share { news: ShareNews::GoAhead | ShareNews::Standstill, .. } => {}
             Letter::LiveAgents(all) => {
                 for (launch, live_agents) in all {
                     self.with_launch(at, &launch, events, |launch, _| {
@@ -447,10 +471,7 @@ impl State {
             Letter::HandoverState(handover_state) => {
                 self.receive_handover(from, *handover_state, events)
             }
-            Letter::Leases { batch, .. } if self.forgotten.contains(&batch) => {}
-            Letter::Leases { batch, leases } => {
-                leases.into_iter().for_each(|lease| self.leases.write(batch.clone(), lease))
-            }
+            Letter::Launchers(launchers) => self.learn_launchers(launchers),
             Letter::Cancellations { version, predecessors, cancellations } => {
                 self.cancellations.hear(from, version, &predecessors, cancellations);
                 self.wake_cancelled(events);

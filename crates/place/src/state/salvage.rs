@@ -17,7 +17,7 @@ use crate::agent::leftovers::{Leftover, LeftoverKind, Origin};
 use crate::agent::post::{End, Post};
 use crate::agent::report::{Outcome, Report};
 use crate::agent::resident::{Form, Resident};
-use crate::command::{Command, Found, Printed, Salvaged, SalvagedLeftovers, Trust};
+use crate::command::{Command, Found, Salvaged, SalvagedLeftovers, Trust};
 use crate::common::directory::{Directory, Standing};
 use crate::home::{Home, Launch};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp};
@@ -115,6 +115,7 @@ impl State {
                         result: Err(report.into()),
                         output,
                         after_gap_bytes: 0,
+                        arrival: Vec::new(),
                         trace: None,
                         ..outcome
                     };
@@ -151,8 +152,13 @@ impl State {
         }
         for (id, home) in lost_homes() {
             let printed = home.running_from(None).map(|(key, launch)| (key, launch.printed()));
-            for (key, printed) in printed.filter(|(_, it)| *it != Printed::default()) {
-                let part = parts.with_room(*id, &key.batch, None, printed.size_bytes());
+            for (key, printed) in printed.filter(|(_, it)| !it.is_blank()) {
+                let part = parts.with_room(
+                    *id,
+                    &key.batch,
+                    None,
+                    crate::common::sizes::PRINTED + printed.size_bytes(),
+                );
                 part.printed.push((key.id, printed));
             }
         }

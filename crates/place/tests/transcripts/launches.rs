@@ -4,20 +4,23 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde_json::json;
+use waypoint_place::launchers::LauncherState;
 use waypoint_place::{
-    Body, Cancellation, Command, Era, InspectQuery, Kill, KnownLaunch, LaunchKey, Lease,
-    LeaseState, Limits, LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply,
-    Standing, State, Terms, VersionedState, View,
+    Body, Cancellation, Command, Era, InspectQuery, Kill, KnownLaunch, LaunchKey, Limits,
+    LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId, Rejection, Reply, Standing, State,
+    Terms, VersionedState, View,
 };
 
+use crate::launchers::report;
 use crate::leftovers::leftovers_of;
 use crate::outcome_copies::lose_next;
 use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
 
 const ARGUMENTS: &str = r#"["order 17"]"#;
+const ELSEWHERE: Reply = Reply::Rejected(Rejection::Conflict(waypoint_place::Difference::Place));
 const COUNT_A_RUN: &str = "def main(*_): return stock.add('runs', 1)";
 
-fn starting_at(world: &mut World, home: PlaceId, id: &str, source: &str) -> NewLaunch {
+pub fn starting_at(world: &mut World, home: PlaceId, id: &str, source: &str) -> NewLaunch {
     let launch = world.new_launch(Limits::default(), source, r#"["order 17"]"#);
     let key = LaunchKey { id: id.into(), ..the_launch() };
     let terms = Arc::new(Terms { launch: key, home, ..Terms::clone(&launch.terms) });
@@ -120,7 +123,7 @@ fn a_launch_is_acknowledged_only_once_its_first_place_has_it() {
     let ticket = world.tell(REGISTRAR, Command::Launch(repeat));
     world.unreachable = None;
     world.pass(0.9);
-    assert_eq!(world.reply(ticket), Some(Reply::Done));
+    assert_eq!(world.reply(ticket), Some(ELSEWHERE));
     assert_eq!([world.row(A, "runs"), world.row(B, "runs")], [Some(json!(1)), None]);
 }
 
@@ -148,7 +151,7 @@ fn a_launch_outlives_its_registrar_and_is_not_run_again_from_another_place() {
     assert_eq!(result(&outcomes(&mut world, A)[0]), json!(1));
 
     lose(&mut world, &[REGISTRAR]);
-    assert_eq!(launch(&mut world, B, "a", source), Reply::Done);
+    assert_eq!(launch(&mut world, B, "a", source), ELSEWHERE);
     assert_eq!(
         world.ask(REGISTRAR, Command::Locate(LaunchKey { id: "a".into(), ..the_launch() })),
         Reply::Home(A)
@@ -542,7 +545,7 @@ fn a_launch_is_reported_with_all_its_arguments_whichever_one_place_knew_of_it() 
         lose(&mut world, &[home]);
         assert_eq!(failures(&outcomes(&mut world, home)[0]), ["PlaceLost"]);
         assert_eq!(saved_text(&mut world, home, "a", None), arguments);
-        assert_eq!(launch(&mut world, B, "a", COUNT_A_RUN), Reply::Done);
+        assert_eq!(launch(&mut world, B, "a", COUNT_A_RUN), ELSEWHERE);
         assert_eq!(launch(&mut world, B, "new", COUNT_A_RUN), Reply::Done);
         assert_eq!(outcomes(&mut world, B).len(), 1);
     }
@@ -1475,7 +1478,7 @@ def main(_):
     assert_eq!(outputs, [["start\n", "confirmed\n"]; 3]);
 }
 
-/// In the first launch no letter is lost, but the replica does not show what woke `main`. In the second, the replica
+/// In the first launch no letter is lost. In the second, the replica
 /// lacks the only letter of a child that has ended.
 #[test]
 fn a_line_that_follows_from_another_agents_line_through_a_row_never_leaves_a_hole() {
@@ -1510,7 +1513,7 @@ def main(_):
 ";
     let outputs =
         [after_a_wait, after_an_end].map(|it| output_from_a_replica(&format!("{common}{it}"), 3.0));
-    assert_eq!(outputs, [["start\n", "ordered\nconfirmed\n"], ["start\n", "confirmed\n"]]);
+    assert_eq!(outputs, [["start\nordered\nconfirmed\n", ""], ["start\n", "confirmed\n"]]);
 }
 
 #[test]
@@ -1528,7 +1531,7 @@ def main(_):
     spawn(count, 1)
     count(0)
 ";
-    assert_eq!(output_from_a_replica(source, 0.0), ["start\n", "0\n1\n2\n3\n4\n5\n"]);
+    assert_eq!(output_from_a_replica(source, 0.0), ["start\n0\n1\n2\n3\n4\n5\n", ""]);
 }
 
 /// No letter is lost, but the replica cannot show that.
@@ -1552,7 +1555,7 @@ def main(_):
 }
 
 #[test]
-fn output_goes_on_for_as_long_as_a_launch_has_one_machine() {
+fn output_goes_on_for_as_long_as_no_letter_is_missing() {
     let until_a_birth = "
 def main(_):
     spawn(int).join()
@@ -1581,7 +1584,7 @@ def main(_):
 ";
     let outputs = [until_a_birth, after_a_wait, in_its_first_letter]
         .map(|source| output_from_a_replica(source, 3.0));
-    assert_eq!(outputs, [["alone\n", "child\nparent\n"], ["line\n", ""], ["line\n", ""]]);
+    assert_eq!(outputs, [["alone\nchild\nparent\n", ""], ["line\n", ""], ["line\n", ""]]);
 }
 
 /// Runs `main` at `B`, which cannot reach the home for 20 s. The letters from the other places arrive meanwhile.
@@ -1616,7 +1619,7 @@ def lead(who):
 ";
 
 #[test]
-fn letters_that_have_waited_for_the_same_one_are_read_in_the_order_of_their_arrival() {
+fn lines_that_have_waited_for_the_same_letter_are_in_causal_order() {
     let mains = [
         "spawn(play, 0); spawn(play, 1)",
         "spawn(play, 1); play(0)",
@@ -1626,10 +1629,8 @@ fn letters_that_have_waited_for_the_same_one_are_read_in_the_order_of_their_arri
     assert_eq!(outputs, ["0 1 2 3 4 5 ", "0 1 2 3 4 5 ", "first leading 0 1 2 3 4 5 "]);
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "the lines are sorted by agent"]
-fn letters_that_have_waited_for_different_ones_are_read_in_the_order_of_their_arrival() {
+fn lines_that_have_waited_for_different_letters_are_in_causal_order() {
     let main = "spawn(play, 0); sleep(0.2); spawn(play, 1)";
     let output = output_after_the_letters_of_b_are_late(PRINT_IN_TURN, main);
     assert_eq!(output, "0 1 2 3 4 5 ", "the lines are sorted by agent");
@@ -1663,10 +1664,8 @@ def main(_):
     assert_eq!(outcomes(&mut world, A).remove(0).output, "at b\nat home\n");
 }
 
-/// This is an open bug, which the README lists among the known issues. The child's letter goes down with `B`, and
-/// `main` has read the row there before that.
+/// The child's letter goes down with `B`, and `main` has read the row there before that.
 #[test]
-#[should_panic = "the output has a hole"]
 fn a_line_that_its_home_has_read_does_not_follow_from_one_that_is_lost_later() {
     let source = "
 def order():
@@ -1719,20 +1718,16 @@ fn is_in_doubt(world: &mut World, home: PlaceId, batch: &str) -> bool {
 /// The launch `hidden` vanishes with the two places, and no agent of the batch has been at `B`.
 #[test]
 fn two_losses_put_a_batch_in_doubt_whatever_trace_it_has_left() {
-    let lease = |state| {
-        let lease = Lease { id: "launcher".into(), renewal: 1, state, fingerprint: None };
-        Command::WriteLease { batch: "batch".into(), lease }
-    };
     let traces = [
         Command::Witness(KnownLaunch::new(the_launch(), A)),
-        lease(LeaseState::Finished),
-        lease(LeaseState::Abandoned),
+        report("batch", "launcher", LauncherState::Finished),
+        report("batch", "launcher", LauncherState::Failed),
         Command::CancelBatch("batch".into()),
     ];
     let puts_in_doubt = traces.map(|trace| {
         let mut world = World::new();
         launch(&mut world, A, "hidden", COUNT_A_RUN);
-        assert_eq!(world.ask(B, trace), Reply::Done);
+        assert!(matches!(world.ask(B, trace), Reply::Done | Reply::Launchers(_)));
         lose(&mut world, &[REGISTRAR, A]);
         assert!(!is_in_doubt(&mut world, A, "later"));
         is_in_doubt(&mut world, A, "batch")
