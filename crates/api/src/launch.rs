@@ -112,6 +112,11 @@ pub struct Launches<L = Launch> {
     pub launches: Vec<L>,
 }
 
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct BatchName {
+    pub name: String,
+}
+
 /// Without an error, the launch is durable.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Verdict {

@@ -31,7 +31,8 @@ pub use inspect::{
 };
 pub use json::{Json, from_slice};
 pub use launch::{
-    Compiled, Launch, Launches, Limits, SourceDirectory, SourceFiles, Upload, Uploaded, Verdict,
+    BatchName, Compiled, Launch, Launches, Limits, SourceDirectory, SourceFiles, Upload, Uploaded,
+    Verdict,
 };
 pub use launcher::{
     Attempt, ClosedLaunchers, LastBeat, LauncherReport, LauncherStanding, LauncherTag, Launchers,

@@ -6,7 +6,7 @@ use serde::de::IgnoredAny;
 use tokio::time::sleep;
 use waypoint_map::NodeId;
 
-use crate::api::{Code, Lines, Problem, Progress, check_name};
+use crate::api::{BatchName, Code, Lines, Problem, Progress, check_name};
 use crate::due_queue::produce;
 use crate::request::{Request, RetryReason};
 use crate::route::Route;
@@ -65,6 +65,12 @@ impl Client {
         let mut request = Request::new(Method::POST, path);
         request.path += query;
         self.tell(route, request).await
+    }
+
+    /// An unused name, which takes no more room in the cluster once its batch is forgotten.
+    pub async fn name_batch(&self) -> Result<String> {
+        let request = Request::new(Method::POST, &["batch-names"]);
+        Ok(self.call::<BatchName>(&mut Route::anywhere(), &request).await?.name)
     }
 
     /// Deletes a batch's outcomes. The call fails, and changes nothing, if there is no such batch

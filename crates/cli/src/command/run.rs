@@ -1,6 +1,6 @@
 //! `waypoint run`: builds a program, and follows one launch of it from start to end.
 //!
-//! The launch has a batch to itself, under a random name. On a named cluster the batch is forgotten
+//! The launch has a batch to itself, under a name from a node. On a named cluster the batch is forgotten
 //! only if no agent failed and everything has been printed. Otherwise the batch holds something that the
 //! user has not seen, so it is kept and named, and cancelled if the run was cut short. A throwaway
 //! cluster simply goes.
@@ -64,7 +64,6 @@ pub struct Run {
 
 struct Job {
     modules: Vec<Module>,
-    batch: String,
     arguments: Json,
     limits: Limits,
     shows_path: bool,
@@ -106,7 +105,6 @@ impl Run {
         }
         let job = Job {
             modules: built.modules,
-            batch: random_batch_name()?,
             arguments: Json::of(&self.arguments).map_err(waypoint_client::Error::from)?,
             limits: self.budget.limits(),
             shows_path: !self.no_path,
@@ -139,7 +137,7 @@ impl Job {
         let mut cluster = Throwaway::start(&connection::this_binary()?, shape)?;
         let client = connection::connect(cluster.directory()).await?;
         tokio::select! {
-            outcome = self.launch_and_follow(&client) => outcome,
+            outcome = async { self.launch_and_follow(&client, &client.name_batch().await?).await } => outcome,
             error = interrupts.next() => Err(error),
             error = connection::watch(|| cluster.check()) => Err(error),
         }
@@ -148,15 +146,18 @@ impl Job {
     async fn run_on_named(&self, directory: &Path, token: Option<Token>) -> Result<(), Error> {
         let mut interrupts = Interrupts::catch()?;
         let client = connection::connect_as(directory, token).await?;
+        let batch = &tokio::select! {
+            batch = client.name_batch() => batch?,
+            error = interrupts.next() => return Err(error),
+        };
         let outcome = tokio::select! {
-            outcome = self.launch_and_follow(&client) => outcome,
+            outcome = self.launch_and_follow(&client, batch) => outcome,
             error = interrupts.next() => Err(error),
         };
-        let batch = &self.batch;
         let concluded = match outcome {
             Ok(outcome) => conclude(&outcome, &self.printer),
             Err(error @ (Error::Interrupted(_) | Error::Output(_))) => {
-                if !try_briefly(self.cancel(&client), &mut interrupts).await {
+                if !try_briefly(self.cancel(&client, batch), &mut interrupts).await {
                     output::note(&format!("it may still be running: `waypoint cancel {batch}`"));
                 }
                 Err(error)
@@ -174,7 +175,7 @@ impl Job {
         concluded
     }
 
-    async fn launch_and_follow(&self, client: &Client) -> Result<Outcome, Error> {
+    async fn launch_and_follow(&self, client: &Client, batch: &str) -> Result<Outcome, Error> {
         let program = client.put_program(&self.modules).await?;
         let places = client.open_places().await;
         let place = places.first().cloned().unwrap_or_default();
@@ -185,13 +186,18 @@ impl Job {
             (false, false) => Tracing::Off,
         };
         let launches = stream::iter([launch]);
-        let durable = client.launch_traced(&program, &self.batch, self.limits, tracing, launches);
+        let durable = client.launch_traced(&program, batch, self.limits, tracing, launches);
         durable.try_collect::<Vec<_>>().await?;
-        self.follow(client, Narrator::new(&places, Instant::now())).await
+        self.follow(client, batch, Narrator::new(&places, Instant::now())).await
     }
 
-    async fn follow(&self, client: &Client, mut narrator: Narrator) -> Result<Outcome, Error> {
-        let mut news = client.follow(&self.batch, LAUNCH_ID);
+    async fn follow(
+        &self,
+        client: &Client,
+        batch: &str,
+        mut narrator: Narrator,
+    ) -> Result<Outcome, Error> {
+        let mut news = client.follow(batch, LAUNCH_ID);
         let mut printed_bytes = 0;
         let mut checks = tokio::time::interval(WAIT_CHECK_INTERVAL);
         loop {
@@ -216,7 +222,7 @@ impl Job {
             }
             return Ok(outcome);
         }
-        Err(Error::Work(format!("the launch has no outcome: `waypoint results {}`", self.batch)))
+        Err(Error::Work(format!("the launch has no outcome: `waypoint results {batch}`")))
     }
 
     /// The output and the path go to two streams, but in the order in which they happened.
@@ -242,11 +248,11 @@ impl Job {
         self.printer.print(&progress.output[shown_bytes..])
     }
 
-    async fn cancel(&self, client: &Client) -> waypoint_client::Result<()> {
+    async fn cancel(&self, client: &Client, batch: &str) -> waypoint_client::Result<()> {
         // The launch may still be on its way, and only a batch that exists can be cancelled.
-        client.begin_launcher(&self.batch, None, stream::empty())?.finish().await?;
-        client.cancel(&self.batch, None).await?;
-        client.results(&self.batch, true).try_collect::<Vec<_>>().await.map(drop)
+        client.begin_launcher(batch, None, stream::empty())?.finish().await?;
+        client.cancel(batch, None).await?;
+        client.results(batch, true).try_collect::<Vec<_>>().await.map(drop)
     }
 }
 
@@ -275,11 +281,6 @@ fn conclude(outcome: &Outcome, printer: &Printer) -> Result<(), Error> {
         output::note(&format!("{letters}: sent to an agent that ended without receiving"));
     }
     report::describe_failures(outcome).map_or(Ok(()), |reports| Err(Error::Program(reports)))
-}
-
-fn random_batch_name() -> Result<String, Error> {
-    let bits = getrandom::u64().map_err(|error| Error::Work(format!("no randomness: {error}")))?;
-    Ok(format!("run-{bits:016x}"))
 }
 
 fn json_argument(text: &str) -> Result<Json, String> {

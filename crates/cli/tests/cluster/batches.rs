@@ -79,3 +79,23 @@ fn the_options_set_the_budget() {
     cluster.run(&arguments, &launches(1, "depot-0")).succeeds();
     assert_eq!(cluster.outcomes("few")[0]["error"]["type"], "BudgetExceeded");
 }
+
+/// Places keep such names as one range once they are forgotten.
+#[test]
+fn runs_number_their_batches_consecutively_and_a_forgotten_one_stays_closed() {
+    let cluster = Cluster::start(1, 2);
+    cluster.write("job.py", "def main(divisor): return 1 / divisor");
+    let kept_batch = || {
+        let said = cluster.run(&["run", "job.py", "0"], "").fails(1, "its batch is kept").stderr;
+        said.split(' ').find(|word| word.starts_with("run-")).unwrap().to_owned()
+    };
+    let series = kept_batch().strip_suffix('1').unwrap().to_owned();
+    cluster.run(&["run", "job.py", "1"], "").succeeds();
+    cluster.run(&["run", "job.py", "1"], "").succeeds();
+    assert_eq!(kept_batch(), format!("{series}4"));
+    let results = |number| cluster.run(&["results", &format!("{series}{number}")], "");
+    for (kept, forgotten) in [(1, 2), (4, 3)] {
+        assert_eq!(results(kept).succeeds().lines().len(), 1);
+        results(forgotten).fails(2, "forgotten");
+    }
+}

@@ -6,4 +6,5 @@ pub mod delta;
 pub mod directory;
 pub mod encoding;
 pub mod ledger;
+pub mod name_set;
 pub mod sizes;

@@ -164,7 +164,9 @@ impl State {
     }
 
     pub(super) fn forget(&mut self, batch: Name, events: &mut Vec<Event>) {
-        self.count_closing(&batch);
+        if self.is_closed(&batch) && !self.forgotten.contains(&batch) {
+            self.closed_bytes.subtract(owner_of(&batch), name_bytes(&batch));
+        }
         for home in self.homes.values_mut() {
             home.remove_batch(&batch);
             home.claims.forget(&batch);
@@ -189,7 +191,7 @@ impl State {
         ClosedBatches {
             is_complete: !self.is_newcomer,
             cancelled: self.cancelled_batches(),
-            forgotten: self.forgotten.iter().cloned().collect(),
+            forgotten: self.forgotten.clone(),
             doubtful: self.loss_recovery.doubtful_batches(),
         }
     }
@@ -210,7 +212,7 @@ impl State {
         }
         // A launch can be accepted while its batch is being forgotten, and must not lose its launch
         // record.
-        for batch in closed.forgotten {
+        for batch in closed.forgotten.iter() {
             if self.running_in(&batch) == 0 {
                 self.forget(batch, events);
             }

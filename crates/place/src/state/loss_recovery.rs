@@ -172,7 +172,7 @@ impl State {
     }
 
     pub(super) fn keep_list_of_doubts(&mut self, batches: &[Name]) {
-        let kept = batches.iter().filter(|batch| !self.forgotten.contains(*batch));
+        let kept = batches.iter().filter(|batch| !self.forgotten.contains(batch));
         self.loss_recovery.doubtful.extend(kept.cloned());
         self.loss_recovery.has_list_of_doubts = true;
     }

@@ -46,6 +46,7 @@ use crate::command::Document;
 use crate::common::encoding;
 use crate::common::encoding::Malformed;
 use crate::common::ledger::{Ledger, Usage};
+use crate::common::name_set::NameSet;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::{Home, Launch, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
@@ -85,8 +86,8 @@ pub struct State {
     pub(crate) loss_recovery: LossRecovery,
     /// The place has found that it lost committed data, and has stopped serving.
     pub(crate) is_halted: bool,
-    pub(crate) forgotten: imbl::OrdSet<Name>,
-    /// The size of the names of the batches that are cancelled or forgotten.
+    pub(crate) forgotten: NameSet,
+    /// The size of the names of the batches that are cancelled.
     pub(crate) closed_bytes: Ledger,
     /// By batch and holder: until when no new launch is accepted, because the batch may be about to be
     /// forgotten.
@@ -163,7 +164,7 @@ impl State {
             cancellations: Cancellations::default(),
             loss_recovery: LossRecovery::default(),
             is_halted: false,
-            forgotten: imbl::OrdSet::new(),
+            forgotten: NameSet::default(),
             closed_bytes: Ledger::default(),
             launch_holds: BTreeMap::new(),
             is_newcomer: false,
@@ -243,7 +244,9 @@ impl State {
             waiting_bytes,
             saved_bytes: homes().map(|home| read(&home.saved_bytes)).sum(),
             total_bytes: agent_bytes + waiting_bytes + of_homes + read(self.outbox.bytes()),
-            name_bytes: read(self.launchers.bytes()) + read(&self.closed_bytes),
+            name_bytes: read(self.launchers.bytes())
+                + read(self.forgotten.bytes())
+                + read(&self.closed_bytes),
         }
     }
 

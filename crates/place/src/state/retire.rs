@@ -116,10 +116,9 @@ impl State {
         else {
             return;
         };
-        let is_running_here = |batch: &&Name| self.running_in(batch) > 0;
+        let is_running_here = |batch: &Name| self.running_in(batch) > 0;
         for home in handover_state.homes.values_mut() {
-            home.forgotten
-                .extend(handover_state.closed.forgotten.iter().filter(is_running_here).cloned());
+            home.forgotten.extend(handover_state.closed.forgotten.iter().filter(is_running_here));
         }
         self.homes.extend(handover_state.homes);
         self.drop_own_copies(events);

@@ -19,6 +19,7 @@ use waypoint_node::{ClusterMap, Edit, EditError, NodeId, NodeMetrics, Request, R
 use waypoint_place::{Command, Directory, PlaceId, Read, Rejection, Reply};
 
 use super::allowance::{Allowance, FREE_BYTES_MAX, Reservation};
+use super::batch_names::BatchNames;
 use super::caller::Caller;
 use super::guard::Refused;
 use super::overview::Overviews;
@@ -49,6 +50,7 @@ pub struct Gateway {
     pub answers: Allowance,
     pub uploads: Uploads,
     pub sessions: IdleSessions,
+    pub batch_names: BatchNames,
     /// One program is compiled at a time, since each may use a whole budget.
     pub compiler: Arc<Semaphore>,
     /// The same for programs that need more than the default budget, so that they hold up no others.
@@ -79,6 +81,7 @@ impl Gateway {
             answers: Allowance::new(),
             uploads: Uploads::default(),
             sessions: IdleSessions::default(),
+            batch_names: BatchNames::default(),
             compiler: Arc::new(Semaphore::new(1)),
             large_compiler: Arc::new(Semaphore::new(1)),
             renderer: Arc::new(Semaphore::new(1)),

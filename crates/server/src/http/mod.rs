@@ -11,6 +11,7 @@
 
 mod allowance;
 mod backups;
+mod batch_names;
 mod batches;
 mod body;
 pub mod budgets;
@@ -98,6 +99,7 @@ fn routes() -> Vec<Route> {
         routes!(programs::upload),
         routes!(programs::compile),
         routes!(programs::compile_files),
+        routes!(batch_names::next),
         routes!(batches::forget),
         routes!(batches::cancel),
         routes!(launches::launch),

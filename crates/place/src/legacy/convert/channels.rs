@@ -104,7 +104,7 @@ impl Convert for v10::command::ClosedBatches {
         ClosedBatches {
             is_complete: self.is_complete,
             cancelled: self.cancelled.into_iter().map(|it| (it, Cancellation::Killed)).collect(),
-            forgotten: self.forgotten,
+            forgotten: self.forgotten.into_iter().collect(),
             doubtful: self.doubtful,
         }
     }

@@ -32,7 +32,7 @@ impl Convert for v10::state::State {
             cancellations: self.cancellations.convert(),
             loss_recovery: self.loss_recovery.convert(),
             is_halted: self.is_halted,
-            forgotten: self.forgotten,
+            forgotten: self.forgotten.into_iter().collect(),
             closed_bytes: Ledger::default(),
             launch_holds: self.launch_holds,
             is_newcomer: self.is_newcomer,
@@ -44,7 +44,7 @@ impl Convert for v10::state::State {
         };
         *state.tables.catch_up() = self.tables.convert();
         let cancelled = state.cancellations.cancelled_batches.iter();
-        for batch in cancelled.filter(|it| !state.forgotten.contains(*it)).chain(&state.forgotten) {
+        for batch in cancelled.filter(|it| !state.forgotten.contains(it)) {
             state.closed_bytes.add(owner_of(batch), name_bytes(batch));
         }
         state

@@ -172,7 +172,7 @@ impl Call {
     }
 
     /// The common prefix of the names of all batches that the caller may see.
-    fn prefix(&self) -> Name {
+    pub fn prefix(&self) -> Name {
         full_batch_name(self.caller.owner().map(|owner| &*owner.name), "").into()
     }
 

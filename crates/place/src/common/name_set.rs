@@ -1,0 +1,112 @@
+//! A set of batches' names, in which names that end in consecutive numbers take the room of one.
+//!
+//! A forgotten name must be refused for ever. `waypoint run` forgets a batch each time, so it asks a
+//! node for the next name of a series (`server/src/http/batch_names.rs`).
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+use super::ledger::{Ledger, name_bytes};
+use crate::ids::{Name, owner_of};
+
+/// Any number of this many digits has a successor.
+const DIGITS_MAX: usize = 18;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NameSet {
+    unnumbered: OrdSet<Name>,
+    /// By what comes before the number, and the first number: the last. No two ranges touch.
+    ranges: OrdMap<(Name, u64), u64>,
+    bytes: Ledger,
+}
+
+impl NameSet {
+    pub(crate) fn bytes(&self) -> &Ledger {
+        &self.bytes
+    }
+
+    pub fn contains(&self, name: &str) -> bool {
+        match split(name) {
+            None => self.unnumbered.contains(name),
+            Some((stem, number)) => self.start_of_range(&stem, number).is_some(),
+        }
+    }
+
+    pub fn insert(&mut self, name: Name) {
+        if self.contains(&name) {
+            return;
+        }
+        let Some((stem, number)) = split(&name) else {
+            self.bytes.add(owner_of(&name), name_bytes(&name));
+            self.unnumbered.insert(name);
+            return;
+        };
+        let first = number.checked_sub(1).and_then(|before| self.start_of_range(&stem, before));
+        let last = self.ranges.remove(&(stem.clone(), number + 1));
+        let joined = [first, last].iter().flatten().count();
+        self.bytes.replace(owner_of(&name), joined * name_bytes(&stem), name_bytes(&stem));
+        self.ranges.insert((stem, first.unwrap_or(number)), last.unwrap_or(number));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Name> {
+        let numbered = self.ranges.iter().flat_map(|((stem, first), last)| {
+            (*first..=*last).map(move |number| smol_str::format_smolstr!("{stem}{number}"))
+        });
+        self.unnumbered.iter().cloned().chain(numbered)
+    }
+
+    fn start_of_range(&self, stem: &Name, number: u64) -> Option<u64> {
+        let ((found, first), last) = self.ranges.get_prev(&(stem.clone(), number))?;
+        (found == stem && number <= *last).then_some(*first)
+    }
+}
+
+impl FromIterator<Name> for NameSet {
+    fn from_iter<I: IntoIterator<Item = Name>>(names: I) -> NameSet {
+        let mut set = NameSet::default();
+        names.into_iter().for_each(|name| set.insert(name));
+        set
+    }
+}
+
+/// Leading zeros stay in the stem, so no two names have the same parts.
+fn split(name: &str) -> Option<(Name, u64)> {
+    let digits = name.bytes().rev().take(DIGITS_MAX).take_while(u8::is_ascii_digit).count();
+    let number: u64 = name[name.len() - digits..].parse().ok()?;
+    let length = number.checked_ilog10().unwrap_or(0) as usize + 1;
+    Some((name[..name.len() - length].into(), number))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn it_holds_exactly_the_names_that_were_inserted() {
+        let stems = ["", "0", "é", "a", "a0", "a1", "a+", "@ann/a", "9999999999999999999"];
+        let ends = || (0..30).chain([99]).map(|it| it.to_string()).chain([String::new()]);
+        let all = Vec::from_iter(
+            stems.iter().flat_map(|stem| ends().map(move |end| Name::from(format!("{stem}{end}")))),
+        );
+        let (mut set, mut plain) = (NameSet::default(), BTreeSet::new());
+        for name in (0..all.len()).map(|step| &all[step * 101 % all.len()]) {
+            set.insert(name.clone());
+            plain.insert(name.clone());
+            assert!(all.iter().all(|name| set.contains(name) == plain.contains(name)));
+            assert_eq!(BTreeSet::from_iter(set.iter()), plain);
+        }
+        assert_eq!(set, plain.into_iter().collect());
+    }
+
+    #[test]
+    fn a_series_takes_the_room_of_one_name_in_whatever_order_it_comes() {
+        let set_of = |numbers: &[u32]| {
+            NameSet::from_iter(numbers.iter().map(|it| format!("run-7f-{it}").into()))
+        };
+        let shuffled = Vec::from_iter((0..10_000).map(|step| step * 7 % 10_000));
+        assert_eq!(set_of(&shuffled).bytes(), set_of(&[1]).bytes());
+        assert_eq!(set_of(&shuffled).ranges.len(), 1);
+    }
+}
