@@ -34,7 +34,7 @@ groups:
         expr: sum(waypoint_places_halted) > 0
         labels: {severity: critical}
         annotations:
-          summary: "A place's disks have forgotten what it had committed, and it waits to be declared lost."
+          summary: "A place has halted, because its disks may lack data. Its nodes may only be on the wrong disks. `waypoint status` says what to do."
 
       - alert: WaypointPeersUnreachable
         expr: max(waypoint_peers_unreachable) > 0 unless on () up{job="waypoint"} == 0

@@ -38,6 +38,10 @@ pub struct BatchProgress {
     pub seconds: f64,
     /// A home that was declared lost may have had launches of it, which are not counted.
     pub partly_lost: bool,
+    /// How many of its launchers are still sending.
+    pub launchers_sending: u64,
+    /// How many have failed or fallen silent, and have been neither repeated nor closed.
+    pub launchers_stopped: u64,
 }
 
 /// Some of a batch's failed launches, earliest first.
@@ -91,7 +95,8 @@ pub struct Inspection {
     pub batch: String,
     pub id: String,
     pub status: LaunchStatus,
-    pub home: String,
+    /// It is unknown if neither the home nor the registrar answers. The launch may then not exist.
+    pub home: Option<String>,
     /// It has been cancelled or has failed, and its agents are unwinding or being killed.
     pub stopping: bool,
     /// `main` comes first, and then those that most need attention.

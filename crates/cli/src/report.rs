@@ -79,7 +79,7 @@ fn describe(report: &Report) -> String {
     }
     let frames = &report.state.frames;
     let has_variables = frames.iter().any(|frame| !frame.variables.is_empty());
-    if has_variables && report.error.kind == BUDGET_EXCEEDED {
+    if has_variables && [BUDGET_EXCEEDED, "Unsupported"].contains(&&*report.error.kind) {
         text += "  Its last step was dropped, so these are its variables from before that step.\n";
     }
     if report.state.complete == Some(false) {

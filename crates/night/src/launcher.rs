@@ -126,6 +126,8 @@ impl Launcher {
         batch: &str,
         count: u64,
     ) -> Result<(), Error> {
+        // Its input comes in two streams, so the launcher only says whether they have ended.
+        let launcher = client.begin_launcher(batch, Some("night"), stream::empty())?;
         let (to_first, first) = mpsc::channel(QUEUE_MAX);
         let (to_released, mut released) = mpsc::channel(QUEUE_MAX);
         let feeding = async move {
@@ -144,7 +146,8 @@ impl Launcher {
             self.send(client, program, batch, Some(earliest), released).await
         };
         let launching = self.send(client, &programs.first, batch, None, first);
-        tokio::try_join!(feeding, launching, releasing).map(drop)
+        tokio::try_join!(feeding, launching, releasing)?;
+        Ok(launcher.finish().await?)
     }
 
     async fn send(

@@ -2,7 +2,7 @@
 // A launch that has ended shows its outcome, and a failed one the stack that it failed with.
 
 import { badge, card, empty, facts, fill, h, table } from "./dom.js";
-import { bytes, count, jsonAt, plural } from "./format.js";
+import { UNKNOWN, bytes, count, jsonAt, plural } from "./format.js";
 import { address, batchLink } from "./links.js";
 import { silentPlaces } from "./notices.js";
 import { get } from "./session.js";
@@ -14,6 +14,14 @@ const TEXT_CHARACTERS_MAX = 50_000;
 const STATUS_TONES = { running: "plain", done: "good", failed: "bad" };
 /** The waits that are the cluster's doing, and not the program's. */
 const HELD_UP = ["in_doubt", "home", "reporting", "table", "refused"];
+const GONE_CODES = ["forgotten", "no_such_launch"];
+/** These failures discard their step. */
+const DROPPING_ERRORS = ["BudgetExceeded", "Unsupported"];
+
+/** While an id's registrar does not answer, the answer for it may show neither a home nor an agent. */
+export function exists(launch) {
+  return Boolean(launch?.home ?? launch?.agents.length);
+}
 
 export function agentPage({ batch, id, agent }, watch) {
   const status = h("span.heading");
@@ -37,7 +45,12 @@ export function agentPage({ batch, id, agent }, watch) {
   };
   const ask = () => inspect(["batches", batch, "launches", id, "agents"], agent);
   watch({ ask, everyMs: EVERY_MS, gaps: silentPlaces }, (feed) => {
-    if (feed.data === null) return fill(body, h("section.card", empty(feed.error.message)));
+    if (feed.error?.code === "forgotten") feed.stop();
+    if (feed.data === null || GONE_CODES.includes(feed.error?.code)) {
+      feed.data = null;
+      fill(status);
+      return fill(body, h("section.card", empty(feed.error.message)));
+    }
     launch = feed.data;
     if (launch.outcome && launch.unreachable.length === 0) feed.stop();
     draw();
@@ -64,13 +77,16 @@ function parseLaunch(text) {
   return launch;
 }
 
-function statusBadges({ status, stopping, outcome }) {
-  if (status === "unknown") return badge("warn", "its home does not answer");
+function statusBadges({ status, home, stopping, outcome }) {
+  if (status === "unknown") return badge("warn", home ? "its home does not answer" : "unknown");
   return [badge(STATUS_TONES[status], status), stopping && !outcome && badge("warn", "stopping")];
 }
 
 function launchPanels(launch, agentId, frameIndex) {
   if (launch.outcome) return outcomePanels(launch, frameIndex);
+  if (!exists(launch)) {
+    return h("section.card", empty("No place that answered knows of such a launch."));
+  }
   const agent = agentId ? launch.agents.find(({ id }) => id === agentId) : launch.agents[0];
   const absent = "The agent was not found just now: it has ended, is on the move, or is out of reach.";
   return [
@@ -91,7 +107,7 @@ function summary(launch, agent) {
       ["Agent", agent.id],
       ["Hops", count(agent.hops)],
       ["Saved state", bytes(agent.bytes)],
-      ["Home", launch.home],
+      ["Home", launch.home ?? UNKNOWN],
     ]),
     path(agent.path, agent.wait.cause === "in_doubt" && agent.wait.towards),
   );
@@ -168,13 +184,22 @@ function outcomePanels({ outcome, resultText, sources }, frameIndex) {
   return [
     error ? report(outcome) : card(".result", "Result", letters, block(resultText)),
     state?.path.places.length > 1 && card("", "Path", null, path(state.path)),
-    state?.frames.length > 0 && stackPanels(state, sources, frameIndex),
+    state?.frames.length > 0 && [stateLabel(outcome), stackPanels(state, sources, frameIndex)],
     outcome.output_incomplete && h("p.notice.warn.incomplete", "Lines may be missing from the launch's output."),
     output.length > 0 && card(".output", "Output", null, block(output.join("\n"))),
     outcome.output_after_gap &&
       card("", "Output after a gap", null, block(outcome.output_after_gap.join("\n"))),
     failedAgents(failures, 0),
   ];
+}
+
+function stateLabel({ error, state }) {
+  const label = (text) => h("p.notice.warn.earlier", text);
+  if (state.stale) return label("Below is the newest state that survives. The agent may have gone further.");
+  return (
+    DROPPING_ERRORS.includes(error.type) &&
+    label("Its last step was dropped, so the line and the variables below are from before that step.")
+  );
 }
 
 function failedAgents(failures, unlisted) {

@@ -11,6 +11,11 @@ export function count(number) {
   return Number.isFinite(number) ? WHOLE.format(number) : UNKNOWN;
 }
 
+/** A count that lacks the share of whatever did not answer, if `isPartial`. */
+export function atLeast(number, isPartial) {
+  return (isPartial ? "≥ " : "") + count(number);
+}
+
 export function short(number) {
   return Number.isFinite(number) ? SHORT.format(number) : UNKNOWN;
 }

@@ -59,7 +59,7 @@ export function batchPage({ batch }, watch) {
     const [found] = answer.batches;
     const isPartial = answer.unreachable.length > 0;
     if (found || isPartial) progress.show(found, isPartial);
-    else fill(progress.element, empty("There is no such batch, or it has been forgotten."));
+    else fill(progress.element, empty("No launch has been recorded in this batch, or it has been forgotten."));
     fill(failures, failuresPanel(answer));
   });
   return [

@@ -21,7 +21,7 @@ const HEALTHS = {
   healthy: ["good", "Its replicas are all up."],
   degraded: ["warn", "It serves, but the node of one replica is not up."],
   unavailable: ["bad", "No leader answered for it. Hops to it wait until one does."],
-  halted: ["bad", "Its disks have forgotten what it committed. It waits to be declared lost."],
+  halted: ["bad", "Its disks may lack data, or be the wrong ones. `waypoint status` says what to do."],
 };
 const NODE_TONES = { up: "good", recovering: "warn", stopping: "warn" };
 

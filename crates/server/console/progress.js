@@ -2,10 +2,10 @@
 //
 // The cluster knows only of launches that it has acknowledged, and a long batch is launched as it
 // runs. So the whole is taken from a name that ends in `-of-N`, or from the reader. Without either,
-// the time left while launches still come is only a lower bound, and says so.
+// no share and no time left are shown while there may be more launches.
 
 import { badge, card, empty, facts, fill, h, svg, table } from "./dom.js";
-import { UNKNOWN, clock, count, duration } from "./format.js";
+import { UNKNOWN, atLeast, clock, count, duration } from "./format.js";
 import { batchLink } from "./links.js";
 
 /** The pace is taken over this long, once the page has watched for the shorter time. */
@@ -27,19 +27,19 @@ export class Progress {
       return fill(this.element, h("header", h("h2", "Progress")), empty(none));
     }
     if (!isPartial) this.#remember(batch);
-    const whole = expected(batch);
-    const share = `${Math.floor((100 * ended(batch)) / whole)}%`;
-    const isOpen = this.#isLaunching(batch) && !namedSize(batch);
+    const isLaunching = this.#isLaunching(batch);
+    const asksForSize = (isLaunching || batch.launchers_stopped > 0) && !namedSize(batch);
+    const left = isPartial ? [h("b", UNKNOWN), "some places do not answer"] : this.#left(batch);
     fill(
       this.element,
-      h("header", h("h2", batchLink(batch.name)), state(batch, isPartial)),
-      h("p.time-left", isPartial ? [h("b", UNKNOWN), "some homes are silent"] : this.#left(batch)),
-      bar(batch),
-      h("p.caption", h("span", `${share} of ${count(whole)} launches`), isOpen && sizeBox(batch)),
+      h("header", h("h2", batchLink(batch.name)), state(batch, isPartial, isLaunching)),
+      h("p.time-left", left),
+      bar(batch, isPartial, isLaunching),
+      h("p.caption", h("span", share(batch, isPartial, isLaunching)), asksForSize && sizeBox(batch)),
       facts([
-        ["Done", count(batch.done)],
-        ["Running", count(batch.running)],
-        ["Failed", h(batch.failed > 0 ? "span.error" : "span", count(batch.failed))],
+        ["Done", atLeast(batch.done, isPartial)],
+        ["Running", atLeast(batch.running, isPartial)],
+        ["Failed", h(batch.failed > 0 ? "span.error" : "span", atLeast(batch.failed, isPartial))],
         ["Elapsed", duration(batch.seconds)],
       ]),
     );
@@ -52,22 +52,27 @@ export class Progress {
     this.#name = batch.name;
   }
 
+  /** A client need not report as a launcher, so a running batch that grows counts too. */
   #isLaunching(batch) {
     const earlier = this.#seen.find((seen) => Date.now() - seen.at <= LAUNCHING_WINDOW_MS);
-    return earlier?.acknowledged < batch.acknowledged;
+    const grows = earlier?.name === batch.name && earlier.acknowledged < batch.acknowledged;
+    return batch.launchers_sending > 0 || (grows && batch.running > 0);
   }
 
   #left(batch) {
     const isLaunching = this.#isLaunching(batch);
+    if (batch.launchers_stopped > 0) {
+      return [h("b", "Unfinished"), "a launcher stopped before the end of its input"];
+    }
     if (batch.running === 0 && !isLaunching) {
       return [h("b", "Ended"), `at ${clock(1000 * (batch.began + batch.seconds))}`];
+    }
+    if (!isSizeKnown(batch, false, isLaunching)) {
+      return [h("b", "No estimate"), "an unknown number of launches are still coming"];
     }
     const { perSecond, isAverage } = this.#pace(batch);
     const seconds = Math.ceil((expected(batch) - ended(batch)) / perSecond);
     if (!Number.isFinite(seconds)) return [h("b", "No estimate"), "no launch has ended lately"];
-    if (isLaunching && expected(batch) === batch.acknowledged) {
-      return [h("b", `≥ ${duration(seconds)}`), "left, and launches are still coming"];
-    }
     const until = `left, until about ${clock(Date.now() + 1000 * seconds).slice(0, 5)}`;
     return [h("b", duration(seconds)), isAverage ? "left, at its average pace" : until];
   }
@@ -93,9 +98,9 @@ export function byInterest(batches) {
 export function batchTable(batches, isPartial) {
   const row = (batch) => [
     batchLink(batch.name),
-    state(batch, isPartial),
-    bar(batch),
-    ...[batch.done, batch.running, batch.failed].map(count),
+    state(batch, isPartial, batch.launchers_sending > 0),
+    bar(batch, isPartial, batch.launchers_sending > 0),
+    ...[batch.done, batch.running, batch.failed].map((number) => atLeast(number, isPartial)),
     duration(batch.seconds),
   ];
   const headings = ["Batch", "State", "Progress", "#Done", "#Running", "#Failed", "#Elapsed"];
@@ -115,9 +120,25 @@ function namedSize(batch) {
   return Number(batch.name.match(/-of-(\d{1,12})$/)?.[1] ?? 0);
 }
 
+function givenSize(batch) {
+  return Math.max(namedSize(batch), Number(localStorage.getItem(`size of ${batch.name}`)) || 0);
+}
+
 function expected(batch) {
-  const typed = Number(localStorage.getItem(`size of ${batch.name}`));
-  return Math.max(batch.acknowledged, namedSize(batch), typed || 0, 1);
+  return Math.max(batch.acknowledged, givenSize(batch), 1);
+}
+
+function isSizeKnown(batch, isPartial, isLaunching) {
+  const mayHaveMore = isPartial || isLaunching || batch.launchers_stopped > 0 || batch.partly_lost;
+  return !mayHaveMore || givenSize(batch) >= Math.max(batch.acknowledged, 1);
+}
+
+function share(batch, isPartial, isLaunching) {
+  if (!isSizeKnown(batch, isPartial, isLaunching)) {
+    return `${atLeast(ended(batch), isPartial)} ended, of an unknown number`;
+  }
+  const percent = Math.floor((100 * ended(batch)) / expected(batch));
+  return `${atLeast(percent, isPartial)}% of ${count(expected(batch))} launches`;
 }
 
 function sizeBox(batch) {
@@ -125,14 +146,18 @@ function sizeBox(batch) {
   return h("label", "Expected ", h("input", { type: "number", min: 0, name: batch.name, input }));
 }
 
-function state(batch, isPartial) {
+function state(batch, isPartial, isLaunching) {
   if (batch.partly_lost) return badge("bad", "partly lost");
+  if (batch.launchers_stopped > 0 && !isPartial) return badge("bad", "launch unfinished");
   if (batch.running > 0) return badge("plain", "running");
   if (isPartial) return badge("warn", "unknown");
+  if (isLaunching) return badge("plain", "launching");
+  if (batch.acknowledged < givenSize(batch)) return badge("warn", "fewer than expected");
   return batch.failed > 0 ? badge("warn", "ended with failures") : badge("good", "done");
 }
 
-function bar(batch) {
+function bar(batch, isPartial, isLaunching) {
+  if (!isSizeKnown(batch, isPartial, isLaunching)) return null;
   const percent = (number) => `${((100 * number) / expected(batch)).toFixed(2)}%`;
   const part = (kind, from) =>
     svg(`rect.${kind}`, { x: percent(from), width: percent(batch[kind]), height: "100%" });

@@ -3,6 +3,7 @@
 // A launch's record is found by its batch and id together, so a bare id is tried in the batches that
 // are most likely to be meant. If just one thing matches, the page goes straight to it.
 
+import { exists } from "./agent.js";
 import { card, empty, fill, h, table } from "./dom.js";
 import { address } from "./links.js";
 import { silentPlaces } from "./notices.js";
@@ -18,11 +19,12 @@ export function searchPage({ find }, watch) {
   const results = card(".results", "Searching…", null);
   watch({ ask: () => search(find), everyMs: RETRY_MS, gaps: silentPlaces }, (feed) => {
     if (feed.error) return;
-    feed.stop();
-    const { matches } = feed.data;
+    const { matches, unreachable } = feed.data;
+    if (unreachable.length === 0) feed.stop();
     if (matches.length === 1) return location.replace(matches[0].href);
     const row = ({ kind, name, href }) => [h("a", { href }, name), kind];
-    const hint = `Nothing matches. An id alone is looked for in ${BATCHES_TRIED_MAX} batches at most: \
+    const where = unreachable.length > 0 ? " at the places that answered" : "";
+    const hint = `Nothing matches${where}. An id alone is looked for in ${BATCHES_TRIED_MAX} batches at most: \
                   give the batch, a space, and the id.`;
     fill(results, matches.length > 0 ? table(["Name", "What"], matches.map(row)) : empty(hint));
   });
@@ -44,11 +46,12 @@ async function search(text) {
   const launches = await Promise.all(guesses.map(findLaunch));
   const places = overview?.places.map(nameOf) ?? [];
   const matches = [
-    ...launches.filter(Boolean),
+    ...launches.filter(exists).map(({ batch, id }) => match(`launch of ${batch}`, id, { batch, id })),
     ...matching(batches, text).map((name) => match("batch", name, { batch: name })),
     ...matching(places, text).map((name) => match("place", name, { place: name })),
   ];
-  return { matches, unreachable: listed.unreachable };
+  const unreachable = [listed, ...launches].flatMap((answer) => answer?.unreachable ?? []);
+  return { matches, unreachable: [...new Set(unreachable)] };
 }
 
 /** The list of batches with only this one in it, if it exists. The list is by name, a page at a time. */
@@ -63,10 +66,8 @@ export async function findBatch(name) {
   }
 }
 
-async function findLaunch({ batch, id }) {
-  const found = await get(["batches", batch, "launches", id, "agents"]).catch(noMatch);
-  const what = found?.status === "unknown" ? "perhaps a launch" : "launch";
-  return found && match(`${what} of ${batch}`, id, { batch, id });
+function findLaunch({ batch, id }) {
+  return get(["batches", batch, "launches", id, "agents"]).catch(noMatch);
 }
 
 function matching(names, text) {

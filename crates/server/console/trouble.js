@@ -1,7 +1,7 @@
 // What needs a look: the longest waits by cause, and the launches that have failed.
 
 import { badge, empty, h, table } from "./dom.js";
-import { count, duration, plural } from "./format.js";
+import { atLeast, duration, plural } from "./format.js";
 import { batchLink, launchLink } from "./links.js";
 
 const EXAMPLES_MAX = 3;
@@ -14,15 +14,15 @@ export function waitsPanel({ groups, older_than, unreachable }) {
   const headings = ["Waiting", "#Agents", "#Longest", "Launches"];
   const body =
     groups.length > 0
-      ? h("div.scroll", table(headings, groups.map(waitRow)))
+      ? h("div.scroll", table(headings, groups.map((group) => waitRow(group, unreachable.length > 0))))
       : empty(`No hop is stuck in doubt, and nothing has waited long${where}.`);
   return [h("header", title, aside), body];
 }
 
-function waitRow({ title, count: agents, wait, needs_attention, advice, examples }) {
+function waitRow({ title, count: agents, wait, needs_attention, advice, examples }, isPartial) {
   return [
     [h(needs_attention ? "b.attention" : "span", title), advice && h("p.soft.advice", advice)],
-    count(agents),
+    atLeast(agents, isPartial),
     `${wait.at_least ? "≥ " : ""}${duration(wait.seconds)}`,
     h("div.examples", examples.slice(0, EXAMPLES_MAX).map(({ batch, id }) => launchLink(batch, id))),
   ];
@@ -30,7 +30,7 @@ function waitRow({ title, count: agents, wait, needs_attention, advice, examples
 
 /** `failures` are some of the `total`, each with its `batch`. That of a child has its `agent` too. */
 export function failuresPanel({ failures, total, unreachable }) {
-  const title = h("h2", "Failures ", total > 0 && badge("bad", count(total)));
+  const title = h("h2", "Failures ", total > 0 && badge("bad", atLeast(total, unreachable.length > 0)));
   const aside = total > failures.length && `${plural(failures.length, "is", "are")} listed`;
   const where = unreachable.length > 0 ? " at the places that answered" : "";
   const body =

@@ -67,6 +67,9 @@ fn describe(
 fn row(batch: &BatchProgress, is_whole: bool) -> [String; 7] {
     let state = match batch.running {
         _ if batch.partly_lost => "partly lost".to_owned(),
+        _ if batch.launchers_stopped > 0 && is_whole => "launch unfinished".to_owned(),
+        _ if batch.launchers_sending > 0 => "launching".to_owned(),
+        1.. if !is_whole => "running".to_owned(),
         0 if is_whole => "ended".to_owned(),
         0 => "unknown".to_owned(),
         _ => format!("{}% ended", 100 * (batch.done + batch.failed) / batch.acknowledged.max(1)),

@@ -137,9 +137,11 @@ fn headline(launch: &Inspection) -> String {
         LaunchStatus::Running => format!("is running, with {agents}"),
         LaunchStatus::Done => format!("is done: {}", result.unwrap_or_default()),
         LaunchStatus::Failed => "has failed".to_owned(),
-        LaunchStatus::Unknown => {
-            format!("has its home at {home}, which does not answer, or was lost with its record")
-        }
+        LaunchStatus::Unknown => match home {
+            Some(home) => format!("has its home at {home}, which does not answer"),
+            None if launch.agents.is_empty() => "is not known at any place that answers".to_owned(),
+            None => "has a home that does not answer, or was lost with its record".to_owned(),
+        },
     };
     output::one_line(&format!("{id} of {batch} {standing}")) + "\n"
 }

@@ -39,6 +39,9 @@ fn hops_that_wait_and_a_place_that_has_halted_are_told_of() {
     // Each of its replicas reports it.
     wait_until("the metric agrees", || metric(&cluster, "waypoint_places_halted") == 3.0);
     wait_until("the overview agrees", || overview(&cluster, 0)["places"][3]["health"] == "halted");
+    wait_until("`stuck` agrees", || {
+        cluster.run(&["stuck"], "").stdout.contains("depot-3 has halted")
+    });
 
     cluster.run(&["place", "declare-lost", "depot-3"], "").succeeds();
     wait_until("the hops are settled", || has_logged(&cluster, "hops_moving", ""));

@@ -104,7 +104,8 @@ impl LauncherSource for BatchLaunchers {
     type Error = Problem;
 
     async fn list(&self) -> Result<Launchers, Problem> {
-        let (mut rolls, silent) = self.call.ask_keepers([self.batch.clone()]).await?;
+        let (mut rolls, silent) =
+            self.call.ask_keepers(vec![self.batch.clone()], BTreeSet::new()).await?;
         if !silent.is_empty() {
             return Err(self.call.explain_silence(&Vec::from_iter(silent)).await);
         }
@@ -211,10 +212,11 @@ impl Call {
     /// What the keepers of these batches know of their unfinished launchers, and which keepers are silent.
     pub async fn ask_keepers(
         &self,
-        batches: impl IntoIterator<Item = Name>,
+        batches: Vec<Name>,
+        mut silent: BTreeSet<PlaceId>,
     ) -> Result<(BTreeMap<Name, Roll>, BTreeSet<PlaceId>), Problem> {
         let mut rolls = BTreeMap::from_iter(batches.into_iter().map(|it| (it, Roll::default())));
-        let (directory, mut silent) = (self.directory(), BTreeSet::new());
+        let directory = self.directory();
         // One keeper may have missed the end of a launcher, so a second round asks the others about it.
         for is_first_round in [true, false] {
             let mut questions = BTreeMap::<PlaceId, Vec<_>>::new();

@@ -163,7 +163,7 @@ async fn view_of(gateway: &Gateway, node: NodeId) -> Option<waypoint_node::Statu
 }
 
 /// Combines the nodes' own views, which are indexed by node.
-fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Status {
+pub fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Status {
     let mut leaders: BTreeMap<PlaceId, (&str, &LedPlace)> = BTreeMap::new();
     for (node, view) in map.nodes.iter().zip(views) {
         for led in view.iter().flat_map(|view| &view.led) {

@@ -46,7 +46,9 @@ pub struct Only {
 struct Search {
     call: Call,
     launch: LaunchKey,
+    /// The registrar stands in for a home that is not known.
     home: PlaceId,
+    is_home_known: bool,
     only: Option<u32>,
     found: BTreeMap<AgentId, Seen>,
     /// The launch's program, and a place from which its source can be fetched.
@@ -78,6 +80,7 @@ pub async fn inspect(
         call,
         launch,
         home,
+        is_home_known: silent.is_empty(),
         only,
         found: BTreeMap::new(),
         program: None,
@@ -212,7 +215,7 @@ impl Search {
             batch: self.call.own_name(&self.launch.batch),
             id: self.launch.id.to_string(),
             status,
-            home: directory.name(self.home()).to_owned(),
+            home: self.is_home_known.then(|| directory.name(self.home()).to_owned()),
             stopping,
             unlisted: live.saturating_sub(found.len() as u64),
             agents: found.into_iter().map(|seen| publish_agent(&directory, seen)).collect(),

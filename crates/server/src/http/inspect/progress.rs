@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use axum::extract::{Path, Query};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use waypoint_api::{BatchProgress, Batches, Code, FailedLaunch, Failures, Problem};
+use waypoint_api::{BatchProgress, Batches, Code, FailedLaunch, Failures, Problem, SILENCE_MAX};
+use waypoint_place::launchers::{Roll, Sighting};
 use waypoint_place::{InspectQuery, Name, Tally, Timestamp, View};
 
 use super::incomplete;
@@ -47,9 +48,15 @@ pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answer
     cuts.extend(sums.keys().nth(BATCHES_MAX - 1).cloned());
     let last: Option<Name> = cuts.into_iter().min();
     sums.retain(|name, _| last.as_ref().is_none_or(|last| name <= last));
-    let unreachable = call.place_names(&sweep.silent);
+    let silent = sweep.silent.into_iter().collect();
+    let (rolls, silent) =
+        call.briefly().ask_keepers(sums.keys().cloned().collect(), silent).await?;
+    let unreachable = call.place_names(&Vec::from_iter(silent));
     Ok(json(&Batches {
-        batches: sums.iter().map(|(name, sum)| publish(call.own_name(name), sum)).collect(),
+        batches: sums
+            .iter()
+            .map(|(name, sum)| publish(call.own_name(name), sum, &rolls[name]))
+            .collect(),
         next: last.map(|name| call.own_name(&name)),
         error: incomplete(&unreachable),
         unreachable,
@@ -66,7 +73,9 @@ fn add(sum: &mut Tally, tally: Tally) {
     sum.is_lost |= tally.is_lost;
 }
 
-fn publish(name: String, sum: &Tally) -> BatchProgress {
+fn publish(name: String, sum: &Tally, roll: &Roll) -> BatchProgress {
+    let awaited = roll.unfinished().filter(|it| !roll.is_cancelled && !it.launcher.is_replaced());
+    let is_sending = |it: &&Sighting| it.may_send() && it.silence < SILENCE_MAX;
     let now = wall_clock();
     let or_now = |time: Option<Timestamp>| time.unwrap_or(now).seconds_since_1970();
     let (began, end) = (or_now(sum.began), or_now(sum.last_ended.filter(|_| sum.running == 0)));
@@ -80,6 +89,8 @@ fn publish(name: String, sum: &Tally) -> BatchProgress {
         began,
         seconds: (end - began).max(0.0),
         partly_lost: sum.is_lost,
+        launchers_sending: roll.unfinished().filter(is_sending).count() as u64,
+        launchers_stopped: awaited.filter(|it| !is_sending(it)).count() as u64,
     }
 }
 

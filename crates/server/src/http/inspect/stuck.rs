@@ -21,6 +21,7 @@ use super::{Sweep, waits};
 use crate::http::body::json;
 use crate::http::gateway::Call;
 use crate::http::guard::Answered;
+use crate::http::status;
 
 /// Longer than a failover.
 const DEFAULT_OLDER_THAN_SECONDS: f64 = 5.0;
@@ -40,6 +41,8 @@ pub struct Threshold {
 /// What is known of the places that are waited for.
 struct Troubles {
     silent: BTreeSet<PlaceId>,
+    /// By name: why each halted place has halted, and what to do.
+    halts: BTreeMap<String, String>,
     full: BTreeSet<PlaceId>,
     short_of_room: BTreeSet<PlaceId>,
 }
@@ -60,7 +63,10 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     let unreachable = call.place_names(&sweep.silent);
     let failed_children = list_failed_children(&call, &sweep);
     let shortages = list_shortages(&call, &sweep);
-    let (groups, troubles) = merge(sweep);
+    let (groups, mut troubles) = merge(sweep);
+    if groups.keys().any(|(_, towards)| towards.is_some_and(|it| troubles.silent.contains(&it))) {
+        troubles.halts = find_halts(&call).await;
+    }
     let groups = rank(groups, &troubles).into_iter();
     let groups = groups.filter_map(|ranked| publish(&call, ranked, &troubles)).collect();
     let error = super::incomplete(&unreachable);
@@ -81,6 +87,12 @@ fn list_shortages(call: &Call, sweep: &Sweep) -> Vec<api::Shortage> {
         api::Shortage { node, lacks: resource, places: call.place_names(&places) }
     };
     all.into_iter().map(publish).collect()
+}
+
+async fn find_halts(call: &Call) -> BTreeMap<String, String> {
+    let map = call.gateway.node.map();
+    let places = status::gather(&map, &status::views(&call.gateway, &map).await).places;
+    places.into_iter().filter_map(|place| Some((place.name, place.halt?))).collect()
 }
 
 /// Earliest first.
@@ -138,7 +150,15 @@ fn merge(sweep: Sweep) -> (BTreeMap<Key, WaitGroup>, Troubles) {
             merged.entry((wait.cause, wait.towards)).or_default().absorb(group);
         }
     }
-    (merged, Troubles { silent: sweep.silent.into_iter().collect(), full, short_of_room })
+    (
+        merged,
+        Troubles {
+            silent: sweep.silent.into_iter().collect(),
+            halts: BTreeMap::new(),
+            full,
+            short_of_room,
+        },
+    )
 }
 
 struct Ranked {
@@ -203,6 +223,7 @@ impl Troubles {
     fn advise(&self, cause: Cause, place: PlaceId, name: &str) -> Option<String> {
         let make_room = format!("`waypoint place set {name} --capacity N` makes room");
         Some(match cause {
+            _ if let Some(halt) = self.halts.get(name) => format!("{name} has halted: {halt}"),
             _ if self.silent.contains(&place) => format!(
                 "{name} does not answer. Start its nodes (`waypoint status` names them), and these go \
                  on.\nOnly if its disks are gone for good: `waypoint place declare-lost {name}`"
