@@ -69,7 +69,7 @@ impl Client {
 
     /// An unused name, which takes no more room in the cluster once its batch is forgotten.
     pub async fn name_batch(&self) -> Result<String> {
-        let request = Request::new(Method::POST, &["batch-names"]);
+        let request = Request::new(Method::POST, &["names"]);
         Ok(self.call::<BatchName>(&mut Route::anywhere(), &request).await?.name)
     }
 

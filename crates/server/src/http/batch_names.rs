@@ -19,7 +19,7 @@ use super::guard::Answered;
 pub struct BatchNames(Mutex<HashMap<Name, (u64, u64)>>);
 
 /// Get an unused name for a batch, which takes no more room once the batch is forgotten.
-#[utoipa::path(post, path = "/v1/batch-names", operation_id = "name_batch",
+#[utoipa::path(post, path = "/v1/names", operation_id = "name_batch",
     tag = "launches", responses((status = OK, body = BatchName)))]
 pub async fn next(call: Call) -> Answered {
     let mut all = call.gateway.batch_names.0.lock();
