@@ -35,7 +35,7 @@ mod store;
 
 pub use agent::cancellation::{Cancellation, Kill};
 pub use agent::fingerprint::{Difference, Fingerprint};
-pub use agent::hints::{Hint, Hints, Holding, Holdings};
+pub use agent::hints::{Hint, Hints};
 pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 pub use agent::report::{Outcome, Report};
@@ -60,7 +60,9 @@ pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
 pub use host::long::{Step, Stepped};
 pub use host::{Boot, Context, Counters, FreeDisk, Headroom, MapFreshness, Output, Proposal, Room};
-pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
+pub use ids::{
+    AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Stamp, Timestamp,
+};
 pub use inspect::place_summary::{OldestDoubt, PlaceSummary};
 pub use leader::SteadyClock;
 pub use legacy::VersionedState;

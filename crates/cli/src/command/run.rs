@@ -137,7 +137,7 @@ impl Job {
         let mut cluster = Throwaway::start(&connection::this_binary()?, shape)?;
         let client = connection::connect(cluster.directory()).await?;
         tokio::select! {
-            outcome = async { self.launch_and_follow(&client, &client.name_batch().await?).await } => outcome,
+            outcome = async { self.launch_and_follow(&client, &name_batch(&client).await?).await } => outcome,
             error = interrupts.next() => Err(error),
             error = connection::watch(|| cluster.check()) => Err(error),
         }
@@ -147,7 +147,7 @@ impl Job {
         let mut interrupts = Interrupts::catch()?;
         let client = connection::connect_as(directory, token).await?;
         let batch = &tokio::select! {
-            batch = client.name_batch() => batch?,
+            batch = name_batch(&client) => batch?,
             error = interrupts.next() => return Err(error),
         };
         let outcome = tokio::select! {
@@ -198,7 +198,7 @@ impl Job {
         mut narrator: Narrator,
     ) -> Result<Outcome, Error> {
         let mut news = client.follow(batch, LAUNCH_ID);
-        let mut printed_bytes = 0;
+        let mut printed = String::new();
         let mut checks = tokio::time::interval(WAIT_CHECK_INTERVAL);
         loop {
             let progress = tokio::select! {
@@ -209,9 +209,15 @@ impl Job {
                 }
             };
             let Some(progress) = progress else { break };
-            self.show(&progress, printed_bytes, &mut narrator)?;
-            printed_bytes += progress.output.len();
+            self.show(&progress, printed.len(), &mut narrator)?;
+            printed += &progress.output;
             let Some(mut outcome) = progress.outcome else { continue };
+            // Some lines may have been shown before the gap was known.
+            if let Some(after_gap) = &mut outcome.output_after_gap {
+                let mut all = outcome.output.clone();
+                after_gap.iter().for_each(|line| all.push(line));
+                *after_gap = all.without(&printed);
+            }
             narrator.finish().inspect(|line| output::note(line));
             if self.shows_memory {
                 let peak = progress.trace.and_then(|trace| trace.peak);
@@ -254,6 +260,12 @@ impl Job {
         client.cancel(batch, None).await?;
         client.results(batch, true).try_collect::<Vec<_>>().await.map(drop)
     }
+}
+
+/// This is the run's first request, so the cluster may have yet to be founded.
+async fn name_batch(client: &Client) -> waypoint_client::Result<String> {
+    client.found().await?;
+    client.name_batch().await
 }
 
 /// Returns whether the work succeeded in the time that tidying up may take.

@@ -5,11 +5,13 @@ mod batch;
 mod cancel;
 pub mod claims;
 mod coverage;
+pub mod credits;
 pub mod inbound;
 pub mod launch;
 pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;
+pub mod output;
 mod witnessed;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +23,7 @@ use waypoint_machine::{ProgramHash, SavedState};
 pub use self::batch::Batch;
 pub use self::claims::Claim;
 use self::claims::Claims;
+pub use self::credits::{CreditDecision, Fill, Fills};
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{CHILD_BYTES, Effects, Launch};
 pub use self::outcomes::Outcomes;
@@ -346,20 +349,25 @@ impl Home {
 
     /// A launch's output from this byte on, its trace from this entry on, and any outcome.
     pub fn progress(&self, key: &LaunchKey, from: u64, notes_from: u64) -> Option<Reply> {
-        let reply = |output: &str, trace: Option<&Trace>, outcome| Reply::Progress {
-            output: output.get(from as usize..).unwrap_or_default().to_owned(),
+        let reply = |output: String, trace: Option<&Trace>, outcome| Reply::Progress {
+            output,
             trace: trace.map(|trace| trace.starting_at(notes_from)),
             outcome,
         };
         let batch = self.batches.get(&key.batch)?;
         if let Some(launch) = batch.running.get(&key.id) {
-            return Some(reply(launch.output(), launch.trace(), None));
+            let output = launch.output().get(from as usize..).unwrap_or_default();
+            return Some(reply(output.to_owned(), launch.trace(), None));
         }
         let Some(outcome) = batch.outcomes.get(&key.id) else {
-            return batch.awaited.contains(&key.id).then(|| reply("", None, None));
+            return batch.awaited.contains(&key.id).then(|| reply(String::new(), None, None));
         };
         let shown = batch.is_shown(&key.id).then(|| outcome.clone());
-        Some(reply(&outcome.output, outcome.trace.as_deref(), shown))
+        // The rest of an output that was reordered may not end at any position, so it comes only with the outcome.
+        if shown.is_none() && !outcome.arrival.is_empty() {
+            return Some(reply(String::new(), None, None));
+        }
+        Some(reply(outcome.output_unread_after(from as usize), outcome.trace.as_deref(), shown))
     }
 
     pub fn results(&self, batch: &Name, from: u64) -> Results {

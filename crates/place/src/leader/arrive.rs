@@ -5,13 +5,12 @@ use waypoint_machine::RefusalReason;
 
 use super::admission::is_crowded;
 use super::draft::Held;
-use super::room::Lack;
 use super::{Input, Leader};
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::home::{Inbound, Known, Verdict};
 use crate::host::{Context, Output};
-use crate::ids::{Era, PlaceId, Sequence};
+use crate::ids::{Era, Sequence};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
 
@@ -55,15 +54,13 @@ impl Leader {
             traveller.set_clock_by(self.clock.steady().with_time_of_day(context));
         }
         match message.body {
-            Body::Probe { floor, kind, attempt, .. } => {
-                match self.judge(context, message.to, kind, None) {
-                    Verdict::Accepted => {
-                        let message = answer(&message, Body::Want { attempt });
-                        self.outputs.push_back(Output::Send { message, is_retry: false });
-                    }
-                    refusal => self.record_verdict(&message, floor, kind, refusal),
+            Body::Probe { floor, kind, attempt, .. } => match self.judge(context, &message, kind) {
+                Verdict::Accepted => {
+                    let message = answer(&message, Body::Want { attempt });
+                    self.outputs.push_back(Output::Send { message, is_retry: false });
                 }
-            }
+                refusal => self.record_verdict(&message, floor, kind, refusal),
+            },
             Body::Offer { ref cargo, .. } => {
                 let is_launch = cargo.kind() == CargoKind::Launch;
                 if self.enqueue(Input::Offer(message)) {
@@ -81,19 +78,19 @@ impl Leader {
         state.listens_to(offer.from) && known(state, offer) == Some(Known::New)
     }
 
-    /// Chooses the verdict, and changes nothing. `at` is the place that the offer names, which is not
+    /// Chooses the verdict, and changes nothing. The place that the offer names is not
     /// this one if it has retired and this is its successor.
-    fn judge(
-        &self,
-        context: Context<'_>,
-        at: PlaceId,
-        kind: CargoKind,
-        cargo: Option<&Cargo>,
-    ) -> Verdict {
-        let state = self.draft.state();
+    fn judge(&self, context: Context<'_>, offer: &Message, kind: CargoKind) -> Verdict {
+        let (state, at) = (self.draft.state(), offer.to);
+        let (cargo, source_excess) = match &offer.body {
+            Body::Offer { cargo: cargo @ Cargo::Agent(it), .. } => (Some(cargo), it.source_excess),
+            Body::Offer { cargo, .. } => (Some(cargo), None),
+            Body::Probe { source_excess, .. } => (None, *source_excess),
+            _ => (None, None),
+        };
         let has_room = || match cargo {
             Some(cargo @ Cargo::Agent(traveller)) => {
-                self.lack_for(context, traveller.terms.launch.owner(), cargo.size_bytes()).is_none()
+                self.has_room_for_arrival(context, traveller, cargo.size_bytes())
             }
             _ => true,
         };
@@ -104,10 +101,7 @@ impl Leader {
             self.judge_launch(context, at, launch)
         } else if at != state.id || state.lifecycle != Lifecycle::Open {
             Verdict::Refused(RefusalReason::Retired)
-        } else if state.residents.agents() >= state.capacity
-            || context.is_short_of_disk
-            || !has_room()
-        {
+        } else if !state.has_capacity(source_excess) || context.is_short_of_disk || !has_room() {
             Verdict::Refused(RefusalReason::Full)
         } else {
             Verdict::Accepted
@@ -141,7 +135,10 @@ impl Leader {
     /// Decides an offer that has reached the front of the input queue.
     pub(super) fn decide(&mut self, context: Context<'_>, mut message: Message) {
         let was_queued = self.queued_offers.remove(&(message.to, message.from, message.sequence));
-        let Body::Offer { floor, ref cargo } = message.body else { return };
+        let Body::Offer { floor, stamp, ref cargo } = message.body else { return };
+        if stamp > self.draft.state().stamp && self.is_undecided(&message) {
+            self.draft.change_without_urgency(Change::Stamp(stamp), context);
+        }
         let kind = cargo.kind();
         self.queued_launches -= usize::from(was_queued && kind == CargoKind::Launch);
         let has_code = message.programs().all(|program| context.programs.contains_key(&program));
@@ -161,17 +158,13 @@ impl Leader {
             && context.directory.open_after(message.from).next().is_some();
         let mut verdict = match lacks_witness {
             true => Verdict::Refused(RefusalReason::Full),
-            false => self.judge(context, message.to, kind, Some(cargo)),
+            false => self.judge(context, &message, kind),
         };
-        if let Cargo::Agent(traveller) = cargo {
-            let launch = &traveller.terms.launch;
-            if verdict == Verdict::Accepted {
-                self.blame.note_growth(launch);
-            } else if self.lack_for(context, launch.owner(), cargo.size_bytes())
-                == Some(Lack::Memory)
-            {
-                self.blame_arrival(context, launch);
-            }
+        if let Cargo::Agent(traveller) = cargo
+            && verdict != Verdict::Accepted
+            && !self.has_room_for_arrival(context, traveller, cargo.size_bytes())
+        {
+            self.shortage.note_refusal(context.now);
         }
         // A witness's copies are counted as part of their launches, and not as letters.
         let counted_as = match cargo {

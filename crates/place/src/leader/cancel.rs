@@ -6,7 +6,7 @@ use crate::agent::cancellation::{Cancellation, Kill};
 use crate::agent::resident::Resident;
 use crate::command::{Command, Reply};
 use crate::host::Context;
-use crate::ids::{LaunchKey, Name, PlaceId, ResidentId};
+use crate::ids::{LaunchKey, Name, PlaceId};
 use crate::record::Change;
 use crate::state::State;
 
@@ -34,14 +34,12 @@ impl Leader {
     pub(super) fn cancellation_of(
         &self,
         context: Context<'_>,
-        id: ResidentId,
         resident: &Resident,
     ) -> Option<Cancellation> {
         Cancellation::strongest([
             resident.cancellation(),
             self.draft.state().cancellation_of(resident),
             context.hints.cancellation_of(resident),
-            self.shortage.cancellation_of(id),
         ])
     }
 }

@@ -15,7 +15,6 @@ use waypoint_machine::RefusalReason;
 use super::Leader;
 use super::admission::{Destinations, PARTS_PER_AGENT, weight};
 use super::clock::SteadyClock;
-use super::outage::Outages;
 use super::window::Windows;
 use crate::agent::resident::{Clocks, Wait};
 use crate::handoff::letter::Letter;
@@ -54,7 +53,6 @@ pub struct Transmitter {
     full: BTreeSet<PlaceId>,
     /// The greatest slowdown by which any timer has been stretched.
     slowdown: u32,
-    pub outages: Outages,
 }
 
 #[derive(Clone, Copy)]
@@ -246,13 +244,11 @@ impl Transmitter {
             // The item is gone if its destination has been declared lost, which needs no verdict.
             let Some(cargo) = cargo(committed, key) else {
                 self.windows.release(key);
-                self.outages.end(key.0);
                 continue;
             };
             let probes = attempts.probes.saturating_add(1);
             let pause = retry_after(context, probes);
             self.destinations.hear_nothing(now, key.0, probes);
-            self.outages.note_probe(now, key.0, &cargo);
             self.track(key, Attempts { due: now + pause, probes, ..attempts });
             outputs.push_back(Output::Send {
                 message: probe(committed, key, &cargo, probes),
@@ -298,22 +294,24 @@ fn cargo(committed: &State, (to, sequence): Key) -> Option<Cargo> {
 fn offer(committed: &State, (to, sequence): Key, mut cargo: Cargo, clocks: Clocks) -> Message {
     if let Cargo::Agent(traveller) = &mut cargo {
         traveller.clocks = traveller.last_reading.and(Some(clocks));
+        traveller.source_excess = committed.excess_behind(to, sequence);
     }
     Message {
         from: committed.id,
         to,
         sequence,
-        body: Body::Offer { floor: committed.outbox.floor(to), cargo },
+        body: Body::Offer { floor: committed.outbox.floor(to), stamp: committed.stamp, cargo },
     }
 }
 
 fn probe(committed: &State, (to, sequence): Key, cargo: &Cargo, attempt: u32) -> Message {
     let (floor, cargo_bytes) = (committed.outbox.floor(to), cargo.size_bytes() as u64);
+    let source_excess = committed.excess_behind(to, sequence);
     Message {
         from: committed.id,
         to,
         sequence,
-        body: Body::Probe { floor, kind: cargo.kind(), cargo_bytes, attempt },
+        body: Body::Probe { floor, kind: cargo.kind(), cargo_bytes, attempt, source_excess },
     }
 }
 

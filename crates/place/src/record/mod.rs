@@ -21,9 +21,9 @@ use crate::agent::resident::{Form, Resident, Wait};
 use crate::command::{Document, LossRecoveryOrder, Once, Salvaged};
 use crate::common::delta::Delta;
 use crate::handoff::letter::Letter;
-use crate::home::Verdict;
+use crate::home::{CreditDecision, Verdict};
 use crate::ids::{
-    AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp,
+    AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp,
 };
 use crate::launchers::Launcher;
 use crate::state::CopyChange;
@@ -168,6 +168,18 @@ pub enum Change {
     Remember {
         once: Once,
         answers: Vec<Answer>,
+    },
+    /// At a home: what becomes of a launch's machines that wait for credit.
+    Credit {
+        home: PlaceId,
+        launch: Box<LaunchKey>,
+        decision: CreditDecision,
+    },
+    /// Raises the place's stamp to that of an offer.
+    Stamp(Stamp),
+    /// Sets [`State::standstill_bytes`](crate::State).
+    Standstill {
+        bytes: u64,
     },
     Backup(BackupChange),
     /// About the second copies of outcomes.

@@ -290,6 +290,9 @@ impl State {
         let mut effects = Effects::new(self.clock);
         let old_bytes = launch.size_bytes();
         act(launch, &mut effects);
+        if launch.credit_waiters() > 0 {
+            events.push(Event::CreditMayBeDue(home, Box::new(key.clone())));
+        }
         // A rebuilt launch waits to be judged, because a witness may have the outcome that it had before.
         let has_ended = launch.has_ended() && !launch.is_rebuilt();
         let owes_joins = launch.owed_places().next().is_some();
@@ -337,6 +340,10 @@ impl State {
     ) {
         for (address, wakeup) in effects.wakeups {
             self.answer(address, key, wakeup, events);
+        }
+        for (place, news) in effects.share_news {
+            let letter = Letter::Share { launch: key.clone(), news };
+            self.outbox.push(place, Item::letter(letter), events);
         }
         for (agent, due, is_set) in effects.alarms {
             let alarm = (due, Alarm::Receive { home, launch: key.clone(), agent });

@@ -6,6 +6,7 @@
 mod backlog;
 mod backup;
 mod cancellation;
+mod capacity;
 mod claims;
 mod fence;
 mod flush;
@@ -39,6 +40,7 @@ pub use session::{Recalled, Sessions};
 use witness::Witness;
 
 use crate::agent::cancellation::{Cancellation, Cancellations, Target};
+use crate::agent::credit::ShareNews;
 use crate::agent::launch::KnownLaunch;
 use crate::agent::post::Address;
 use crate::agent::resident::{Alarm, Wakeup};
@@ -49,7 +51,7 @@ use crate::common::ledger::{Ledger, Usage};
 use crate::common::name_set::NameSet;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::{Home, Launch, Verdict};
-use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
+use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp};
 use crate::launchers::Launchers;
 use crate::record::{Change, Lifecycle};
 
@@ -100,6 +102,9 @@ pub struct State {
     pub(crate) sessions: Sessions,
     pub(crate) launchers: Launchers,
     pub(crate) document: Document,
+    pub(crate) stamp: Stamp,
+    /// What launches hold here that can go on only with more memory. See `leader/gridlock.rs`.
+    pub(crate) standstill_bytes: u64,
     pub(crate) backup: backup::BackupState,
 }
 
@@ -119,6 +124,8 @@ pub enum Event {
     CopiesOwed,
     /// A block of this batch's outcomes is full.
     BlockFull { home: PlaceId, batch: Name },
+    /// This launch at this home has changed, and has machines that wait for credit.
+    CreditMayBeDue(PlaceId, Box<LaunchKey>),
 }
 
 /// Statistics about a place, for display.
@@ -172,6 +179,8 @@ impl State {
             sessions: Sessions::default(),
             launchers: Launchers::default(),
             document: Document::default(),
+            stamp: Stamp::NONE,
+            standstill_bytes: 0,
             backup: Default::default(),
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
@@ -318,6 +327,9 @@ impl State {
             Change::Remove { id } => drop(self.take(id)),
             Change::Mail { to, letter } => {
                 self.loss_recovery.notice_letter(to, &letter);
+                if let Letter::Posts(posts) = &*letter {
+                    self.stamp = self.stamp.max(posts.stamp);
+                }
                 match *letter {
                     Letter::Posts(posts) if self.is_here(to) => self.read_posts(to, posts, events),
                     Letter::Wakeup { resident, wakeup, .. } if self.is_here(to) => {
@@ -356,6 +368,11 @@ impl State {
                     launch.answer_join(to, effects)
                 })
             }
+            Change::Credit { home, launch, decision } => {
+                self.with_launch(home, &launch, events, |launch, effects| {
+                    launch.apply_credit(decision, effects)
+                })
+            }
             Change::Cancel { home, launch, reason } => self.cancel(home, &launch, reason, events),
             Change::CancelBatch(batch, reason) => self.cancel_batch(batch, reason, events),
             Change::HoldLaunches { batch, holder, now, until } => {
@@ -374,7 +391,9 @@ impl State {
                 self.end_handover(from, is_taken_over, events)
             }
             Change::Fence(losses) => self.fence(losses, events),
+            Change::Stamp(stamp) => self.stamp = self.stamp.max(stamp),
             Change::Backup(change) => self.apply_backup(change),
+            Change::Standstill { bytes } => self.standstill_bytes = bytes,
             Change::Halt => self.is_halted = true,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
@@ -419,6 +438,11 @@ impl State {
                     launch.hear_of_stranded(agent, *report)
                 });
             }
+            Letter::Share { launch, news: ShareNews::Stalled(stall) } => {
+                self.with_launch(at, &launch, events, |launch, _| launch.hear_of_stall(from, stall))
+            }
+            // Only the leader acts on this.
+            Letter::Share { news: ShareNews::GoAhead | ShareNews::Standstill, .. } => {}
             Letter::LiveAgents(all) => {
                 for (launch, live_agents) in all {
                     self.with_launch(at, &launch, events, |launch, _| {
