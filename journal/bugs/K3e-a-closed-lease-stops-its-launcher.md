@@ -20,3 +20,5 @@ The second case of the Python test below is expected to fail.
 **Tests.** `a_paused_launcher_and_a_reader_that_lacks_its_launches_never_both_succeed` in `crates/cli/tests/cluster/scripts.rs`, and `test_a_launcher_whose_lease_was_closed_during_a_pause_sends_no_more` in `python/tests/test_client.py`.
 
 **Cost.** Such a launcher must be repeated, where it used to send the rest. After 6 s of silence, any launcher waits for all three places that keep its lease before it sends more. It used to wait for them only at its end.
+
+**Since then.** [Launchers and attempts](../decisions/155-launchers-and-attempts.md) replaced leases, which closed what was open here.

@@ -1,4 +1,4 @@
-# K3i. Any launcher passes for the repeat of one that died before its first line (open)
+# K3i. Any launcher passes for the repeat of one that died before its first line
 
 **How it showed.** A tester of the clients found it. Two `launch` commands had different inputs. One was killed while it waited for its first line, and the other then finished.
 `results --wait` exited 0 without the dead one's share.
@@ -13,3 +13,5 @@ To tell the two apart, launchers would have to learn of each other and say so in
 It is just like a repeat, because the dead one never saw its own input. Only a name that the user gives to each launcher could close that.
 
 **The test** is `a_launcher_with_other_input_is_no_repeat_of_one_that_died_before_its_first_line`, which is expected to fail. Both tests are in `crates/place/tests/transcripts/clients.rs`.
+
+**Since then.** [Launchers and attempts](../decisions/155-launchers-and-attempts.md) replaced leases, which closed what was open here.

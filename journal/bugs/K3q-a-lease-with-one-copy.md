@@ -1,4 +1,4 @@
-# K3q. A lease that missed two of its places in an outage is lost with the third (open)
+# K3q. A lease that missed two of its places in an outage is lost with the third
 
 **How it showed.** A tester who read [K3n's fix](K3n-leases-at-one-place.md) found it. Two of a batch's three lease places were down for 45 s, while a `launch` sent one launch and was killed. They returned, and later the third was
 declared lost. `results --wait` exited 0, although the launcher had not sent everything. No acknowledged launch was missing.
@@ -12,3 +12,5 @@ It does so for up to 4,096 leases at a time. The cost is one waiting request for
 That is a new protocol, and K3n's letters have already [caused a stall](K3t-frozen-behind-a-lease.md), so we did not build it among the last fixes of the round. It is the fix to try next.
 
 **The tests** are the cases `clients:lease-outlasts-an-outage-and-a-loss`, and for what is left `clients:lease-outlasts-its-gateway-and-a-loss`, which is expected to fail.
+
+**Since then.** [Launchers and attempts](../decisions/155-launchers-and-attempts.md) replaced leases, which closed what was open here.

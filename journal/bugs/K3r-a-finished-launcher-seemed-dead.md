@@ -14,3 +14,5 @@ A tester of the clients found it.
 
 **Still open (K3s).** Over 1,024 later launchers of the same batch displace the lease as before. Without a limit, the list that a reader polls would grow without bound. Repairing the stale copy on a read would help only
 a batch that is read in time. A full fix needs the three places to tell each other of the end, which was not built. `a_finished_lease_outlasts_the_launchers_of_its_own_batch` shows it, and is expected to fail.
+
+**Since then.** [Launchers and attempts](../decisions/155-launchers-and-attempts.md) replaced leases, which closed what was open here.

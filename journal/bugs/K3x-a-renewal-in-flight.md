@@ -1,4 +1,4 @@
-# K3x. A dead launcher's last renewal can still undo its repeat (open)
+# K3x. A dead launcher's last renewal can still undo its repeat
 
 **How it showed.** A tester who read [K3w's fix](K3w-a-late-write-undid-a-repeat.md) found it. If the link returned half a second after the repeat, `results --wait` printed every outcome and exited 1. It is older than that fix.
 
@@ -14,3 +14,5 @@
 A safe fix must know whether the renewal was made before the repeat finished. Nothing that a place stores shows that, and two launchers' clocks cannot be trusted to. The error is on the safe side: every outcome is printed.
 
 **The test** is the case `clients:repeat-outlasts-a-late-renewal`, which is expected to fail. It sends the late renewal itself, so that it does not depend on timing.
+
+**Since then.** [Launchers and attempts](../decisions/155-launchers-and-attempts.md) replaced leases, which closed what was open here.

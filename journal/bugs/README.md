@@ -125,21 +125,21 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K3b](K3b-paused-launcher-is-overlooked.md) | A paused launcher could still go unnoticed, by a reader or by itself. |
 | [K3c](K3c-a-loss-hid-a-paused-launcher.md) | After two losses, `results --wait` did not say that it had given up on a launcher. |
 | [K3d](K3d-another-launcher-hid-a-paused-one.md) | If another launcher finished, `results --wait` exited 0 without a paused one's later launches. |
-| [K3e](K3e-a-closed-lease-stops-its-launcher.md) | `results --wait` exited 0 without the launches of a paused launcher that another had been taken to repeat (K3l, a request under way, is open). |
+| [K3e](K3e-a-closed-lease-stops-its-launcher.md) | `results --wait` exited 0 without the launches of a paused launcher that another had been taken to repeat. |
 | [K3f](K3f-a-repeat-with-refused-ids.md) | After two losses and a killed launcher, repeating the launch did not help `results`. |
 | [K3h](K3h-ctrl-c-passed-for-a-failure.md) | After Ctrl-C had stopped a Python launcher, `results --wait` exited 0 with outcomes missing. |
-| [K3i](K3i-a-launcher-that-died-before-its-first-line.md) | If a launcher dies before its first line, any other that finishes passes for its repeat (open). |
+| [K3i](K3i-a-launcher-that-died-before-its-first-line.md) | If a launcher dies before its first line, any other that finishes passes for its repeat. |
 | [K3k](K3k-a-loss-in-the-input-finished-the-lease.md) | In the Python client, a `PlaceLost` from the caller's own input finished the launcher's lease. |
 | [K3m](K3m-a-retirement-dropped-leases.md) | `place retire` dropped the place's leases, so `results --wait` exited 0 with outcomes missing. |
 | [K3n](K3n-leases-at-one-place.md) | All copies of a lease could be at one place, and after its loss `results --wait` exited 0 beside a dead launcher. |
 | [K3p](K3p-a-late-renewal-reopened-a-lease.md) | In the Python client, a last renewal could reopen a lease that had finished. |
-| [K3r](K3r-a-finished-launcher-seemed-dead.md) | After many later launchers, one that had finished was taken for one that had died. K3s is open. |
-| [K3q](K3q-a-lease-with-one-copy.md) | A lease that missed two of its places in an outage is lost with the third (open). |
+| [K3r](K3r-a-finished-launcher-seemed-dead.md) | After many later launchers, one that had finished was taken for one that had died. |
+| [K3q](K3q-a-lease-with-one-copy.md) | A lease that missed two of its places in an outage is lost with the third. |
 | [K3t](K3t-frozen-behind-a-lease.md) | A retiring place froze while it owed a lease to a place that was down, and held up other launches. |
 | [K3u](K3u-frozen-behind-a-letter.md) | A retiring place that owes a letter to a place that is down holds up other work. It is open. |
 | [K3v](K3v-finished-leases-slowed-others.md) | One owner's finished leases slowed other owners, and restarts. |
 | [K3w](K3w-a-late-write-undid-a-repeat.md) | A dead launcher's last write arrived late, and undid its repeat. |
-| [K3x](K3x-a-renewal-in-flight.md) | A dead launcher's last renewal can still undo its repeat (open). |
+| [K3x](K3x-a-renewal-in-flight.md) | A dead launcher's last renewal can still undo its repeat. |
 | [K3y](K3y-a-lost-renewal-ended-the-repeats.md) | A renewal that no place stored ended the repeats of one that was stored. |
 | [K3z](K3z-a-revocation-ended-the-repeats.md) | The revocation of a dead launcher's token ended the repeats of its lease. |
 | [K3o](K3o-a-write-that-was-stored-late.md) | A renewal that one place stored late was not repeated at those that had refused it. |
