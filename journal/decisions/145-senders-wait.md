@@ -42,6 +42,7 @@ An agent that neither sends nor spawns carries one more byte, and never asks.
 ## Measured
 
 On three hosts of 3 GB, with a debug build on a shared machine, the largest node held 504 MB in `runaway:fork_loop`, 526 MB in `full_mailboxes` and 561 MB in `endless_rows`. Another owner waited 2.1 s at most.
+Sixty endless trees of tiny agents took it to 1,286 MB, where [H1e](../bugs/H1e-tiny-agents.md) had measured 1,420. On hosts of 1 GB, 99,000 children at once finished in 467 MB. Each of these ran once.
 
 **Cost.** A runaway whose agents sleep, poll or add rows is no longer stopped. A sender of large messages waits a round trip to its home for each. That was not timed.
 A mailbox may exceed its budget by two credits and one step for each sender. Arrivals and letters that wait for each other's room are not part of a standstill, and so never fail.

@@ -2,6 +2,8 @@
 
 from waypoint import me, send, sleep, spawn, travel
 
+from trail import Trail
+
 
 def deaf(parent, place):
     travel(place)
@@ -10,6 +12,7 @@ def deaf(parent, place):
 
 def main(launch, place, messages):
     stage = "flooding"
+    Trail(launch, "main").mark(stage)
     child = spawn(deaf, me(), place)
     for number in range(messages):
         send(child, number)

@@ -38,6 +38,7 @@ pub fn flood(draw: &mut Draw<'_>) -> Plan {
     let ending = Ending::Fails { kind: "BudgetExceeded", place: draw.start(), variable };
     let mut plan = Plan::new(source!("flood"), arguments, ending);
     plan.limits.mailbox = 4;
+    plan.marks("main", "flooding", [&draw.start()]);
     Plan { failures: vec!["BudgetExceeded"], dead_letters: messages, ..plan }
 }
 
