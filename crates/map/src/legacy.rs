@@ -69,6 +69,7 @@ impl From<ClusterMap> for crate::ClusterMap {
             backup: None,
             restoration: None,
             cluster_version: cluster_version(),
+            audit: None,
         }
     }
 }

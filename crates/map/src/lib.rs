@@ -92,6 +92,16 @@ pub struct ClusterMap {
     /// The version in which the cluster stores and sends everything. See [`waypoint_place::SUPPORTED_VERSIONS`].
     #[serde(default = "legacy::cluster_version")]
     pub cluster_version: u8,
+    #[serde(default)]
+    pub audit: Option<Audit>,
+}
+
+/// Places that may go on from old copies, and must first learn what the others remember of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    /// It changes whenever a place is added.
+    pub number: u64,
+    pub places: BTreeSet<PlaceId>,
 }
 
 /// A retiring place that is empty, and is handing over to its successor.
@@ -210,6 +220,7 @@ impl ClusterMap {
             founding: Founding::default(),
             backup: None,
             restoration: None,
+            audit: None,
         }
     }
 
@@ -317,6 +328,7 @@ impl ClusterMap {
         directory.backup = self.backup.map(|backup| backup.order);
         directory.cluster_version = self.cluster_version;
         directory.restoration = self.restoration;
+        directory.audited = self.audit.clone().unwrap_or_default().places;
         let nodes = self.places.iter().map(|it| it.replicas.iter().map(|node| node.0).collect());
         directory.nodes = nodes.collect();
         directory

@@ -66,6 +66,7 @@ pub struct Directory {
     pub restoration: Option<Restoration>,
     /// The version in which the cluster stores and sends everything.
     pub cluster_version: u8,
+    pub audited: BTreeSet<PlaceId>,
     /// For each place, the numbers of the nodes that have its replicas.
     pub nodes: Vec<Vec<u32>>,
 }
@@ -90,6 +91,7 @@ impl Directory {
             open_names_json,
             backup,
             restoration,
+            audited: BTreeSet::new(),
             nodes,
         }
     }

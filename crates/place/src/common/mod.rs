@@ -6,5 +6,6 @@ pub mod delta;
 pub mod directory;
 pub mod encoding;
 pub mod ledger;
+pub mod name_set;
 pub mod sizes;
 pub mod version;
