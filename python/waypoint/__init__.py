@@ -8,6 +8,7 @@ The *waits* are `go`, `travel`, `join`, `receive`, `sleep` and remote calls. All
 from one wait to the next is a *step*, which is atomic, and whose effects apply exactly once.
 """
 
+import datetime as _datetime
 import typing as _typing
 from collections import abc as _abc
 
@@ -15,7 +16,8 @@ __all__ = [
     "AgentFailed", "Cancelled", "Deadlock", "Gone", "Handle", "Moved", "NoSuchResource",
     "Reference", "Refusal",
     "Refused", "Table", "agent", "copy", "go", "here", "me", "move", "now", "places", "randbytes",
-    "random", "rebind", "receive", "ref", "resource", "send", "sleep", "spawn", "travel",
+    "random", "rebind", "receive", "ref", "resource", "send", "sleep", "sleep_until", "spawn",
+    "travel",
 ]  # fmt: skip
 
 _Value = _typing.TypeVar("_Value")
@@ -160,6 +162,11 @@ def receive(timeout: float | None = None) -> _typing.Any:
 def sleep(seconds: float) -> None:
     """A durable wait: it outlasts any crash."""
     raise _only_in_an_agent("sleep")
+
+
+def sleep_until(t: float | _datetime.datetime) -> None:
+    """A durable wait until `now()` is at least `t`, which may also be a `datetime`."""
+    raise _only_in_an_agent("sleep_until")
 
 
 def now() -> float:

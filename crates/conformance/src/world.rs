@@ -184,7 +184,7 @@ impl World {
                 return self.hop(machine, me, destination);
             }
             Request::Go { .. } => Wait::Answered(Answer::Refused(RefusalReason::Unknown)),
-            Request::Sleep { .. } => Wait::Answered(Answer::Done),
+            Request::Sleep { .. } | Request::SleepUntil { .. } => Wait::Answered(Answer::Done),
             Request::Receive { timeout_seconds } => {
                 Wait::Message { is_timed: timeout_seconds.is_some() }
             }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
 pub use waypoint_map::{Incarnation, PROTOCOL_VERSION};
 use waypoint_map::{NodeId, Report};
-use waypoint_place::{Body, Command, Hint, Message, Moment, PlaceId, Reply, Timestamp};
+use waypoint_place::{Body, Command, Hint, Message, Moment, PlaceId, Reply, Timestamp, Uptime};
 
 use crate::disk::{Entry, GroupId};
 use crate::exclusion::{Pledge, Stance};
@@ -313,6 +313,8 @@ pub enum Item {
         lane: Option<Lane>,
         padding: Bytes,
     },
+    /// See `node/uptimes.rs`.
+    Uptimes(Vec<Uptime>),
 }
 
 /// A message between the replicas of a group. `held_by_all` is the index up to which every replica has
@@ -533,7 +535,7 @@ impl Item {
             Item::Mark { lane, .. } | Item::Sample { lane, .. } => *lane,
             Item::Place { message, .. } => match message.body {
                 Body::Offer { .. } | Body::Probe { .. } => by_size(message.cargo_bytes()),
-                Body::Want { .. } | Body::Verdict { .. } => Lane::Control,
+                _ => Lane::Control,
             },
             Item::Command { .. } | Item::Reply { .. } | Item::Module(_) => by_size(size_bytes),
             // Metrics include a page of history, which must not delay a ping.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use waypoint_place::Boot;
+use waypoint_place::Uptimes;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
@@ -122,12 +122,9 @@ pub struct Settings {
     // that is short of memory.
     /// How much memory the node's host has for it, if that is known. See `account.rs`.
     pub memory_bytes: Option<u64>,
-    // With this, a cluster of one counts the time for which its node was down. Without it, a sleep
-    // was 13 s late after an outage of 12 s (journal/bugs/K7e-late-sleeps-on-one-node.md). It is off
-    // here because only the host knows its boot. `serve` sets it. Set it in a test of such a
-    // restart.
-    /// The boot of the node's host, if that is known.
-    pub boot: Option<Boot>,
+    /// What the host knows of its own boot, and has stored of others. Without it, a wait is late by as long
+    /// as its place was idle or down, if all its replicas restart.
+    pub uptimes: Option<Uptimes>,
 
     // More threads let one node use a large machine. With one, three nodes on 32 cores made under a
     // third of what sixteen made (journal/decisions/110-replicas-on-any-thread.md). The default is one
@@ -243,7 +240,7 @@ impl Default for Settings {
             unsynced_bytes_max: 64 << 20,
             load_bytes_max: 1 << 30,
             memory_bytes: None,
-            boot: None,
+            uptimes: None,
             replica_threads: 1,
             batch_cost_min: 32,
             batch_cost_max: 512,

@@ -126,7 +126,7 @@ fn main() {
         now: Moment(0),
         wall_clock: Timestamp(0),
         wall_clocks_heard: None,
-        boot: None,
+        uptimes: None,
         directory: &Arc::new(Directory::new((0..PLACES).map(listing).collect(), PLACES)),
         map_freshness: MapFreshness::default(),
         programs: &[(program.hash(), program.clone())].into_iter().collect(),

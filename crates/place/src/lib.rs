@@ -57,7 +57,9 @@ pub use common::ledger::Usage;
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
 pub use host::long::{Step, Stepped};
-pub use host::{Boot, Context, Counters, FreeDisk, Headroom, MapFreshness, Output, Proposal, Room};
+pub use host::{
+    Context, Counters, FreeDisk, Headroom, MapFreshness, Output, Proposal, Room, Uptime, Uptimes,
+};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
 pub use inspect::place_summary::{OldestDoubt, PlaceSummary};
 pub use leader::SteadyClock;

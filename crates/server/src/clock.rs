@@ -5,9 +5,10 @@ use std::time::{Duration, Instant, SystemTime};
 use rustix::time::{ClockId, clock_gettime};
 use twox_hash::XxHash3_64;
 use waypoint_node::Now;
-use waypoint_place::{Boot, Moment, Timestamp};
+use waypoint_place::{Moment, Timestamp, Uptime};
 
 /// A monotonic clock. Its moments count microseconds from when the clock was started.
+#[derive(Clone, Copy)]
 pub struct Clock {
     started: Instant,
     uptime_at_start: Duration,
@@ -19,9 +20,14 @@ impl Clock {
         Clock { started: Instant::now(), uptime_at_start }
     }
 
-    pub fn boot(&self) -> Option<Boot> {
-        let id = XxHash3_64::oneshot(boot_id()?.as_bytes());
-        Some(Boot { id, uptime_micros: self.uptime_at_start.as_micros() as u64 })
+    /// The host's uptime at moment 0.
+    pub fn uptime_at_start(&self) -> Uptime {
+        // A container may have an uptime of its own, which then counts as another boot.
+        let offsets = std::fs::read_to_string("/proc/self/timens_offsets").ok();
+        let offsets = offsets.filter(|it| it.contains(|digit| matches!(digit, '1'..='9')));
+        let name = boot_id().map(|id| id + &offsets.unwrap_or_default());
+        let boot = name.map_or(wall_clock().0, |name| XxHash3_64::oneshot(name.as_bytes()));
+        Uptime { boot, micros: self.uptime_at_start.as_micros() as i64 }
     }
 
     pub fn now(&self) -> Now {

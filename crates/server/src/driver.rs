@@ -30,6 +30,7 @@ use crate::pool::Pool;
 use crate::process;
 use crate::set_aside::set_aside;
 use crate::transport::{Event, Transport};
+use crate::uptimes::UptimeWriter;
 
 /// Bounds a round, so that a flood of inputs cannot delay the node's pings and acknowledgements.
 const INPUTS_PER_ADVANCE_MAX: usize = 1024;
@@ -107,6 +108,7 @@ pub struct Driver {
     pub cluster: Cluster,
     pub data_path: PathBuf,
     pub clock: Clock,
+    pub uptimes: UptimeWriter,
     pub inbox: Arc<Inbox>,
     pub log: LogWriter,
     pub transport: Arc<Transport>,
@@ -180,6 +182,7 @@ impl Driver {
                 return self.finish();
             }
 
+            self.uptimes.update(self.node.uptimes());
             self.event_log.note_round(began.moment, &mut self.node);
             let deadlines =
                 self.node.next_deadline().into_iter().chain(self.event_log.next_deadline());

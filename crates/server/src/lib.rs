@@ -37,6 +37,7 @@ mod recovery;
 mod serve;
 mod set_aside;
 pub mod transport;
+mod uptimes;
 mod usage;
 mod watermark;
 

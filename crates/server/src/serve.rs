@@ -28,6 +28,7 @@ use crate::pace::Pace;
 use crate::process::{self, StopSignals};
 use crate::recovery::recover;
 use crate::transport::Transport;
+use crate::uptimes::{self, UptimeWriter};
 use crate::usage::Meters;
 use crate::watermark::WatermarkFile;
 
@@ -127,7 +128,7 @@ fn assemble(
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
     let (log, node) = recover(
-        &Settings { boot: clock.boot(), ..settings.clone() },
+        &Settings { uptimes: Some(uptimes::read(data.path(), id, &clock)), ..settings.clone() },
         &Arc::new(cluster.map().clone()),
         id,
         data,
@@ -174,6 +175,7 @@ fn assemble(
         cluster: cluster.clone(),
         data_path: data.path().to_owned(),
         event_log: EventLog::new(clock.now().moment),
+        uptimes: UptimeWriter::start(data.path(), clock),
         clock,
         log: LogWriter::start(log, watermark, cores, Arc::clone(&inbox), meters)?,
         inbox,

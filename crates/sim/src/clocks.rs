@@ -146,9 +146,7 @@ fn no_wait_ends_early_if_every_node_restarts_and_one_clock_is_wrong_before_or_af
     }
 }
 
-/// This is the open bug K7h, which the README lists among the known issues.
 #[test]
-#[should_panic = " took "]
 fn no_wait_ends_early_if_every_node_restarts_and_every_clock_is_then_ahead() {
     require_waits_to_keep_their_length(async |sim| {
         sim.sleep(PHASE).await;
@@ -159,6 +157,49 @@ fn no_wait_ends_early_if_every_node_restarts_and_every_clock_is_then_ahead() {
         jump(sim, &NODES, -THREE_DAYS_US);
         Ok(())
     });
+}
+
+#[test]
+fn an_outage_counts_if_any_one_host_stayed_on() {
+    for stays_on in NODES {
+        require_waits_to_keep_their_length(async |sim| {
+            sim.sleep(PHASE).await;
+            for node in NODES {
+                sim.world()
+                    .stop(node, if node == stays_on { Stop::Killed } else { Stop::PowerLost })?;
+            }
+            jump(sim, &NODES, THREE_DAYS_US);
+            sim.sleep(PHASE).await;
+            NODES.iter().try_for_each(|node| sim.world().start(*node))?;
+            sim.sleep(PHASE).await;
+            jump(sim, &NODES, -THREE_DAYS_US);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_of_every_host_makes_an_idle_places_wait_late_by_little_more_than_the_outage() {
+    for nodes in [&NODES[..1], &NODES] {
+        let sim = &Sim::unobserved(Scenario::calm(nodes.len() as _));
+        let told = sim.drive(async {
+            sim.world().hosts.iter_mut().for_each(|host| host.clock.make_true());
+            nodes.iter().try_for_each(|node| sim.world().start(*node))?;
+            sim.sleep(SLACK).await;
+            let trouble = async {
+                sim.sleep(4 * PHASE).await;
+                nodes.iter().try_for_each(|node| sim.world().stop(*node, Stop::PowerLost))?;
+                jump(sim, nodes, THREE_DAYS_US);
+                sim.sleep(PHASE).await;
+                nodes.iter().try_for_each(|node| sim.world().start(*node))?;
+                sim.sleep(PHASE).await;
+                jump(sim, nodes, -THREE_DAYS_US);
+                Ok(())
+            };
+            try_join(wait(sim, 0, PHASE + 3 * SLACK), trouble).await.map(drop)
+        });
+        assert_eq!(told, Ok(()));
+    }
 }
 
 /// The followers wake to old readings, so the leader that they elect has a clock that is behind the first one's.
@@ -217,7 +258,6 @@ fn a_lone_node_trusts_no_clock_after_a_restart_and_its_sleeps_still_end() {
             }
             Ok(())
         };
-        // Each restart may lose a fifth of the time since the one before.
         try_join(wait(sim, 0, PHASE + SLACK), trouble).await.map(drop)
     });
     assert_eq!(told, Ok(()));

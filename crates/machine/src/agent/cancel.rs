@@ -17,7 +17,7 @@ impl Request {
         use Request::*;
         match self {
             Go { .. } | Sleep { .. } | Receive { .. } | Join { .. } => true,
-            Call { .. } | TakeCall | RemoteTable { .. } => true,
+            SleepUntil { .. } | Call { .. } | TakeCall | RemoteTable { .. } => true,
             Here | Places | Now | SteadyClock | Random { .. } | Table { .. } => false,
             NewHandle | Spawn { .. } | Send { .. } | Reply { .. } => false,
         }

@@ -26,6 +26,10 @@ pub const NATIVES: &[Native] = &[
     }),
     Native::function("waypoint.randbytes", randbytes),
     Native::function("waypoint.sleep", sleep),
+    Native::function("agent.sleep_until", |machine, args| {
+        let seconds_since_1970 = machine.seconds(args.exactly::<1>()?[0])?;
+        machine.request(Request::SleepUntil { seconds_since_1970 })
+    }),
     Native::function("waypoint.copy", copy),
     Native::function("agent.new_handle", |machine, args| {
         // The host counts the boundary from now on, so there must be room to enter it.

@@ -39,6 +39,8 @@ pub enum Request {
     Go { place: String },
     /// `Done`.
     Sleep { seconds: f64 },
+    /// `Done`, at about that time of day.
+    SleepUntil { seconds_since_1970: f64 },
     /// `Parcel`: the next message. `Missing` once the time is up.
     Receive { timeout_seconds: Option<f64> },
     /// `Parcel`, or `Json` for the launch's first agent: its value. Or [`Failure::answer`](super::Failure::answer).

@@ -29,6 +29,14 @@ def random():
     return (int.from_bytes(randbytes(7), "big") >> 3) / 9007199254740992
 
 
+def sleep_until(t):
+    t = t.timestamp() if hasattr(t, "timestamp") else 0.0 + t
+    _native("agent.sleep_until")(max(t, 0))
+    # A place notes only the larger changes of its host's clock.
+    while (left := t - now()) > 0:
+        _native("agent.sleep_until")(t) if left > 1 else sleep(left)
+
+
 # Moving
 
 

@@ -20,6 +20,7 @@ mod remap;
 mod replicas;
 mod salvage;
 mod stop;
+mod uptimes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -85,6 +86,7 @@ pub struct Node {
 
     // The network.
     peers: Peers,
+    uptimes: uptimes::UptimeExchange,
     router: Router,
     requests: Requests,
     replica_sender: ReplicaSender,
@@ -185,6 +187,7 @@ impl Node {
             salvage: Salvage::recover(&stored.blobs),
             code: Code::recover(settings.clone(), stored.blobs, now.moment, &mut writer),
             hints: Hints::default(),
+            uptimes: uptimes::UptimeExchange::new(settings.uptimes.clone()),
             peers: Peers::new(
                 me,
                 incarnation,

@@ -50,6 +50,7 @@ impl Node {
             self.post_to_replicas_with(from, Input::PeerRestarted);
         }
         if news.has_revived {
+            self.uptimes.greet(now.moment, &mut self.peers, from);
             self.post_to_replicas_with(from, Input::PeerRevived);
         }
         for item in packet.items {
@@ -160,6 +161,7 @@ impl Node {
         let Some(item) = self.hold_if_question(from, item) else { return };
         match item {
             Item::Raft { group, epoch, term, message, clock, history } => {
+                self.uptimes.remind(now, &mut self.peers);
                 self.scheduler
                     .post(group, Input::Raft { from, epoch, term, message, clock, history });
             }
@@ -213,6 +215,7 @@ impl Node {
                 self.peers.flows.handle_echo(now, from, sent_at, lane)
             }
             Item::Reply { call, reply } => self.handle_response(call, Response::Reply(reply)),
+            Item::Uptimes(readings) => self.uptimes.hear(now, &readings),
             Item::Hint(hint) => {
                 self.hints.add(now, hint);
                 self.scheduler.post_to_leaders(|| Input::Hinted);

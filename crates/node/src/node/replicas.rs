@@ -16,6 +16,11 @@ use crate::replica::{Event, Input, Output, Pressure, View};
 use crate::scheduler::{Done, ReplicaBatch};
 
 impl Node {
+    /// What the host must store now and then, for [`Settings::uptimes`](crate::Settings::uptimes).
+    pub fn uptimes(&self) -> Option<&Arc<waypoint_place::Uptimes>> {
+        self.uptimes.known.as_ref()
+    }
+
     /// What a replica may know of the node now.
     pub(super) fn view(&self) -> View {
         let retained_bytes = self.scheduler.load().retained_bytes;
@@ -25,6 +30,7 @@ impl Node {
             nonce: self.nonce,
             now: self.now.moment,
             wall_clock: self.now.wall_clock,
+            uptimes: self.uptimes().cloned(),
             wall_clocks_heard: self.peers.wall_clocks(self.now.moment),
             settings: Arc::clone(&self.settings),
             slowdown: self.peers.slowdown(),

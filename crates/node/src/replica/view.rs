@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use waypoint_machine::{Program, ProgramHash};
 use waypoint_map::{Incarnation, NodeId};
 use waypoint_place::{
-    Backstop, Context, FreeDisk, Headroom, Hints, MapFreshness, Moment, PlaceId, Timestamp,
+    Backstop, Context, FreeDisk, Headroom, Hints, MapFreshness, Moment, PlaceId, Timestamp, Uptimes,
 };
 
 use crate::account::Account;
@@ -27,6 +27,7 @@ pub struct View {
     pub now: Moment,
     pub wall_clock: Timestamp,
     pub wall_clocks_heard: Option<[Timestamp; 2]>,
+    pub uptimes: Option<Arc<Uptimes>>,
     pub settings: Arc<Settings>,
     /// The factor by which the timeouts in `settings` have been stretched. See `health/cpu.rs`.
     pub slowdown: u8,
@@ -146,7 +147,7 @@ impl View {
             now: self.now,
             wall_clock: self.wall_clock,
             wall_clocks_heard: self.wall_clocks_heard,
-            boot: self.settings.boot,
+            uptimes: self.uptimes.as_deref(),
             directory: &self.topology.directory,
             map_freshness: self.map_freshness,
             needs_witnesses: self.topology.map.needs_witnesses(),

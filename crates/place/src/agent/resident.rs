@@ -15,10 +15,7 @@ use crate::common::sizes;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Timestamp};
 
 /// Two hosts' clocks are taken to agree if they are no further apart than this.
-const SKEW_MAX_MICROS: i64 = 2_000_000;
-/// An offer may be under way for this long, as when its destination is paused. If it seems to have taken
-/// longer, one of the two hosts' clocks is taken to be wrong.
-const TRANSIT_MAX_MICROS: i64 = 120_000_000;
+const SKEW_MAX_MICROS: u64 = 2_000_000;
 
 /// One machine at a place, with what the runtime knows about the agents in it. A machine usually holds
 /// one agent. It holds more while an agent that was called through `agent(f)` has not left its caller.
@@ -97,21 +94,16 @@ pub enum Wait {
     Over(Wakeup),
     /// The hop is in doubt. If the agent leaves a caller behind, `traveller` is the image of the part
     /// that leaves.
-    Hop {
-        to: PlaceId,
-        traveller: Option<Bytes>,
-    },
+    Hop { to: PlaceId, traveller: Option<Bytes> },
     Sleep {
         until: Timestamp,
+        /// Otherwise it is by the steady clock.
+        is_time_of_day: bool,
     },
     /// The machine waits for exactly one letter from its launch's home.
-    Home {
-        home: PlaceId,
-    },
+    Home { home: PlaceId },
     /// The machine waits for exactly one letter from the place of a remote table.
-    Table {
-        place: PlaceId,
-    },
+    Table { place: PlaceId },
 }
 
 /// A wait that ends at a set time.
@@ -157,14 +149,11 @@ pub struct Traveller {
 pub struct Clocks {
     pub steady: Timestamp,
     pub time_of_day: Timestamp,
-    /// Whether its node has heard of a clock that is ahead of its own.
-    pub is_behind: bool,
 }
 
 impl Clocks {
-    pub fn new(steady: Timestamp, time_of_day: Timestamp, latest_heard: Timestamp) -> Clocks {
-        let is_behind = latest_heard.0.saturating_sub(time_of_day.0) > SKEW_MAX_MICROS as u64;
-        Clocks { steady, time_of_day, is_behind }
+    pub fn agrees_with(self, other: Clocks) -> bool {
+        self.time_of_day.0.abs_diff(other.time_of_day.0) <= SKEW_MAX_MICROS
     }
 }
 
@@ -341,15 +330,14 @@ impl Traveller {
         self.boundary.hops == 0 && self.boundary.agent != AgentId::FIRST
     }
 
-    /// Keeps the agent's steady clock running from the source's to the destination's. Only the time of
-    /// day can show how long the offer was under way, so that counts unless it is implausible.
+    /// Keeps the agent's steady clock running from the source's to the destination's. The time of day shows
+    /// how old the source's reading is, if the two hosts agree on that. See `leader/transit.rs`.
     pub fn set_clock_by(&mut self, here: Clocks) {
         let Some(source) = self.clocks.as_mut().map(|it| std::mem::replace(it, here)) else {
             return;
         };
         let transit = here.time_of_day.0.wrapping_sub(source.time_of_day.0) as i64;
-        let longest = if source.is_behind { SKEW_MAX_MICROS } else { TRANSIT_MAX_MICROS };
-        let transit = if (-SKEW_MAX_MICROS..=longest).contains(&transit) { transit } else { 0 };
+        let transit = if source.agrees_with(here) { transit } else { 0 };
         let gap = source.steady.0.wrapping_sub(here.steady.0) as i64;
         self.steady_lead_micros = self.steady_lead_micros.wrapping_add(gap).wrapping_add(transit);
     }

@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use crate::agent::launch::ClaimedLaunch;
-use crate::agent::resident::Traveller;
+use crate::agent::resident::{Clocks, Traveller};
 use crate::handoff::letter::Letter;
 use crate::home::Verdict;
-use crate::ids::{PlaceId, Sequence};
+use crate::ids::{PlaceId, Sequence, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
@@ -38,6 +38,10 @@ pub enum Body {
     Want { attempt: u32 },
     /// The destination's committed decision on the offer.
     Verdict { verdict: Verdict, advice: Advice },
+    /// The destination cannot tell how long an offer took, and asks for the source's clocks again.
+    WantClocks { asked_at: Timestamp },
+    /// The source's answer, which repeats `asked_at`.
+    Clocks { asked_at: Timestamp, clocks: Clocks },
 }
 
 /// What the destination reports about itself along with a verdict. The source uses it to pace launches.
@@ -109,7 +113,7 @@ impl Message {
         match &self.body {
             Body::Offer { cargo, .. } => cargo.size_bytes(),
             Body::Probe { cargo_bytes, .. } => *cargo_bytes as usize,
-            Body::Want { .. } | Body::Verdict { .. } => 0,
+            _ => 0,
         }
     }
 }

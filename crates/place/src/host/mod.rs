@@ -2,6 +2,10 @@
 
 pub mod long;
 
+mod uptimes;
+
+pub use uptimes::{Uptime, Uptimes};
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +29,7 @@ pub struct Context<'a> {
     pub wall_clock: Timestamp,
     /// The earliest and the latest time of day at the other nodes that this one has heard from.
     pub wall_clocks_heard: Option<[Timestamp; 2]>,
-    pub boot: Option<Boot>,
+    pub uptimes: Option<&'a Uptimes>,
     pub directory: &'a Arc<Directory>,
     pub map_freshness: MapFreshness,
     /// Whether a launch waits for a witness even while none answers.
@@ -58,14 +62,6 @@ pub struct Context<'a> {
     /// How many times longer than usual to wait for answers, because the node is short of CPU.
     pub slowdown: u32,
     pub backstop: &'a dyn Backstop,
-}
-
-/// One run of a host's kernel, whose uptime goes on while a node restarts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Boot {
-    pub id: u64,
-    /// The uptime at the node's moment 0.
-    pub uptime_micros: u64,
 }
 
 /// How much more the nodes of a place's replicas can hold. `None` means that there is no limit.

@@ -82,7 +82,8 @@ impl<'a> Inspector<'a> {
         let (wait, is_retrying) = match resident.wait {
             Wait::Over(_) => (waited(Cause::Running), is_brief && is_in_a_loop),
             Wait::Hop { to, .. } => (waited(Cause::InDoubt).towards(to), is_brief),
-            Wait::Sleep { until } => {
+            Wait::Sleep { until, is_time_of_day } => {
+                let until = self.state.steady_time(until, is_time_of_day);
                 let wait = Waited { left: Some(until.since(self.now)), ..waited(Cause::Timer) };
                 (wait, is_in_a_loop)
             }

@@ -36,7 +36,7 @@ impl Leader {
         &mut self,
         committed: &State,
         context: Context<'_>,
-        mut message: Message,
+        message: Message,
     ) {
         if let Some(Known::Decided(verdict)) = known(committed, &message) {
             let advice = Advice { is_impaired: context.is_impaired, ..Advice::default() };
@@ -51,9 +51,7 @@ impl Leader {
         if !self.is_undecided(&message) || is_queued || is_scanned {
             return;
         }
-        if let Body::Offer { cargo: Cargo::Agent(traveller), .. } = &mut message.body {
-            traveller.set_clock_by(self.clock.steady().with_time_of_day(context));
-        }
+        let Some(message) = self.set_clock_or_ask(context, message) else { return };
         match message.body {
             Body::Probe { floor, kind, attempt, .. } => {
                 match self.judge(context, message.to, kind, None) {
@@ -71,7 +69,7 @@ impl Leader {
                     self.queued_launches += usize::from(is_launch);
                 }
             }
-            Body::Want { .. } | Body::Verdict { .. } => {}
+            _ => {}
         }
     }
 

@@ -1,29 +1,23 @@
 //! A place's two clocks.
 //!
 //! The *time of day* is the leader's wall clock. Agents read it with `now()`. It may jump either way,
-//! and nothing waits for it.
+//! and only `sleep_until` waits for it.
 //!
 //! The *steady clock* times sleeps and timeouts. It runs with the monotonic clock of the leader's host,
 //! so neither an agent nor a change to the time of day can move it. Replicas tell each other its reading
 //! with their Raft messages, and each keeps it running on its own host. A new leader therefore carries on
 //! where the old one was, however long the place has been idle and whatever its wall clock says.
 //!
-//! If all the replicas have restarted, none of them knows the reading. The time of day is then the only
-//! evidence of how long they were down, so the state records the offset between the two clocks. Any host's
-//! time of day may be wrong, before the restart or after it. So the offset is taken from the latest clock
-//! that the leader has heard of, and the time after a restart from the earliest. As long as one of those
-//! clocks is right each time, a wait may end late, but never early.
-//!
-//! A leader that has heard no other clock cannot tell an outage from a wrong clock, so it takes its host's
-//! uptime as the second clock. After a reboot it does not count the outage. It records the steady clock now and
-//! then, so that a reboot loses little more than that.
+//! If all the replicas have restarted, none of them knows the reading. So the state has an [`Anchor`], which
+//! ties the clock to the uptime of its last leader's host. Every neighbour of that host keeps a lower bound on
+//! that (`host/uptimes.rs`). A wait is then late by any time for which none of them was up, but never early.
 
 use std::time::Duration;
 
 use crate::agent::resident::Clocks;
 use crate::host::Context;
 use crate::ids::{Moment, Timestamp};
-use crate::record::Change;
+use crate::record::{Anchor, Change};
 use crate::state::State;
 use crate::step::STEPS_LEAD_MAX_MICROS;
 
@@ -31,13 +25,6 @@ use crate::step::STEPS_LEAD_MAX_MICROS;
 const CHECK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A smaller change in the difference between the two clocks is not worth a record.
 const UNRECORDED_OFFSET_MAX_MICROS: u64 = 100_000;
-/// Except that an offset which is too small would end a wait early after a restart. It is then recorded with
-/// this margin, so that a little more drift costs no record.
-const OFFSET_MARGIN_MICROS: i64 = 2000;
-
-/// A lone leader records its clock more rarely the longer it has led, within these bounds.
-const ALONE_INTERVAL_MIN: Duration = Duration::from_millis(500);
-const ALONE_INTERVAL_MAX: Duration = Duration::from_secs(60);
 
 /// A place's steady clock, as one host keeps it.
 #[derive(Clone, Copy, Debug)]
@@ -52,53 +39,44 @@ impl SteadyClock {
     }
 
     pub(super) fn with_time_of_day(self, context: Context<'_>) -> Clocks {
-        let [_, latest] = wall_clocks(context);
-        Clocks::new(self.at(context.now), context.wall_clock, latest)
+        Clocks { steady: self.at(context.now), time_of_day: context.wall_clock }
     }
 }
 
 pub struct Clock {
     steady: SteadyClock,
     wall: Timestamp,
-    latest_wall: Timestamp,
     /// The time of day that the latest step was given.
     last_step: Timestamp,
-    /// The steady clock was estimated from the time of day, and the followers have yet to hear of it.
-    is_unannounced: bool,
-    /// The steady clock when this leader began, if it has heard no other host's clock.
-    alone_since: Option<Timestamp>,
-}
-
-/// The earliest and the latest time of day, at this host and at those that it has heard from.
-fn wall_clocks(Context { wall_clock, wall_clocks_heard, .. }: Context<'_>) -> [Timestamp; 2] {
-    let [earliest, latest] = wall_clocks_heard.unwrap_or([wall_clock; 2]);
-    [earliest.min(wall_clock), latest.max(wall_clock)]
+    /// The state's steady clock when this leader began.
+    inherited: Timestamp,
 }
 
 impl Clock {
     pub fn new(committed: &State, heard: Option<SteadyClock>, context: Context<'_>) -> Clock {
-        let [earliest_wall, latest_wall] = wall_clocks(context);
-        let is_alone = context.wall_clocks_heard.is_none();
-        let by_uptime = || {
-            let (boot, (id, offset)) = context.boot.zip(committed.uptime_offset)?;
-            (boot.id == id)
-                .then(|| (boot.uptime_micros + context.now.0).saturating_add_signed(offset))
+        let by_time_of_day = |it: Timestamp| it.0.checked_sub_signed(committed.wall_offset_micros);
+        let by_anchor = || match committed.anchor? {
+            Anchor::Uptime { boot, offset_micros } => {
+                let uptime = context.uptimes?.readings(context.now).find(|it| it.boot == boot)?;
+                // A lone node may have moved to a clone of its virtual machine, with the same boot and more uptime.
+                let limit = by_time_of_day(context.wall_clock).filter(|it| {
+                    context.wall_clocks_heard.is_none()
+                        && it.saturating_add(UNRECORDED_OFFSET_MAX_MICROS) >= committed.clock.0
+                });
+                let reading = u64::try_from(uptime.micros.checked_add(offset_micros)?).ok()?;
+                Some(reading.min(limit.unwrap_or(reading)))
+            }
+            Anchor::TimeOfDay => {
+                by_time_of_day(context.wall_clocks_heard?[0].min(context.wall_clock))
+            }
         };
-        let estimate = || {
-            let by_wall = earliest_wall
-                .0
-                .saturating_add_signed(committed.wall_offset_micros.saturating_neg());
-            Timestamp(if is_alone { by_uptime().unwrap_or(0).min(by_wall) } else { by_wall })
-        };
-        let reading =
-            heard.map_or_else(estimate, |heard| heard.at(context.now)).max(committed.clock);
+        let reading = heard.map(|it| it.at(context.now)).or_else(|| by_anchor().map(Timestamp));
+        let reading = reading.unwrap_or_default().max(committed.clock);
         Clock {
             steady: SteadyClock { reading, read_at: context.now },
             wall: context.wall_clock,
-            latest_wall,
             last_step: Timestamp::default(),
-            alone_since: is_alone.then_some(reading),
-            is_unannounced: heard.is_none() && committed.next_alarm().is_some(),
+            inherited: committed.clock,
         }
     }
 
@@ -127,36 +105,25 @@ impl Clock {
     pub fn observe(&mut self, context: Context<'_>) {
         self.steady = SteadyClock { reading: self.steady.at(context.now), read_at: context.now };
         self.wall = context.wall_clock;
-        [_, self.latest_wall] = wall_clocks(context);
-        self.alone_since.take_if(|_| context.wall_clocks_heard.is_some());
-    }
-
-    /// When the steady clock must next be recorded, if anything waits for it.
-    pub fn next_record(&self, state: &State) -> Option<Timestamp> {
-        let alarm = state.next_alarm()?;
-        let Some(since) = self.alone_since else { return Some(alarm) };
-        let interval = (state.clock.since(since) / 4).clamp(ALONE_INTERVAL_MIN, ALONE_INTERVAL_MAX);
-        Some(alarm.min(state.clock.after_seconds(interval.as_secs_f64())))
     }
 
     /// The change to record, if the two clocks are no longer as far apart as the state says.
-    pub fn poll_offset(&mut self, state: &State) -> Option<Change> {
-        let micros = self.latest_wall.0.wrapping_sub(self.now().0) as i64;
+    pub fn poll_offset(&self, state: &State) -> Option<Change> {
+        let micros = self.wall.0.wrapping_sub(self.now().0) as i64;
         let has_changed = micros.abs_diff(state.wall_offset_micros) > UNRECORDED_OFFSET_MAX_MICROS;
-        let is_too_small = micros > state.wall_offset_micros && state.next_alarm().is_some();
-        let micros = micros.saturating_add(if is_too_small { OFFSET_MARGIN_MICROS } else { 0 });
-        let is_unannounced = std::mem::take(&mut self.is_unannounced);
-        (has_changed || is_too_small || is_unannounced).then_some(Change::WallOffset { micros })
+        has_changed.then_some(Change::WallOffset { micros })
     }
 
-    /// The same for the host's uptime. An earlier leader's offset must not outlast it, because its
-    /// steady clock may have been ahead of this one.
-    pub fn poll_uptime_offset(&self, state: &State, context: Context<'_>) -> Option<Change> {
-        let offset = context.boot.filter(|_| self.alone_since.is_some()).map(|boot| {
-            let uptime = boot.uptime_micros + self.steady.read_at.0;
-            (boot.id, self.now().0.wrapping_sub(uptime) as i64)
+    /// For the end of a turn. An earlier leader's clock may have been ahead of this one, so its anchor must
+    /// go in the first record that has this one's time. An idle place needs no record.
+    pub fn poll_anchor(&self, state: &State, context: Context<'_>) -> Option<Change> {
+        let own = context.uptimes.and_then(|it| it.readings(self.steady.read_at).next());
+        let anchor = own.map(|it| Anchor::Uptime {
+            boot: it.boot,
+            offset_micros: (self.now().0 as i64).wrapping_sub(it.micros),
         });
-        (offset != state.uptime_offset).then_some(Change::UptimeOffset(offset))
+        let matters = || state.clock > self.inherited || state.next_alarm().is_some();
+        (anchor != state.anchor && matters()).then_some(Change::Anchor(anchor))
     }
 
     /// When to check the clocks again, given that the next alarm is set for `due`.

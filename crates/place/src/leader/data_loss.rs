@@ -29,7 +29,8 @@ pub(super) fn shows_data_loss(state: &State, message: &Message) -> bool {
                 && floor > Era::of(message.sequence).first_sequence()
                 && lacks(Sequence(floor.0 - 1))
         }
-        Body::Want { .. } | Body::Verdict { .. } => {
+        Body::Clocks { .. } => false,
+        Body::Want { .. } | Body::WantClocks { .. } | Body::Verdict { .. } => {
             message.to == state.id && !state.outbox.has_issued(message.from, message.sequence)
         }
     }

@@ -31,6 +31,7 @@ mod saving;
 mod scan;
 mod schedule;
 mod stuck;
+mod transit;
 mod transmit;
 mod window;
 mod witness;
@@ -77,6 +78,7 @@ const QUEUED_BYTES_MAX: usize = 64 << 20;
 pub struct Leader {
     draft: Draft,
     clock: Clock,
+    doubted_offers: transit::DoubtedOffers,
     /// Owners take turns. The clients' commands, and the operator's agents, together have one turn.
     inputs: FairQueue<Input>,
     input_bytes: usize,
@@ -159,6 +161,7 @@ impl Leader {
         }
         Leader {
             draft,
+            doubted_offers: Default::default(),
             clock: Clock::new(committed, heard, context),
             inputs: FairQueue::default(),
             input_bytes: 0,
@@ -253,9 +256,15 @@ impl Leader {
                 self.outputs.extend(data_loss::reminder(committed, &message));
                 self.handle_offer(committed, context, message)
             }
+            Body::Clocks { asked_at, clocks } => {
+                if let Some(offer) = self.handle_clocks(context, &message, asked_at, clocks) {
+                    self.handle_message(committed, context, offer);
+                }
+            }
             // This answers an offer of a retired place, whose sequence numbers mean nothing in this
             // outbox.
             _ if message.to != committed.id => {}
+            Body::WantClocks { asked_at } => self.tell_clocks(context, &message, asked_at),
             Body::Want { attempt } => {
                 self.outputs.extend(self.transmitter.handle_want(
                     committed,
@@ -325,19 +334,19 @@ impl Leader {
             leases::copy_leases(&mut self.draft, context.directory, |_| true);
         }
         if self.draft.state().loss_recovery.era() < context.directory.era() {
+            // A lost source will never answer, and the others offer again.
+            self.doubted_offers.clear();
             self.draft.change(Change::Fence(context.directory.losses().collect()));
         }
         self.clock.observe(context);
         if let Some(change) = self.clock.poll_offset(self.draft.state()) {
             self.draft.change(change);
-        }
-        if let Some(change) = self.clock.poll_uptime_offset(self.draft.state(), context) {
-            self.draft.change(change);
+            self.draft.change(Change::Clock(self.clock.now()));
         }
         self.run_inspect(committed, context);
         self.snapshots.expire(context.now);
         if self.can_work()
-            && self.clock.next_record(self.draft.state()).is_some_and(|due| due <= self.clock.now())
+            && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
         {
             self.draft.change(Change::Clock(self.clock.now()));
         }
@@ -369,6 +378,9 @@ impl Leader {
             // has been idle.
             self.draft.change(Change::Clock(self.clock.now()));
             self.draft.change(Change::HandOver);
+        }
+        if let Some(change) = self.clock.poll_anchor(self.draft.state(), context) {
+            self.draft.change(change);
         }
         self.announcer.advance(&mut self.draft, context, &mut self.outputs);
         self.transmitter.retry(committed, context, self.clock.steady(), &mut self.outputs);
@@ -477,8 +489,7 @@ impl Leader {
             || self.locks.has_work()
             || (self.may_run_agents() && self.has_step_to_run())
             || self.has_answer_to_give();
-        let alarm =
-            self.clock.next_record(self.draft.state()).map(|due| self.clock.next_deadline(due));
+        let alarm = self.draft.state().next_alarm().map(|due| self.clock.next_deadline(due));
         let work = if has_work { Some(now) } else { alarm };
         let early_steps = self.early_steps.iter().map(|(due, _)| *due);
         let watchers = self.watchers.iter().map(|watcher| watcher.due).chain(early_steps);

@@ -40,8 +40,7 @@ pub enum Change {
     WallOffset {
         micros: i64,
     },
-    /// In the boot with this id, the steady clock is this far ahead of the host's uptime.
-    UptimeOffset(Option<(u64, i64)>),
+    Anchor(Option<Anchor>),
 
     // The outcome of a step.
     Write(Write),
@@ -175,6 +174,15 @@ pub enum Change {
     Backup(BackupChange),
     /// About the second copies of outcomes.
     Outcomes(Box<CopyChange>),
+}
+
+/// How a leader finds the steady clock if no replica knows it. See `leader/clock.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Anchor {
+    /// The clock is this far ahead of the uptime of this boot.
+    Uptime { boot: u64, offset_micros: i64 },
+    /// Only for the waits that version 10 stored, until their place next has a leader.
+    TimeOfDay,
 }
 
 impl Change {

@@ -50,7 +50,7 @@ use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::leases::Leases;
 use crate::home::{Home, Launch, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
-use crate::record::{Change, Lifecycle};
+use crate::record::{Anchor, Change, Lifecycle};
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
 const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
@@ -69,11 +69,12 @@ pub struct State {
     pub(crate) clock: Timestamp,
     /// How far the time of day is ahead of that clock.
     pub(crate) wall_offset_micros: i64,
-    /// See [`Change::UptimeOffset`]. Only a leader that has heard no other clock has one.
-    pub(crate) uptime_offset: Option<(u64, i64)>,
+    pub(crate) anchor: Option<Anchor>,
     pub(crate) tables: Backlogged,
     pub(crate) residents: Residents,
     pub(crate) alarms: BTreeSet<(Timestamp, Alarm)>,
+    /// Those of `sleep_until`, which go by the time of day.
+    pub(crate) appointments: BTreeSet<(Timestamp, Alarm)>,
     pub(crate) outbox: Outbox,
     /// The place's own home, and the homes of the retired and lost places that it answers for.
     pub(crate) homes: BTreeMap<PlaceId, Home>,
@@ -151,10 +152,11 @@ impl State {
             capacity_session: SessionId(0),
             clock: Timestamp::default(),
             wall_offset_micros: 0,
-            uptime_offset: None,
+            anchor: None,
             tables: Backlogged::default(),
             residents: Residents::default(),
             alarms: BTreeSet::new(),
+            appointments: BTreeSet::new(),
             outbox: Outbox::default(),
             homes: BTreeMap::from([(id, Home::default())]),
             handovers: BTreeMap::new(),
@@ -304,7 +306,7 @@ impl State {
             Change::Version(version) => self.version = version,
             Change::Clock(clock) => self.advance_clock(clock, events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
-            Change::UptimeOffset(offset) => self.uptime_offset = offset,
+            Change::Anchor(anchor) => self.anchor = anchor,
             Change::Write(write) => self.tables.write(write),
             Change::Put { id, resident } => self.put(id, resident, events),
             Change::PutDelta { id, resident_delta } => {
@@ -461,7 +463,8 @@ impl State {
     fn advance_clock(&mut self, clock: Timestamp, events: &mut Vec<Event>) {
         self.clock = self.clock.max(clock);
         while self.next_alarm().is_some_and(|due| due <= self.clock) {
-            match self.alarms.pop_first() {
+            let is_time_of_day = self.alarms.first().is_none_or(|(due, _)| *due > self.clock);
+            match self.alarms_by(is_time_of_day).pop_first() {
                 Some((_, Alarm::Sleep(id))) => self.end_sleep(id, events),
                 Some((_, Alarm::Receive { home, launch, agent })) => {
                     self.with_launch(home, &launch, events, |launch, effects| {
@@ -473,7 +476,7 @@ impl State {
         }
     }
 
-    /// The time of day as of the last `Clock` change. No wait depends on it.
+    /// The time of day as of the last `Clock` change.
     pub(crate) fn time_of_day(&self) -> Timestamp {
         Timestamp(self.clock.0.saturating_add_signed(self.wall_offset_micros))
     }
@@ -481,7 +484,19 @@ impl State {
     /// A place that has handed over its alarms must not act on them too.
     pub(crate) fn next_alarm(&self) -> Option<Timestamp> {
         let is_handed_over = matches!(self.lifecycle, Lifecycle::HandedOver { .. });
-        self.alarms.first().filter(|_| !is_handed_over).map(|(due, _)| *due)
+        let alarm = self.alarms.first().map(|(due, _)| *due);
+        let appointment = self.appointments.first().map(|(due, _)| self.steady_time(*due, true));
+        alarm.into_iter().chain(appointment).min().filter(|_| !is_handed_over)
+    }
+
+    /// When a sleep ends, by the steady clock.
+    pub(crate) fn steady_time(&self, until: Timestamp, is_time_of_day: bool) -> Timestamp {
+        let offset = if is_time_of_day { self.wall_offset_micros } else { 0 };
+        Timestamp(until.0.saturating_sub_signed(offset))
+    }
+
+    fn alarms_by(&mut self, time_of_day: bool) -> &mut BTreeSet<(Timestamp, Alarm)> {
+        if time_of_day { &mut self.appointments } else { &mut self.alarms }
     }
 }
 

@@ -152,8 +152,8 @@ impl State {
         if let Some(wakeup) = self.interruption_of(&resident) {
             resident.wait = Wait::Over(wakeup);
         }
-        if let Wait::Sleep { until } = resident.wait
-            && until <= self.clock
+        if let Wait::Sleep { until, is_time_of_day } = resident.wait
+            && self.steady_time(until, is_time_of_day) <= self.clock
         {
             resident.wait = Wait::Over(Wakeup::Answer(Answer::Done));
         }
@@ -164,7 +164,9 @@ impl State {
         match resident.wait {
             Wait::Over(_) => events.push(Event::Runnable(id)),
             Wait::Hop { to, .. } => self.outbox.push(to, Item::Hop(id), events),
-            Wait::Sleep { until } => drop(self.alarms.insert((until, Alarm::Sleep(id)))),
+            Wait::Sleep { until, is_time_of_day } => {
+                self.alarms_by(is_time_of_day).insert((until, Alarm::Sleep(id)));
+            }
             Wait::Home { .. } | Wait::Table { .. } => {}
         }
         let residents = &mut self.residents;
@@ -176,8 +178,8 @@ impl State {
     pub(super) fn take(&mut self, id: ResidentId) -> Option<Box<Resident>> {
         let resident = self.residents.all.remove(&id)?;
         self.residents.totals.count(&resident, false);
-        if let Wait::Sleep { until } = resident.wait {
-            self.alarms.remove(&(until, Alarm::Sleep(id)));
+        if let Wait::Sleep { until, is_time_of_day } = resident.wait {
+            self.alarms_by(is_time_of_day).remove(&(until, Alarm::Sleep(id)));
         }
         Some(resident)
     }

@@ -324,7 +324,12 @@ impl Run<'_> {
                 *reading = reading.map(|reading| reading.after_seconds(seconds));
                 return Ok(Next::Wait(Wait::Sleep {
                     until: self.step.clock.after_seconds(seconds),
+                    is_time_of_day: false,
                 }));
+            }
+            Request::SleepUntil { seconds_since_1970 } => {
+                let until = Timestamp::default().after_seconds(seconds_since_1970);
+                return Ok(Next::Wait(Wait::Sleep { until, is_time_of_day: true }));
             }
             Request::Receive { timeout_seconds } => {
                 // The agent's clock may be slightly ahead, and by that too the timeout must not be early.

@@ -383,10 +383,50 @@ fn a_held_up_offer_is_told_from_a_clock_that_is_as_far_ahead() {
 }
 
 #[test]
-#[should_panic = "K7g"]
 fn a_clock_that_the_source_has_not_heard_does_not_move_the_monotonic_clock() {
     let mut world = World::new();
     world.set_clock_ahead(B, 30);
     world.launch(Limits::default(), TIMED_HOP);
-    assert!(numbers(&mut world)[0] < 3.0, "K7g");
+    assert!(numbers(&mut world)[0] < 3.0);
+}
+
+#[test]
+fn an_offer_that_was_held_up_counts_however_long_that_was_and_whatever_the_clocks_say() {
+    for (held_seconds, ahead_seconds) in [(600.0, 0), (30.0, THREE_DAYS)] {
+        let mut world = World::new();
+        world.set_clock_ahead(B, ahead_seconds);
+        world.launch(Limits::default(), TIMED_HOP);
+        let offer = world.intercept(A, B);
+        world.severed = Some((A, B));
+        world.pass(held_seconds);
+        world.severed = None;
+        world.deliver(&offer);
+        assert_eq!(numbers(&mut world)[0].round(), held_seconds);
+    }
+}
+
+#[test]
+fn sleep_until_follows_the_time_of_day() {
+    let source = "
+from waypoint import sleep_until
+def main():
+    start = now()
+    sleep_until(0)
+    sleep_until(start + 100)
+    stock.put('woke', 1)
+    return [now() - start]";
+    for (ahead_seconds, waits_seconds) in [(1000, 100.0), (1060, 40.0), (900, 200.0)] {
+        let mut world = World::new();
+        world.set_clock_ahead(A, 1000);
+        world.launch(Limits::default(), source);
+        world.pass(10.0);
+        world.set_clock_ahead(A, ahead_seconds);
+        world.pass(10.0);
+        world.fail_over(A);
+        world.pass(waits_seconds - 21.0);
+        assert_eq!(world.row(A, "woke"), None, "{ahead_seconds}");
+        world.pass(2.0);
+        assert!(world.row(A, "woke").is_some(), "{ahead_seconds}");
+        assert!((100.0..101.0).contains(&numbers(&mut world)[0]));
+    }
 }

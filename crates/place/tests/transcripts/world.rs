@@ -10,9 +10,9 @@ use serde_json::Value;
 use waypoint_compiler::Sources;
 use waypoint_machine::{Answer, Budget, Program, ProgramHash, TableOperation};
 use waypoint_place::{
-    Backstop, Body, Boot, Cargo, Command, Context, Directory, Hints, LaunchKey, Limits, Listing,
+    Backstop, Body, Cargo, Command, Context, Directory, Hints, LaunchKey, Limits, Listing,
     MapFreshness, Message, Moment, NewLaunch, Outcome, Output, Place, PlaceId, Reply, Room,
-    Standing, State, Step, Stepped, Summary, Terms, Ticket, Timestamp,
+    Standing, State, Step, Stepped, Summary, Terms, Ticket, Timestamp, Uptime, Uptimes,
 };
 
 /// The registrar and the home of every launch.
@@ -75,8 +75,9 @@ struct Surroundings {
     skews: [Duration; 3],
     /// Whether each place's node has heard those clocks. Otherwise all that it has heard agree with its own.
     hears_skews: bool,
-    /// If this is set, the places are on a cluster's only node.
-    lone_boot: Option<Boot>,
+    /// Whether the places are on a cluster's only node.
+    is_alone: bool,
+    uptimes: Uptimes,
     directory: Arc<Directory>,
     /// What the home's node has instead.
     old_directory: Option<Arc<Directory>>,
@@ -94,8 +95,8 @@ impl Surroundings {
         Context {
             now: self.now,
             wall_clock,
-            wall_clocks_heard: self.lone_boot.is_none().then_some(heard),
-            boot: self.lone_boot,
+            wall_clocks_heard: (!self.is_alone).then_some(heard),
+            uptimes: Some(&self.uptimes),
             directory: self
                 .old_directory
                 .as_ref()
@@ -166,7 +167,8 @@ impl World {
                 rooms: Default::default(),
                 skews: Default::default(),
                 hears_skews: false,
-                lone_boot: None,
+                is_alone: false,
+                uptimes: Uptimes::new(Uptime { boot: 0, micros: 0 }, &[], Moment(0)),
                 directory,
                 old_directory: None,
                 map_freshness: None,
@@ -250,7 +252,9 @@ impl World {
     /// The places' only node is down for this long, and then starts in the boot with this id.
     pub fn restart_alone(&mut self, down_seconds: f64, id: u64) {
         self.around.now = self.after(down_seconds);
-        self.around.lone_boot = Some(Boot { id, uptime_micros: id * 1_000_000_000 });
+        self.around.is_alone = true;
+        let uptime = Uptime { boot: id, micros: id as i64 * 1_000_000_000 };
+        self.around.uptimes = Uptimes::new(uptime, &[], Moment(0));
         for place in [HOME, A, B] {
             self.fail_over(place);
             self.work(place);
@@ -459,7 +463,9 @@ impl World {
 
     /// Takes effect like a restart in a time namespace, or on a clone of a virtual machine.
     pub fn set_uptime_ahead(&mut self, seconds: u64) {
-        self.around.lone_boot.as_mut().unwrap().uptime_micros += seconds * 1_000_000;
+        let mut uptime = self.around.uptimes.readings(Moment(0)).next().unwrap();
+        uptime.micros += seconds as i64 * 1_000_000;
+        self.around.uptimes = Uptimes::new(uptime, &[], Moment(0));
         [HOME, A, B].into_iter().for_each(|place| self.fail_over(place));
     }
 

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use waypoint_node::Now;
-use waypoint_place::{Moment, Timestamp};
+use waypoint_node::{NodeId, Now};
+use waypoint_place::{Moment, Timestamp, Uptime, Uptimes};
 
 use crate::random::Random;
 
@@ -15,6 +15,9 @@ pub struct Clock {
     steady_offset_us: u64,
     wall_offset_us: u64,
     has_jumped: bool,
+    boots: u64,
+    uptime_offset_us: u64,
+    stored_uptimes: Vec<Uptime>,
 }
 
 impl Clock {
@@ -23,6 +26,9 @@ impl Clock {
             rate_percent: if random.percent(20) { random.number(60..=160) } else { 100 },
             steady_offset_us: 0,
             has_jumped: false,
+            boots: 0,
+            uptime_offset_us: 0,
+            stored_uptimes: Vec::new(),
             wall_offset_us: WALL_CLOCK_AT_START_US + random.scale(1..=1_000_000),
         }
     }
@@ -36,6 +42,24 @@ impl Clock {
     pub fn restart(&mut self, time: Duration, random: &mut Random) {
         let start_us = if random.percent(50) { 0 } else { random.scale(1..=1 << 40) };
         self.steady_offset_us = start_us.wrapping_sub(self.elapsed_us(time));
+    }
+
+    /// What a node that starts now knows.
+    pub fn uptimes(&self, node: NodeId, time: Duration) -> Uptimes {
+        let micros = self.elapsed_us(time).wrapping_add(self.uptime_offset_us) as i64;
+        let own = Uptime { boot: u64::from(node.0) << 32 | self.boots, micros };
+        Uptimes::new(own, &self.stored_uptimes, self.read(time).moment)
+    }
+
+    /// Keeps what a node that stops now had stored, which is a little old.
+    pub fn stop(&mut self, time: Duration, known: &Uptimes, loses_power: bool) {
+        let age_us = time.as_micros() as u64 % if loses_power { 10_000_000 } else { 2_000_000 };
+        let written_at = Moment(self.read(time).moment.0.wrapping_sub(age_us));
+        self.stored_uptimes = known.readings(written_at).collect();
+        if loses_power {
+            self.boots += 1;
+            self.uptime_offset_us = self.elapsed_us(time).wrapping_neg();
+        }
     }
 
     pub fn read(&self, time: Duration) -> Now {
@@ -57,6 +81,7 @@ impl Clock {
     }
 
     pub fn jump_steady_clock(&mut self, by: Duration) {
+        self.uptime_offset_us = self.uptime_offset_us.wrapping_add(by.as_micros() as u64);
         self.steady_offset_us = self.steady_offset_us.wrapping_add(by.as_micros() as u64);
     }
 

@@ -92,7 +92,8 @@ fn role(item: &Item) -> Option<Role> {
     Some(match item {
         Item::Place { message, .. } => match message.body {
             Body::Offer { .. } | Body::Probe { .. } => Role::Question,
-            Body::Want { .. } | Body::Verdict { .. } => Role::Answer,
+            Body::Clocks { .. } => Role::Request,
+            Body::Want { .. } | Body::WantClocks { .. } | Body::Verdict { .. } => Role::Answer,
         },
         Item::Command { .. } | Item::CommandProbe { .. } => Role::Request,
         Item::Question { .. } => Role::Request,

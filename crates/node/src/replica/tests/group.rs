@@ -275,6 +275,7 @@ impl Group {
             nonce: Incarnation::default(),
             now: self.now,
             wall_clock: Default::default(),
+            uptimes: None,
             wall_clocks_heard: Some(Default::default()),
             settings: self.settings.clone(),
             topology: Arc::new(Topology::new(Arc::new(map.clone()), BTreeSet::new())),

@@ -31,7 +31,7 @@ impl Leader {
         let earlier = self.draft.state().residents.get(id).map(|earlier| &earlier.wait);
         assert!(matches!(earlier, None | Some(Wait::Over(_))), "a waiting agent has taken a step");
         // A sleep counts from the end of its step, which may have run for a long time.
-        if let Wait::Sleep { until } = &mut resident.wait {
+        if let Wait::Sleep { until, is_time_of_day: false } = &mut resident.wait {
             until.0 = until.0.saturating_add(self.clock.now().0.saturating_sub(clock.0));
         }
         self.draft.counters().steps += 1;

@@ -68,7 +68,7 @@ impl Convert for v10::agent::resident::Wait {
         match self {
             Self::Over(it) => Wait::Over(it.convert()),
             Self::Hop { to, traveller } => Wait::Hop { to, traveller },
-            Self::Sleep { until } => Wait::Sleep { until },
+            Self::Sleep { until } => Wait::Sleep { until, is_time_of_day: false },
             Self::Home { home } => Wait::Home { home },
             Self::Table { place } => Wait::Table { place },
         }

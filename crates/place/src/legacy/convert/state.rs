@@ -5,6 +5,7 @@ use crate::command::Document;
 use crate::common::ledger::{Ledger, name_bytes};
 use crate::ids::owner_of;
 use crate::legacy::v10;
+use crate::record::Anchor;
 use crate::record::Lifecycle;
 use crate::state::State;
 
@@ -20,7 +21,11 @@ impl Convert for v10::state::State {
             capacity_session: self.capacity_session,
             clock: self.clock,
             wall_offset_micros: self.wall_offset_micros,
-            uptime_offset: self.uptime_offset,
+            anchor: match self.uptime_offset {
+                Some((boot, offset_micros)) => Some(Anchor::Uptime { boot, offset_micros }),
+                None => (!self.alarms.is_empty()).then_some(Anchor::TimeOfDay),
+            },
+            appointments: Default::default(),
             tables: Default::default(),
             residents: self.residents.convert(),
             alarms: self.alarms.convert(),
