@@ -71,8 +71,12 @@ codes! {
         "upload the program to this node, and try again";
     StillRunning, 409, "The batch cannot be forgotten yet.",
         "wait for the batch to end, or cancel it";
-    LeaseExpired, 409, "A launcher fell silent, so a reader of results may lack some outcomes.",
-        "let that `waypoint launch` finish or repeat it, or cancel the batch, and then read the results again";
+    Conflict, 409, "The id has been launched with another first place, other arguments or other source. Nothing was done.",
+        "give it another id, or use another batch";
+    LeaseExpired, 409, "A launcher has not finished, so a reader may lack outcomes. To a launcher: it has been closed.",
+        "repeat that `waypoint launch`, or give it up with `waypoint close`, and then read the results again";
+    UnexpectedCount, 409, "The batch has another number of outcomes than the reader expected.",
+        "check the number, and that the batch has been sent all of its input";
     Superseded, 409, "A later write of the session has applied.",
         "number a session's writes upwards, and send one at a time";
     StaleCursor, 409, "A home has gone back to an earlier state, and has lost outcomes that the reader has had.",
@@ -85,16 +89,22 @@ codes! {
         "move and delete the rows, or give `--drop-tables`, which saves them to files first";
     HoldsResults, 409, "The place has more results than it can hand to a successor.",
         "read the largest batches' results, and `waypoint forget` them first";
+    OutcomeUnknown, 409, "A write without `once` was not answered. **It may have applied, or may yet apply.**",
+        "do not repeat it unless it is safe to apply twice; a write with `once` can always be repeated";
     Forgotten, 410, "The batch has been forgotten, and its name cannot be used again.",
         "use another name for the batch";
     SessionExpired, 410, "Whether the write applied cannot be known.",
         "read the rows to see whether the write applied";
+    AnswersGone, 410, "**The write has applied,** but its answers are no longer kept.",
+        "go on with the session's next write, and read the rows if you need their values";
     PlaceLost, 410, "A place that held some of the batch's launches has been declared lost.",
         "repeat the original launch, which runs nothing twice and gives every lost launch an outcome";
     PlaceRetired, 410, "The place has retired or is lost, and its tables are gone.",
         "`waypoint status` lists the places that remain";
     BackupGone, 410, "The backup has ended, or this replica no longer has its copy for it.",
         "read another replica, or begin a new backup";
+    ConditionFailed, 412, "A condition on a row does not hold. Nothing was done.",
+        "read the row again, and decide from its current value";
     TooLarge, 413, "A body, a value or a list is over its limit. Nothing was done.",
         "send less at a time";
     WrongCluster, 421, "The request names a cluster that is not this node's.",

@@ -11,14 +11,15 @@
 //! full, no more input is read. The queue of an unreachable place is *parked*, which means that it
 //! counts against a much larger bound instead, so that launches at other places can continue.
 //!
-//! Requests can overtake each other. So a launch whose id is already in the window is never sent,
-//! and shares the first launch's acknowledgement. This ensures that the first line with an id
-//! always wins.
+//! Requests can overtake each other. So a launch whose id is already in the window waits for the
+//! verdict on the earlier one, and shares that verdict if it is the same launch. This ensures that the
+//! first line with an id always wins.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures_util::stream::{BoxStream, Stream, StreamExt};
 use hyper::Method;
@@ -31,10 +32,10 @@ use crate::api::{
     Code, Launch, Launches, Limits, Problem, Tracing, Verdict, check_name, name_some,
 };
 use crate::due_queue::{DuePlaces, DueQueue, Outlet, produce};
-use crate::lease::Writer;
+use crate::launcher::LauncherReporter;
 use crate::request::{Request, RetryReason};
 use crate::route::time_to_store;
-use crate::{Client, Error, HeldLease, Program, Result};
+use crate::{Client, Error, Program, Result};
 
 /// The most launches that may have been read but not acknowledged, not counting parked ones.
 const WINDOW_MAX: usize = 32_768;
@@ -72,6 +73,9 @@ struct Pending {
     launch: Launch,
 }
 
+/// It is given the position in the input of each launch that gets `conflict`.
+pub(crate) type OnConflict = Box<dyn Fn(u64, &Problem) + Send + Sync>;
+
 /// Why a launch was not acknowledged, and in which queue it is to wait.
 type Failure = (RetryReason, Role);
 
@@ -86,19 +90,22 @@ struct LaunchSender {
     batch: Name,
     limits: Limits,
     trace: Tracing,
-    lease: Option<Arc<Writer>>,
+    reporter: Option<Arc<LauncherReporter>>,
     /// The channel needs no bound, because it carries only launches that are already held.
     news: mpsc::UnboundedSender<News>,
 }
 
-struct Launcher {
+struct Window {
     launch_sender: LaunchSender,
     due_queue: DueQueue<Role>,
     queues: BTreeMap<Role, Queue>,
-    /// For each id in the window, the numbers of the later lines that repeat it.
-    repeats: HashMap<String, Vec<u64>>,
+    /// For each id in the window, the later lines that have it too.
+    repeats: HashMap<String, Vec<Pending>>,
+    /// The ids of the lines that differed from the first launch with their id.
+    conflicts: Vec<String>,
     /// The ids that were refused because their registrars had been lost.
     refused: Vec<String>,
+    on_conflict: OnConflict,
     requests: JoinSet<()>,
     read: u64,
     /// `held` is the size of all launches that have been read but not acknowledged. `parked` is the
@@ -134,7 +141,8 @@ struct Size {
 impl Client {
     /// Sends the launches, and streams their acknowledgements in any order. An invalid item gives
     /// `BadLine`, after all earlier items are acknowledged. To stop at a line that does not parse,
-    /// end the input and drain the output.
+    /// end the input and drain the output. Launches that differ from the first with their id give
+    /// `Conflict`, after all the others are acknowledged.
     pub fn launch(
         &self,
         program: &Program,
@@ -154,49 +162,40 @@ impl Client {
         trace: Tracing,
         launches: impl Stream<Item = Launch> + Send + 'static,
     ) -> BoxStream<'static, Result<Acknowledged>> {
-        self.launch_under(None, program, batch, limits, trace, launches)
+        self.launch_as(None, program, batch, limits, trace, launches)
     }
 
-    fn launch_under(
+    pub(crate) fn launch_as(
         &self,
-        lease: Option<Arc<Writer>>,
+        launcher: Option<(Arc<LauncherReporter>, OnConflict)>,
         program: &Program,
         batch: &str,
         limits: Limits,
         trace: Tracing,
         launches: impl Stream<Item = Launch> + Send + 'static,
     ) -> BoxStream<'static, Result<Acknowledged>> {
+        let (reporter, on_conflict) = launcher.unzip();
+        let on_conflict = on_conflict.unwrap_or_else(|| Box::new(|_, _| {}));
         let (news, inbox) = mpsc::unbounded_channel();
         let (client, program, batch) = (self.clone(), program.clone(), batch.into());
-        let launcher = Launcher {
-            launch_sender: LaunchSender { client, program, batch, limits, trace, lease, news },
+        let window = Window {
+            launch_sender: LaunchSender { client, program, batch, limits, trace, reporter, news },
             due_queue: DueQueue::new(self, GATHER_PAUSE),
             queues: BTreeMap::new(),
             repeats: HashMap::new(),
+            conflicts: Vec::new(),
             refused: Vec::new(),
+            on_conflict,
             requests: JoinSet::new(),
             read: 0,
             held: Size::default(),
             parked: Size::default(),
         };
-        produce(|outlet| launcher.run(launches, inbox, outlet))
+        produce(|outlet| window.run(launches, inbox, outlet))
     }
 }
 
-impl HeldLease {
-    /// Like [`Client::launch`], but it fails, and sends no more, once the lease has been closed.
-    pub fn launch(
-        &self,
-        program: &Program,
-        limits: Limits,
-        launches: impl Stream<Item = Launch> + Send + 'static,
-    ) -> BoxStream<'static, Result<Acknowledged>> {
-        let (leases, lease) = (&self.writer.leases, Some(self.writer.clone()));
-        leases.client.launch_under(lease, program, &leases.batch, limits, Tracing::Off, launches)
-    }
-}
-
-impl Launcher {
+impl Window {
     async fn run(
         mut self,
         input: impl Stream<Item = Launch>,
@@ -205,11 +204,18 @@ impl Launcher {
     ) -> Result<()> {
         check_name("a batch's name", &self.launch_sender.batch)?;
         let mut input = pin!(input);
+        let reporter = self.launch_sender.reporter.clone();
+        let mut closed = pin!(async {
+            match reporter {
+                Some(reporter) => reporter.until_closed().await,
+                None => std::future::pending().await,
+            }
+        });
         // How the input ended, once it has.
         let mut ending: Option<Result<()>> = None;
         loop {
             if let Some(ending) = ending.take_if(|_| self.held.count == 0) {
-                return self.report_refused().and(ending);
+                return ending.and(self.report_refused()).and(self.report_conflicts());
             }
             let has_room = self.has_room();
             tokio::select! {
@@ -217,12 +223,13 @@ impl Launcher {
                 Some(news) = inbox.recv() => {
                     let (mut acknowledged, refused_before) = (Vec::new(), self.refused.len());
                     let settled = self.settle(news, &mut acknowledged);
-                    if ending.is_none() {
+                    if !matches!(ending, Some(Ok(()))) {
                         self.announce_refusals(&self.refused[refused_before..]);
                     }
                     let _ = outlet.send(Ok(acknowledged)).await;
                     settled?;
                 }
+                () = &mut closed => return Err(Problem::launcher_closed().into()),
                 due_by_node = self.due_queue.next() => {
                     due_by_node.into_iter().for_each(|(node, due_places)| self.dispatch(node, due_places));
                 }
@@ -245,18 +252,17 @@ impl Launcher {
         let (client, number) = (&self.launch_sender.client, self.read);
         let home = launch.check().and(client.find_place(&launch.place).await);
         let home = home.map_err(|problem| Error::BadLine { number, problem })?;
-        if let Some(repeats) = self.repeats.get_mut(&launch.id) {
-            repeats.push(number);
-            self.held.count += 1;
-            self.parked.count += 1;
-            return Ok(());
-        }
-        self.repeats.insert(launch.id.clone(), Vec::new());
         let registrar = client.registrar_of(&self.launch_sender.batch, &launch.id);
         let pending =
             Pending { number, registrar, home, queue: Role::Registrar(registrar), launch };
         self.held.add(&pending);
-        self.enqueue(self.queue_for(&pending), pending);
+        if let Some(repeats) = self.repeats.get_mut(&pending.launch.id) {
+            self.parked.add(&pending);
+            repeats.push(pending);
+        } else {
+            self.repeats.insert(pending.launch.id.clone(), Vec::new());
+            self.enqueue(self.queue_for(&pending), pending);
+        }
         Ok(())
     }
 
@@ -346,6 +352,12 @@ impl Launcher {
                     drop(self.release(&pending));
                     self.refused.push(pending.launch.id);
                 }
+                Err((RetryReason::Refused(problem), _)) if problem.code == Code::Conflict => {
+                    for number in self.release(&pending) {
+                        self.conflicts.push(pending.launch.id.clone());
+                        (self.on_conflict)(number, &problem);
+                    }
+                }
                 Err((retry_reason, culprit)) => {
                     self.put_back(node, pending, retry_reason, culprit)?
                 }
@@ -357,13 +369,21 @@ impl Launcher {
         Ok(())
     }
 
-    /// Takes a launch out of the window, and gives the numbers of its lines.
+    /// Takes a launch out of the window, with the lines that repeat it exactly, and gives their numbers.
+    /// The other lines with its id can no longer overtake it, so they are sent now.
     fn release(&mut self, pending: &Pending) -> impl Iterator<Item = u64> + use<> {
-        let repeats = self.repeats.remove(&pending.launch.id).unwrap_or_default();
+        let mut numbers = Vec::new();
         self.held.remove(pending);
-        self.held.count -= repeats.len();
-        self.parked.count -= repeats.len();
-        std::iter::once(pending.number).chain(repeats)
+        for repeat in self.repeats.remove(&pending.launch.id).unwrap_or_default() {
+            self.parked.remove(&repeat);
+            if repeat.launch == pending.launch {
+                self.held.remove(&repeat);
+                numbers.push(repeat.number);
+            } else {
+                self.enqueue(self.queue_for(&repeat), repeat);
+            }
+        }
+        std::iter::once(pending.number).chain(numbers)
     }
 
     fn put_back(
@@ -426,6 +446,18 @@ impl Launcher {
                 ids.join(", ")
             ));
         }
+    }
+
+    fn report_conflicts(&self) -> Result<()> {
+        let launches = match self.conflicts.len() {
+            0 => return Ok(()),
+            1 => "1 launch was".to_owned(),
+            count => format!("{count} launches were"),
+        };
+        let ids = name_some(&self.conflicts);
+        let message =
+            format!("{launches} not made ({ids}), for a conflict with the first launch of that id");
+        Err(Problem::new(Code::Conflict, message).into())
     }
 
     fn report_refused(&self) -> Result<()> {
@@ -505,15 +537,17 @@ impl LaunchSender {
         self.program.make_known_at(&self.client, node, timeout).await?;
         let launches = open.iter().flatten().map(|pending| &pending.launch).collect();
         let (program, limits) = (self.program.hash().to_owned(), self.limits);
-        let mut request = Request::new(Method::POST, &["batches", &self.batch, "launches"])
-            .with(&Launches { program, limits, trace: self.trace, launches });
+        let launcher = self.reporter.as_ref().map(|reporter| reporter.tag());
+        let request = Request::new(Method::POST, &["batches", &self.batch, "launches"])
+            .with(&Launches { program, limits, trace: self.trace, launcher, launches });
         let timeout = timeout + time_to_store(&request);
-        if let Some(lease) = &self.lease {
-            lease.check_not_closed().await.map_err(RetryReason::Refused)?;
-            let (lease, checked_at) = (lease.clone(), SystemTime::now());
-            request.is_stale = Some(Arc::new(move || lease.needs_another_check(checked_at)));
+        let effective = self.reporter.as_ref().map(|reporter| &reporter.effective_requests);
+        effective.inspect(|count| _ = count.fetch_add(1, Ordering::SeqCst));
+        let response = self.client.nodes.send(node, &request, timeout).await;
+        if response.as_ref().is_err_and(|refusal| !refusal.is_transient()) {
+            effective.inspect(|count| _ = count.fetch_sub(1, Ordering::SeqCst));
         }
-        let mut response = self.client.nodes.send(node, &request, timeout).await?;
+        let mut response = response?;
         drop(request);
         loop {
             let verdicts: Vec<Verdict> = response.lines().await?;
