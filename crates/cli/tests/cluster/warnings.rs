@@ -79,6 +79,7 @@ fn a_node_whose_standard_error_is_not_read_serves_and_stops() {
     let ((_reader, stderr), directory) = (full_socket(), cluster.directory());
     let mut serve = waypoint(&["serve", text(&directory), "n0", "--log-level", "debug"]);
     let node = Running::start_with_stderr(&mut serve, stderr);
+    cluster.wait_until_serving();
     wait_until("it is ready", || probe(&cluster, 0, "/readyz") == Some(200));
     cluster.open_gate("depot-0", "start");
     cluster.launch(PROGRAM, "b", &launches(2, "depot-0"));
@@ -94,6 +95,7 @@ fn lines_that_nobody_reads_are_dropped_and_counted() {
     let ((reader, stderr), directory) = (full_socket(), cluster.directory());
     let mut serve = waypoint(&["serve", text(&directory), "n0", "--log-level", "debug"]);
     let _node = Running::start_with_stderr(&mut serve, stderr);
+    cluster.wait_until_serving();
     wait_until("it is ready", || probe(&cluster, 0, "/readyz") == Some(200));
     let config = waypoint_config::Cluster::open(&directory).unwrap();
     for _ in 0..LINES {
@@ -122,6 +124,7 @@ fn a_node_whose_disk_is_full_is_alive_but_not_ready_until_there_is_room() {
     let mut serve = Command::new("unshare");
     serve.args(["-rm", "sh", "-c", ON_A_SMALL_DISK, "sh", text(disk.path()), BINARY]);
     let node = Running::start(serve.arg(&directory));
+    cluster.wait_until_serving();
     wait_until("it is ready", || probe(&cluster, 0, "/readyz") == Some(200));
 
     let ballast = format!("/proc/{}/root{}/ballast", node.child.id(), text(disk.path()));

@@ -48,7 +48,7 @@ impl Node {
     }
 
     pub(super) fn handle_padded_pong(&mut self, from: NodeId) {
-        let test_at = self.now.moment + self.settings.stall_after * 2;
+        let test_at = self.now.moment + self.settings.stall_after;
         self.reach = Reach { test_at, unanswered: 0, answerer: Some(from) };
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use waypoint_map::NodeId;
 
 use super::Node;
-use crate::account::{Account, DiskSpace, Holdings};
+use crate::account::{Account, DiskSpace, Holdings, TIGHT_THIRTY_SECONDS};
 use crate::disk::{GroupId, Room};
 use crate::health::Status;
 use crate::interface::{self};
@@ -78,6 +78,7 @@ impl Node {
             moving_bytes: (self.scheduler.load().uncommitted_bytes + self.writer.unsynced_bytes())
                 as u64,
             mail_bytes: self.scheduler.load().mail_bytes as u64,
+            standstill_bytes: self.scheduler.load().standstill_bytes as u64,
             code_bytes: self.code.linked_bytes() + self.code.module_bytes(),
             module_bytes: self.code.module_bytes(),
         };
@@ -103,7 +104,8 @@ impl Node {
 
     pub(super) fn is_congested(&self) -> bool {
         let Account { memory, disk, .. } = self.account();
-        let is_nearly_full = memory.into_iter().chain(disk).any(|it| it.free_bytes(9) < 0);
+        let is_nearly_full =
+            memory.into_iter().chain(disk).any(|it| it.free_bytes(TIGHT_THIRTY_SECONDS) < 0);
         self.load_percent() >= 100
             || self.is_short_of_room()
             || self.room != Room::Plenty
@@ -161,9 +163,6 @@ impl Node {
             let led_before = self.scheduler.end_run(self.now.moment, id, summary, &self.writer);
             if led_before != summary.leading_term {
                 self.counters.elections += u64::from(summary.leading_term.is_some());
-                if led_before.is_some() {
-                    self.hints.set_holdings(id.place(), Default::default());
-                }
                 // A deposed leader has dropped offers, and a leader that has hung sends no redirects.
                 // Telling recent senders of the change saves them a timeout.
                 for from in self.router.correspondents(self.now.moment) {
@@ -206,7 +205,6 @@ impl Node {
                     self.peers.send(node, Item::Hint(hint.clone()));
                 }
             }
-            Output::Holdings(holdings) => self.hints.set_holdings(id.place(), holdings),
             Output::Write(write) => self.scheduler.note_write(id, self.writer.write(write)),
             Output::WriteInBackground(write) => _ = self.writer.write(write),
             Output::AwaitSync(ready) => self.scheduler.await_sync(id, ready, &mut self.writer),

@@ -251,6 +251,7 @@ impl Replica {
                 load_bytes: usage.load_bytes() as usize,
                 uncommitted_bytes: self.place.uncommitted_bytes(),
                 mail_bytes: self.place.mail_bytes() as usize,
+                standstill_bytes: self.place.standstill_bytes() as usize,
                 state_bytes: self.outputs.counted_bytes as usize,
                 retained_bytes: self.raft.log().size_bytes(),
             },
@@ -310,7 +311,7 @@ impl Replica {
                 }
                 Question::Recovery { epoch, nonce } if epoch == self.outputs.epoch => {
                     let is_learner = self.slots.configuration.learner() == Some(view.me);
-                    let answer = self.give_answer(view);
+                    let answer = self.own_answer(view);
                     let stance = self.exclusion.stance_towards(from, is_learner);
                     self.talks.void_proposals();
                     Item::Answer { group: self.outputs.group, epoch, nonce, answer, stance }
@@ -535,6 +536,7 @@ impl Replica {
             .transfer
             .fit_to_lead(view, &self.raft, &self.slots)
             .filter(|node| load == 0 || !view.followers.is_slow(*node))
+            .filter(|node| view.outgrown_node(group.place()) != Some(*node))
             .collect();
         let agents = self.place.state().current()?.agents();
         Some(Lead { group, load, agents, transferees, preferred_leader, is_tied })

@@ -24,7 +24,7 @@ pub use backup::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
 pub use reply::{Rejection, Reply, Results};
-pub use salvage::{Found, LettersPrinted, Printed, Salvaged, SalvagedLeftovers, Trust};
+pub use salvage::{Found, Printed, Salvaged, SalvagedLeftovers, Trust};
 pub use saving::{Revision, SaveCommand, Saving};
 
 /// Pairs a reply with its command. The caller chooses it.

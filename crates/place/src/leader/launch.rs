@@ -10,13 +10,14 @@ use super::Leader;
 use super::admission::{SATURATED_PERCENT, weight};
 use super::draft::Held;
 use super::room::{self, Lack, Priority};
+use super::shares::Shares;
 use crate::agent::fingerprint::Difference;
 use crate::agent::launch::NewLaunch;
 use crate::agent::resident::Resident;
 use crate::command::{Rejection, Reply, Ticket};
 use crate::home::Verdict;
 use crate::host::{Context, Output};
-use crate::ids::{LaunchKey, Moment, PlaceId};
+use crate::ids::{LaunchKey, Moment, PlaceId, owner_of};
 use crate::launchers::LauncherState;
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
@@ -134,7 +135,7 @@ impl Leader {
             }
             None => {
                 let home = launch.terms.home;
-                check_new_claim(state, context, at, &launch)?;
+                check_new_claim(state, &self.shares, context, at, &launch)?;
                 if state.homes.contains_key(&home) {
                     self.prepare_own_launch(context, &launch)?;
                 }
@@ -204,7 +205,7 @@ impl Leader {
             Verdict::Refused(RefusalReason::Retired)
         } else if is_held
             || state.is_newcomer
-            || check_room(state, context, launch).is_err()
+            || check_room(state, &self.shares, context, launch).is_err()
             || (is_queue_full && !is_minor && at == state.id)
         {
             Verdict::Refused(RefusalReason::Full)
@@ -223,7 +224,9 @@ impl Leader {
         debug_assert_eq!(state.lifecycle, Lifecycle::Open, "closing a place empties its queue");
         let owners = || state.queue.bytes().owners();
         let later = owners().filter(|owner| Some(*owner) > self.last_starter.as_ref());
-        let Some(owner) = later.chain(owners()).find(|it| may_start(state, context, it)) else {
+        let Some(owner) =
+            later.chain(owners()).find(|it| may_start(state, &self.shares, context, it))
+        else {
             self.admission.put_off(context.now);
             return false;
         };
@@ -244,19 +247,29 @@ impl Leader {
 }
 
 /// Whether the place has room to record one more launch of this owner's.
-fn check_room(state: &State, context: Context<'_>, launch: &NewLaunch) -> Result<(), Rejection> {
-    check_room_of(state, context, launch.terms.launch.owner(), launch.size_bytes() as u64)
+fn check_room(
+    state: &State,
+    shares: &Shares,
+    context: Context<'_>,
+    launch: &NewLaunch,
+) -> Result<(), Rejection> {
+    check_room_of(state, shares, context, &launch.terms.launch.batch, launch.size_bytes() as u64)
 }
 
 pub fn check_room_of(
     state: &State,
+    shares: &Shares,
     context: Context<'_>,
-    owner: &str,
+    batch: &str,
     bytes: u64,
 ) -> Result<(), Rejection> {
-    let usage = state.usage_of(owner);
-    let is_overloaded =
-        context.is_short_of_room && usage.load_bytes() + bytes > context.room.share_bytes;
+    let usage = state.usage_of(owner_of(batch));
+    // Failed agents' states never go by themselves, so they hold back only the batch that may add more of them.
+    let saved = state.homes.values().filter_map(|home| Some(home.batch(batch)?.saved_bytes as u64));
+    let load_bytes = usage.agent_bytes + usage.waiting_bytes + saved.sum::<u64>();
+    let is_overloaded = context.is_short_of_room
+        && load_bytes + bytes
+            > context.room.share_bytes + shares.held_back_bytes(state, owner_of(batch));
     let held_bytes = usage.total_bytes + usage.name_bytes;
     match room::check(state, context, Priority::Launch, held_bytes, bytes) {
         _ if context.is_short_of_disk => Err(Rejection::ShortOfDisk),
@@ -267,9 +280,10 @@ pub fn check_room_of(
 }
 
 /// The launches that wait are not held against their owner, because only starting makes them fewer.
-fn may_start(state: &State, context: Context<'_>, owner: &str) -> bool {
+fn may_start(state: &State, shares: &Shares, context: Context<'_>, owner: &str) -> bool {
     let usage = state.usage_of(owner);
-    let is_overloaded = context.holds_starts && usage.agent_bytes >= context.room.share_bytes;
+    let is_overloaded = context.holds_starts
+        && usage.agent_bytes >= context.room.share_bytes + shares.held_back_bytes(state, owner);
     // Without agents here, the owner has nothing that will end and make room. Its first step may still
     // be held back.
     !is_overloaded
@@ -279,6 +293,7 @@ fn may_start(state: &State, context: Context<'_>, owner: &str) -> bool {
 
 fn check_new_claim(
     state: &State,
+    shares: &Shares,
     context: Context<'_>,
     at: PlaceId,
     launch: &NewLaunch,
@@ -291,7 +306,7 @@ fn check_new_claim(
     {
         return Err(Rejection::Lost);
     }
-    check_room(state, context, launch)?;
+    check_room(state, shares, context, launch)?;
     if state.outbox.is_backed_up(home, launch.terms.launch.owner()) {
         return Err(Rejection::HomeBusy(home));
     }

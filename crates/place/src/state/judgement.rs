@@ -124,10 +124,7 @@ impl State {
         for (id, printed) in given.printed {
             let outcome = || home.batch(&batch)?.outcomes.get(&id);
             if is_in_time(home, &key(&id)) {
-                let kept = &mut home.remains.entry(key(&id)).or_default().printed;
-                if kept.extent() <= printed.extent() {
-                    *kept = printed;
-                }
+                home.remains.entry(key(&id)).or_default().printed.merge(printed);
             } else if outcome().is_none_or(|it| !it.output.starts_with(&printed.text)) {
                 let (age, output) =
                     (printed.text.len(), Leftover::output(AgentId::FIRST, &printed.text));

@@ -7,6 +7,7 @@ pub mod failover;
 pub mod launch;
 pub mod losses;
 pub mod outcomes;
+pub mod output;
 pub mod regions;
 pub mod replicas;
 pub mod tickets;
