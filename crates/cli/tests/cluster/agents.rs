@@ -6,7 +6,7 @@ use crate::harness::{Cluster, Running, text, wait_until};
 
 /// Programs in which some agent fails on purpose.
 const FAILING: [&str; 3] =
-    ["corners_of_capture", "failure_stays_inside", "join_corrects_after_a_failure"];
+    ["corners_of_capture", "failure_stays_inside", "join_settles_loans_after_a_failure"];
 
 #[test]
 fn each_agent_prints_what_the_reference_says() {
