@@ -48,6 +48,7 @@ use crate::command::Document;
 use crate::common::encoding;
 use crate::common::encoding::Malformed;
 use crate::common::ledger::{Ledger, Usage};
+use crate::common::name_set::NameSet;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::{Home, Launch, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp};
@@ -88,8 +89,8 @@ pub struct State {
     pub(crate) loss_recovery: LossRecovery,
     /// The place has found that it lost committed data, and has stopped serving.
     pub(crate) is_halted: bool,
-    pub(crate) forgotten: imbl::OrdSet<Name>,
-    /// The size of the names of the batches that are cancelled or forgotten.
+    pub(crate) forgotten: NameSet,
+    /// The size of the names of the batches that are cancelled.
     pub(crate) closed_bytes: Ledger,
     /// By batch and holder: until when no new launch is accepted, because the batch may be about to be
     /// forgotten.
@@ -172,7 +173,7 @@ impl State {
             cancellations: Cancellations::default(),
             loss_recovery: LossRecovery::default(),
             is_halted: false,
-            forgotten: imbl::OrdSet::new(),
+            forgotten: NameSet::default(),
             closed_bytes: Ledger::default(),
             launch_holds: BTreeMap::new(),
             is_newcomer: false,
@@ -254,7 +255,9 @@ impl State {
             waiting_bytes,
             saved_bytes: homes().map(|home| read(&home.saved_bytes)).sum(),
             total_bytes: agent_bytes + waiting_bytes + of_homes + read(self.outbox.bytes()),
-            name_bytes: read(self.launchers.bytes()) + read(&self.closed_bytes),
+            name_bytes: read(self.launchers.bytes())
+                + read(self.forgotten.bytes())
+                + read(&self.closed_bytes),
         }
     }
 
