@@ -397,6 +397,7 @@ impl State {
             Change::Backup(change) => self.apply_backup(change),
             Change::Standstill { bytes } => self.standstill_bytes = bytes,
             Change::Halt => self.is_halted = true,
+            Change::Skip { to, next } => *self.outbox.next.get_mut(to) = next,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)
