@@ -5,7 +5,6 @@ import json
 import pickle
 
 import pytest
-
 from waypoint.client.values import dump, parse
 
 ROW = b'{"amount":1234567890123.4567,"prices":[19.90,1E3,0.1,-0.00],"qty":1}'

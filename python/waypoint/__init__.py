@@ -262,8 +262,10 @@ class Table:
         raise _only_in_an_agent("Table.scan")
 
 
-def rebind(name: str) -> Table:
+def rebind(name: str, *, decimals: bool = False) -> Table:
     """The table `name` of whichever place the agent is at. Its calls never wait.
+
+    With `decimals`, a number that has a fraction is a `Decimal`, and is stored exactly.
 
     It is looked up at each call, which raises `NoSuchResource` where the place has none. This is
     the one function that a module's top level may call, so CPython can import such a module too.
@@ -271,7 +273,7 @@ def rebind(name: str) -> Table:
     return Table()
 
 
-def resource(name: str) -> Table:
+def resource(name: str, *, decimals: bool = False) -> Table:
     """This place's table `name`, for good: after a hop its calls come back here. They always wait.
 
     Raises `NoSuchResource` if this place has none.

@@ -94,3 +94,66 @@ class Name(str): __hash__, __eq__ = object.__hash__, object.__eq__";
         assert_eq!(result_of(top_level, &[&format!("return {value}")]), expected);
     }
 }
+
+#[test]
+fn a_table_with_decimals_reads_stores_and_adds_exactly() {
+    for table in ["rebind('inventory', decimals=True)", "resource('inventory', decimals=True)"] {
+        let lines = [
+            &format!("money = {table}"),
+            "money.put('a', {'due': [D('1234567890123.4567'), D('19.90'), D('1E+3'), D(5), 0.5]})",
+            "sums = [money.add('b', it) for it in (D('0.10'), D('0.2'), -1, D('1E+20'), 0.7)]",
+            "return [stock.get('a'), repr(money.scan('a')), repr(money.get('b')), money.get('c', 0.0), sums]",
+        ];
+        let expected = [
+            r#"[{"due":[1234567890123.4567,19.90,1E+3,5,0.5]}"#,
+            "\"[('a', {'due': [Decimal('1234567890123.4567'), Decimal('19.90'), Decimal('1E+3'), 5, Decimal('0.5')]})]\"",
+            r#""Decimal('100000000000000000000.00')",0.0"#,
+            "[0.10,0.30,-0.70,99999999999999999999.30,100000000000000000000.00]]",
+        ];
+        assert_eq!(result_of("from decimal import Decimal as D", &lines), expected.join(","));
+    }
+}
+
+#[test]
+fn storing_a_decimal_in_a_plain_table_names_the_option() {
+    let main = "import decimal\ndef main(): stock.put('a', [decimal.Decimal(1)])";
+    let failures = crate::run_text(&format!("{TOP_LEVEL}{main}")).failures;
+    assert_eq!(failures[0].kind, "TypeError");
+    assert!(format!("{:?}", failures[0]).contains("decimals=True"), "{failures:?}");
+}
+
+#[test]
+fn main_may_return_money_dates_records_and_members() {
+    let top_level = "import dataclasses, datetime, decimal, enum
+State = enum.Enum('State', {'OPEN': 'open'})
+@dataclasses.dataclass
+class Invoice:
+    total: object
+    states: tuple
+DAY = datetime.date(2027, 1, 5)";
+    let line = "return {DAY: Invoice(decimal.Decimal('889.00'), (State.OPEN,)), \
+                State.OPEN: [datetime.time(8), datetime.datetime(2027, 1, 5, tzinfo=datetime.UTC)]}";
+    let expected = r#"{"2027-01-05":{"total":889.00,"states":["open"]},"open":["08:00:00","2027-01-05T00:00:00+00:00"]}"#;
+    assert_eq!(result_of(top_level, &[line]), expected);
+}
+
+#[test]
+fn a_report_shows_money_and_dates_as_their_repr_does() {
+    let top_level = "from datetime import *
+import decimal, enum, fractions, uuid, zoneinfo
+State, BERLIN = enum.Enum('State', {'OPEN': 'open'}), zoneinfo.ZoneInfo('Europe/Berlin')";
+    for values in [
+        "map(decimal.Decimal, ['889.02', '-0.001', '5', '1E+3', '1.5E-9', '0E-8'])",
+        "map(decimal.Decimal, ['-Infinity', 'NaN', 'sNaN7'])",
+        "date(2027, 1, 5), datetime(2027, 1, 5, 0, 0, 0, 1), time(0), timedelta(0), timedelta(-1.5)",
+        "datetime(2027, 1, 5, fold=1, tzinfo=BERLIN), time(8, 0, 1, fold=1, tzinfo=UTC)",
+        "timezone(timedelta(hours=1)), timezone(timedelta(0), 'Z')",
+        "State.OPEN, fractions.Fraction(1, 3), uuid.UUID(int=7), uuid.UUID(int=2**127)",
+    ] {
+        let main =
+            format!("def main():\n    held = list(({values}))\n    print(held, end='')\n    1 / 0");
+        let world = crate::run_text(&format!("{top_level}\n{main}"));
+        let report = format!("{:?}", world.failures[0].frames);
+        assert!(report.contains(&world.output), "{} in {report}", world.output);
+    }
+}

@@ -17,7 +17,7 @@ const BYTES_PER_EDIT: usize = 3;
 
 /// The functions of the module `waypoint`, which a program that forgot its import has not linked.
 const WAYPOINT_FUNCTIONS: &str = "agent copy go here me move now places randbytes random rebind \
-                                  receive ref resource send sleep spawn travel";
+                                  receive ref resource send sleep sleep_until spawn travel";
 
 /// A kind of failure, a part of its message, and what to do.
 const ADVICE: &[(&str, &str, &str)] = &[
@@ -64,13 +64,18 @@ const ADVICE: &[(&str, &str, &str)] = &[
     ),
     (
         "Unsupported",
-        "drawing ",
+        "`random` before joining",
         "join each inner agent before anybody else draws, or give each a `random.Random` of its own",
     ),
     (
         "Unsupported",
-        "reading the context variable",
-        "join the inner agent first, or set the variable in its caller",
+        "before joining",
+        "join the inner agent first, set one of your own, or make the change in its caller",
+    ),
+    (
+        "TypeError",
+        "Decimal is not JSON serializable",
+        "a table stores a `Decimal` exactly if it is bound by `rebind(name, decimals=True)`; `json.dumps` needs `default=str`",
     ),
     (
         "Unsupported",
@@ -109,7 +114,7 @@ const ADVICE_AT_BOUNDARY: &[(&str, &str, &str)] = &[
 ];
 
 const RESULT_IS_JSON: &str = "what `main` returns leaves as JSON: return only dicts, lists, strings, \
-                              finite numbers, booleans and None";
+                              finite numbers, booleans, None, dates, dataclasses and members of enums";
 
 impl Machine {
     pub(super) fn help_with(&self, failure: &Failure) -> Option<String> {

@@ -8,6 +8,7 @@ mod cancel;
 mod changes;
 mod clause;
 mod departure;
+mod exact_sum;
 mod held;
 mod help;
 pub(crate) mod legacy;

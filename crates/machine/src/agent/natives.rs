@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use super::exact_sum::EXACTLY;
 use super::{Ending, Request, TableOperation, report};
 use crate::error::{Cause, Result, type_error, unsupported, value_error};
 use crate::heap::{Id, Object, Region, View};
@@ -297,9 +298,10 @@ fn table(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
             check_row(&key, &value)?;
             TableOperation::Put { key, value }
         }
-        (Some("add"), &[key, amount]) => TableOperation::Add {
+        (Some(how @ ("add" | "add_exactly")), &[key, amount]) => TableOperation::Add {
             key: machine.string(key).and_then(|key| check_row(&key, "0").map(|()| key))?,
-            amount: json::encode(machine, amount)?,
+            amount: [if how == "add" { "" } else { EXACTLY }, &json::encode(machine, amount)?]
+                .concat(),
         },
         (Some("scan"), &[prefix, after, limit]) => scan(machine, prefix, after, limit)?,
         _ => return Err(args.error("got no operation that it knows")),

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 
+use super::exact_sum::{EXACTLY, exact_sum};
 use crate::library::number::DECIMAL_DIGITS_MAX;
 use crate::types::Type;
 
@@ -179,8 +180,10 @@ pub fn row_bytes(key: &str, json: &str) -> usize {
     6 * key.len() + json.len() + growth
 }
 
-/// The sum of two JSON numbers as Python would add them, for a table's `add`.
+/// The sum of two JSON numbers as Python would add them, for a table's `add`. If `right` starts with
+/// a mark that no JSON does, they are added as decimals.
 pub fn add_json(left: &str, right: &str) -> Result<String, (Problem, String)> {
+    let (right, is_exact) = right.strip_prefix(EXACTLY).map_or((right, false), |it| (it, true));
     let is_number =
         |text: &str| text.starts_with(|first: char| first == '-' || first.is_ascii_digit());
     let not_a_number = || (Problem::TypeError, "only a number can be added to".to_owned());
@@ -200,6 +203,9 @@ pub fn add_json(left: &str, right: &str) -> Result<String, (Problem, String)> {
     let sum = float(left)? + float(right)?;
     if !sum.is_finite() {
         return Err(too_large());
+    }
+    if is_exact {
+        return exact_sum(left, right).ok_or_else(too_large);
     }
     Ok(ryu::Buffer::new().format_finite(sum).to_owned())
 }

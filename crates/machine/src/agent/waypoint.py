@@ -274,18 +274,50 @@ class Table:
         return [(key, value) for key, value in rows]
 
     def __eq__(self, other):
-        return type(other) is Table and (other._place, other._name) == (self._place, self._name)
+        return type(other) is type(self) and (other._place, other._name) == (self._place, self._name)
 
     def __repr__(self):
         if self._place is None:
-            return f"rebind({self._name!r})"
+            return f"rebind({self._name!r}{', decimals=True' if type(self) is _DecimalTable else ''})"
         return f"<resource {self._name!r} of {self._place}>"
 
 
-def rebind(name):
-    return Table(None, name)
+class _DecimalTable(Table):
+    """Its numbers with a fraction or an exponent are instances of `Decimal`."""
+
+    def __init__(self, place, name):
+        super().__init__(place, name)
+        _import("decimal")
+
+    def get(self, key, default=None):
+        value = _table(self._place, self._name, "get", key)
+        return default if value is _EXHAUSTED else _with_decimals(value)
+
+    def put(self, key, value):
+        super().put(key, _json_data(value, _decimal_as_number))
+
+    def add(self, key, n):
+        if not isinstance(amount := _decimal_as_number(n), (int, float)):
+            raise TypeError(f"only a number can be added, not '{type(n).__name__}'")
+        return _with_decimals(_table(self._place, self._name, "add_exactly", key, int(amount) if isinstance(amount, int) else amount))
+
+    def scan(self, prefix="", after=None, limit=None):
+        return [(key, _with_decimals(value)) for key, value in super().scan(prefix, after, limit)]
 
 
-def resource(name):
+def _with_decimals(value):
+    """For what has just been read from JSON, whose floats have their digits."""
+    if type(value) is float:
+        return _import("decimal").Decimal(_native("agent.to_json")(value))
+    if type(value) is list:
+        return [_with_decimals(item) for item in value]
+    return {key: _with_decimals(item) for key, item in value.items()} if type(value) is dict else value
+
+
+def rebind(name, *, decimals=False):
+    return (_DecimalTable if decimals else Table)(None, name)
+
+
+def resource(name, *, decimals=False):
     _table(None, name, "check")
-    return Table(here(), name)
+    return (_DecimalTable if decimals else Table)(here(), name)

@@ -316,11 +316,15 @@ def _throw_onward(iterator, error):
 def _launch(module, arguments, book=None):
     arguments = _native("agent.from_json")(arguments)
     result = module.main(*(arguments, arguments := None)[0])
-    if _has_finalizers(True):
-        text = _native("agent.to_json")(result)
-        _run_finalizers(True)
-        _native("agent.end_with_text")(text)
-    _native("agent.end_with_json")(result)
+    finish = _native("agent.to_json") if _has_finalizers(True) else _native("agent.end_with_json")
+    try:
+        text = finish(result)
+    except TypeError:
+        text = None
+    if text is None:
+        text = finish(_json_data(result, _result_part))
+    _run_finalizers(True)
+    _native("agent.end_with_text")(text)
 
 
 def _enclose(function, arguments, book=None):

@@ -142,16 +142,46 @@ def _union(left, right):
     return members[0] if len(members) == 1 else _UnionType(tuple(members))
 
 
-def _json_data(value, outer=()):
+def _json_data(value, convert=None, outer=()):
     """A copy in which each subclass of a container has given up its items, as it would to `json.dumps`."""
+    original, value = value, convert(value) if convert else value
     if not _inherits(_class_of(value), dict) and not _inherits(_class_of(value), list) and not _inherits(_class_of(value), tuple):
         return value
-    if any([each is value for each in outer]):
+    if any([each is original for each in outer]):
         raise ValueError("Circular reference detected")
-    if len(outer := (*outer, value)) > 1000:
+    if len(outer := (*outer, original)) > 1000:
         raise RecursionError("maximum recursion depth exceeded in JSON")
     if not _inherits(_class_of(value), dict):
-        return [_json_data(item, outer) for item in list(value)]
-    return {key: _json_data(item, outer) for key, item in list(value.items())} if _plain(value) else {}
+        return [_json_data(item, convert, outer) for item in list(value)]
+    entries = list(value.items()) if _plain(value) else ()
+    return {_result_key(key) if convert is _result_part else key: _json_data(item, convert, outer) for key, item in entries}
+
+
+def _is_of(value, module, name):
+    return module in _modules and _inherits(_class_of(value), getattr(_modules[module], name))
+
+
+def _decimal_as_number(value):
+    """A float that is read from JSON keeps its digits."""
+    if not _is_of(value, "_pydecimal", "Decimal"):
+        return value
+    if not value.is_finite():
+        raise ValueError(f"{value!r} is not a JSON number")
+    return _native("agent.from_json")(_modules["_pydecimal"].Decimal.__str__(value))
+
+
+def _result_part(value):
+    """What stands in the result of `main` for a value that JSON lacks."""
+    while _is_of(value, "enum", "Enum"):
+        value = value.value
+    if _is_of(value, "datetime", "date") or _is_of(value, "datetime", "time"):
+        return value.isoformat()
+    if "dataclasses" in _modules and hasattr(_class_of(value), "__dataclass_fields__") and _plain(value) is value:
+        return {field.name: getattr(value, field.name) for field in _modules["dataclasses"].fields(value)}
+    return _decimal_as_number(value)
+
+
+def _result_key(key):
+    return str(key) if _is_of(key, "_pydecimal", "Decimal") else _result_part(key)
 
 

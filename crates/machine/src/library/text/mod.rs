@@ -15,6 +15,7 @@ mod exception;
 mod format;
 mod kind;
 mod layout;
+mod library_repr;
 pub mod memory_view;
 pub mod offset;
 mod pad;

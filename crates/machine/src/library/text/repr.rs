@@ -304,6 +304,14 @@ impl Writer<'_> {
             return self.begin(instance);
         }
         let class = class_path(heap, class)?;
+        if let Some(text) = super::library_repr::of(heap, instance) {
+            heap.charge_bytes(text.len())?;
+            self.out.push_str(&text);
+            return Ok(());
+        }
+        if let Some(layout) = super::library_repr::layout_of_member(heap, instance) {
+            return self.enter(layout);
+        }
         // As their own `__repr__` begins, which is also how an operator is shown their agents.
         if let Some(name @ ("Handle" | "Reference")) = class.strip_prefix("waypoint.")
             && let Some(token) = heap.lookup_str(heap.dict(attributes)?, "_token")?
