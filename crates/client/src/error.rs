@@ -39,8 +39,9 @@ impl Error {
     /// Whether the caller asked for something wrong, as opposed to the work having failed.
     pub fn is_bad_input(&self) -> bool {
         use Code::{
-            HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired,
-            StaleCursor, StillRunning, StillServing, Superseded, Unavailable, WouldReopen,
+            Conflict, HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired,
+            StaleCursor, StillRunning, StillServing, Superseded, Unavailable, UnexpectedCount,
+            WouldReopen,
         };
         !matches!(
             self.code(),
@@ -51,7 +52,9 @@ impl Error {
                     | Code::ConditionFailed
                     | Superseded
                     | StaleCursor
+                    | Conflict
                     | LeaseExpired
+                    | UnexpectedCount
                     | PlaceLost
                     | HoldsRows
                     | StillServing

@@ -17,10 +17,12 @@ mod batch;
 mod console;
 mod due_queue;
 mod error;
+mod founding;
 mod health;
+mod hedge;
 mod inspect;
 mod launch;
-mod lease;
+mod launcher;
 mod lost;
 mod map_cache;
 mod members;
@@ -43,7 +45,7 @@ use api::Problem;
 pub use backup::Copied;
 pub use error::{Error, Result};
 pub use launch::Acknowledged;
-pub use lease::HeldLease;
+pub use launcher::Launcher;
 pub use members::Removed;
 use nodes::Nodes;
 use parking_lot::Mutex;
@@ -61,6 +63,8 @@ pub struct Client {
     token: Arc<Token>,
     sessions: Arc<Mutex<Sessions>>,
     reporter: Option<Arc<Reporter>>,
+    ticket_holder: founding::TicketHolder,
+    on_loading: founding::LoadingHook,
 }
 
 impl Client {
@@ -75,6 +79,8 @@ impl Client {
         let token = token.map_or_else(|| cluster.token(), Ok)?;
         Ok(Client {
             nodes: Arc::new(Nodes::new(&cluster, &token)?),
+            ticket_holder: Arc::new(token.owner().is_none().then_some(cluster).into()),
+            on_loading: Arc::new(|_| ()),
             token: Arc::new(token),
             sessions: Arc::default(),
             reporter: None,

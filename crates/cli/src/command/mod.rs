@@ -4,6 +4,7 @@ mod backup;
 mod batches;
 mod cancel;
 mod check;
+mod close;
 mod cluster;
 mod completions;
 mod console;
@@ -42,6 +43,8 @@ pub enum Command {
     Stuck(stuck::Stuck),
     /// Cancel a batch, or one launch of it, by raising `Cancelled` in its agents
     Cancel(cancel::Cancel),
+    /// Give up a batch's unfinished launchers, so that `results --wait` can succeed without them
+    Close(close::Close),
     /// Free the outcomes of a batch that has ended
     Forget(forget::Forget),
     /// Create, load and dump the places' tables
@@ -86,6 +89,7 @@ impl Command {
             Command::Inspect(inspect) => inspect.run(named),
             Command::Stuck(stuck) => stuck.run(named),
             Command::Cancel(cancel) => cancel.run(named),
+            Command::Close(close) => close.run(named),
             Command::Forget(forget) => forget.run(named),
             Command::Table(table) => table.run(named),
             Command::Cluster(cluster) => cluster.run(named),

@@ -199,6 +199,7 @@ impl Night {
         let notes = progress.clone();
         let client = Client::connect_as(cluster.dir(), token).await?;
         let client = client.on_waiting(move |note| notes.say(note));
+        client.found().await?;
         let members = &cluster.map().nodes;
         let workload = self.workload(self.choose_depots(&client).await?)?;
         let regions = workload.depots().iter().map(|depot| client.region_of(depot)).collect();

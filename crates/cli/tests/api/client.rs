@@ -32,17 +32,22 @@ async fn the_first_line_wins_and_each_outcome_comes_once_while_nodes_fail() {
     let lines = stream::iter((0..2 * IDS).map(|line| launch(line / 2, line)));
     let mut acknowledgements = client.launch(&program, "b", Limits::default(), lines);
     let mut numbers = Vec::new();
-    while let Some(acknowledged) = acknowledgements.try_next().await.unwrap() {
-        numbers.push(acknowledged.number);
+    let conflicts = loop {
+        match acknowledgements.next().await.unwrap() {
+            Ok(acknowledged) => numbers.push(acknowledged.number),
+            Err(error) => break error,
+        }
         match numbers.len() {
             1_000 => cluster.restart(0).unwrap(),
             20_000 => cluster.kill(0).unwrap(),
             _ => {}
         }
-    }
+    };
+    assert_eq!(conflicts.code(), Some(Code::Conflict));
+    assert!(conflicts.to_string().starts_with(&format!("{IDS} launches")), "{conflicts}");
     launched.send(()).unwrap();
     numbers.sort_unstable();
-    assert!(numbers.into_iter().eq(1..=2 * IDS));
+    assert!(numbers.into_iter().eq((1..=2 * IDS).step_by(2)));
 
     let outcomes = results.await.unwrap().unwrap();
     let value = |outcome: &Outcome| outcome.result.as_ref().unwrap().decode::<u64>().unwrap();

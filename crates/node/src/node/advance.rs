@@ -28,7 +28,6 @@ impl Node {
         self.release_early_packets();
         self.deliver_locally();
         self.run_replicas();
-        self.note_if_disk_is_good();
         self.note_if_rejoined();
         self.free_code();
         self.flush();
@@ -61,7 +60,6 @@ impl Node {
             self.coordinator_deadline(),
             self.survey_deadline(),
             self.freshness.next_deadline(),
-            self.disk_ids.next_deadline(),
             self.salvage_deadline(),
             self.stop_deadline(),
             self.is_recovering_or_has_no_replicas().then_some(self.ask_at),
@@ -115,7 +113,6 @@ impl Node {
             self.contact_next_node();
         }
         self.introduce_self();
-        self.ask_referees();
         self.watch_for_long_outages();
         self.poll_metadata_group();
         self.code.retry_fetches(now, &mut self.peers);
@@ -149,13 +146,14 @@ impl Node {
         let evidence = self.balancer.evidence(&load_reports, &self.settings);
         self.balancer.health = self.health.end_round(evidence);
         // A node that is short of disk refuses arrivals, so it transfers every leadership that it can.
-        let moves = match self.room {
+        let (unwanted, leads): (Vec<Lead>, _) = leads.into_iter().partition(|lead| {
+            self.room != Room::Plenty || view.outgrown_node(lead.group.place()) == Some(view.me)
+        });
+        let mut moves = match self.room {
             Room::Plenty => self.balancer.plan(leads, &load_reports, &self.settings),
-            _ => leads
-                .iter()
-                .filter_map(|lead| Some((lead.group, *lead.transferees.first()?)))
-                .collect(),
+            _ => Vec::new(),
         };
+        moves.extend(unwanted.iter().filter_map(|it| Some((it.group, *it.transferees.first()?))));
         self.peers.set_load_report(self.balancer.load_report());
         for (id, transferee) in moves {
             self.scheduler.update(id, |replica| replica.transfer_leadership(transferee));

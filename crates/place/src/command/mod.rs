@@ -2,7 +2,6 @@
 //! repeat.
 
 mod backup;
-mod lease;
 mod loss_recovery;
 mod occupancy;
 mod reply;
@@ -22,7 +21,6 @@ use crate::command::view::InspectQuery;
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
 
 pub use backup::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
-pub use lease::{Lease, LeaseState};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
 pub use reply::{Rejection, Reply, Results};
@@ -76,14 +74,6 @@ pub enum Command {
     Publish(Document),
     /// `Batches` once this place has finished the phase, and `Busy` until then.
     LossRecovery(LossRecoveryOrder),
-    /// `Done`. The command does nothing if a newer copy of the lease is stored, or the batch is
-    /// forgotten.
-    WriteLease {
-        batch: Name,
-        lease: Lease,
-    },
-    /// `Leases`: those of this batch.
-    ListLeases(Name),
     /// `KnowsBatch`: whether anything at this place shows that the batch exists, or once did.
     KnowsBatch(Name),
     /// `ClosedBatches`.
@@ -159,6 +149,7 @@ pub enum Command {
     Backup(BackupCommand),
     /// Like `Cancel` or `CancelBatch`, but the agents end without unwinding.
     Kill(Kill),
+    Launchers(Box<crate::launchers::LauncherCommand>),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the

@@ -7,7 +7,6 @@ pub mod claims;
 mod coverage;
 pub mod inbound;
 pub mod launch;
-pub mod leases;
 pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;
@@ -220,6 +219,7 @@ impl Home {
             let running = batch.running.iter().map(move |(id, launch)| KnownLaunch {
                 arguments: launch.arguments().clone(),
                 cancellation: launch.owners_cancellation(),
+                fingerprint: launch.fingerprint,
                 ..known(name, id)
             });
             running.chain(batch.outcomes.ids().chain(&batch.awaited).map(move |id| known(name, id)))

@@ -5,13 +5,16 @@
 mod backstop;
 mod boundaries;
 mod bounds;
+mod capacity;
 mod clients;
 mod clocks;
+mod conflicts;
 mod elision;
 mod flow;
 mod flushing;
 mod handoff;
 mod inspection;
+mod launchers;
 mod launches;
 mod leftovers;
 mod messages;
