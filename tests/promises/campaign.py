@@ -26,6 +26,9 @@ def run(options):
         for index in range(count)
     ]
     profiles = options.profiles or [name for name in PROFILES if name != "calm"]
+    if not options.profiles and "WAYPOINT_RELEASED" not in os.environ:
+        print("The profile `upgrade` is SKIPPED, because WAYPOINT_RELEASED names no binary.")
+        profiles.remove("upgrade")
     jobs = zip(
         itertools.chain([] if options.profiles else ["calm"], itertools.cycle(profiles)),
         itertools.count(options.seed),

@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import random
 
+import bidders
 import crew
 from harness import from_lines, to_lines
 
@@ -47,8 +48,12 @@ class Clerks:
         # Each grant makes a new map, which could hide that a node is stuck with an old one. So some runs have none.
         if self.rng("whether to grant").random() < self.settings["grants_share"]:
             jobs += [self.grant_and_revoke, self.try_tokens]
-        tellers = [crew.start(self.teller, stop, tag) for tag in range(self.settings["tellers"])]
-        return tellers + [crew.start(job, stop) for job in jobs]
+        rivals = range(bidders.RIVALS * bool(self.settings["tellers"]))
+        bidding = [crew.start(bidders.keep_bidding, self, stop, tag) for tag in rivals]
+        return bidding + [crew.start(job, stop) for job in jobs]
+
+    def start_tellers(self, stop):
+        return [crew.start(self.teller, stop, tag) for tag in range(self.settings["tellers"])]
 
     def any_node(self, rng):
         return rng.choice(self.nodes.reachable())

@@ -176,6 +176,67 @@ class Falsehoods:
         yield "revoked", accepted + [(self.events, "fault", faults)]
         yield "old disk", accepted + self.adding("fault", kind="wipe", about=["n0"], t=2)
 
+    def errand(self, kind):
+        """An outcome of this kind of errand, and the start of its rows' keys."""
+        batch = first(
+            (each["batch"] for each in self.events["errand"] if each["kind"] == kind), kind
+        )
+        outcome = first(
+            (done["out"][0] for done in self.events["results"] if done["batch"] == batch), kind
+        )
+        return outcome, f"errand/{outcome['id']}"
+
+    def about_errands(self):
+        yield (
+            "unwinding",
+            self.with_rows("depot-0", {f"{self.errand('unwound')[1]}/main/0/lent": 1}),
+        )
+        yield (
+            "unwinding",
+            self.with_rows("depot-0", {f"{self.errand('killed')[1]}/main/1/repaid": 1}),
+        )
+        yield (
+            "dropped step",
+            self.with_rows("depot-0", {f"{self.errand('stumbler')[1]}/dropped": 1}),
+        )
+        yield "senders wait", [(self.errand("crowd")[0], "result", None)]
+        relay = self.errand("relay")[0]
+        yield "causal output", [(relay, "output", ["1", "0", *relay["output"][2:]])]
+        yield "causal output", [(relay, "output", relay["output"][1:])]
+
+    def about_refusals(self):
+        bid = first((asked for asked in self.events["bid"] if asked["status"] == 412), "lost bid")
+        yield "conditions", [(bid, "status", 200)]
+        yield "conditions", self.with_rows(bid["place"], {f"bid/{bid['bid'][1]}": 1})
+        yield "conditions", self.adding("take", status=200, out=[{"answers": [{"value": -1}]}])
+        yield "conflict", [(self.events["repeat"][0], "out", [{"id": "a"}])]
+        rival = first((done for done in self.events["launch"] if done.get("is_rival")), "race")
+        yield "conflict", [(rival, "is_rival", False)]
+        yield "attempts", [(self.events["early results"][0], "status", 0)]
+        write = first(
+            (
+                each
+                for each in self.events["write"]
+                if each["status"] == 200 and "once" not in each["body"]
+            ),
+            "write",
+        )
+        yield "safe retry", [(write, "code", "unavailable")]
+        yield "founding", [(self.events["unfounded"][0], "status", 200)]
+
+    def about_restores(self):
+        yield "upgrade", self.adding("upgraded", batches=["w0"])
+        journal = self.events["restored journal"][0]
+        rows = dict(journal["out"])
+        yield (
+            "backup",
+            [(journal, "out", [row for row in journal["out"] if not row[0].startswith("u/")])],
+        )
+        visit = first((row for row in rows.values() if isinstance(row, str)), "visit")
+        twice = {"ticket": rows["ticket"] + 1, f"t{rows['ticket'] + 1}": visit, "a/99": 1}
+        yield "backup", [(journal, "out", list((rows | twice).items()))]
+        yield "backup", [(self.events["restored still"][-1], "out", [["ticket", 0]])]
+
     def about_the_cluster(self):
         yield "progress", self.adding("progress", what="settled", holds=False, text="")
         yield "tolerates", self.adding("progress", what="tolerated", holds=False, text="")
@@ -208,6 +269,9 @@ def falsify(events):
         falsehoods.about_launches,
         falsehoods.about_agents,
         falsehoods.about_clients,
+        falsehoods.about_errands,
+        falsehoods.about_refusals,
+        falsehoods.about_restores,
         falsehoods.about_the_cluster,
     ):
         for promise, changes in group():

@@ -35,6 +35,7 @@ class Episodes:
         self.history, self.settings = nodes.history, nodes.settings
         self.old_disk = None  # The node of which there is a copy to roll back to.
         self.tables = []
+        self.backups = []
         self.count = self.traps = 0
         self.is_storming = False
         self.lasting = Lasting(self)
@@ -250,6 +251,12 @@ class Episodes:
         table = f"extra{self.count}"
         if self.operate("table", "create", table)["status"] == 0:
             self.tables.append(table)
+
+    def back_up(self):
+        folder = self.nodes.folder / f"backup{self.count}"
+        if (done := self.operate("backup", folder))["status"] == 0:
+            self.nodes.run("verify", "backup", "--verify", folder, parse=str.splitlines)
+            self.backups.append(done)
 
     # Nodes
 

@@ -6,7 +6,10 @@ Times are those of one machine's clock. They only say that one thing had ended b
 import bisect
 import collections
 
+import backups
+import bidders
 import judge_cluster
+import judge_errands
 from judge_launches import Launches
 from judge_tickets import Tickets
 from verdict import Verdict
@@ -26,6 +29,7 @@ class Timeline:
             self._stages[event["place"]].setdefault(event["stage"], event["t"])
         self.lost = {place for place, stages in self._stages.items() if "losing" in stages}
         self.has_wrong_clocks = events["run"][0].get("wrong_clocks", False)
+        self.upgraded_at = max((event["t"] for event in events["upgraded"]), default=0)
         storms = sorted(event["t"] for event in events["episode"] + events["fault"]) + [NEVER]
         self._calms = [
             (event["t"], storms[bisect.bisect(storms, event["t"])]) for event in events["calm"]
@@ -66,6 +70,16 @@ class Timeline:
             if self.when(place, "losing") < ended and self.when(place, "lost") > began
         }
 
+    def was_lost_with_another(self, place):
+        return len(self.losses_during(self.when(place, "losing"), self.when(place, "lost"))) > 1
+
+    def was_any_leaving(self, began, ended):
+        return any(
+            self.may_be_gone(place, ended)
+            and min(self.when(place, "closed"), self.when(place, "lost")) > began
+            for place in self._stages
+        )
+
     def calm_s(self, began, ended):
         """The longest stretch between these times in which no fault held."""
         return max([min(ended, last) - max(began, first) for first, last in self._calms], default=0)
@@ -102,12 +116,21 @@ class Timeline:
         )
 
 
-def judge(events):
+def judge_clients(events):
     verdict, timeline = Verdict(), Timeline(events)
     tickets = Tickets(events, verdict, timeline)
-    Launches(events, verdict, timeline, tickets).judge()
+    launches = Launches(events, verdict, timeline, tickets)
+    launches.judge()
+    judge_errands.judge(launches)
     tickets.judge()
-    judge_cluster.judge(events, verdict, timeline)
+    bidders.judge(events, verdict.check, tickets.journals)
+    return verdict
+
+
+def judge(events):
+    verdict = judge_clients(events)
+    judge_cluster.judge(events, verdict, Timeline(events))
+    backups.judge(events, verdict.check, judge_clients)
     verdict.totals["runs"] = 1
     verdict.totals["faults and changes"] = len(events["fault"])
     verdict.totals["requests"] = sum(

@@ -12,7 +12,17 @@ STATUS_S = 5 + 2  # The check's own processes may have to wait for a core too.
 
 
 def judge(events, verdict, timeline):
-    for part in (progress, crashes, commands, tables, maps, retirements, tokens, leftovers):
+    for part in (
+        progress,
+        crashes,
+        commands,
+        tables,
+        maps,
+        retirements,
+        founding,
+        tokens,
+        leftovers,
+    ):
         part(events, verdict.check, timeline)
     for done in events["operate"] + events["grant"] + events["revoke"]:
         verdict.totals["fair refusals"] += is_fairly_refused(done, timeline)
@@ -23,6 +33,8 @@ def is_fairly_refused(done, timeline):
         refusals.flags_asked_for(done) and "declare-lost" in done["args"]
     ):
         return True
+    if refusals.is_called_off(done):
+        return timeline.was_any_leaving(done["began"], done["ended"])
     is_refused = refusals.flags_asked_for(done) or refusals.is_unconfirmed(done)
     is_interrupted = done["status"] is None and done.get("dead")
     return bool(is_refused or is_interrupted) and timeline.had_fault(
@@ -144,6 +156,15 @@ def retirements(events, check, _timeline):
             "durable",
             not is_dropped,
             f"{done['place']} confirmed a write, and retired without --drop-tables",
+        )
+
+
+def founding(events, check, _timeline):
+    for asked in events["unfounded"]:
+        check(
+            "founding",
+            asked["status"] != 200,
+            f"{asked['node']} served at {asked['ended']:.1f}, with no founded disk",
         )
 
 

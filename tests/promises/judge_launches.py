@@ -22,8 +22,8 @@ def by_batch(events):
     return batches
 
 
-def printed_trails(outcome, check):
-    printed = collections.defaultdict(list)
+def printed_trails(outcome, check, is_sorted):
+    printed, latest = collections.defaultdict(list), {}
     for line in outcome["output"]:
         who, number, *entry = line.split()
         check(
@@ -32,7 +32,22 @@ def printed_trails(outcome, check):
             f"{who} printed entry {number} after {len(printed[who])} others",
         )
         printed[who].append([int(word) if word.isdigit() else word for word in entry])
+        place, series, ticket = printed[who][-1][:3]
+        if is_sorted and series != "refused":
+            check(
+                "causal output",
+                ticket > latest.get((place, series), 0),
+                f"`{line}` comes after a later ticket",
+            )
+            latest[place, series] = ticket
     return printed
+
+
+def lines_by_agent(text):
+    lines = collections.defaultdict(str)
+    for line in text.splitlines(keepends=True):
+        lines[line.partition(" ")[0]] += line
+    return lines
 
 
 def variable(report, name):
@@ -54,6 +69,27 @@ class Launches:
             self.wave(wave)
         for flood in self.events["flood"]:
             self.flood(flood)
+        for done in self.events["repeat"]:
+            is_named = refusals.has_conflict(done) or refusals.has_given_up(done)
+            may_be_unknown = self.timeline.losses_during(0, done["ended"]) and not done["out"]
+            self.check(
+                "conflict",
+                (is_named and not done["out"]) or may_be_unknown,
+                f"impostors in {done['batch']} got {done['status']} and {done['out']}",
+            )
+        for done in self.events["early results"]:
+            self.check(
+                "attempts",
+                done["status"] == 1,
+                f"{done['args']} gave {done['status']} for an unfinished batch",
+            )
+        for event in self.events["upgraded"]:
+            for batch in event["batches"]:
+                is_read = any(
+                    done["status"] == 0 and done["began"] > event["t"]
+                    for done in self.calls["results"][batch]
+                )
+                self.check("upgrade", is_read, f"{batch} could not be read after the upgrade")
         for done in self.events["reopen"]:
             self.check(
                 "closed",
@@ -66,7 +102,7 @@ class Launches:
     def has_given_up(self, done, began):
         return refusals.has_given_up(done) and self.timeline.had_fault(began, done["ended"])
 
-    def outcomes(self, batch, began, ids, homes):
+    def outcomes(self, batch, began, ids, homes, is_raced=False):
         """Judges the commands of a batch. Returns each id's first outcome, and when that was read."""
         acknowledged, outcomes, read_at = {}, {}, {}
         for role in ("launch", "repeat", "cancel", "forget"):
@@ -75,9 +111,12 @@ class Launches:
                 is_excused = self.timeline.losses_during(began, done["ended"]) or self.has_given_up(
                     done, began
                 )
+                is_excused = is_excused or (
+                    (is_raced or role == "repeat") and refusals.has_conflict(done)
+                )
                 self.check(
                     "commands",
-                    done["status"] == 0 or is_excused,
+                    done["status"] == 0 or is_excused or done.get("is_broken"),
                     f"{role} of {batch} gave {done['status']}: {done['err']}",
                 )
                 if role == "launch":
@@ -155,13 +194,19 @@ class Launches:
                 and asked["id"] in outcomes
                 and not homes(asked["id"]) & self.timeline.lost
             ):
-                answer, whole = (
-                    asked["out"][0],
-                    "".join(f"{line}\n" for line in outcomes[asked["id"]]["output"]),
+                answer, outcome = asked["out"][0], outcomes[asked["id"]]
+                whole = "".join(
+                    f"{line}\n" for line in outcome["output"] + outcome.get("output_after_gap", [])
+                )
+                # Only the outcome is sorted. The stream has the agents' lines in the order of their arrival.
+                final = lines_by_agent(whole)
+                is_start = all(
+                    final[who].startswith(text)
+                    for who, text in lines_by_agent(answer["output"]).items()
                 )
                 self.check(
                     "output",
-                    whole.startswith(answer["output"]),
+                    whole.startswith(answer["output"]) if answer["outcome"] else is_start,
                     f"the output of {asked['id']} changed",
                 )
                 if answer["outcome"]:
@@ -174,9 +219,9 @@ class Launches:
 
     def compare(self, outcome, outcomes, homes):
         first = outcomes.setdefault(outcome["id"], outcome)
-        is_excused = homes & self.timeline.lost and "PlaceLost" in (
-            kind_of(outcome),
-            kind_of(first),
+        # Only two places that are lost together can take both copies.
+        is_excused = kind_of(outcome) == "PlaceLost" and any(
+            map(self.timeline.was_lost_with_another, homes & self.timeline.lost)
         )
         self.check(
             "one outcome",
@@ -194,7 +239,9 @@ class Launches:
         def homes(name):
             return self.timeline.homes({launch["place"] for launch in candidates.get(name, ())})
 
-        outcomes, read_at = self.outcomes(batch, wave["t"], list(candidates), homes)
+        outcomes, read_at = self.outcomes(
+            batch, wave["t"], list(candidates), homes, bool(wave["rivals"])
+        )
         for name, launches in candidates.items():
             self.totals["launches"] += 1
             outcome = outcomes.get(name)
@@ -215,6 +262,20 @@ class Launches:
                 winners,
                 lambda: f"{name} has the result of {sorted(outcome['result'])}",
             ):
+                for done in self.calls["launch"][batch] if wave["rivals"] else ():
+                    has_won, was_told = (
+                        done.get("is_rival", False) == (winners[0] in wave["rivals"]),
+                        name in [line["id"] for line in done["out"]],
+                    )
+                    is_excused = has_won and (
+                        refusals.has_given_up(done)
+                        or self.timeline.losses_during(wave["t"], done["ended"])
+                    )
+                    self.check(
+                        "conflict",
+                        has_won == was_told or is_excused,
+                        f"{winners[0]['args'][0]} ran, and a launcher was told otherwise",
+                    )
                 Run(self, batch, winners[0], outcome, (wave["t"], read_at[name])).judge()
 
     def flood(self, flood):
@@ -253,7 +314,11 @@ class Run:
         self.tickets, self.calls = launches.tickets, launches.calls
         self.batch, self.launch, self.outcome, self.span = batch, launch, outcome, span
         self.name, self.plan = launch["args"]
-        self.routes, self.printed = oracle.routes_of(launch), printed_trails(outcome, self.check)
+        is_sorted = span[0] > self.timeline.upgraded_at  # The release gave its lines no stamps.
+        self.routes, self.printed = (
+            oracle.routes_of(launch),
+            printed_trails(outcome, self.check, is_sorted),
+        )
 
     def judge(self):
         outcome, name = self.outcome, self.name

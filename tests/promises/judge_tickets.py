@@ -85,6 +85,9 @@ class Tickets:
                 "no_such_place",
                 "no_such_table",
             ]
+            allowed += ["outcome_unknown"] * (
+                asked["role"] == "write" and "once" not in asked["body"]
+            )
             allowed += ["invalid"] * asked.get("is_doomed", False) + [
                 "place_retired"
             ] * self.timeline.may_be_gone(place, asked["ended"])
@@ -106,6 +109,14 @@ class Tickets:
                     "atomic",
                     not confirmed and not applied,
                     f"the refused write {marker} applied at {place}",
+                )
+            if (
+                "once" not in asks[0]["body"]
+                and asks[0]["code"] == "unavailable"
+                and asks[0]["began"] > self.timeline.upgraded_at
+            ):
+                self.check(
+                    "safe retry", not applied, f"{marker} was `unavailable`, and applied at {place}"
                 )
             self.check(
                 "write once", (applied or 0) <= 1, f"{marker} applied {applied} times at {place}"

@@ -129,6 +129,25 @@ class KnownLimits(Episodes):
             self.wipe(node)
         self.heal()
 
+    def all_machines_installed_afresh(self):
+        """Every node starts with neither its data nor its watermark, and later gets them back."""
+        nodes = self.nodes
+        files = [
+            path
+            for node in nodes.nodes
+            for path in (nodes._data(node), nodes.folder / f"{node}.config")
+        ]
+        with self.storm.kill_all(None):
+            for path in files:
+                path.rename(f"{path}.real")
+        nodes.run("view", "status", "--wait", parse=str.splitlines, timeout_s=4)
+        nodes.ask_unfounded()
+        with self.storm.kill_all(None):
+            for path in files:
+                shutil.rmtree(path)
+                shutil.move(f"{path}.real", path)
+        self.heal()
+
     def first_node_restored(self):
         """A cluster grows from one node, whose whole machine then goes back to a snapshot from before that."""
         first = self.nodes.nodes[0]

@@ -51,7 +51,7 @@ class Nodes(Fleet):
     def host(self, node):
         return f"{'10.9.0' if self.settings['tls'] else '127.0.1'}.{network.index(node) + 2}"
 
-    def create(self):
+    def create(self, backup=None):
         if count := self.settings["regions"]:
             self.regions = {node: "abcd"[network.index(node) % count] for node in self.nodes}
         hosts = ",".join(
@@ -65,7 +65,12 @@ class Nodes(Fleet):
             "--capacity",
             harness.UNLIMITED,
         ]
-        succeeded(harness.waypoint("cluster", "init", self._config, *sizes, "--hosts", hosts))
+        making = (
+            ["restore", self._config, "--from", backup, *sizes[:2]]
+            if backup
+            else ["init", self._config, *sizes]
+        )
+        succeeded(harness.waypoint("cluster", *making, "--hosts", hosts))
         self._tls = ssl.create_default_context(cafile=self._config / "credentials" / "ca.pem")
         self._tls.check_hostname = False
         sources = [Path(__file__).resolve().parent / "clock.c", harness.KIT / "hang.c"]
@@ -74,9 +79,14 @@ class Nodes(Fleet):
         )
         self.restart(*self.nodes)
         self._is_new = False
-        if self.settings["first_start_command"]:
-            self.command(*self.settings["first_start_command"], timeout_s=120)
+        if not self.settings["is_upgraded"]:
+            self.ask_unfounded()
         self.command("status", "--wait-healthy", timeout_s=120)
+
+    def ask_unfounded(self):
+        for node in self.nodes[:3]:
+            crew.aborted.wait(0.5)
+            self.ask("unfounded", node, "GET", "places/depot-0/tables/manifests?limit=1")
 
     def set_clock(self, node, offset_s):
         """Only this node's process sees the change."""
@@ -134,8 +144,6 @@ class Nodes(Fleet):
                     "--log-format",
                     "json",
                 ]
-                command += self.settings["first_start_flags"] * self._is_new
-                command += self.settings["lone_start_flags"] * (len(self.nodes) == 1)
                 with open(self.folder / f"{node}.log", "ab") as log:
                     streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
                     group = network.FIRST_GROUP + network.index(node)
@@ -223,6 +231,7 @@ class Nodes(Fleet):
         if (
             role in REPEATABLE
             and args[:2] != ("node", "add")
+            and args[0] != "backup"
             and self._rng.random() < self.settings["killed_share"]
         ):
             began, done = (
@@ -262,7 +271,17 @@ class Nodes(Fleet):
         return event
 
     def ask(
-        self, role, node, method, path, body=None, token=None, timeout_s=1.5, keep=list, **about
+        self,
+        role,
+        node,
+        method,
+        path,
+        body=None,
+        token=None,
+        timeout_s=1.5,
+        keep=list,
+        headers=None,
+        **about,
     ):
         """One try over HTTP, on this thread's connection. `status` is None if no whole answer came."""
         event = {
@@ -273,7 +292,9 @@ class Nodes(Fleet):
             "body": body,
             "began": now(),
         }
-        headers = {"Authorization": f"Bearer {token or self.token}", "Waypoint-Timeout": "1"}
+        headers = {"Authorization": f"Bearer {token or self.token}", "Waypoint-Timeout": "1"} | (
+            headers or {}
+        )
         connection = self._connections.__dict__.get(node) or self._connect(node)
         try:
             connection.timeout = timeout_s
@@ -282,6 +303,8 @@ class Nodes(Fleet):
             connection.request(method, f"/v1/{path}", body and json.dumps(body).encode(), headers)
             response = connection.getresponse()
             status, lines = response.status, from_lines(response.read().decode())
+            if etag := response.getheader("ETag"):
+                event["etag"] = etag
         except (OSError, ValueError, http.client.HTTPException):
             connection.close()
             status, lines = None, []

@@ -18,10 +18,7 @@ BASE = {
     ],  # Each node draws one. With more than 2, a busy node runs its replicas on a pool of threads.
     "tls": False,
     "replace_after_s": 3,
-    # For a fix that makes a first start explicit (R3, R4). A node that has lost its disk never gets these.
-    "first_start_flags": [],  # For `serve`, when the cluster's first nodes start for the first time.
-    "first_start_command": [],  # The arguments of a command to run just after that.
-    "lone_start_flags": [],  # For `serve`, while the cluster has one node.
+    "is_upgraded": False,  # It begins on the binary that WAYPOINT_RELEASED names.
     # The faults.
     "seconds": 75,
     "storms_s": [3, 5, 8],
@@ -62,7 +59,14 @@ KNOWN = {"replace_after_s": 600, "waves_max": 6, "seconds": 20, "killed_share": 
 
 PROFILES = {
     # A control: the whole load, and no fault but the last kill of every node.
-    "calm": {"faults": [], "acts": [], "tolerated_share": 0, "seconds": 30, "floods_max": 1},
+    "calm": {
+        "faults": [],
+        "acts": [],
+        "always": ["back_up"],
+        "tolerated_share": 0,
+        "seconds": 30,
+        "floods_max": 1,
+    },
     # The faults behind known bugs. Those that can wreck a cluster have one of their own.
     "known-restart": KNOWN | {"known_limits": ["dead_and_restart"], "replace_after_s": 10},
     "known-links": KNOWN | {"known_limits": ["large_packets_lost", "cut_and_restarts"]},
@@ -71,6 +75,8 @@ PROFILES = {
     "known-clock": KNOWN | {"known_limits": ["restart_with_a_wrong_clock"], "wrong_clocks": True},
     "known-tokens": KNOWN | {"known_limits": ["machine_replaced"], "grants_share": 0},
     "known-removal": KNOWN | {"known_limits": ["old_disk_and_removal"]},
+    "known-founding": KNOWN
+    | {"known_limits": ["all_machines_installed_afresh"], "grants_share": 0, "tellers": 0},
     "known-first-node": KNOWN | {"known_limits": ["first_node_restored"], "nodes": 1},
     # Outages that outlast the timeouts of leases, removals, requests and the cache of code.
     "long": {
@@ -160,6 +166,14 @@ PROFILES = {
     # Places are declared lost, among everything else.
     "losses": BRISK
     | {"nodes": 7, "always": ["lose_place", "add_place"], "acts": BASE["acts"] + LOSSES},
+    # Backups in every storm. One of them is restored at the end.
+    "backups": {
+        "always": ["back_up"],
+        "acts": [*DISKS, *NODES, "add_place", "retire"],
+        "seconds": 40,
+        "tolerated_share": 0,
+    },
+    "upgrade": {"is_upgraded": True, "seconds": 40},
     # Each node's time of day jumps, by up to 30 years.
     "clocks": {"wrong_clocks": True, "tls": True},
     # Large agents, large rows and many long steps.

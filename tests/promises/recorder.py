@@ -1,5 +1,7 @@
 """One run: starts the nodes, loads and breaks them, and at the end reads everything back."""
 
+import contextlib
+import os
 import random
 import shutil
 import tempfile
@@ -7,12 +9,13 @@ import threading
 import time
 from pathlib import Path
 
+import backups
 import crew
-import harness
+import errands
+import upgrade
 from clerks import Clerks
 from episodes import CALM_S, Episodes, Stalled, json_line
-from harness import from_lines
-from history import History
+from history import History, read
 from limits import KnownLimits
 from network import Network
 from nodes import Nodes
@@ -26,7 +29,7 @@ def audit(nodes, places, waves, clerks, episodes):
     nodes.note("kill all")
     nodes.kill(*nodes.nodes)
     episodes.heal()
-    for batch, token in waves.kept[::3]:
+    for batch, token in waves.kept[:: 1 if "lost" in places.stages.values() else 3]:
         waves.read(batch, token)
     for _ in waves.closed[:6]:
         waves.reopen(episodes.rng)
@@ -46,15 +49,19 @@ def audit(nodes, places, waves, clerks, episodes):
     nodes.run("last status", "status", "--json", parse=json_line)
     for place in places.open():
         nodes.run(
-            "journal", "table", "dump", "manifests", "--place", place, parse=as_rows, place=place
+            "journal",
+            "table",
+            "dump",
+            "manifests",
+            "--place",
+            place,
+            parse=backups.as_rows,
+            place=place,
         )
 
 
-def as_rows(text):
-    return [[row["key"], row["value"]] for row in from_lines(text)]
-
-
-def drive(nodes, history, network):
+def drive(nodes, history, network, new_binary):
+    """Returns the backups that were taken."""
     settings, stop = nodes.settings, threading.Event()
     rng = random.Random(f"{settings['seed']}/faults")
     places = Places(nodes.places, settings["lasting_places"], history)
@@ -63,7 +70,14 @@ def drive(nodes, history, network):
     episodes = (KnownLimits if settings["known_limits"] else Episodes)(
         nodes, places, waves, Storm(nodes, network, rng, clerks.ambush), rng
     )
-    launcher, clients = crew.start(waves.keep_launching, stop), clerks.start(stop)
+    clients = clerks.start_tellers(stop)
+    if settings["is_upgraded"]:
+        batches = upgrade.run_the_release(waves, episodes.storm, new_binary)
+        episodes.heal()
+        clients += [crew.start(waves.read, batch) for batch in batches]
+    launcher = crew.start(waves.keep_launching, stop)
+    clients += [crew.start(errands.keep_running, waves, stop)] if settings["tellers"] else []
+    clients += clerks.start(stop)
     try:
         time.sleep(2)
         episodes.run()
@@ -76,6 +90,7 @@ def drive(nodes, history, network):
     episodes.expect(
         "settled", crew.finish([auditor], 3 * CALM_S), "the last commands did not return"
     )
+    return episodes.backups
 
 
 def audit_unless_stalled(*args):
@@ -85,35 +100,54 @@ def audit_unless_stalled(*args):
         pass
 
 
-def record(settings, path):
-    """Writes the history to `path`, and the nodes' logs into a folder beside it."""
-    history, folder = History(path), Path(tempfile.mkdtemp(prefix="waypoint-check-"))
-    history.write("run", **settings)
-    nodes, is_over = Nodes(settings, folder, history), threading.Event()
+@contextlib.contextmanager
+def watched_nodes(settings, history, logs):
+    """Yields a cluster that has yet to be created. Afterwards only its logs are left."""
+    folder, is_over = Path(tempfile.mkdtemp(prefix="waypoint-check-")), threading.Event()
+    nodes = Nodes(settings, folder, history)
 
     def watch():
         while not is_over.wait(0.5):
             nodes.watch()
 
     try:
-        network = Network()
-        nodes.create()
         crew.start(watch)
-        drive(nodes, history, network)
-    except Stalled:
-        time.sleep(settings.get("hold_s", 0))
+        yield nodes
     finally:
         is_over.set()
         nodes.watch()
-        crew.aborted.set()
         nodes._closed = True
-        history.close()
-        harness._finished.set()
-        harness._end(list(harness._children))
-        logs = Path(path).with_suffix(".logs")
-        logs.mkdir(exist_ok=True)
+        nodes.kill(*nodes._running)
+        logs.mkdir(parents=True, exist_ok=True)
         for file in [*folder.glob("*.log"), *folder.glob("cluster/cluster.json")]:
             shutil.copy(file, logs)
         shutil.rmtree(folder, ignore_errors=True)
+
+
+def record(settings, path):
+    """Writes the history to `path`, and the nodes' logs into a folder beside it."""
+    history, logs, new_binary = History(path), path.with_suffix(".logs"), os.environ["WAYPOINT"]
+    history.write("run", **settings)
+    if settings["is_upgraded"]:
+        os.environ["WAYPOINT"] = os.environ["WAYPOINT_RELEASED"]
+    with contextlib.closing(history), contextlib.ExitStack() as clusters:
+        try:
+            network, nodes = (
+                Network(),
+                clusters.enter_context(watched_nodes(settings, history, logs)),
+            )
+            nodes.create()
+            if taken := drive(nodes, history, network, new_binary):
+                nodes.kill(*nodes._running)
+                backup = random.Random(settings["seed"]).choice(taken)
+                restored = clusters.enter_context(
+                    watched_nodes(settings | {"nodes": 3}, history, logs / "restored")
+                )
+                restored.create(backup["args"][1])
+                backups.finish_restored(restored, backup, read(path))
+        except Stalled:
+            time.sleep(settings.get("hold_s", 0))
+        finally:
+            crew.aborted.set()
     if crew.errors:
         raise RuntimeError(f"the check itself failed:\n{crew.errors[0]}")

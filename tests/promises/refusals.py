@@ -7,7 +7,7 @@ its totals. The command still has to succeed once the faults end. Change a patte
 import re
 
 FLAG = re.compile(r"--(?!cluster|drop-tables|help|json|token|wait)[a-z][a-z-]+")
-GIVEN_UP = re.compile(r"\blease|launcher|`(waypoint )?launch`")
+GIVEN_UP = re.compile(r"launcher|`(waypoint )?launch`")
 UNCONFIRMED = re.compile(r"confirm|heard|stored")
 
 
@@ -32,6 +32,19 @@ def has_given_up(done):
     """`results --wait`, or `launch` itself, may exit 1 because a launcher fell silent (K3)."""
     lines = done.get("err", "").strip().splitlines()
     return done["status"] == 1 and bool(lines) and bool(GIVEN_UP.search(lines[-1]))
+
+
+def has_conflict(done):
+    return done["status"] == 1 and "conflict" in done["err"]
+
+
+def is_called_off(done):
+    """A retirement or a loss calls a backup off."""
+    return (
+        done["args"][0] == "backup"
+        and done["status"] == 1
+        and bool(re.search("retir|lost", done["err"]))
+    )
 
 
 def will_not_grow(done):

@@ -41,6 +41,17 @@ PROMISES = {
     "owners": (36, "An owner keeps to its own batches and tables, and a valid token works"),
     "revoked": (37, "A node that has confirmed a revocation refuses the token"),
     "old disk": (38, "A node with an old or empty disk catches up before it answers"),
+    "unwinding": (96, "Cancelling runs each finally block once, and --kill runs none"),
+    "dropped step": (97, "Unsupported drops its whole step"),
+    "senders wait": (98, "A full mailbox delays its senders, and fails nobody"),
+    "causal output": (99, "Output never shows an effect before its cause, or without it"),
+    "conditions": (100, "A conditional write applies only if its condition holds"),
+    "conflict": (101, "A repeat of an id is acknowledged only if it is the same launch"),
+    "attempts": (102, "results --wait exits 0 only if every launcher has finished"),
+    "safe retry": (103, "A write without `once` that is told to retry has not applied"),
+    "founding": (104, "Nodes with empty disks never begin a cluster by themselves"),
+    "backup": (105, "A restored backup has all that was confirmed, and keeps every promise"),
+    "upgrade": (106, "The agents and the data of the release go on in the new binary"),
 }
 
 

@@ -26,6 +26,7 @@ FATES = ["plain"] * 4 + [
     "owner",
     "run",
 ]
+FATES += ["killed launcher", "bad line"]
 
 
 def idle_plan(place):
@@ -124,15 +125,19 @@ class Waves:
 
     # Commands
 
+    def launch_command(self, batch):
+        return ["launch", self.program(batch), "--batch", batch, "--fuel", 30_000_000]
+
     def launch(self, role, batch, launches, token=None, **options):
-        command = ["launch", self.program(batch), "--batch", batch, "--fuel", 30_000_000]
+        command = self.launch_command(batch)
         return [
             line["id"]
             for line in self.send(role, batch, command, launches, token, **options)["out"]
         ]
 
     def send(self, role, batch, command, launches, token=None, **options):
-        self.inputs.setdefault(batch, (command, launches, token))
+        if not options.get("is_rival"):
+            self.inputs.setdefault(batch, (command, launches, token))
         while True:
             done = self.nodes.run(
                 role, *command, stdin=to_lines(launches), token=token, batch=batch, **options
@@ -184,16 +189,7 @@ class Waves:
 
     def stream(self, rng, batch, launches, suspended_s=0):
         """Feeds a `launch` slowly. A `results --wait` that begins meanwhile has to print every outcome."""
-        args = [
-            "launch",
-            self.program(batch),
-            "--batch",
-            batch,
-            "--fuel",
-            30_000_000,
-            "--cluster",
-            self.nodes._config,
-        ]
+        args = [*self.launch_command(batch), "--cluster", self.nodes._config]
         self.inputs[batch] = args, launches, None
         with tempfile.TemporaryFile() as err:
             began, streams = (
@@ -231,6 +227,32 @@ class Waves:
         if refusals.has_given_up(done):
             self.send_again(batch)
             self.read(batch)
+
+    def break_off(self, batch, launches, is_killed):
+        """A launcher has its first launch acknowledged, and then is killed or meets a bad line."""
+        args, began = [*self.launch_command(batch), "--cluster", self.nodes._config], now()
+        streams = {
+            "stdin": subprocess.PIPE,
+            "stdout": subprocess.PIPE,
+            "stderr": subprocess.DEVNULL,
+        }
+        client = harness._start([harness.binary(), *args], bufsize=0, **streams)
+        client.stdin.write(to_lines(launches).encode())
+        first = client.stdout.readline()
+        if is_killed:
+            client.kill()
+        out = (first + client.communicate(b"not JSON\n")[0]).decode()
+        self.nodes.record(
+            "launch",
+            args,
+            began,
+            client.returncode,
+            out,
+            "",
+            from_lines,
+            {"batch": batch, "is_broken": True},
+        )
+        harness._end([client])
 
     def impostors(self, rng, batch, ids):
         places = [rng.choice(self.places.open()) for _ in ids]
@@ -277,15 +299,29 @@ class Waves:
         self.history.write("wave", batch=batch, fate=fate, launches=launches, rivals=rivals)
         if fate == "stream":
             return self.stream(rng, batch, launches)
-        rival = crew.start(self.launch, "launch", batch, rivals) if rivals else None
+        if fate in ("killed launcher", "bad line"):
+            self.break_off(batch, launches[: rng.randint(1, size - 1)], fate == "killed launcher")
+            self.nodes.run("early results", "results", batch, "--wait", batch=batch)
+            if rng.random() < 0.5:
+                self.nodes.run("operate", "close", batch, parse=str.splitlines)
+                self.nodes.run(
+                    "early results", "results", batch, "--wait", "--expect", size, batch=batch
+                )
+                return self.nodes.run("results", "results", batch, "--wait", batch=batch)
+        rival = (
+            crew.start(lambda: self.launch("launch", batch, rivals, is_rival=True))
+            if rivals
+            else None
+        )
         acknowledged = self.launch("launch", batch, launches, token)
         if fate == "plain":
             self.acknowledged += [(batch, name) for name in acknowledged[:3]]
         time.sleep(rng.random() * rng.random())
         if fate == "race":
             rival.join()
-        elif fate == "repeat":
+        elif fate == "repeat" and acknowledged:
             self.launch("repeat", batch, self.impostors(rng, batch, acknowledged))
+            self.send_again(batch)
         elif fate == "cancel":
             self.nodes.run(
                 "cancel", "cancel", batch, batch=batch, ids=[launch["id"] for launch in launches]
