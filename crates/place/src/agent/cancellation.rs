@@ -19,7 +19,7 @@ use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
 /// The version that counts as heard from a lost place, so that no list of its own is heard again.
 const LAST_VERSION: u64 = u64::MAX;
 
-/// Why an agent must stop. The first two reasons unwind it, and all the others kill it.
+/// Why an agent must stop. Those that [`Cancellation::as_kill`] changes unwind it, and the others kill it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cancellation {
     Requested,
@@ -29,10 +29,11 @@ pub enum Cancellation {
     PlaceLost,
     TooManyAgents,
     TooMuchOutput,
-    /// This is the only reason that stops one agent and lets the rest of the launch continue.
+    /// An earlier release has dropped messages for this agent. It is the only reason that stops one agent and lets
+    /// the rest of the launch continue.
     MailboxFull,
     TooMuchKept,
-    /// The launch is much of the reason why a place has no room left. See `leader/room.rs`.
+    /// The launch cannot go on without more of a place than one launch may hold. See `leader/shares.rs`.
     OutOfRoom,
     /// Some letters from the launch's agents to their home were lost with a place.
     LettersLost,
@@ -45,10 +46,14 @@ pub enum Cancellation {
     /// Only servers are left, but an agent that made or called one has failed. They may hold its work, so they
     /// are reported.
     EndedWithFailures,
+    /// Senders wait for full mailboxes, and every other agent waits too. See `home/credits.rs`.
+    Flooded,
     /// `Requested`, as a kill.
     Killed,
     /// `MainFailed`, as a kill.
     KilledWithMain,
+    /// `WaitsForStoppedAgent`, as a kill.
+    KilledWithStoppedAgent,
 }
 
 /// What an owner kills.
@@ -63,6 +68,7 @@ impl Cancellation {
         match self {
             Cancellation::Requested => Cancellation::Killed,
             Cancellation::MainFailed => Cancellation::KilledWithMain,
+            Cancellation::WaitsForStoppedAgent => Cancellation::KilledWithStoppedAgent,
             kill => kill,
         }
     }
@@ -110,7 +116,7 @@ impl Cancellation {
                 "PlaceLost",
                 "another agent of the launch was lost with a place, and all those that were left waited for each other with no timeout, so they were stopped",
             ),
-            Cancellation::WaitsForStoppedAgent => (
+            Cancellation::WaitsForStoppedAgent | Cancellation::KilledWithStoppedAgent => (
                 "Unsupported",
                 "another agent of the launch did something that is not supported, and all those that were left waited for each other with no timeout, so they were stopped",
             ),
@@ -126,9 +132,13 @@ impl Cancellation {
                 BUDGET_EXCEEDED,
                 "the agent's mailbox is full: receive sooner, or raise --max-mailbox",
             ),
+            Cancellation::Flooded => (
+                BUDGET_EXCEEDED,
+                "a mailbox is full, and none of the launch's agents can go on to empty it: receive sooner, or raise --max-mailbox (for the count) or --max-memory (for the size)",
+            ),
             Cancellation::OutOfRoom => (
                 BUDGET_EXCEEDED,
-                "the launch's agents, messages or rows have outgrown the room at a place: hold less, or make room with `waypoint forget` and by deleting rows",
+                "the launch has outgrown the room at a place, and cannot go on without more: hold fewer or smaller agents, messages and results at once, or use hosts with more memory",
             ),
             Cancellation::TooMuchKept => (
                 BUDGET_EXCEEDED,

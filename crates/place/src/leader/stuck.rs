@@ -48,7 +48,8 @@ impl Leader {
             .flat_map(|it| it.owners())
             .chain(failing)
             .filter(|it| it.starts_with(&**prefix));
-        let refusal = |owner: &Name| check_room_of(state, context, owner, LAUNCH_BYTES).err();
+        let refusal =
+            |owner: &Name| check_room_of(state, &self.shares, context, owner, LAUNCH_BYTES).err();
         let (resource, node) = match owners.chain([prefix]).find_map(refusal)? {
             Rejection::ShortOfDisk => (Resource::Disk, context.room.node_with_least_disk),
             _ => (Resource::Memory, context.room.node_with_least_memory),
