@@ -106,4 +106,6 @@ def run_one(options, cores, profile, seed):
         shutil.rmtree(path.with_suffix(".logs"))
     elif summary["violations"]:
         text += f"; BROKEN: {', '.join(summary['violations'])}; see {path}"
+    if done.returncode not in (0, 1):
+        text += f"; the check itself failed: {done.stderr[-1500:]}"
     return done.returncode, summary, text

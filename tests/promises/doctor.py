@@ -127,7 +127,12 @@ class Falsehoods:
         yield "messages", [(self.find("talk")[2], "word", "0")]
         yield "calls", [(ledger, "calls", ledger["calls"] + ledger["calls"][-1:])]
         cancel = first(
-            (done for done in self.events["cancel"] if len(done["ids"]) > 1), "cancelled batch"
+            (
+                done
+                for done in self.events["cancel"]
+                if len(done["ids"]) > 1 and done["batch"][0] == "w"
+            ),
+            "cancelled batch",
         )
         yield "cancel", [(cancel, "ids", []), *self.all_done(cancel["batch"])]
         yield "closed", self.adding("reopen", batch="w0", is_forgotten=True, out=[{"id": "a"}])

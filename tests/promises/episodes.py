@@ -13,8 +13,11 @@ import crew
 import harness
 import network
 import refusals
+from history import now
 from lasting import Lasting
+from nodes import NEVER
 from profiles import DISKS, LOSSES, NODES, PLACES, REMOVALS
+from waves import ANNS_TOKEN
 
 CALM_S = 75  # What may take this long once every fault has ended counts as never.
 REMOVAL_S = (
@@ -273,15 +276,21 @@ class Episodes:
         if nodes.regions:
             nodes.regions[node] = self.rng.choice(sorted(set(nodes.regions.values())))
             flags += ["--region", nodes.regions[node]]
-        if (
-            self.operate("node", "add", "--no-start", *flags, is_alone=len(nodes.nodes) == 1)[
-                "status"
-            ]
-            == 0
-        ):
+        if is_alone := len(nodes.nodes) == 1:
+            nodes.note("tokens replaced")
+            nodes.growth = [now(), NEVER]
+        if self.operate("node", "add", "--no-start", *flags, is_alone=is_alone)["status"] == 0:
             with nodes._lock:
                 nodes.nodes.append(node)
                 nodes.restart(node)
+        if is_alone:
+            old = self.waves.owner_token
+            while (done := nodes.run("grant", *ANNS_TOKEN, parse=str.split, owner="ann"))[
+                "status"
+            ] and not crew.aborted.wait(1):
+                pass
+            self.waves.owner_token = nodes.new_tokens[old] = done["out"][0]
+            nodes.growth[1] = now()
 
     def _spare_node(self):
         """A node whose region, or the cluster, keeps three without it."""

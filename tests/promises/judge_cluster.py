@@ -172,6 +172,8 @@ def tokens(events, check, _timeline):
     revokes = {}
     for done in events["revoke"]:
         revokes[done["owner"]] = done | {"began": revokes.get(done["owner"], done)["began"]}
+    granted_at = {done["owner"]: done["began"] for done in events["grant"]}
+    growths = [done for done in events["operate"] if done.get("is_alone")]
     spoiled = [event for event in events["fault"] if event["kind"] in ("wipe", "roll back")]
     joined = {
         event["about"][0]: event["t"] for event in events["fault"] if event["kind"] == "node add"
@@ -185,7 +187,11 @@ def tokens(events, check, _timeline):
     for asked in events["token"]:
         node, revoke = asked["node"], revokes.get(asked["owner"], {"began": NEVER, "ended": NEVER})
         where = f"{node} at {asked['ended']:.2f}"
-        if asked["ended"] < revoke["began"]:
+        is_replaced = any(
+            granted_at.get(asked["owner"], NEVER) < done["ended"] and done["began"] < asked["ended"]
+            for done in growths
+        )
+        if asked["ended"] < revoke["began"] and not is_replaced:
             check(
                 "owners",
                 asked["code"] != "unauthorized",

@@ -21,6 +21,7 @@ from fleet import Fleet
 from harness import from_lines, last_line, succeeded
 from history import now
 
+NEVER = float("inf")
 ALARMS = re.compile(
     r'"event":"(panic|failed|places_halted|log_set_aside|\w+_suspected|\w+_blamed)"|panicked'
 )
@@ -44,6 +45,9 @@ class Nodes(Fleet):
             set()
         )  # Nodes that may exit 2, and so ask for the latest map and an empty disk.
         self._is_new = True
+        # A cluster that grows from one node replaces every token. This is when that began and ended.
+        self.growth = [NEVER, NEVER]
+        self.new_tokens = {}
         self._rng = random.Random(f"{settings['seed']}/commands")
         self._read_up_to = {}
         self._connections = threading.local()
@@ -225,6 +229,7 @@ class Nodes(Fleet):
 
     def run(self, role, *args, stdin="", token=None, timeout_s=None, parse=from_lines, **about):
         """Runs the `waypoint` command, and returns the event that records it."""
+        token = self.new_tokens.get(token, token)
         environment = {"WAYPOINT_CLUSTER": str(self._config)} | (
             {"WAYPOINT_TOKEN": token} if token else {}
         )
@@ -241,9 +246,21 @@ class Nodes(Fleet):
             self.record("first try", args, began, done.returncode, "", done.stderr, parse, {})
         began = now()
         done = harness.waypoint(*args, stdin=stdin, timeout_s=timeout_s, env=environment)
+        if "the token is wrong" in done.stderr and self.met_the_growth(began):
+            self.record("first try", args, began, done.returncode, "", done.stderr, parse, {})
+            return self.run(
+                role, *args, stdin=stdin, token=token, timeout_s=timeout_s, parse=parse, **about
+            )
         return self.record(
             role, args, began, done.returncode, done.stdout, done.stderr, parse, about
         )
+
+    def met_the_growth(self, began):
+        """Whether a call that began then may have had its token replaced. If so, waits for the new tokens."""
+        has_met = self.growth[0] < now() and began < self.growth[1]
+        while has_met and self.growth[1] == NEVER and not crew.aborted.wait(0.1):
+            pass
+        return has_met and not crew.aborted.is_set()
 
     def insist(self, role, *args, **options):
         """Runs a command again for as long as it says that too few nodes have its change."""
@@ -292,15 +309,18 @@ class Nodes(Fleet):
             "body": body,
             "began": now(),
         }
-        headers = {"Authorization": f"Bearer {token or self.token}", "Waypoint-Timeout": "1"} | (
-            headers or {}
-        )
+        all_headers = {
+            "Authorization": f"Bearer {token or self.token}",
+            "Waypoint-Timeout": "1",
+        } | (headers or {})
         connection = self._connections.__dict__.get(node) or self._connect(node)
         try:
             connection.timeout = timeout_s
             if connection.sock:
                 connection.sock.settimeout(timeout_s)
-            connection.request(method, f"/v1/{path}", body and json.dumps(body).encode(), headers)
+            connection.request(
+                method, f"/v1/{path}", body and json.dumps(body).encode(), all_headers
+            )
             response = connection.getresponse()
             status, lines = response.status, from_lines(response.read().decode())
             if etag := response.getheader("ETag"):
@@ -310,6 +330,8 @@ class Nodes(Fleet):
             status, lines = None, []
         code = "silent" if status is None else lines[-1]["error"]["code"] if status >= 400 else None
         event |= {"ended": now(), "status": status, "code": code, "out": keep(lines), **about}
+        if code == "unauthorized" and not token and self.met_the_growth(event["began"]):
+            return self.ask(role, node, method, path, body, None, timeout_s, keep, headers, **about)
         self.history.write("request", **event)
         return event
 

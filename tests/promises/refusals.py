@@ -41,7 +41,7 @@ def has_conflict(done):
 def is_called_off(done):
     """A retirement or a loss calls a backup off."""
     return (
-        done["args"][0] == "backup"
+        done["args"][:1] == ["backup"]
         and done["status"] == 1
         and bool(re.search("retir|lost", done["err"]))
     )

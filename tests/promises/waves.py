@@ -16,6 +16,7 @@ from harness import from_lines, to_lines
 from history import now
 
 AGENTS = Path(__file__).resolve().parent / "agents"
+ANNS_TOKEN = ["token", "create", "ann", "--tables", "manifests"]
 FATES = ["plain"] * 4 + [
     "repeat",
     "race",
@@ -46,7 +47,7 @@ class Waves:
         self.inputs = {}  # What was first sent to each batch.
         self.kept, self.closed = [], []
         self.acknowledged = []  # Of batches that will never be forgotten.
-        self.owner_token = nodes.command("token", "create", "ann", "--tables", "manifests").strip()
+        self.owner_token = nodes.command(*ANNS_TOKEN).strip()
 
     def rng(self, tag):
         return random.Random(f"{self.settings['seed']}/{tag}")
@@ -212,6 +213,9 @@ class Waves:
             except BrokenPipeError:
                 pass
             out = (first + client.communicate()[0]).decode()
+            is_broken = "the token is wrong" in harness._text(err) and self.nodes.met_the_growth(
+                began
+            )
             done = self.nodes.record(
                 "launch",
                 args,
@@ -220,16 +224,16 @@ class Waves:
                 out,
                 harness._text(err),
                 from_lines,
-                {"batch": batch},
+                {"batch": batch, "is_broken": is_broken},
             )
             harness._end([client])
         reader.join()
-        if refusals.has_given_up(done):
+        if refusals.has_given_up(done) or is_broken:
             self.send_again(batch)
             self.read(batch)
 
     def break_off(self, batch, launches, is_killed):
-        """A launcher has its first launch acknowledged, and then is killed or meets a bad line."""
+        """A launcher is killed, or meets a bad line. Says whether it had a launch acknowledged first."""
         args, began = [*self.launch_command(batch), "--cluster", self.nodes._config], now()
         streams = {
             "stdin": subprocess.PIPE,
@@ -253,6 +257,7 @@ class Waves:
             {"batch": batch, "is_broken": True},
         )
         harness._end([client])
+        return bool(first)
 
     def impostors(self, rng, batch, ids):
         places = [rng.choice(self.places.open()) for _ in ids]
@@ -299,8 +304,9 @@ class Waves:
         self.history.write("wave", batch=batch, fate=fate, launches=launches, rivals=rivals)
         if fate == "stream":
             return self.stream(rng, batch, launches)
-        if fate in ("killed launcher", "bad line"):
-            self.break_off(batch, launches[: rng.randint(1, size - 1)], fate == "killed launcher")
+        if fate in ("killed launcher", "bad line") and self.break_off(
+            batch, launches[: rng.randint(1, size - 1)], fate == "killed launcher"
+        ):
             self.nodes.run("early results", "results", batch, "--wait", batch=batch)
             if rng.random() < 0.5:
                 self.nodes.run("operate", "close", batch, parse=str.splitlines)
