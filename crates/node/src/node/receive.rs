@@ -48,6 +48,7 @@ impl Node {
             self.post_to_replicas_with(from, Input::PeerRestarted);
         }
         if news.has_revived {
+            self.uptimes.greet(now.moment, &mut self.peers, from);
             self.post_to_replicas_with(from, Input::PeerRevived);
         }
         for item in packet.items {
@@ -156,6 +157,7 @@ impl Node {
         let now = self.now.moment;
         match item {
             Item::Raft { group, epoch, term, message, clock, history } => {
+                self.uptimes.remind(now, &mut self.peers);
                 self.scheduler
                     .post(group, Input::Raft { from, epoch, term, message, clock, history });
             }
@@ -207,6 +209,7 @@ impl Node {
                 self.peers.flows.handle_echo(now, from, sent_at, lane)
             }
             Item::Reply { call, reply } => self.handle_response(call, Response::Reply(reply)),
+            Item::Uptimes(readings) => self.uptimes.hear(now, &readings),
             Item::Hint(hint) => {
                 self.hints.add(now, hint);
                 self.scheduler.post_to_leaders(|| Input::Hinted);
