@@ -16,6 +16,7 @@ from harness import from_lines, to_lines
 from history import now
 
 AGENTS = Path(__file__).resolve().parent / "agents"
+ANNS_TOKEN = ["token", "create", "ann", "--tables", "manifests"]
 FATES = ["plain"] * 4 + [
     "repeat",
     "race",
@@ -26,6 +27,7 @@ FATES = ["plain"] * 4 + [
     "owner",
     "run",
 ]
+FATES += ["killed launcher", "bad line"]
 
 
 def idle_plan(place):
@@ -45,7 +47,7 @@ class Waves:
         self.inputs = {}  # What was first sent to each batch.
         self.kept, self.closed = [], []
         self.acknowledged = []  # Of batches that will never be forgotten.
-        self.owner_token = nodes.command("token", "create", "ann", "--tables", "manifests").strip()
+        self.owner_token = nodes.command(*ANNS_TOKEN).strip()
 
     def rng(self, tag):
         return random.Random(f"{self.settings['seed']}/{tag}")
@@ -124,15 +126,19 @@ class Waves:
 
     # Commands
 
+    def launch_command(self, batch):
+        return ["launch", self.program(batch), "--batch", batch, "--fuel", 30_000_000]
+
     def launch(self, role, batch, launches, token=None, **options):
-        command = ["launch", self.program(batch), "--batch", batch, "--fuel", 30_000_000]
+        command = self.launch_command(batch)
         return [
             line["id"]
             for line in self.send(role, batch, command, launches, token, **options)["out"]
         ]
 
     def send(self, role, batch, command, launches, token=None, **options):
-        self.inputs.setdefault(batch, (command, launches, token))
+        if not options.get("is_rival"):
+            self.inputs.setdefault(batch, (command, launches, token))
         while True:
             done = self.nodes.run(
                 role, *command, stdin=to_lines(launches), token=token, batch=batch, **options
@@ -184,16 +190,7 @@ class Waves:
 
     def stream(self, rng, batch, launches, suspended_s=0):
         """Feeds a `launch` slowly. A `results --wait` that begins meanwhile has to print every outcome."""
-        args = [
-            "launch",
-            self.program(batch),
-            "--batch",
-            batch,
-            "--fuel",
-            30_000_000,
-            "--cluster",
-            self.nodes._config,
-        ]
+        args = [*self.launch_command(batch), "--cluster", self.nodes._config]
         self.inputs[batch] = args, launches, None
         with tempfile.TemporaryFile() as err:
             began, streams = (
@@ -216,6 +213,9 @@ class Waves:
             except BrokenPipeError:
                 pass
             out = (first + client.communicate()[0]).decode()
+            is_broken = "the token is wrong" in harness._text(err) and self.nodes.met_the_growth(
+                began
+            )
             done = self.nodes.record(
                 "launch",
                 args,
@@ -224,13 +224,40 @@ class Waves:
                 out,
                 harness._text(err),
                 from_lines,
-                {"batch": batch},
+                {"batch": batch, "is_broken": is_broken},
             )
             harness._end([client])
         reader.join()
-        if refusals.has_given_up(done):
+        if refusals.has_given_up(done) or is_broken:
             self.send_again(batch)
             self.read(batch)
+
+    def break_off(self, batch, launches, is_killed):
+        """A launcher is killed, or meets a bad line. Says whether it had a launch acknowledged first."""
+        args, began = [*self.launch_command(batch), "--cluster", self.nodes._config], now()
+        streams = {
+            "stdin": subprocess.PIPE,
+            "stdout": subprocess.PIPE,
+            "stderr": subprocess.DEVNULL,
+        }
+        client = harness._start([harness.binary(), *args], bufsize=0, **streams)
+        client.stdin.write(to_lines(launches).encode())
+        first = client.stdout.readline()
+        if is_killed:
+            client.kill()
+        out = (first + client.communicate(b"not JSON\n")[0]).decode()
+        self.nodes.record(
+            "launch",
+            args,
+            began,
+            client.returncode,
+            out,
+            "",
+            from_lines,
+            {"batch": batch, "is_broken": True},
+        )
+        harness._end([client])
+        return bool(first)
 
     def impostors(self, rng, batch, ids):
         places = [rng.choice(self.places.open()) for _ in ids]
@@ -277,15 +304,30 @@ class Waves:
         self.history.write("wave", batch=batch, fate=fate, launches=launches, rivals=rivals)
         if fate == "stream":
             return self.stream(rng, batch, launches)
-        rival = crew.start(self.launch, "launch", batch, rivals) if rivals else None
+        if fate in ("killed launcher", "bad line") and self.break_off(
+            batch, launches[: rng.randint(1, size - 1)], fate == "killed launcher"
+        ):
+            self.nodes.run("early results", "results", batch, "--wait", batch=batch)
+            if rng.random() < 0.5:
+                self.nodes.run("operate", "close", batch, parse=str.splitlines)
+                self.nodes.run(
+                    "early results", "results", batch, "--wait", "--expect", size, batch=batch
+                )
+                return self.nodes.run("results", "results", batch, "--wait", batch=batch)
+        rival = (
+            crew.start(lambda: self.launch("launch", batch, rivals, is_rival=True))
+            if rivals
+            else None
+        )
         acknowledged = self.launch("launch", batch, launches, token)
         if fate == "plain":
             self.acknowledged += [(batch, name) for name in acknowledged[:3]]
         time.sleep(rng.random() * rng.random())
         if fate == "race":
             rival.join()
-        elif fate == "repeat":
+        elif fate == "repeat" and acknowledged:
             self.launch("repeat", batch, self.impostors(rng, batch, acknowledged))
+            self.send_again(batch)
         elif fate == "cancel":
             self.nodes.run(
                 "cancel", "cancel", batch, batch=batch, ids=[launch["id"] for launch in launches]
