@@ -8,6 +8,7 @@ The *waits* are `go`, `travel`, `join`, `receive`, `sleep` and remote calls. All
 from one wait to the next is a *step*, which is atomic, and whose effects apply exactly once.
 """
 
+import datetime as _datetime
 import typing as _typing
 from collections import abc as _abc
 
@@ -15,7 +16,8 @@ __all__ = [
     "AgentFailed", "Cancelled", "Deadlock", "Gone", "Handle", "Moved", "NoSuchResource",
     "Reference", "Refusal",
     "Refused", "Table", "agent", "copy", "go", "here", "me", "move", "now", "places", "randbytes",
-    "random", "rebind", "receive", "ref", "resource", "send", "sleep", "spawn", "travel",
+    "random", "rebind", "receive", "ref", "resource", "send", "sleep", "sleep_until", "spawn",
+    "travel",
 ]  # fmt: skip
 
 _Value = _typing.TypeVar("_Value")
@@ -162,6 +164,11 @@ def sleep(seconds: float) -> None:
     raise _only_in_an_agent("sleep")
 
 
+def sleep_until(t: float | _datetime.datetime) -> None:
+    """A durable wait until `now()` is at least `t`, which may also be a `datetime`."""
+    raise _only_in_an_agent("sleep_until")
+
+
 def now() -> float:
     """The time of day at this place, in seconds since 1970, to a microsecond."""
     raise _only_in_an_agent("now")
@@ -255,8 +262,10 @@ class Table:
         raise _only_in_an_agent("Table.scan")
 
 
-def rebind(name: str) -> Table:
+def rebind(name: str, *, decimals: bool = False) -> Table:
     """The table `name` of whichever place the agent is at. Its calls never wait.
+
+    With `decimals`, a number that has a fraction is a `Decimal`, and is stored exactly.
 
     It is looked up at each call, which raises `NoSuchResource` where the place has none. This is
     the one function that a module's top level may call, so CPython can import such a module too.
@@ -264,7 +273,7 @@ def rebind(name: str) -> Table:
     return Table()
 
 
-def resource(name: str) -> Table:
+def resource(name: str, *, decimals: bool = False) -> Table:
     """This place's table `name`, for good: after a hop its calls come back here. They always wait.
 
     Raises `NoSuchResource` if this place has none.

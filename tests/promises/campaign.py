@@ -26,6 +26,9 @@ def run(options):
         for index in range(count)
     ]
     profiles = options.profiles or [name for name in PROFILES if name != "calm"]
+    if not options.profiles and "WAYPOINT_RELEASED" not in os.environ:
+        print("The profile `upgrade` is SKIPPED, because WAYPOINT_RELEASED names no binary.")
+        profiles.remove("upgrade")
     jobs = zip(
         itertools.chain([] if options.profiles else ["calm"], itertools.cycle(profiles)),
         itertools.count(options.seed),
@@ -103,4 +106,6 @@ def run_one(options, cores, profile, seed):
         shutil.rmtree(path.with_suffix(".logs"))
     elif summary["violations"]:
         text += f"; BROKEN: {', '.join(summary['violations'])}; see {path}"
+    if done.returncode not in (0, 1):
+        text += f"; the check itself failed: {done.stderr[-1500:]}"
     return done.returncode, summary, text

@@ -286,6 +286,7 @@ impl Group {
             nonce: Incarnation::default(),
             now: self.now,
             wall_clock,
+            uptimes: None,
             wall_clocks_heard: Some([wall_clock; 2]),
             settings: self.settings.clone(),
             topology: Arc::new(Topology::new(Arc::new(map.clone()), BTreeSet::new())),
