@@ -30,6 +30,9 @@ A released map names no founder and no unborn place, which makes an upgraded clu
 Nodes now get their first map at different moments, and two tests of links that lose large packets began to miss their limit. After a test of its links had succeeded, a leader
 made no other for 10 s, so a link that broke just then was noticed too late. That pause is now 5 s.
 
+The simulator found a replica that recovered from an empty disk before its group's first election. It had then stored nothing, so after a restart it counted as lost again,
+and one more bad disk halted the place. Such a replica now stores a term of at least 1.
+
 ## What is left
 
 An image of the operator's machine from before the founding has the ticket. It founds nothing if any node that answers has a map, and founds again if all are empty.

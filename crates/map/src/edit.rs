@@ -153,6 +153,10 @@ impl ClusterMap {
             }
             Edit::Access(ref edit) => next.access.edit(edit)?,
             Edit::Retire { place, drops_tables } => next.retire(place, drops_tables)?,
+            // Loss recovery waits for hops, which a paused cluster does not make.
+            Edit::DeclareLost(_) if self.restoration.is_some() => {
+                return Err(EditError::UnderWay("the pause before `waypoint cluster resume`"));
+            }
             Edit::DeclareLost(place) => next.declare_lost(place)?,
             Edit::AddNode(ref node) => next.add_node(node)?,
             Edit::Grow(ref node, succession) => {

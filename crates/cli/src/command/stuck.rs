@@ -30,6 +30,11 @@ impl Stuck {
                 true => output::write(&output::json_line(&stuck)?)?,
                 false => output::write_defused(&describe(&stuck))?,
             }
+            if stuck.error.is_none() && client.map().await.restoration.is_some() {
+                output::note(
+                    "the cluster was restored: no agent goes on until `waypoint cluster resume`",
+                );
+            }
             Error::unless_whole(stuck.error)
         })
     }

@@ -36,7 +36,9 @@ impl Replica {
                 if let Some(term) = self.recovery.handle_answer(from, answer)
                     && self.examine_answers(view)
                 {
-                    self.raft.take_term_as_voted(term);
+                    // Before the group's first election, the disk would otherwise be blank again, and so lost.
+                    let least = u64::from(self.outputs.provenance.lost.is_some());
+                    self.raft.take_term_as_voted(term.max(least));
                 }
             }
             Input::OtherHistory { from, history, .. } => {

@@ -47,6 +47,16 @@ fn a_voter_with_its_disk_from_when_it_was_new_does_not_say_that_a_loss_was_accep
 }
 
 #[test]
+fn a_replica_that_recovers_from_a_loss_before_the_first_election_is_blank_no_more() {
+    let mut group = Group::new();
+    group.drop_if(|_, _, item| matches!(item, Item::Raft { .. }));
+    group.empty(1, Some(ANY_POSITION));
+    restart(&mut group, &[0, 1, 2]);
+    let stored = &group.disk(1).groups[&PLACE.into()];
+    assert!(stored.provenance.lost.is_none() && *stored != Default::default());
+}
+
+#[test]
 fn a_disk_from_when_a_voter_was_new_does_not_hide_a_loss() {
     let mut group = group_with_a_write();
     group.empty(0, Some(ANY_POSITION));
