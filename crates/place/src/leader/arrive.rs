@@ -35,7 +35,7 @@ impl Leader {
         &mut self,
         committed: &State,
         context: Context<'_>,
-        mut message: Message,
+        message: Message,
     ) {
         if let Some(Known::Decided(verdict)) = known(committed, &message) {
             let advice = Advice { is_impaired: context.is_impaired, ..Advice::default() };
@@ -50,9 +50,7 @@ impl Leader {
         if !self.is_undecided(&message) || is_queued || is_scanned {
             return;
         }
-        if let Body::Offer { cargo: Cargo::Agent(traveller), .. } = &mut message.body {
-            traveller.set_clock_by(self.clock.steady().with_time_of_day(context));
-        }
+        let Some(message) = self.set_clock_or_ask(context, message) else { return };
         match message.body {
             Body::Probe { floor, kind, attempt, .. } => match self.judge(context, &message, kind) {
                 Verdict::Accepted => {
@@ -68,7 +66,7 @@ impl Leader {
                     self.queued_launches += usize::from(is_launch);
                 }
             }
-            Body::Want { .. } | Body::Verdict { .. } => {}
+            _ => {}
         }
     }
 
