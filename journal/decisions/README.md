@@ -152,3 +152,39 @@
 | [19](19-night.md) | The main benchmark and its checker. | |
 | [18](18-local-clusters.md) | Local clusters that leave no process or file behind. | |
 | [85](85-standard-names.md) | Renaming the code to the field's standard terms. | |
+
+## Releases, the store, and redesigns that removed bugs
+
+| entry | subject |
+|---|---|
+| [111](111-checking-the-promises.md) | Checking the promises |
+| [115](115-what-was-tried-for-the-open-bugs.md) | What was tried for the bugs that were open at f37bc3b1 |
+| [120](120-quick-ci.md) | CI runs its stages side by side |
+| [125](125-opening-released-data.md) | Old records are applied by frozen code, and the state is converted once |
+| [126](126-reads-by-heartbeats.md) | Reads are confirmed by heartbeats |
+| [130](130-backups.md) | Backups: the cut travels in the map |
+| [131](131-founding.md) | Founding: the map names the disks |
+| [132](132-tokens-on-growth.md) | Growing from one node replaces every token |
+| [133](133-the-audit-after-accept-loss.md) | An audit after `accept-loss`, and no new era |
+| [135](135-one-gate-for-steps.md) | One gate for steps, and what a stop drops |
+| [136](136-cancelling-unwinds.md) | Cancelling unwinds |
+| [137](137-conditional-writes.md) | Conditional writes, and writes whose outcome is unknown |
+| [140](140-what-an-ended-launch-costs.md) | What an ended launch costs |
+| [141](141-two-copies-of-an-outcome.md) | An outcome has two copies, and is final |
+| [142](142-three-stalls-for-room.md) | Three stalls for room |
+| [145](145-senders-wait.md) | Senders wait, and only a standstill fails a launch |
+| [146](146-causal-stamps.md) | Output is sorted by causal stamps |
+| [150](150-stored-programs.md) | The interface beneath stored programs only grows |
+| [151](151-digits-of-floats.md) | A float keeps the digits that it had in JSON |
+| [152](152-operators-follow-cpythons-structure.md) | Binary operators follow CPython's structure |
+| [153](153-lending.md) | The interpreter stops instead of guessing |
+| [154](154-waits-use-uptimes.md) | Waits use uptimes, and never the time of day |
+| [155](155-launchers-and-attempts.md) | Launchers and attempts replace leases |
+| [156](156-fingerprints-of-launches.md) | A different launch of a used id is a conflict |
+| [157](157-forgotten-names-as-ranges.md) | Forgotten names are kept as ranges |
+| [158](158-what-the-console-does-not-know.md) | The console says when it does not know |
+| [160](160-saving-before-dropping.md) | Saving a place's tables before they are dropped (N4) |
+| [161](161-tokens-and-removed-nodes.md) | Showing no token to a removed node (N20), and names that look alike (N17) |
+| [162](162-the-engine.md) | The engine: `lsm-tree`, read through its files |
+| [163](163-tables-above-a-base.md) | A table is an overlay above a base |
+| [164](164-the-full-night-again.md) | Does the full night end again? |

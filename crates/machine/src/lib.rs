@@ -4,6 +4,33 @@
 //! The machine does no IO, reads no clock and knows nothing of clusters: [`Machine::run`] returns a
 //! [`Stop`], and the host answers it. The interpreter never re-enters itself, so nothing of a
 //! program is ever on the host's stack.
+//!
+//! # The files
+//!
+//! - `machine.rs`, `stack.rs`: The whole state of a machine: frames, one stack of values, and a heap.
+//! - `value.rs`, `types.rs`: A value is two words. Small numbers and short strings fit inside it. Each value has one
+//!   canonical form.
+//! - `error.rs`: The ways in which an instruction can end early, such as by raising an exception or by making a
+//!   request.
+//! - `program.rs`, `module/`: Programs, and how modules are built, frozen and linked. `twins.rs` spares an agent the
+//!   large tables of a late module. `import` itself is in `interpreter/imports.py`.
+//! - `bytecode/`: The one table of opcodes with their stack effects, and the verifier.
+//! - `heap/`: Objects, the garbage collector, and the ordered hash table behind dicts and sets. An object is *frozen*
+//!   (part of the program, and copied on write), *restored* (from an image) or *young*. `identity.rs` gives out ids,
+//!   `names.rs` gives classes and some other objects names that last through a message, `exports.rs` finds the views
+//!   that forbid a resize, and `dict/slots.rs` keeps sets of numbers in CPython's order.
+//! - `interpreter/`: `dispatch.rs` defines every opcode. `fast/` is a faster path for their common cases. Calls,
+//!   attributes, operators, classes, generators and unwinding have a file each. `dropping.rs` closes the generators
+//!   that a program lets go of, which `heap/reach.rs` finds without counting references.
+//! - `agent/`: The Python module `waypoint`, *boundaries* (which mark the part of the stack that a hop takes along),
+//!   and failure reports. `request.rs` is all that a host needs to know. `saved.rs` keeps a failed agent's whole state
+//!   for `inspect --full`, and `held.rs` finds the parts of it that no variable shows.
+//! - `image/`: One encoding, `image/codec/`, for images, modules and *parcels* (single values, such as messages).
+//!   `docs/internals/images.md` has the format. `arrival.rs` puts the receiver's own classes and named objects in place
+//!   of a message's copies.
+//! - `library/`: Built-in types, and the modules that stand for CPython's C modules. Each has tables of *natives*
+//!   (functions written in Rust), and `.py` files for the functions that call back into the program. The files listed
+//!   in `library/mod.rs` form the *prelude*, the first module of every program.
 
 mod agent;
 pub mod bytecode;

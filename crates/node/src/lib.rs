@@ -30,6 +30,52 @@
 //!
 //! Raft is never ticked, so an idle group has no timer and sends nothing. A group wakes when it gets a
 //! message, or when one of its nodes is found to have died or returned.
+//!
+//! # The files
+//!
+//! - `node/`: `Node`, which owns all the parts below and connects them: its inputs, one round of work
+//!   (`node/advance.rs`), and its replicas' outputs (`node/replicas.rs`).
+//! - `replica/`: One replica: elections, replication, snapshots, checkpoints and the lazy follower. It takes inputs and
+//!   a read-only *view* of its node, and returns outputs (`replica/interface.rs`). Only `replica/raft.rs` uses the
+//!   `raft` crate.
+//! - `scheduler.rs`, `timers.rs`, `permits.rs`: Queues each replica's inputs, and divides the replicas that have work
+//!   among the threads. A replica needs a *permit* for costly work, such as a checkpoint, so that only a few do it at
+//!   once.
+//! - `account.rs`, `condense.rs`: How much larger the node's memory and disk let its places become, which every packet
+//!   tells its neighbours; and applying entries while they are read at a start.
+//! - `provenance.rs`, `halt.rs`, `disk/watermark.rs`, `node/losses.rs`, `node/founding.rs`: Telling an emptied disk
+//!   from a new one, and one history of a group from another. If a quorum of its disks have lost data, the group
+//!   *halts* in recovery.
+//! - `topology.rs`: The cluster map and the removals, as this node knows them.
+//! - `writer.rs`, `disk.rs`, `job.rs`: The batch of writes for all groups, and the messages that wait for its sync;
+//!   what is stored; work for other threads.
+//! - `health/`: Says whether the node is healthy, slow or overloaded, and which neighbours are slow, by comparing their
+//!   times. `disk.rs` notices that the disk has hung, and the node then counts as down until the disk responds.
+//!   `cpu.rs` notices that the node is short of CPU, and its timeouts then grow.
+//! - `replica_sender.rs`: Sends snapshots, a limited number of bytes at a time, and finds out whether they were lost.
+//! - `replica/progress.rs`, `net/flows.rs`: Progress decides, and not a ping. A leader that commits nothing steps down,
+//!   a move that stalls is cancelled, and nothing is sent again while its bytes are still moving.
+//! - `code/`: The cache of programs, and fetching them from other nodes.
+//! - `coordinator.rs`, `node/members.rs`: The *coordinator* is the node that leads the metadata group. It carries out
+//!   what the map calls for: moves, removals, retirements and loss recovery.
+//! - `node/first_map.rs`, `freshness.rs`: Which map a node starts from, and confirming that it is current.
+//! - `node/gossip.rs`, `node/regroup.rs`: Spreading a new map, and opening and deleting replicas to match it.
+//! - `node/remap.rs`, `node/salvage.rs`: Editing the map and adopting a new version; and saving the rows, outcomes and
+//!   launches on a replica of a lost place, before it is deleted.
+//! - `node/reach.rs`: A node that loses large packets to or from all its followers hands over its leaderships.
+//! - `node/outages.rs`: Noticing that a neighbour has been down for so long that its replicas should be rebuilt
+//!   elsewhere.
+//! - `net/router.rs`, `requests.rs`: A cache of which node leads each place, and retrying clients' commands until they
+//!   are answered.
+//! - `net/peers.rs`, `packet.rs`: Which neighbours are alive, and packing messages into packets. Three *lanes*
+//!   (control, normal and bulk) keep small messages from waiting behind large ones.
+//! - `net/overlay/`: Reaching a node by way of others. In a large cluster, small messages between nodes that are not
+//!   neighbours go through one *relay*, so each of N nodes talks to about 2√N others. If the usual path fails, pings
+//!   find a *detour* through a neighbour of either end, or of each.
+//! - `balance/`: A place's first replica is its preferred leader. Leadership moves away if agents queue at that node
+//!   and another replica is clearly less busy, and moves less often each time. Commits and leadership avoid a neighbour
+//!   with a slow disk or link.
+//! - `metrics/`: Metrics, with an hour of history. They have no timer, and affect no decision.
 
 mod account;
 mod audit;

@@ -15,6 +15,62 @@
 //!
 //! This crate has no IO, clock, thread or source of randomness. Inputs are the `handle_*` methods of
 //! [`Place`], and outputs are its `poll_*` methods.
+//!
+//! # The files
+//!
+//! - `record/`, `state/`: The changes that a record can hold, and the replicated state that they apply to. The next
+//!   table lists its parts.
+//! - `home/`: The part of the state that a retiring place hands to its successor. `claims.rs`, `batch.rs`, `launch.rs`
+//!   and `outcomes.rs` hold launches, from the claim to the outcome. `mailbox.rs` holds messages between agents,
+//!   `credits.rs` decides when their senders may go on, and `output.rs` orders what they print. `inbound.rs` has the
+//!   verdicts that the place has given.
+//! - `leader/`: What only the leader does: deciding, scheduling steps, sending and retrying. All of it is lost when the
+//!   leader changes.
+//! - `leader/admission.rs`: Admission control. A home leaves a gap between the starts of two launches, which grows with
+//!   the number of agents under way on its node, and when places are over half full.
+//! - `common/ledger.rs`, `leader/room.rs`, `leader/shares.rs`, `leader/gridlock.rs`, `leader/answers.rs`: Counts of
+//!   what each owner holds; the one rule for what may make the place larger; each launch's share; launches that wait
+//!   for each other's memory; and flow control for large answers, which many agents may ask for at once.
+//! - `leader/fair.rs`, `leader/window.rs`, `leader/rest.rs`, `leader/locks.rs`: Steps are served by *tenant* in turn,
+//!   which is the owner, or for the operator the batch. Owners' offers take turns too, and an owner *rests* after a
+//!   heavy record. Only a few hundred of an owner's agents are offered to one place at a time. A long step that has met
+//!   a conflict locks the rows that it has read (`footprint.rs`), and only writes to those wait. Other tenants wait
+//!   only for a few seconds.
+//! - `step/`, `host/long.rs`: Running a machine from one wait to the next, which nothing else does; and work that is
+//!   sent to a worker thread.
+//! - `agent/resident.rs`, `record/stored.rs`, `common/delta.rs`: A *resident* is an agent between steps. These say how
+//!   a record holds its image: whole, elided, or as a delta from the previous one.
+//! - `store/`: Transactions over tables that are cheap to copy, the layout of their rows in memory, and the keys under
+//!   which a host may store them.
+//! - `handoff/message.rs`, `handoff/letter.rs`, `agent/post.rs`, `command/`: What places send each other, what a step
+//!   tells its home, and the commands that clients send.
+//! - `agent/launch.rs`, `agent/report.rs`, `agent/leftovers.rs`: A launch as it is asked for, its outcome or failure
+//!   report, and the messages and values that a failure leaves over.
+//! - `agent/cancellation.rs`, `agent/hints.rs`: The lists of agents to stop, which are sent to every place because
+//!   nobody knows where the agents are.
+//! - `command/view.rs`, `inspect/`: The queries and answers for `inspect`, `stuck` and `batches`, computed a bounded
+//!   part at a time.
+//! - `legacy/`: The first release's state and records, and their conversion into today's. `tests/released/` has that
+//!   release's data.
+//! - `agent/trail.rs`, `agent/trace.rs`: The last few places that an agent visited, for its failure report; and the
+//!   notes that a traced launch sends to its home.
+//!
+//! In `state/`:
+//!
+//! - `residents.rs`, `outbox.rs`: The agents that are here, and the source's end of the handoff.
+//! - `claims.rs`, `launches.rs`, `queue.rs`: How changes apply to the launches in `home/`, and the launches that wait
+//!   to start.
+//! - `witness.rs`: Keeping a copy of a claim at a second place, if the claim and the launch record are at the same one.
+//! - `cancellation.rs`: Unwinding or killing agents without knowing where they are. `home/cancel.rs` ends their waits
+//!   at the home, and `step/cancel.rs` raises `Cancelled`.
+//! - `session.rs`, `launchers.rs`: Clients' sessions, which make a repeated write apply once; and the facts about
+//!   launchers, which show whether a batch is whole. `place/src/launchers/` describes that protocol.
+//! - `retire.rs`: Closing a place, and handing its records over to a successor.
+//! - `fence.rs`, `loss_recovery.rs`: After the operator declares a place lost: ignoring its replicas, and finding out
+//!   which agents were lost with it (with `home/loss_check.rs`).
+//! - `outcome_copies.rs`: Keeping each outcome at a second place. `leader/outcome_copies.rs` chooses that place.
+//! - `salvage.rs`, `judgement.rs`: What a surviving replica of a lost place has, and how a home judges its launches by
+//!   that. `leader/salvage.rs` decides how much fits.
 
 mod agent;
 mod command;

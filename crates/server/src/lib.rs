@@ -15,6 +15,34 @@
 //!
 //! A clean stop transfers the node's leaderships, but saves no extra state. A node must survive
 //! being killed at any moment, so every start takes the same path as a start after a crash.
+//!
+//! # The files
+//!
+//! - `serve.rs`, `recovery.rs`, `data_directory.rs`: Starting and stopping, and what to do with a log that cannot be
+//!   read.
+//! - `set_aside.rs`: Writes what is left of a lost place to files that the operator can read.
+//! - `configuration.rs`: Reads the operator's settings (`docs/configuration.md`), and applies them to the node's
+//!   defaults.
+//! - `driver.rs`, `inbox.rs`, `handle.rs`, `pool.rs`: The node's thread, the queue of its inputs, and the pools of
+//!   threads for replicas, long steps and checkpoints.
+//! - `log/`: The write-ahead log that all the node's replicas share. One thread writes and syncs it, while a pool
+//!   checksums and deduplicates the next batches (`log/batch.rs`). `log/deduplicate.rs` avoids writing bytes that it
+//!   already holds.
+//! - `transport/`: Packets between nodes, over TCP and mutual TLS.
+//! - `http/`: The API, with a file for each group of routes. `guard.rs` checks the token, `caller.rs` keeps *owners*
+//!   (users other than the operator) apart, and `gateway.rs` sends commands to places. `allowance.rs` bounds the memory
+//!   of bodies and answers, and `listen.rs` and `connection.rs` close the connections that keep others out. The router
+//!   and `docs/openapi.json` are both made from the list in `http/mod.rs`.
+//! - `logging/`: Log lines on standard error. Like `http/overview/`, `http/metrics.rs` and `http/probes.rs`, it reads
+//!   the node's metrics, and adds no work to a hop.
+//! - `backstop/`: The last defence against a step that hangs or crashes the process despite its budget. The node
+//!   restarts itself, and then tries that owner's steps in a child process first. It fails only an agent whose step
+//!   does the same there. After inline attempts that were merely slow, the owner's similar steps run as long ones.
+//!   `place/src/common/backstop.rs` is the interface.
+//! - `keepalive.rs`: Pings the neighbours from another thread while the node's thread applies a very large record.
+//! - `pace.rs`, `pings.rs`: A busy node batches its inputs, to save CPU. An idle one wakes seldom.
+//! - `crates/server/console/`: The web console (`docs/console.md`): plain ES modules and CSS, which `http/console.rs`
+//!   builds into the binary. `main.js` chooses a page, `feed.js` polls the API, and `dom.js` draws.
 
 mod backstop;
 mod clock;

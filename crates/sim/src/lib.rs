@@ -15,6 +15,24 @@
 //! happens next, which is why a seed replays exactly.
 //!
 //! The simulator leaves out the server's sockets, TLS, HTTP and log file format.
+//!
+//! # The files
+//!
+//! - `scenario.rs`, `features.rs`: What a seed chooses, and the flags that add faults, operators or workloads to any
+//!   seed, such as `--losses`.
+//! - `story.rs`: The three phases of a run: faults under load, a calm in which all work must finish, and an audit.
+//! - `world/`: The queue of events, and each host's network, disk and clock.
+//! - `clients/`, `workloads/`, `faults/`: Simulated clients, the agents that they launch, and the faults. Only those in
+//!   `faults/lasting.rs` continue into the calm.
+//! - `check/`: Checks of the promises. `crates/sim/planted/` holds bugs, as patches, that they must catch.
+//! - `regressions/`: Scripts that each set up a situation in which a seed once found a bug. A seed that fails gets such
+//!   a test, or a transcript, because any change to the code changes what the seed does.
+//! - `survey.rs`: Runs many seeds. `crates/sim/expected-failures` names those that fail through a known issue, and each
+//!   must. Every survey writes that list afresh, for review (`docs/internals/ci.md`). To survey other seeds for other
+//!   bugs, add `--known-issues`.
+//! - `fuzz.rs`: The same runs, with garbled packets among the real ones.
+//! - `crowd.rs`, `wide.rs`: Measurements: the traffic of a hop and of an idle node at any cluster size, and hop times
+//!   with one fault.
 
 mod check;
 mod clients;
