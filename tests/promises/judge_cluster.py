@@ -173,6 +173,7 @@ def tokens(events, check, _timeline):
     for done in events["revoke"]:
         revokes[done["owner"]] = done | {"began": revokes.get(done["owner"], done)["began"]}
     granted_at = {done["owner"]: done["began"] for done in events["grant"]}
+    granted_by = {done["owner"]: done["ended"] for done in events["grant"]}
     growths = [done for done in events["operate"] if done.get("is_alone")]
     spoiled = [event for event in events["fault"] if event["kind"] in ("wipe", "roll back")]
     joined = {
@@ -197,6 +198,15 @@ def tokens(events, check, _timeline):
                 asked["code"] != "unauthorized",
                 f"{where} refused the valid token of {asked['owner']}",
             )
+        is_old = any(
+            granted_by.get(asked["owner"], NEVER) < done["began"]
+            and done["ended"] < asked["began"]
+            and done["status"] == 0
+            for done in growths
+        )
+        # An image of the first machine, asked with a token of its time, is exactly the past.
+        if is_old and "first_node_restored" not in events["run"][0]["known_limits"]:
+            check("revoked", asked["status"] != 200, f"{where} took a token from before the growth")
         if not asked["is_allowed"]:
             check(
                 "owners",
