@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md, as SVG on standard output.
+"""Draws the plots in journal/decisions/plots, as SVG on standard output.
 
     benches/plot.py night night.json --marks 180,360,540:busiest --line 40000 > night.svg
     benches/plot.py line scaling.csv --y "hops/s a machine" > scaling.svg

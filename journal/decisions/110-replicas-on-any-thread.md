@@ -78,7 +78,7 @@ second pair. The first pair ran while the host was busy. We kept it.
 
 ## What is left
 
-[The measurements](../../docs/performance.md) show that the rebuilt node is slower than `6868646` where it cannot use more threads: by 17% on two cores, and by 5% for one agent alone. We have not
+[The measurements](144-measurements-before-the-first-release.md) show that the rebuilt node is slower than `6868646` where it cannot use more threads: by 17% on two cores, and by 5% for one agent alone. We have not
 yet divided that among its causes. Two pairs of short nights on two cores of a busy machine give two leads:
 
 - `74ffb90`, from before the rebuild, already took 103 to 105 µs a hop where `6868646` took 76 to 89. So part of the loss is older than this design.

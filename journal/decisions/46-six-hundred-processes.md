@@ -1,7 +1,7 @@
 # 46. Six hundred processes on one machine
 
 **The problem.** A node for each depot must be cheap to start, to leave idle and to restart, and nothing may fall on one node in proportion to the
-size of the cluster. We wrote `benches/crowd.py` first, and ran it on the code as it stood. [The figures](../../docs/performance.md#600-processes-on-one-machine)
+size of the cluster. We wrote `benches/crowd.py` first, and ran it on the code as it stood. [The figures](144-measurements-before-the-first-release.md#600-processes-on-one-machine)
 are with the others. Starting, failover and the commands were within their goals already. Idling was not: after a night it took 2.13 cores, and 72 MB at the worst node.
 
 ## An idle node's cost is its wake-ups

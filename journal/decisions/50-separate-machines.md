@@ -1,6 +1,6 @@
 # 50. What separate machines showed that one did not
 
-[The performance notes](../../docs/performance.md#on-separate-machines) describe the machines, and have the results. Each figure here is one run.
+[The performance notes](144-measurements-before-the-first-release.md#on-separate-machines) describe the machines, and have the results. Each figure here is one run.
 
 ## One slow machine set the pace
 

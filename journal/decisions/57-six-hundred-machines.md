@@ -1,6 +1,6 @@
 # 57. Six hundred machines, and longer rounds
 
-[The performance notes](../../docs/performance.md#on-separate-machines) describe the machines, and have the results. Each figure here is one run.
+[The performance notes](144-measurements-before-the-first-release.md#on-separate-machines) describe the machines, and have the results. Each figure here is one run.
 
 ## A failure that we had not imagined
 
