@@ -19,10 +19,11 @@ Otherwise a stray copy of the write could succeed later.
 ## Comparing and adding
 
 `equals` compares numbers by their exact decimal value. Comparing floats would take `1234567890123.4567` for `…4568`, and comparing text would
-refuse a client that reads `19.90` and sends `19.9`. `add` with `field` replaces only that field's bytes. Its arithmetic is that of an agent's `add`, so
-fractions add as floats. Exact sums would have made the two disagree.
+refuse a client that reads `19.90` and sends `19.9`. `add` with `field` replaces only that field's bytes. It first added fractions as floats, to agree with an agent's `add`.
+That gave wrong answers: taking 0.1 from 0.3 three times with `min` 0 was refused, and adding 1 to `1234567890123.4567` changed its last digit.
+So an `add` with `field`, `min` or `max` is exact. One with none of them was released, and still adds floats. Exponents are bounded before adding, since `1e999999999` stands for a billion digits.
 
-Both read the whole row on the replica's thread. So the rows that they read count towards the 64 MiB that one transaction may answer.
+`equals` and `add` read the whole row on the replica's thread. So the rows that they read count towards the 64 MiB that one transaction may answer.
 
 ## `outcome_unknown`
 

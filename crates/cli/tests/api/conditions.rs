@@ -98,6 +98,30 @@ async fn a_transaction_with_a_failed_condition_applies_nothing() {
 }
 
 #[tokio::test]
+async fn an_add_with_a_field_or_a_bound_is_exact() {
+    let (cluster, _) = start(1, 1).await;
+    let api = Caller::new(cluster.directory());
+    let add =
+        |terms: &str| format!(r#"{{"operations": [{{"add": {{"key": "bolts", {terms}}}}}]}}"#);
+    for (row, terms, after_three) in [
+        ("0.3", r#""amount": -0.1, "min": 0"#, "0.0"),
+        ("0", r#""amount": 0.1, "max": 0.3"#, "0.3"),
+        (
+            r#"{"a":1234567890123.4567}"#,
+            r#""amount": 1, "field": "a""#,
+            r#"{"a":1234567890126.4567}"#,
+        ),
+        ("0", r#""amount": 0.1"#, "0.30000000000000004"),
+    ] {
+        api.ok("PUT", ROW, row);
+        (0..3).for_each(|_| _ = api.ok("POST", TABLE, &add(terms)));
+        assert_eq!(api.ok("GET", ROW, ""), after_three);
+    }
+    let tiny = add(r#""amount": 1e-999999999, "min": 0"#);
+    assert_eq!(api.refused("POST", TABLE, &tiny), "400 invalid");
+}
+
+#[tokio::test]
 async fn racing_clerks_sell_only_what_is_in_stock() {
     let (_cluster, client) = start(3, 1).await;
     let json = |text| Json::parse(text).unwrap();

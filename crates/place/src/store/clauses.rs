@@ -12,6 +12,8 @@ use waypoint_machine::{Answer, Clause, Problem, ROW_BYTES_MAX, Tags, add_json, r
 const COMPARED_DEPTH_MAX: usize = 16;
 /// Reading a number takes quadratic time. No integer in a row is as long as this.
 const NUMBER_BYTES_MAX: usize = 4400;
+/// The longest sum, not counting its sign. An agent could not read a longer integer.
+const SUM_BYTES_MAX: usize = 4300;
 
 type Failure = (Problem, String);
 
@@ -42,9 +44,11 @@ fn try_apply(
         Clause::Matches(tags) => require(matches(tags), differs)?,
         Clause::MatchesNone(tags) => require(!matches(tags), "it exists")?,
         Clause::Add { amount, field, min, max } => {
+            // With none of the options, it is an agent's `add`, and must give the same sum.
+            let add = if min.is_none() && max.is_none() { add_json } else { add_exactly };
             let (sum, row) = match field {
                 Some(field) => add_to_field(row.unwrap_or("{}"), field, amount)?,
-                None => add_json(row.unwrap_or("0"), amount).map(|sum| (sum.clone(), sum))?,
+                None => add(row.unwrap_or("0"), amount).map(|sum| (sum.clone(), sum))?,
             };
             check_bounds(&sum, min.as_deref(), max.as_deref())?;
             if row_bytes(key, &row) > ROW_BYTES_MAX {
@@ -62,6 +66,28 @@ fn require(holds: bool, reason: &str) -> Result<(), Failure> {
 
 fn number(json: &str) -> Option<BigDecimal> {
     (json.len() <= NUMBER_BYTES_MAX).then(|| json.parse().ok())?
+}
+
+/// The sum has as many decimal places as the operand with more. Only two integers give an integer.
+fn add_exactly(left: &str, right: &str) -> Result<String, Failure> {
+    let too_long = || (Problem::ValueError, "the exact sum would have too many digits".to_owned());
+    let read = |json: &str| {
+        if !json.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
+            return Err((Problem::TypeError, "only a number can be added to".to_owned()));
+        }
+        // Adding writes out every zero that an exponent stands for.
+        let is_short =
+            |it: &BigDecimal| it.fractional_digit_count().unsigned_abs() <= SUM_BYTES_MAX as u64;
+        let value = number(json).filter(is_short).ok_or_else(too_long)?;
+        let places = value.fractional_digit_count().max(json.contains(['.', 'e', 'E']).into());
+        Ok((value, places))
+    };
+    let ((left, left_places), (right, right_places)) = (read(left)?, read(right)?);
+    let places = left_places.max(right_places);
+    let sum = (left + right).with_scale(places).to_plain_string();
+    let is_readable = sum.trim_start_matches('-').len() <= SUM_BYTES_MAX
+        && (places == 0 || sum.parse().is_ok_and(f64::is_finite));
+    is_readable.then_some(sum).ok_or_else(too_long)
 }
 
 fn check_bounds(sum: &str, min: Option<&str>, max: Option<&str>) -> Result<(), Failure> {
@@ -119,7 +145,7 @@ fn add_to_field(row: &str, field: &str, amount: &str) -> Result<(String, String)
     let not_an_object = || (Problem::TypeError, "only an object has fields".to_owned());
     let members = members(row).ok_or_else(not_an_object)?;
     let old = members.get(field).copied();
-    let sum = add_json(old.unwrap_or("0"), amount)?;
+    let sum = add_exactly(old.unwrap_or("0"), amount)?;
     let changed = match old {
         Some(old) => {
             let start = old.as_ptr().addr() - row.as_ptr().addr();
@@ -156,6 +182,35 @@ mod tests {
         ] {
             assert!(!equal(left, right) && !equal(right, left), "{left} and {right}");
         }
+    }
+
+    #[test]
+    fn exact_sums_keep_every_digit() {
+        for (left, right, sum) in [
+            ("0.3", "-0.1", "0.2"),
+            ("0.1", "-0.1", "0.0"),
+            ("-0.00", "0", "0.00"),
+            ("19.90", "0.1", "20.00"),
+            ("0", "-5e-3", "-0.005"),
+            ("1E3", "1", "1001.0"),
+            ("9007199254740992", "1", "9007199254740993"),
+            ("1234567890123.4567", "1", "1234567890124.4567"),
+        ] {
+            assert_eq!(add_exactly(left, right).unwrap(), sum);
+            assert_eq!(add_exactly(right, left).unwrap(), sum);
+        }
+    }
+
+    #[test]
+    fn a_sum_that_an_agent_could_not_read_is_refused() {
+        let longest = "9".repeat(SUM_BYTES_MAX);
+        assert_eq!(add_exactly(&longest, "0"), add_json(&longest, "0"));
+        let exponents = ["1e999999999", "1e-999999999", "0e999999999", "1e9223372036854775808"];
+        for number in exponents.into_iter().chain(["1e309", "1e-4300", &longest]) {
+            assert_eq!(add_exactly(number, "1").unwrap_err().0, Problem::ValueError, "{number}");
+            assert_eq!(add_exactly("1", number).unwrap_err().0, Problem::ValueError, "{number}");
+        }
+        assert_eq!(check_bounds("0.5", Some("1e-999999999"), Some("1e999999999")), Ok(()));
     }
 
     #[test]
