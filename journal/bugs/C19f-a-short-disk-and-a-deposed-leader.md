@@ -15,3 +15,5 @@ Calling every such answer incomplete would fail `batches` just when an operator 
 `crates/place/tests/transcripts/inspection.rs`, which is expected to fail.
 
 **What it cost.** Polling now uses room on one follower's nearly full disk, so that node may count as down sooner. If another node is down too, the place then waits. A tester showed that with 43 to 109 calls of `batches`, and it is now part of C19g. We kept the fix, because a wrong answer is worse than a wait.
+
+**Closed later.** All reads are now [confirmed by heartbeats](../decisions/126-reads-by-heartbeats.md), and that entry names the tests.

@@ -10,6 +10,7 @@ use crate::agent::cancellation::Cancellation;
 use crate::agent::fingerprint::Fingerprint;
 use crate::agent::trace::Tracing;
 use crate::common::sizes;
+use crate::common::version::Options;
 use crate::ids::{LaunchKey, Name, PlaceId};
 use crate::launchers::LauncherTag;
 
@@ -27,6 +28,7 @@ pub struct Terms {
     /// The only tables that the launch may use, if its owner is restricted to some.
     pub tables: Option<Vec<Name>>,
     pub tracing: Tracing,
+    pub options: Options,
 }
 
 /// The budget of each agent of a launch.

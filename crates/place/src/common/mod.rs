@@ -8,3 +8,4 @@ pub mod encoding;
 pub mod ledger;
 pub mod name_set;
 pub mod sizes;
+pub mod version;

@@ -218,6 +218,7 @@ mod tests {
             arrival: Vec::new(),
             has_dropped_output: false,
             leftovers: None,
+            options: Default::default(),
         }
     }
 

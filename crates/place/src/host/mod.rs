@@ -149,6 +149,12 @@ pub enum Output {
         ticket: Ticket,
         reply: Reply,
     },
+    /// A reply that no later record has shown to be current. Send it only once a quorum has confirmed, after this
+    /// moment, that this replica still leads.
+    ReplyIfLeading {
+        ticket: Ticket,
+        reply: Reply,
+    },
     Run(Box<Step>),
     /// Send this to every node, including this one. Delivery need not be reliable.
     Broadcast(Hint),

@@ -6,6 +6,7 @@ use waypoint_machine::RefusalReason;
 use super::admission::is_crowded;
 use super::draft::Held;
 use super::{Input, Leader};
+use crate::common::version::Options;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::home::{Inbound, Known, Verdict};
@@ -26,7 +27,7 @@ pub(super) fn inbound<'a>(state: &'a State, offer: &Message) -> Option<&'a Inbou
 }
 
 pub(super) fn answer(to: &Message, body: Body) -> Message {
-    Message { from: to.to, to: to.from, sequence: to.sequence, body }
+    Message { from: to.to, to: to.from, sequence: to.sequence, body, options: Options }
 }
 
 impl Leader {

@@ -17,6 +17,7 @@ use super::admission::{Destinations, PARTS_PER_AGENT, weight};
 use super::clock::SteadyClock;
 use super::window::Windows;
 use crate::agent::resident::{Clocks, Wait};
+use crate::common::version::Options;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::home::Verdict;
@@ -301,6 +302,7 @@ fn offer(committed: &State, (to, sequence): Key, mut cargo: Cargo, clocks: Clock
         to,
         sequence,
         body: Body::Offer { floor: committed.outbox.floor(to), stamp: committed.stamp, cargo },
+        options: Options,
     }
 }
 
@@ -312,6 +314,7 @@ fn probe(committed: &State, (to, sequence): Key, cargo: &Cargo, attempt: u32) ->
         to,
         sequence,
         body: Body::Probe { floor, kind: cargo.kind(), cargo_bytes, attempt, source_excess },
+        options: Options,
     }
 }
 

@@ -49,6 +49,7 @@ use crate::common::encoding;
 use crate::common::encoding::Malformed;
 use crate::common::ledger::{Ledger, Usage};
 use crate::common::name_set::NameSet;
+use crate::common::version::Options;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::{Home, Launch, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp};
@@ -107,6 +108,7 @@ pub struct State {
     /// What launches hold here that can go on only with more memory. See `leader/gridlock.rs`.
     pub(crate) standstill_bytes: u64,
     pub(crate) backup: backup::BackupState,
+    pub(crate) options: Options,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -184,6 +186,7 @@ impl State {
             stamp: Stamp::NONE,
             standstill_bytes: 0,
             backup: Default::default(),
+            options: Options,
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
         state

@@ -5,6 +5,7 @@ use crate::agent::cancellation::Cancellation;
 use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::{ClaimedLaunch, KnownLaunch, Limits, NewLaunch, Terms};
 use crate::common::ledger::Ledger;
+use crate::common::version::Options;
 use crate::home::claims::{Claim, Claims};
 use crate::ids::LaunchKey;
 use crate::legacy::v10;
@@ -22,6 +23,7 @@ impl Convert for v10::agent::launch::Terms {
             limits: self.limits.convert(),
             tables: self.tables,
             tracing: self.tracing.convert(),
+            options: Options,
         }
     }
 }

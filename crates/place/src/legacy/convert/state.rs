@@ -3,6 +3,7 @@
 use super::Convert;
 use crate::command::Document;
 use crate::common::ledger::{Ledger, name_bytes};
+use crate::common::version::Options;
 use crate::ids::{Stamp, owner_of};
 use crate::legacy::v10;
 use crate::record::Anchor;
@@ -48,6 +49,7 @@ impl Convert for v10::state::State {
             stamp: Stamp::NONE,
             standstill_bytes: 0,
             backup: Default::default(),
+            options: Options,
         };
         *state.tables.catch_up() = self.tables.convert();
         let cancelled = state.cancellations.cancelled_batches.iter();
