@@ -70,17 +70,17 @@ fn a_follower_with_an_old_disk_does_not_confirm_a_deposed_leader() {
     group.read(0);
     group.run_for(1);
     group.expect(expect![[r#"
-        5000 ms: n1 syncs [2.3]
-        5000 ms: n1 -> n2: append [2.3] after 2.2, commit 2
-        5000 ms: n2 syncs [2.3]
-        5000 ms: n2 -> n1: has 3
+        5000 ms: n1 syncs [2.4]
+        5000 ms: n1 -> n2: append [2.4] after 2.3, commit 3
+        5000 ms: n2 syncs [2.4]
+        5000 ms: n2 -> n1: has 4
         5000 ms: n1 confirms write 1
-        5001 ms: n0 -> n2: append [] after 1.1, commit 1
+        5001 ms: n0 -> n2: append [] after 1.2, commit 2
         5001 ms: n0 -> n1: round 1 (lost)
         5001 ms: n0 -> n2: round 1
         5001 ms: n2 -> n0: recovery question
         5001 ms: n2 -> n1: recovery question (lost)
-        5001 ms: n0 -> n2: term 1, log ends at 1.1
+        5001 ms: n0 -> n2: term 1, log ends at 1.2
     "#]]);
 }
 
