@@ -118,10 +118,7 @@ def main():
     );
 }
 
-/// It fails once its sleepers have ended, and only agents that want to spawn are left.
-#[test]
-fn a_launch_whose_tiny_agents_keep_spawning_is_stopped_with_room_left_for_their_reports() {
-    let source = "
+const TINY_TREE: &str = "
 def split():
     spawn(split)
     spawn(split)
@@ -129,39 +126,61 @@ def split():
 def main():
     split()
 ";
+
+/// It fails once its sleepers have ended, and only agents that want to spawn are left.
+#[test]
+fn a_launch_whose_tiny_agents_keep_spawning_is_stopped_with_room_left_for_their_reports() {
     let mut world = World::new();
-    world.room = |at, bytes| Room {
-        memory: Some(Headroom::new(WHOLE_BYTES / 4, bytes)),
-        ..little_memory(at, bytes)
-    };
-    launch_as(&mut world, "batch", 0, source);
+    world.room = little_memory;
+    launch_as(&mut world, "batch", 0, TINY_TREE);
     world.pass(3000.0);
     assert!(failures(&crate::launches::outcomes(&mut world, A)[0]).contains(&"BudgetExceeded"));
-    assert!(world.peak_bytes < WHOLE_BYTES / 4 * 5 / 4, "a place reached {}", world.peak_bytes);
+    assert!(world.peak_bytes < WHOLE_BYTES * 5 / 4, "a place reached {}", world.peak_bytes);
+}
 
-    let rooms: [fn(PlaceId, u64) -> Room; 2] =
-        [
-            little_memory,
-            |at, size_bytes| {
-                if at == HOME { little_memory(at, size_bytes) } else { Room::default() }
-            },
-        ];
-    for (room, is_home_smaller) in rooms.into_iter().zip([false, true]) {
-        let mut world = World::new();
-        (world.room, world.shares_nodes) = (room, true);
-        world.launch(Limits::default(), source);
-        world.pass(60.0);
-        let is_stopped = world.summary(HOME).launches_running == 0;
-        let causes = crate::credits::causes(&mut world);
-        assert!(
-            is_stopped || causes.iter().any(|it| matches!(it, Cause::Refused | Cause::Home)),
-            "{causes:?}"
-        );
-        world.ask(HOME, Command::Kill(Kill::Launch(the_launch())));
-        let kind = if is_stopped { "BudgetExceeded" } else { "Cancelled" };
-        assert!(failures(&world.finish()).contains(&kind));
-        let bytes = if is_home_smaller { world.state(HOME).size_bytes() } else { world.peak_bytes };
-        assert!(bytes < WHOLE_BYTES * 5 / 4, "a place reached {bytes}");
+fn small_home(at: PlaceId, size_bytes: u64) -> Room {
+    if at == HOME { little_memory(at, size_bytes) } else { Room::default() }
+}
+
+fn tiny_tree_away_from_home(room: fn(PlaceId, u64) -> Room) -> World {
+    let mut world = World::new();
+    (world.room, world.shares_nodes) = (room, true);
+    world.launch(Limits::default(), TINY_TREE);
+    world.pass(300.0);
+    world
+}
+
+#[track_caller]
+fn assert_is_shown_and_can_be_killed(world: &mut World) {
+    let causes = crate::credits::causes(world);
+    assert!(causes.contains(&Cause::Home), "{causes:?}");
+    world.ask(HOME, Command::Kill(Kill::Launch(the_launch())));
+    assert!(failures(&world.finish()).contains(&"Cancelled"));
+}
+
+#[test]
+fn tiny_agents_that_keep_spawning_away_from_home_leave_room_for_their_reports() {
+    let mut world = tiny_tree_away_from_home(little_memory);
+    assert_is_shown_and_can_be_killed(&mut world);
+    assert!(world.peak_bytes < WHOLE_BYTES * 5 / 4, "a place reached {}", world.peak_bytes);
+}
+
+#[test]
+fn tiny_agents_that_keep_spawning_at_a_larger_place_do_not_overfill_their_home() {
+    let mut world = tiny_tree_away_from_home(small_home);
+    assert_is_shown_and_can_be_killed(&mut world);
+    let bytes = world.state(HOME).size_bytes();
+    assert!(bytes < WHOLE_BYTES * 5 / 4, "the home reached {bytes}");
+}
+
+/// This is the open bug H1j, in `docs/known-issues.md`.
+#[test]
+#[should_panic = "it still waits"]
+fn a_launch_whose_tiny_agents_keep_spawning_away_from_home_is_stopped() {
+    for room in [small_home, little_memory] {
+        let mut world = tiny_tree_away_from_home(room);
+        assert_eq!(world.summary(HOME).launches_running, 0, "it still waits");
+        assert!(failures(&world.finish()).contains(&"BudgetExceeded"));
     }
 }
 
