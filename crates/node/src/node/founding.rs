@@ -47,10 +47,11 @@ impl Node {
     /// How far the log of a replica that is being opened may once have reached, if it may have lost entries.
     pub(super) fn lost_by(&self, id: GroupId, stored: &StoredGroup) -> Option<Position> {
         let (map, is_blank) = (&self.topology.map, *stored == StoredGroup::default());
+        let by_watermark = self.loss.as_ref().and_then(|it| it.lost_by(id, stored));
         if is_blank && !map.is_new_in(id.place(), self.me) {
             let is_founder = map.founding.is_founder(id.place(), self.me, self.disk.id);
-            return (!is_founder).then_some(ANY_POSITION);
+            return (!is_founder).then_some(by_watermark.unwrap_or(ANY_POSITION));
         }
-        self.loss.as_ref()?.lost_by(id, stored)
+        by_watermark
     }
 }
