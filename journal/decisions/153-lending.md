@@ -28,7 +28,8 @@ The natives that guessed are in `agent/legacy.rs`, because stored programs call 
 
 - **Callbacks (Y23d).** An agent with unwatched callbacks searches its heap before each wait, its end and `gc.collect`, and stops if one is overdue.
   An object that was seen to fall into a cycle is exempt, since CPython waits for a collection too.
-- **Views (Y25e).** Every resize searches, and pays. After 100 million units in a step it stops, and says to release the views.
+- **Views (Y25e).** Every resize searches, and pays. After 8 million units in a step it stops, and says to release the views.
+  We first allowed 100 million. The refusal then took 21 s in a debug build, and over a minute on a busy machine. It now takes 1.3 s.
   Exceptions that held real views were tried before, and broke hops. An exception now holds only ids, and releasing the view clears them.
   That matters for `except Incomplete: buffer.extend(more)` around a `with memoryview(buffer)`, which is the advised form.
   Our first version also counted the frames of `pickle`, which has none in CPython. A language test caught that.

@@ -262,7 +262,7 @@ class Table:
         raise _only_in_an_agent("Table.scan")
 
 
-def rebind(name: str, *, decimals: bool = False) -> Table:
+def rebind(name: str, decimals: bool = False) -> Table:
     """The table `name` of whichever place the agent is at. Its calls never wait.
 
     With `decimals`, a number that has a fraction is a `Decimal`, and is stored exactly.
@@ -273,7 +273,7 @@ def rebind(name: str, *, decimals: bool = False) -> Table:
     return Table()
 
 
-def resource(name: str, *, decimals: bool = False) -> Table:
+def resource(name: str, decimals: bool = False) -> Table:
     """This place's table `name`, for good: after a hop its calls come back here. They always wait.
 
     Raises `NoSuchResource` if this place has none.

@@ -640,12 +640,12 @@ def main():
     );
 }
 
-/// A parser that has used up the free searches for views by the time that it calls `late`.
-const LONG_PARSE: &str = "def parse(late):
-    data, rows, refused = bytearray(40_000), [], 0
+/// A parser that releases no view, so that each of its resizes searches the heap.
+const LONG_PARSE: &str = "def parse(late, size=4000):
+    data, rows, refused = bytearray(size), [], 0
     while len(data) > 1:
         rows.append(memoryview(data)[:1].tolist())
-        if len(data) < 15_000: late(data, rows)
+        if len(data) < 1500: late(data, rows)
         try: del data[0]
         except BufferError: refused += 1; rows.pop()
     return data, rows, refused
@@ -668,9 +668,8 @@ fn after_a_long_parse_a_view_in_a_container_still_prevents_a_resize() {
 }
 
 #[test]
-fn a_view_that_a_resize_has_missed_stops_the_agent_when_a_later_search_finds_it() {
-    let body =
-        "    parse(lambda data, rows: len(data) == 14_000 and rows.insert(0, memoryview(data)))\n";
+fn a_parser_whose_searches_become_too_dear_is_stopped() {
+    let body = "    parse(lambda *_: None, 100_000)\n";
     let failures = run_text(&format!("{LONG_PARSE}{body}")).failures;
     assert!(matches!(&failures[..], [it] if it.kind == "Unsupported"), "{failures:?}");
 }

@@ -314,10 +314,10 @@ def _with_decimals(value):
     return {key: _with_decimals(item) for key, item in value.items()} if type(value) is dict else value
 
 
-def rebind(name, *, decimals=False):
+def rebind(name, decimals=False):
     return (_DecimalTable if decimals else Table)(None, name)
 
 
-def resource(name, *, decimals=False):
+def resource(name, decimals=False):
     _table(None, name, "check")
     return (_DecimalTable if decimals else Table)(here(), name)

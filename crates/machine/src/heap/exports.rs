@@ -16,7 +16,7 @@ use crate::value::Value;
 
 /// A parser that makes a view and trims its buffer at every turn takes quadratic time. Once a step has spent this much on
 /// searches, it is told so. That helps more than running out of fuel would.
-const SEARCH_FUEL_MAX: u64 = 100_000_000;
+const SEARCH_FUEL_MAX: u64 = 8_000_000;
 /// Once a step has spent this much on the frames that exceptions leave, each is taken to hold every view.
 const UNWINDING_FUEL_MAX: u64 = 8_000_000;
 
