@@ -47,8 +47,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [C19c](C19c-a-woken-leader-showed-the-past.md) | After a pause, a node answered `batches`, `stuck` and `inspect` from the past. |
 | [C19d](C19d-a-cut-off-leader-showed-the-past.md) | `batches`, `stuck` and `inspect` showed the past of a leader that had been cut off, and exited 0. |
 | [C19e](C19e-polling-filled-a-disk.md) | Looking at a cluster whose disks were nearly full took it down. |
-| [C19f](C19f-a-short-disk-and-a-deposed-leader.md) | Beside a disk that was nearly full, a deposed leader showed its past (open if a commit needs that disk). |
-| [C19g](C19g-reads-take-the-last-room.md) | On disks that other programs have filled, reads use up the room that `forget` needs (open). |
+| [C19f](C19f-a-short-disk-and-a-deposed-leader.md) | Beside a disk that was nearly full, a deposed leader showed its past. |
+| [C19g](C19g-reads-take-the-last-room.md) | On disks that other programs have filled, reads use up the room that `forget` needs. |
 | [C19h](C19h-the-console-kept-old-failures.md) | The console went on listing a forgotten batch's failures, and left out as many new ones. |
 | [C20](C20-a-new-operators-token.md) | Changing the operator's token failed an owner's running `launch`, and its writes (C20b). |
 | [C20c](C20c-healthy-while-the-token-is-replaced.md) | `status --wait-healthy` failed at random while the operator's token was being replaced. |
@@ -90,6 +90,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [H1f](H1f-steps-that-ended-after-a-stop.md) | Children that returned large values killed their nodes, again at every start. |
 | [H1g](H1g-an-outage-failed-agents.md) | An outage of one place failed agents with `BudgetExceeded` (the rest, H1h, is open). |
 | [H1i](H1i-a-runaway-during-an-outage.md) | During an outage, a runaway launch holds up its owner's other launches (open). |
+| [H1j](H1j-a-runaway-away-from-home.md) | A launch that keeps spawning away from its home waits for ever, instead of failing (open). |
 | [H2](H2-messages-and-rows.md) | Unread messages, or rows, grew until the cluster was down for good. |
 | [H2b](H2b-states-that-stay.md) | A failed agent's whole state was dropped when its home had no memory left. |
 | [H2c](H2c-leases-and-names.md) | Leases, sessions and the names of closed batches were in no account of memory. |
@@ -125,21 +126,21 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [K3b](K3b-paused-launcher-is-overlooked.md) | A paused launcher could still go unnoticed, by a reader or by itself. |
 | [K3c](K3c-a-loss-hid-a-paused-launcher.md) | After two losses, `results --wait` did not say that it had given up on a launcher. |
 | [K3d](K3d-another-launcher-hid-a-paused-one.md) | If another launcher finished, `results --wait` exited 0 without a paused one's later launches. |
-| [K3e](K3e-a-closed-lease-stops-its-launcher.md) | `results --wait` exited 0 without the launches of a paused launcher that another had been taken to repeat (K3l, a request under way, is open). |
+| [K3e](K3e-a-closed-lease-stops-its-launcher.md) | `results --wait` exited 0 without the launches of a paused launcher that another had been taken to repeat. |
 | [K3f](K3f-a-repeat-with-refused-ids.md) | After two losses and a killed launcher, repeating the launch did not help `results`. |
 | [K3h](K3h-ctrl-c-passed-for-a-failure.md) | After Ctrl-C had stopped a Python launcher, `results --wait` exited 0 with outcomes missing. |
-| [K3i](K3i-a-launcher-that-died-before-its-first-line.md) | If a launcher dies before its first line, any other that finishes passes for its repeat (open). |
+| [K3i](K3i-a-launcher-that-died-before-its-first-line.md) | If a launcher dies before its first line, any other that finishes passes for its repeat. |
 | [K3k](K3k-a-loss-in-the-input-finished-the-lease.md) | In the Python client, a `PlaceLost` from the caller's own input finished the launcher's lease. |
 | [K3m](K3m-a-retirement-dropped-leases.md) | `place retire` dropped the place's leases, so `results --wait` exited 0 with outcomes missing. |
 | [K3n](K3n-leases-at-one-place.md) | All copies of a lease could be at one place, and after its loss `results --wait` exited 0 beside a dead launcher. |
 | [K3p](K3p-a-late-renewal-reopened-a-lease.md) | In the Python client, a last renewal could reopen a lease that had finished. |
-| [K3r](K3r-a-finished-launcher-seemed-dead.md) | After many later launchers, one that had finished was taken for one that had died. K3s is open. |
-| [K3q](K3q-a-lease-with-one-copy.md) | A lease that missed two of its places in an outage is lost with the third (open). |
+| [K3r](K3r-a-finished-launcher-seemed-dead.md) | After many later launchers, one that had finished was taken for one that had died. |
+| [K3q](K3q-a-lease-with-one-copy.md) | A lease that missed two of its places in an outage is lost with the third. |
 | [K3t](K3t-frozen-behind-a-lease.md) | A retiring place froze while it owed a lease to a place that was down, and held up other launches. |
 | [K3u](K3u-frozen-behind-a-letter.md) | A retiring place that owes a letter to a place that is down holds up other work. It is open. |
 | [K3v](K3v-finished-leases-slowed-others.md) | One owner's finished leases slowed other owners, and restarts. |
 | [K3w](K3w-a-late-write-undid-a-repeat.md) | A dead launcher's last write arrived late, and undid its repeat. |
-| [K3x](K3x-a-renewal-in-flight.md) | A dead launcher's last renewal can still undo its repeat (open). |
+| [K3x](K3x-a-renewal-in-flight.md) | A dead launcher's last renewal can still undo its repeat. |
 | [K3y](K3y-a-lost-renewal-ended-the-repeats.md) | A renewal that no place stored ended the repeats of one that was stored. |
 | [K3z](K3z-a-revocation-ended-the-repeats.md) | The revocation of a dead launcher's token ended the repeats of its lease. |
 | [K3o](K3o-a-write-that-was-stored-late.md) | A renewal that one place stored late was not repeated at those that had refused it. |

@@ -12,7 +12,17 @@ STATUS_S = 5 + 2  # The check's own processes may have to wait for a core too.
 
 
 def judge(events, verdict, timeline):
-    for part in (progress, crashes, commands, tables, maps, retirements, tokens, leftovers):
+    for part in (
+        progress,
+        crashes,
+        commands,
+        tables,
+        maps,
+        retirements,
+        founding,
+        tokens,
+        leftovers,
+    ):
         part(events, verdict.check, timeline)
     for done in events["operate"] + events["grant"] + events["revoke"]:
         verdict.totals["fair refusals"] += is_fairly_refused(done, timeline)
@@ -23,6 +33,8 @@ def is_fairly_refused(done, timeline):
         refusals.flags_asked_for(done) and "declare-lost" in done["args"]
     ):
         return True
+    if refusals.is_called_off(done):
+        return timeline.was_any_leaving(done["began"], done["ended"])
     is_refused = refusals.flags_asked_for(done) or refusals.is_unconfirmed(done)
     is_interrupted = done["status"] is None and done.get("dead")
     return bool(is_refused or is_interrupted) and timeline.had_fault(
@@ -147,10 +159,21 @@ def retirements(events, check, _timeline):
         )
 
 
+def founding(events, check, _timeline):
+    for asked in events["unfounded"]:
+        check(
+            "founding",
+            asked["status"] != 200,
+            f"{asked['node']} served at {asked['ended']:.1f}, with no founded disk",
+        )
+
+
 def tokens(events, check, _timeline):
     revokes = {}
     for done in events["revoke"]:
         revokes[done["owner"]] = done | {"began": revokes.get(done["owner"], done)["began"]}
+    granted_at = {done["owner"]: done["began"] for done in events["grant"]}
+    growths = [done for done in events["operate"] if done.get("is_alone")]
     spoiled = [event for event in events["fault"] if event["kind"] in ("wipe", "roll back")]
     joined = {
         event["about"][0]: event["t"] for event in events["fault"] if event["kind"] == "node add"
@@ -164,7 +187,11 @@ def tokens(events, check, _timeline):
     for asked in events["token"]:
         node, revoke = asked["node"], revokes.get(asked["owner"], {"began": NEVER, "ended": NEVER})
         where = f"{node} at {asked['ended']:.2f}"
-        if asked["ended"] < revoke["began"]:
+        is_replaced = any(
+            granted_at.get(asked["owner"], NEVER) < done["ended"] and done["began"] < asked["ended"]
+            for done in growths
+        )
+        if asked["ended"] < revoke["began"] and not is_replaced:
             check(
                 "owners",
                 asked["code"] != "unauthorized",

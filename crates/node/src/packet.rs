@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
 pub use waypoint_map::{Incarnation, PROTOCOL_VERSION};
 use waypoint_map::{NodeId, Report};
-use waypoint_place::{Body, Command, Hint, Message, Moment, PlaceId, Reply, Timestamp};
+use waypoint_place::{
+    Body, Command, Hint, Message, Moment, Options, PlaceId, Reply, Timestamp, Uptime,
+};
 
 use crate::disk::{Entry, GroupId};
 use crate::exclusion::{Pledge, Stance};
@@ -144,6 +146,7 @@ pub struct Envelope {
     pub age: u64,
     /// The highest such count that the sender has seen from any incarnation of the receiver.
     pub age_seen: u64,
+    pub options: Options,
 }
 
 /// What a node tells its neighbours so that they can balance leadership. See `balance`.
@@ -309,6 +312,8 @@ pub enum Item {
         lane: Option<Lane>,
         padding: Bytes,
     },
+    /// See `node/uptimes.rs`.
+    Uptimes(Vec<Uptime>),
 }
 
 /// A message between the replicas of a group. `held_by_all` is the index up to which every replica has
@@ -330,12 +335,15 @@ pub enum RaftMessage {
         hint: Position,
         commit: u64,
     },
+    /// `round` is 0, unless the heartbeat is to confirm a read. See `replica/reads.rs`.
     Heartbeat {
         commit: u64,
         held_by_all: u64,
+        round: u64,
     },
     HeartbeatHeard {
         commit: u64,
+        round: u64,
     },
     Snapshot(Snapshot),
     WantVote {
@@ -529,7 +537,7 @@ impl Item {
             Item::Mark { lane, .. } | Item::Sample { lane, .. } => *lane,
             Item::Place { message, .. } => match message.body {
                 Body::Offer { .. } | Body::Probe { .. } => by_size(message.cargo_bytes()),
-                Body::Want { .. } | Body::Verdict { .. } => Lane::Control,
+                _ => Lane::Control,
             },
             Item::Command { .. } | Item::Reply { .. } | Item::Module(_) => by_size(size_bytes),
             // Metrics include a page of history, which must not delay a ping.

@@ -126,7 +126,7 @@ fn main() {
         now: Moment(0),
         wall_clock: Timestamp(0),
         wall_clocks_heard: None,
-        boot: None,
+        uptimes: None,
         directory: &Arc::new(Directory::new((0..PLACES).map(listing).collect(), PLACES)),
         map_freshness: MapFreshness::default(),
         programs: &[(program.hash(), program.clone())].into_iter().collect(),
@@ -167,7 +167,15 @@ fn main() {
         let route = Vec::from_iter((0..STOPS).map(&mut stop)).join(",");
         let launch = LaunchKey { batch: "night".into(), id: number.to_string().into() };
         let (limits, tracing) = Default::default();
-        let terms = Terms { launch, home, program: program.hash(), limits, tables: None, tracing };
+        let terms = Terms {
+            launch,
+            home,
+            program: program.hash(),
+            limits,
+            tables: None,
+            tracing,
+            options: waypoint_place::Options,
+        };
         let arguments = format!(r#"[[{route}], "blob", {cargo_bytes}, {number}]"#).into();
         NewLaunch::new(Arc::new(terms), arguments)
     };

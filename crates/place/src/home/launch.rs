@@ -28,6 +28,7 @@ use crate::agent::resident::Wakeup;
 use crate::agent::trace::{Happening, Note, Trace};
 use crate::command::view::Failed;
 use crate::common::sizes;
+use crate::common::version::Options;
 use crate::ids::{AgentId, Name, PlaceId, Stamp, Timestamp};
 
 /// The budget of children applies to each agent, so it cannot stop a deep tree of agents. The launch as
@@ -89,6 +90,7 @@ pub struct Launch {
     pub(crate) owed: BTreeMap<PlaceId, VecDeque<(AgentId, AgentId)>>,
     /// `None` until a message has had to wait, or a machine has asked for credit.
     pub(crate) credits: Option<Box<Credits>>,
+    pub(crate) options: Options,
 }
 
 /// A machine, as its home knows it.
@@ -189,6 +191,7 @@ impl Launch {
             mail_bytes: 0,
             owed: BTreeMap::new(),
             credits: None,
+            options: Options,
         }
     }
 
@@ -364,6 +367,7 @@ impl Launch {
             trace,
             has_dropped_output,
             leftovers,
+            options: Options,
         }
     }
 

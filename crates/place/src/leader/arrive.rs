@@ -6,6 +6,7 @@ use waypoint_machine::RefusalReason;
 use super::admission::is_crowded;
 use super::draft::Held;
 use super::{Input, Leader};
+use crate::common::version::Options;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::home::{Inbound, Known, Verdict};
@@ -26,7 +27,7 @@ pub(super) fn inbound<'a>(state: &'a State, offer: &Message) -> Option<&'a Inbou
 }
 
 pub(super) fn answer(to: &Message, body: Body) -> Message {
-    Message { from: to.to, to: to.from, sequence: to.sequence, body }
+    Message { from: to.to, to: to.from, sequence: to.sequence, body, options: Options }
 }
 
 impl Leader {
@@ -35,7 +36,7 @@ impl Leader {
         &mut self,
         committed: &State,
         context: Context<'_>,
-        mut message: Message,
+        message: Message,
     ) {
         if let Some(Known::Decided(verdict)) = known(committed, &message) {
             let advice = Advice { is_impaired: context.is_impaired, ..Advice::default() };
@@ -50,9 +51,7 @@ impl Leader {
         if !self.is_undecided(&message) || is_queued || is_scanned {
             return;
         }
-        if let Body::Offer { cargo: Cargo::Agent(traveller), .. } = &mut message.body {
-            traveller.set_clock_by(self.clock.steady().with_time_of_day(context));
-        }
+        let Some(message) = self.set_clock_or_ask(context, message) else { return };
         match message.body {
             Body::Probe { floor, kind, attempt, .. } => match self.judge(context, &message, kind) {
                 Verdict::Accepted => {
@@ -68,7 +67,7 @@ impl Leader {
                     self.queued_launches += usize::from(is_launch);
                 }
             }
-            Body::Want { .. } | Body::Verdict { .. } => {}
+            _ => {}
         }
     }
 

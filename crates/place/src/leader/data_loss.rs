@@ -12,6 +12,7 @@
 use super::arrive::inbound;
 use super::{Input, Leader};
 use crate::command::{Rejection, Reply};
+use crate::common::version::Options;
 use crate::handoff::message::{Body, Message};
 use crate::home::Known;
 use crate::host::Output;
@@ -29,7 +30,8 @@ pub(super) fn shows_data_loss(state: &State, message: &Message) -> bool {
                 && floor > Era::of(message.sequence).first_sequence()
                 && lacks(Sequence(floor.0 - 1))
         }
-        Body::Want { .. } | Body::Verdict { .. } => {
+        Body::Clocks { .. } => false,
+        Body::Want { .. } | Body::WantClocks { .. } | Body::Verdict { .. } => {
             message.to == state.id && !state.outbox.has_issued(message.from, message.sequence)
         }
     }
@@ -43,7 +45,7 @@ pub(super) fn reminder(committed: &State, offer: &Message) -> Option<Output> {
     let is_settled = inbound.known(offer.from, offer.sequence) == Known::Settled;
     let (sequence, verdict) = is_settled.then(|| inbound.latest(offer.from))??;
     let body = Body::Verdict { verdict, advice: Default::default() };
-    let message = Message { from: offer.to, to: offer.from, sequence, body };
+    let message = Message { from: offer.to, to: offer.from, sequence, body, options: Options };
     Some(Output::Send { message, is_retry: false })
 }
 

@@ -8,6 +8,7 @@ mod admission;
 mod announce;
 mod answers;
 mod arrive;
+mod audit;
 mod backup;
 mod cancel;
 mod clock;
@@ -32,6 +33,7 @@ mod scan;
 mod schedule;
 mod shares;
 mod stuck;
+mod transit;
 mod transmit;
 mod window;
 mod witness;
@@ -60,7 +62,6 @@ use self::shares::Shares;
 use self::transmit::Transmitter;
 use crate::agent::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
-use crate::common::encoding::FORMAT_VERSION;
 use crate::handoff::message::{Body, Cargo, Message};
 use crate::home::Known;
 use crate::host::{Context, Counters, Output, Proposal};
@@ -79,6 +80,7 @@ const QUEUED_BYTES_MAX: usize = 64 << 20;
 pub struct Leader {
     draft: Draft,
     clock: Clock,
+    doubted_offers: transit::DoubtedOffers,
     /// Owners take turns. The clients' commands, and the operator's agents, together have one turn.
     inputs: FairQueue<Input>,
     input_bytes: usize,
@@ -119,6 +121,7 @@ pub struct Leader {
     cutter: backup::Cutter,
     /// See `restore.rs`.
     restoration: Option<crate::Restoration>,
+    is_audited: bool,
 }
 
 enum Input {
@@ -154,9 +157,7 @@ impl Leader {
         heard: Option<SteadyClock>,
     ) -> Leader {
         let mut draft = Draft::new(committed.clone(), !context.transit.is_zero());
-        if committed.version < FORMAT_VERSION {
-            draft.change(Change::Version(FORMAT_VERSION));
-        }
+        draft.raise_version(context.directory.cluster_version);
         // A leader lacks a resident's image only if it also lacks the committed record in which that
         // resident left. So the place has lost committed data.
         if committed.lacks_payload_for(committed) {
@@ -164,6 +165,7 @@ impl Leader {
         }
         Leader {
             draft,
+            doubted_offers: Default::default(),
             clock: Clock::new(committed, heard, context),
             inputs: FairQueue::default(),
             input_bytes: 0,
@@ -195,6 +197,7 @@ impl Leader {
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),
             cutter: backup::Cutter::default(),
+            is_audited: context.directory.audited.contains(&committed.id),
             restoration: restore::restoration_of(committed.id, context),
         }
     }
@@ -247,7 +250,7 @@ impl Leader {
 
     pub fn handle_message(&mut self, committed: &State, context: Context<'_>, message: Message) {
         self.follow_backup_and_restore(context);
-        if self.is_halted() || self.ignores_until_resumed(&message) {
+        if self.is_halted() || self.is_audited || self.ignores_until_resumed(&message) {
             return;
         }
         if data_loss::shows_data_loss(self.draft.state(), &message) {
@@ -259,9 +262,15 @@ impl Leader {
                 self.outputs.extend(data_loss::reminder(committed, &message));
                 self.handle_offer(committed, context, message)
             }
+            Body::Clocks { asked_at, clocks } => {
+                if let Some(offer) = self.handle_clocks(context, &message, asked_at, clocks) {
+                    self.handle_message(committed, context, offer);
+                }
+            }
             // This answers an offer of a retired place, whose sequence numbers mean nothing in this
             // outbox.
             _ if message.to != committed.id => {}
+            Body::WantClocks { asked_at } => self.tell_clocks(context, &message, asked_at),
             Body::Want { attempt } => {
                 self.outputs.extend(self.transmitter.handle_want(
                     committed,
@@ -278,7 +287,13 @@ impl Leader {
     }
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
-        if self.is_loading() && !matches!(command, Command::Backup(_)) {
+        if let Command::Audit(command) = command {
+            let reply = self.perform_audit(command);
+            return self.reply(ticket, Ok(reply), usize::MAX);
+        }
+        if (self.is_loading() && !matches!(command, Command::Backup(_)))
+            || self.refuses_during_audit(&command)
+        {
             return self.reply(ticket, Err(Rejection::Busy), usize::MAX);
         }
         let is_glance = matches!(command, Command::Glance(_));
@@ -321,29 +336,35 @@ impl Leader {
             return;
         }
         self.advance_backup(context);
+        self.draft.raise_version(context.directory.cluster_version);
         self.waiting_clients.advance(context.now, &mut self.outputs);
         if self.is_halted() {
             self.answer_watchers(committed, context.now, false);
             return self.turn_all_away();
+        }
+        if self.is_audited {
+            self.clock.observe(context);
+            while self.can_work() && self.take_input(committed, context) {}
+            return;
         }
         while let Some(change) = self.draft.state().decided_handover(context.directory) {
             self.draft.change(change);
             self.credit_reviews = CreditReviews::new(self.draft.state());
         }
         if self.draft.state().loss_recovery.era() < context.directory.era() {
+            // A lost source will never answer, and the others offer again.
+            self.doubted_offers.clear();
             self.draft.change(Change::Fence(context.directory.losses().collect()));
         }
         self.clock.observe(context);
         if let Some(change) = self.clock.poll_offset(self.draft.state()) {
             self.draft.change(change);
-        }
-        if let Some(change) = self.clock.poll_uptime_offset(self.draft.state(), context) {
-            self.draft.change(change);
+            self.draft.change(Change::Clock(self.clock.now()));
         }
         self.run_inspect(committed, context);
         self.snapshots.expire(context.now);
         if self.can_work()
-            && self.clock.next_record(self.draft.state()).is_some_and(|due| due <= self.clock.now())
+            && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
         {
             self.draft.change(Change::Clock(self.clock.now()));
         }
@@ -376,6 +397,9 @@ impl Leader {
             // has been idle.
             self.draft.change(Change::Clock(self.clock.now()));
             self.draft.change(Change::HandOver);
+        }
+        if let Some(change) = self.clock.poll_anchor(self.draft.state(), context) {
+            self.draft.change(change);
         }
         self.announcer.advance(&mut self.draft, context, &mut self.outputs);
         self.transmitter.retry(committed, context, self.clock.steady(), &mut self.outputs);
@@ -448,6 +472,7 @@ impl Leader {
                     Output::Send { message, is_retry: false }
                 }
                 Held::Reply(ticket, reply) => Output::Reply { ticket, reply },
+                Held::Read(ticket, reply) => Output::ReplyIfLeading { ticket, reply },
                 Held::Rest(tenant, since) => {
                     self.draft.rests.end(context.now, tenant, context.now.since(since));
                     continue;
@@ -478,15 +503,14 @@ impl Leader {
     }
 
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
-        if self.is_loading() {
-            return self.deadline_while_loading(now);
+        if self.is_loading() || (self.is_audited && !self.is_halted()) {
+            return self.deadline_of_inputs(now);
         }
         let has_work = self.inputs.len() > 0
             || self.locks.has_work()
             || (self.may_run_agents() && self.has_step_to_run())
             || self.has_answer_to_give();
-        let alarm =
-            self.clock.next_record(self.draft.state()).map(|due| self.clock.next_deadline(due));
+        let alarm = self.draft.state().next_alarm().map(|due| self.clock.next_deadline(due));
         let work = if has_work { Some(now) } else { alarm };
         let early_steps = self.early_steps.iter().map(|(due, _)| *due);
         let watchers = self.watchers.iter().map(|watcher| watcher.due).chain(early_steps);

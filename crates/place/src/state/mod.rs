@@ -49,11 +49,12 @@ use crate::common::encoding;
 use crate::common::encoding::Malformed;
 use crate::common::ledger::{Ledger, Usage};
 use crate::common::name_set::NameSet;
+use crate::common::version::Options;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::{Home, Launch, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp};
 use crate::launchers::Launchers;
-use crate::record::{Change, Lifecycle};
+use crate::record::{Anchor, Change, Lifecycle};
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
 const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
@@ -72,11 +73,12 @@ pub struct State {
     pub(crate) clock: Timestamp,
     /// How far the time of day is ahead of that clock.
     pub(crate) wall_offset_micros: i64,
-    /// See [`Change::UptimeOffset`]. Only a leader that has heard no other clock has one.
-    pub(crate) uptime_offset: Option<(u64, i64)>,
+    pub(crate) anchor: Option<Anchor>,
     pub(crate) tables: Backlogged,
     pub(crate) residents: Residents,
     pub(crate) alarms: BTreeSet<(Timestamp, Alarm)>,
+    /// Those of `sleep_until`, which go by the time of day.
+    pub(crate) appointments: BTreeSet<(Timestamp, Alarm)>,
     pub(crate) outbox: Outbox,
     /// The place's own home, and the homes of the retired and lost places that it answers for.
     pub(crate) homes: BTreeMap<PlaceId, Home>,
@@ -106,6 +108,7 @@ pub struct State {
     /// What launches hold here that can go on only with more memory. See `leader/gridlock.rs`.
     pub(crate) standstill_bytes: u64,
     pub(crate) backup: backup::BackupState,
+    pub(crate) options: Options,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -159,10 +162,11 @@ impl State {
             capacity_session: SessionId(0),
             clock: Timestamp::default(),
             wall_offset_micros: 0,
-            uptime_offset: None,
+            anchor: None,
             tables: Backlogged::default(),
             residents: Residents::default(),
             alarms: BTreeSet::new(),
+            appointments: BTreeSet::new(),
             outbox: Outbox::default(),
             homes: BTreeMap::from([(id, Home::default())]),
             handovers: BTreeMap::new(),
@@ -182,6 +186,7 @@ impl State {
             stamp: Stamp::NONE,
             standstill_bytes: 0,
             backup: Default::default(),
+            options: Options,
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
         state
@@ -316,7 +321,7 @@ impl State {
             Change::Version(version) => self.version = version,
             Change::Clock(clock) => self.advance_clock(clock, events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
-            Change::UptimeOffset(offset) => self.uptime_offset = offset,
+            Change::Anchor(anchor) => self.anchor = anchor,
             Change::Write(write) => self.tables.write(write),
             Change::Put { id, resident } => self.put(id, resident, events),
             Change::PutDelta { id, resident_delta } => {
@@ -395,6 +400,7 @@ impl State {
             Change::Backup(change) => self.apply_backup(change),
             Change::Standstill { bytes } => self.standstill_bytes = bytes,
             Change::Halt => self.is_halted = true,
+            Change::Skip { to, next } => *self.outbox.next.get_mut(to) = next,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)
@@ -485,7 +491,8 @@ impl State {
     fn advance_clock(&mut self, clock: Timestamp, events: &mut Vec<Event>) {
         self.clock = self.clock.max(clock);
         while self.next_alarm().is_some_and(|due| due <= self.clock) {
-            match self.alarms.pop_first() {
+            let is_time_of_day = self.alarms.first().is_none_or(|(due, _)| *due > self.clock);
+            match self.alarms_by(is_time_of_day).pop_first() {
                 Some((_, Alarm::Sleep(id))) => self.end_sleep(id, events),
                 Some((_, Alarm::Receive { home, launch, agent })) => {
                     self.with_launch(home, &launch, events, |launch, effects| {
@@ -497,7 +504,7 @@ impl State {
         }
     }
 
-    /// The time of day as of the last `Clock` change. No wait depends on it.
+    /// The time of day as of the last `Clock` change.
     pub(crate) fn time_of_day(&self) -> Timestamp {
         Timestamp(self.clock.0.saturating_add_signed(self.wall_offset_micros))
     }
@@ -505,7 +512,19 @@ impl State {
     /// A place that has handed over its alarms must not act on them too.
     pub(crate) fn next_alarm(&self) -> Option<Timestamp> {
         let is_handed_over = matches!(self.lifecycle, Lifecycle::HandedOver { .. });
-        self.alarms.first().filter(|_| !is_handed_over).map(|(due, _)| *due)
+        let alarm = self.alarms.first().map(|(due, _)| *due);
+        let appointment = self.appointments.first().map(|(due, _)| self.steady_time(*due, true));
+        alarm.into_iter().chain(appointment).min().filter(|_| !is_handed_over)
+    }
+
+    /// When a sleep ends, by the steady clock.
+    pub(crate) fn steady_time(&self, until: Timestamp, is_time_of_day: bool) -> Timestamp {
+        let offset = if is_time_of_day { self.wall_offset_micros } else { 0 };
+        Timestamp(until.0.saturating_sub_signed(offset))
+    }
+
+    fn alarms_by(&mut self, time_of_day: bool) -> &mut BTreeSet<(Timestamp, Alarm)> {
+        if time_of_day { &mut self.appointments } else { &mut self.alarms }
     }
 }
 

@@ -14,6 +14,7 @@ use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::common::directory::Standing;
+use crate::common::version::Options;
 use crate::ids::{AgentId, Timestamp};
 use crate::store::tables::{
     QUICK_SCAN_BYTES_MAX, TABLE_NAME_BYTES_MAX, Transaction, answer_bytes, no_such_table,
@@ -332,7 +333,12 @@ impl Run<'_> {
                 *reading = reading.map(|reading| reading.after_seconds(seconds));
                 return Ok(Next::Wait(Wait::Sleep {
                     until: self.step.clock.after_seconds(seconds),
+                    is_time_of_day: false,
                 }));
+            }
+            Request::SleepUntil { seconds_since_1970 } => {
+                let until = Timestamp::default().after_seconds(seconds_since_1970);
+                return Ok(Next::Wait(Wait::Sleep { until, is_time_of_day: true }));
             }
             Request::Receive { timeout_seconds } => {
                 // The agent's clock may be slightly ahead, and by that too the timeout must not be early.
@@ -458,6 +464,7 @@ impl Run<'_> {
             wait: Wait::Over(wakeup),
             since: None,
             refusals: None,
+            options: Options,
         });
         Ok(agent)
     }

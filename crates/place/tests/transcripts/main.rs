@@ -2,6 +2,7 @@
 //! arrives when, and which record is committed. The simulator finds orders that nobody thought of,
 //! and these pin down the ones that somebody did.
 
+mod audits;
 mod backstop;
 mod boundaries;
 mod bounds;
@@ -21,6 +22,7 @@ mod leftovers;
 mod messages;
 mod outcome_copies;
 mod output;
+mod reads;
 mod reports;
 mod retirement;
 mod room;

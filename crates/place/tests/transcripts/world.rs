@@ -10,9 +10,9 @@ use serde_json::Value;
 use waypoint_compiler::Sources;
 use waypoint_machine::{Answer, Budget, Program, ProgramHash, TableOperation};
 use waypoint_place::{
-    Backstop, Body, Boot, Cargo, Command, Context, Directory, Hints, LaunchKey, Limits, Listing,
+    Backstop, Body, Cargo, Command, Context, Directory, Hints, LaunchKey, Limits, Listing,
     MapFreshness, Message, Moment, NewLaunch, Outcome, Output, Place, PlaceId, Reply, Room,
-    Standing, State, Step, Stepped, Summary, Terms, Ticket, Timestamp,
+    Standing, State, Step, Stepped, Summary, Terms, Ticket, Timestamp, Uptime, Uptimes,
 };
 
 /// The registrar and the home of every launch.
@@ -35,6 +35,8 @@ pub struct World {
     pub parks_steps: bool,
     pub parked: Vec<Step>,
     pub loses_hints: bool,
+    /// Whether no follower answers the heartbeats that confirm a read.
+    pub lacks_quorums: bool,
     /// Whether programs lack the name by which a library shows that it has `Cancelled`.
     pub builds_without_cancelled: bool,
     /// What is sent to it is lost.
@@ -75,8 +77,9 @@ struct Surroundings {
     skews: [Duration; 3],
     /// Whether each place's node has heard those clocks. Otherwise all that it has heard agree with its own.
     hears_skews: bool,
-    /// If this is set, the places are on a cluster's only node.
-    lone_boot: Option<Boot>,
+    /// Whether the places are on a cluster's only node.
+    is_alone: bool,
+    uptimes: Uptimes,
     directory: Arc<Directory>,
     /// What the home's node has instead.
     old_directory: Option<Arc<Directory>>,
@@ -94,8 +97,8 @@ impl Surroundings {
         Context {
             now: self.now,
             wall_clock,
-            wall_clocks_heard: self.lone_boot.is_none().then_some(heard),
-            boot: self.lone_boot,
+            wall_clocks_heard: (!self.is_alone).then_some(heard),
+            uptimes: Some(&self.uptimes),
             directory: self
                 .old_directory
                 .as_ref()
@@ -145,6 +148,7 @@ impl World {
             parks_steps: false,
             parked: Vec::new(),
             loses_hints: false,
+            lacks_quorums: false,
             builds_without_cancelled: false,
             unreachable: None,
             mute: None,
@@ -166,7 +170,8 @@ impl World {
                 rooms: Default::default(),
                 skews: Default::default(),
                 hears_skews: false,
-                lone_boot: None,
+                is_alone: false,
+                uptimes: Uptimes::new(Uptime { boot: 0, micros: 0 }, &[], Moment(0)),
                 directory,
                 old_directory: None,
                 map_freshness: None,
@@ -243,6 +248,7 @@ impl World {
             limits,
             tables: None,
             tracing: Default::default(),
+            options: waypoint_place::Options,
         });
         NewLaunch::new(terms, arguments.into())
     }
@@ -250,7 +256,9 @@ impl World {
     /// The places' only node is down for this long, and then starts in the boot with this id.
     pub fn restart_alone(&mut self, down_seconds: f64, id: u64) {
         self.around.now = self.after(down_seconds);
-        self.around.lone_boot = Some(Boot { id, uptime_micros: id * 1_000_000_000 });
+        self.around.is_alone = true;
+        let uptime = Uptime { boot: id, micros: id as i64 * 1_000_000_000 };
+        self.around.uptimes = Uptimes::new(uptime, &[], Moment(0));
         for place in [HOME, A, B] {
             self.fail_over(place);
             self.work(place);
@@ -288,7 +296,10 @@ impl World {
                 Output::Send { .. } if Some(at) == self.mute => {}
                 Output::Send { message, .. } if Some((at, message.to)) == self.severed => {}
                 Output::Send { message, .. } => self.wire.push_back(message),
-                Output::Reply { ticket, reply } => drop(self.replies.insert(ticket, reply)),
+                Output::ReplyIfLeading { .. } if self.lacks_quorums => {}
+                Output::Reply { ticket, reply } | Output::ReplyIfLeading { ticket, reply } => {
+                    drop(self.replies.insert(ticket, reply))
+                }
                 Output::Run(step) if self.parks_steps => self.parked.push(*step),
                 Output::Run(step) => place.handle_stepped(context, step.run()),
                 Output::Broadcast(hint) if !self.loses_hints => hints.push(hint),
@@ -312,14 +323,22 @@ impl World {
     /// The place commits one record, if it has one ready, and thinks once.
     pub fn take_turn(&mut self, at: PlaceId) {
         self.around.now = self.around.now + std::mem::take(&mut self.commit_time);
-        let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
-        if let Some(proposal) = place.poll_proposal(context.now) {
-            place.handle_committed(context, &proposal.record).unwrap();
-            self.followers[at.0 as usize].handle_committed(context, &proposal.record).unwrap();
-            self.stores[at.0 as usize].handle_committed(place);
-            self.records.push((at, proposal.record));
+        if let Some(record) = self.propose(at) {
+            self.commit(at, record);
         }
         self.think(at);
+    }
+
+    pub fn propose(&mut self, at: PlaceId) -> Option<Bytes> {
+        Some(self.places[at.0 as usize].poll_proposal(self.around.now)?.record)
+    }
+
+    pub fn commit(&mut self, at: PlaceId, record: Bytes) {
+        for replicas in [&mut self.places, &mut self.followers] {
+            replicas[at.0 as usize].handle_committed(self.around.context(at), &record).unwrap();
+        }
+        self.stores[at.0 as usize].handle_committed(&mut self.places[at.0 as usize]);
+        self.records.push((at, record));
     }
 
     /// The place goes on for a while, and proposes records, but none is committed.
@@ -461,7 +480,9 @@ impl World {
 
     /// Takes effect like a restart in a time namespace, or on a clone of a virtual machine.
     pub fn set_uptime_ahead(&mut self, seconds: u64) {
-        self.around.lone_boot.as_mut().unwrap().uptime_micros += seconds * 1_000_000;
+        let mut uptime = self.around.uptimes.readings(Moment(0)).next().unwrap();
+        uptime.micros += seconds as i64 * 1_000_000;
+        self.around.uptimes = Uptimes::new(uptime, &[], Moment(0));
         [HOME, A, B].into_iter().for_each(|place| self.fail_over(place));
     }
 
@@ -520,6 +541,12 @@ impl World {
         let mut listings = [HOME, A, B].map(|at| self.listing(at));
         listings[place.0 as usize].standing = standing;
         self.around.directory = Arc::new(Directory::new(listings.into(), 1));
+    }
+
+    pub fn set_audited(&mut self, places: &[PlaceId]) {
+        let mut directory = Directory::new([HOME, A, B].map(|at| self.listing(at)).into(), 1);
+        directory.audited.extend(places);
+        self.around.directory = Arc::new(directory);
     }
 
     /// Whether the home's node has a map from before `b` was added.

@@ -2,6 +2,7 @@
 
 use super::Convert;
 use crate::agent::resident::{Alarm, Backoff, Boundary, Form, Refusals, Resident, Wait, Wakeup};
+use crate::common::version::Options;
 use crate::legacy::v10;
 use crate::state::residents::{Residents, Totals};
 
@@ -30,6 +31,7 @@ impl Convert for v10::agent::resident::Resident {
             wait: self.wait.convert(),
             since: self.since,
             refusals: self.refusals.convert(),
+            options: Options,
         }
     }
 }
@@ -69,7 +71,7 @@ impl Convert for v10::agent::resident::Wait {
         match self {
             Self::Over(it) => Wait::Over(it.convert()),
             Self::Hop { to, traveller } => Wait::Hop { to, traveller },
-            Self::Sleep { until } => Wait::Sleep { until },
+            Self::Sleep { until } => Wait::Sleep { until, is_time_of_day: false },
             Self::Home { home } => Wait::Home { home },
             Self::Table { place } => Wait::Table { place },
         }
