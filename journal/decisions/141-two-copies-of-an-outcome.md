@@ -48,6 +48,8 @@ The simulator's audit requires two copies of every outcome, and excuses a change
 
 ## What remains
 
+- Random seeds did not catch a planted bug that shows an outcome before its copy, in about 1,700 core-seconds. A lost place's replicas nearly always survive there, which probably hides it.
+  The transcripts and the model guard that rule. The simulator needs a fault that destroys all of a lost place's replicas.
 - A home and its witness can be lost together, which is the usual case in a cluster of three nodes.
 - A place cannot freeze for its retirement while a copy or a release waits for a silent place.
 - A witness that answers after another has taken the letter keeps a third copy until the batch is forgotten.
