@@ -162,6 +162,7 @@
 | [120](120-quick-ci.md) | CI runs its stages side by side |
 | [125](125-opening-released-data.md) | Old records are applied by frozen code, and the state is converted once |
 | [126](126-reads-by-heartbeats.md) | Reads are confirmed by heartbeats |
+| [127](127-reports-of-the-dead.md) | A voter that has stopped answering does not vouch for a copy |
 | [130](130-backups.md) | Backups: the cut travels in the map |
 | [131](131-founding.md) | Founding: the map names the disks |
 | [132](132-tokens-on-growth.md) | Growing from one node replaces every token |
@@ -172,6 +173,7 @@
 | [140](140-what-an-ended-launch-costs.md) | What an ended launch costs |
 | [141](141-two-copies-of-an-outcome.md) | An outcome has two copies, and is final |
 | [142](142-three-stalls-for-room.md) | Three stalls for room |
+| [144](144-measurements-before-the-first-release.md) | Measurements before the first release |
 | [145](145-senders-wait.md) | Senders wait, and only a standstill fails a launch |
 | [146](146-causal-stamps.md) | Output is sorted by causal stamps |
 | [150](150-stored-programs.md) | The interface beneath stored programs only grows |
