@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use waypoint_machine::TableOperation;
 use waypoint_node::{
-    ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeEntry, NodeId, Request,
+    BlobKey, ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeEntry, NodeId, Request,
 };
 use waypoint_place::{Command, PlaceId, Reply};
 
@@ -123,6 +123,11 @@ async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
         true => vec![client.random.pick(&sim.nodes())],
         false => metadata_replicas,
     };
+    // Founding needs a quorum of the metadata group. Before it, there is no cluster to remove two of those from.
+    let has_map = |node| sim.world().host(node).disk.durable.blobs.contains_key(&BlobKey::Map);
+    while victims.len() > 1 && !map.node_ids().any(|it| !victims.contains(&it) && has_map(it)) {
+        sim.sleep(POLL_EVERY).await;
+    }
     if !can_lose(&map, &victims) || !sim.may_lose_a_disk() {
         return Ok(());
     }
