@@ -224,13 +224,18 @@ def test_a_stream_of_launches_outlasts_restarts_of_every_node(cluster, monkeypat
     check_visits(cluster.client, list(cluster.client.results("b")), 3)
 
 
-@pytest.mark.waypoint(places=1)
+@pytest.mark.waypoint(nodes=3, places=1, timeout=120)
 def test_a_node_that_has_lost_the_program_is_given_it_again(cluster, failed_attempts):
     def after_a_restart():
         # A restart alone is not enough: the upload may have reached the disk.
-        with cluster.make_unreachable("depot-0"):
-            shutil.rmtree(cluster.directory / "n0")
-            (cluster.directory / "n0.started").unlink()
+        for node in cluster.nodes:
+            command(cluster, "status", "--wait-healthy")
+            node.kill()
+            shutil.rmtree(cluster.directory / node.name)
+            node.start()
+        command(cluster, "status", "--wait-healthy")
+        # Otherwise the client might avoid the node that it believes to have the program.
+        cluster.client._nodes._suspects.clear()
         yield from visits(range(3), cluster.places)
 
     launch_visits(cluster.client, after_a_restart())
