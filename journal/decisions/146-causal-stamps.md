@@ -3,7 +3,7 @@
 **The problem.** A home printed letters as they came. It does not see rows, so after an outage an outcome had `1 3 5 0 2 4` from two agents that took turns through a row (P1l).
 After a loss it had `confirmed` without the `ordered` that led to it (P1i). Five fixes had each guessed the order from something else.
 
-**The design.** Each place has a hybrid logical clock. A step that prints raises it, offers carry it, and the outcome is sorted by it (`place/src/home/output.rs`).
+**The design.** Each place has a hybrid logical clock. A step that prints raises it, offers carry it, and the outcome is sorted by it (`place/src/agent/output.rs`).
 A lost line's stamp is above that of its machine's last surviving letter, so the least such stamp divides `output` from `output_after_gap`.
 
 | option | result |

@@ -150,7 +150,7 @@ impl Era {
     }
 }
 
-/// A hybrid logical clock, which orders lines of output (`home/output.rs`). Each place has one. A step that prints
+/// A hybrid logical clock, which orders lines of output (`agent/output.rs`). Each place has one. A step that prints
 /// raises it, to the time of day in microseconds if that is later. Every offer carries its source's, and raises its
 /// destination's to that. So it stands still, and costs no record, while nothing prints.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

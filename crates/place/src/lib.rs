@@ -22,7 +22,7 @@
 //!   table lists its parts.
 //! - `home/`: The part of the state that a retiring place hands to its successor. `claims.rs`, `batch.rs`, `launch.rs`
 //!   and `outcomes.rs` hold launches, from the claim to the outcome. `mailbox.rs` holds messages between agents,
-//!   `credits.rs` decides when their senders may go on, and `output.rs` orders what they print. `inbound.rs` has the
+//!   `credits.rs` decides when their senders may go on, and `agent/output.rs` orders what they print. `inbound.rs` has the
 //!   verdicts that the place has given.
 //! - `leader/`: What only the leader does: deciding, scheduling steps, sending and retrying. All of it is lost when the
 //!   leader changes.

@@ -6,6 +6,7 @@ pub mod fingerprint;
 pub mod hints;
 pub mod launch;
 pub mod leftovers;
+pub mod output;
 pub mod post;
 pub mod report;
 pub mod resident;

@@ -20,6 +20,7 @@ use crate::agent::cancellation::{Cancellation, Kill};
 use crate::agent::launch::{KnownLaunch, NewLaunch};
 use crate::command::view::InspectQuery;
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
+use crate::launchers::LauncherCommand;
 
 pub use audit::{AuditCommand, Decided};
 pub use backup::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
@@ -151,7 +152,7 @@ pub enum Command {
     Backup(BackupCommand),
     /// Like `Cancel` or `CancelBatch`, but the agents end without unwinding.
     Kill(Kill),
-    Launchers(Box<crate::launchers::LauncherCommand>),
+    Launchers(Box<LauncherCommand>),
     Audit(AuditCommand),
 }
 
@@ -211,6 +212,12 @@ pub struct ClosedBatches {
     pub forgotten: crate::common::name_set::NameSet,
     /// The batches in which a loss may have hidden launches, if the sender has that list.
     pub doubtful: Option<Vec<Name>>,
+}
+
+impl From<LauncherCommand> for Command {
+    fn from(command: LauncherCommand) -> Command {
+        Command::Launchers(Box::new(command))
+    }
 }
 
 impl Command {

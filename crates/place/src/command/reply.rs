@@ -180,5 +180,5 @@ pub enum Rejection {
     #[error("the launcher has been closed")]
     LauncherClosed,
     #[error("the id has been launched with {0}")]
-    Conflict(crate::Difference),
+    Conflict(crate::agent::fingerprint::Difference),
 }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, SavedState};
 
 use crate::agent::leftovers::{Leftovers, Origin};
+pub use crate::agent::output::Printed;
 use crate::agent::report::{Outcome, Report};
-pub use crate::home::output::Printed;
 use crate::ids::{AgentId, Era, Name, PlaceId, Timestamp};
 
 /// What a surviving replica of a lost place had of one batch, for one home.

@@ -15,10 +15,10 @@ use crate::agent::report::Report;
 use crate::agent::resident::{Alarm, Wakeup};
 use crate::command::ClosedBatches;
 use crate::common::sizes;
+use crate::handoff::outcome_copies::CopyLetter;
 use crate::home::Home;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
 use crate::launchers::{Launcher, Launchers};
-use crate::state::CopyLetter;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Letter {

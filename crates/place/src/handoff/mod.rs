@@ -2,3 +2,4 @@
 
 pub mod letter;
 pub mod message;
+pub mod outcome_copies;

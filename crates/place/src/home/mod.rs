@@ -11,7 +11,6 @@ pub mod launch;
 pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;
-pub mod output;
 mod witnessed;
 
 use std::collections::{BTreeMap, BTreeSet};

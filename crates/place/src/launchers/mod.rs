@@ -26,7 +26,6 @@ use serde::{Deserialize, Serialize};
 
 pub use self::roll::{Pulse, Roll, Sighting};
 pub(crate) use self::store::Launchers;
-use crate::command::Command;
 use crate::common::sizes;
 use crate::ids::Name;
 
@@ -76,12 +75,6 @@ pub enum Wanted {
     All,
     /// The launchers that this place takes to be unfinished, and those with these ids.
     UnfinishedAnd(Vec<Name>),
-}
-
-impl From<LauncherCommand> for Command {
-    fn from(command: LauncherCommand) -> Command {
-        Command::Launchers(Box::new(command))
-    }
 }
 
 impl Launcher {

@@ -11,10 +11,11 @@ use crate::agent::cancellation::Cancellation::{Killed, Requested};
 use crate::agent::cancellation::Kill;
 use crate::command::{Command, LossRecoveryOrder, Once, Phase, Read, Rejection, Reply, Ticket};
 use crate::handoff::letter::Letter;
+use crate::handoff::outcome_copies::Purpose;
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::record::{Change, Lifecycle};
-use crate::state::{Purpose, Recalled, State};
+use crate::state::{Recalled, State};
 use crate::store::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
 /// A long poll gets its reply after this long, even if there is nothing new.

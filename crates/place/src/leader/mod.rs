@@ -120,7 +120,7 @@ pub struct Leader {
     outputs: VecDeque<Output>,
     cutter: backup::Cutter,
     /// See `restore.rs`.
-    restoration: Option<crate::Restoration>,
+    restoration: Option<crate::common::directory::Restoration>,
     is_audited: bool,
 }
 

@@ -21,12 +21,12 @@ use crate::agent::resident::{Form, Resident, Wait};
 use crate::command::{Document, LossRecoveryOrder, Once, Salvaged};
 use crate::common::delta::Delta;
 use crate::handoff::letter::Letter;
+use crate::handoff::outcome_copies::CopyChange;
 use crate::home::{CreditDecision, Verdict};
 use crate::ids::{
     AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp,
 };
 use crate::launchers::Launcher;
-use crate::state::CopyChange;
 use crate::store::tables::Write;
 
 /// One change to a place's state. Most changes are small, and each is moved in memory many times, so

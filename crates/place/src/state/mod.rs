@@ -33,7 +33,6 @@ use waypoint_machine::ProgramHash;
 use backlog::Backlogged;
 use loss_recovery::LossRecovery;
 pub use outbox::{Item, Outbox};
-pub use outcome_copies::{Consignment, CopyChange, CopyLetter, Purpose, Urgency};
 pub use queue::{Queue, Queued};
 use residents::Residents;
 pub use session::{Recalled, Sessions};

@@ -6,12 +6,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, TableOperation};
 
-use super::{Consignment, Event};
+use super::Event;
 use crate::agent::launch::ClaimedLaunch;
 use crate::agent::post::Posts;
 use crate::common::by_place::ByPlace;
 use crate::common::ledger::Ledger;
 use crate::handoff::letter::Letter;
+use crate::handoff::outcome_copies::Consignment;
 use crate::ids::{Era, LaunchKey, PlaceId, ResidentId, Sequence};
 
 /// The limit on one owner's unsettled letters and launches towards one place. The step that crosses the

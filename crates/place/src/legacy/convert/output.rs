@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Convert;
-use crate::home::output::{Mark, Printed};
+use crate::agent::output::{Mark, Printed};
 use crate::ids::{AgentId, Stamp};
 use crate::legacy::v10;
 

@@ -90,7 +90,7 @@ pub struct Sorted {
 
 impl Printed {
     /// The inverse of [`Printed::into_sorted`]. Each part's position serves as its stamp.
-    pub(super) fn of_outcome(outcome: &Outcome) -> Printed {
+    pub(crate) fn of_outcome(outcome: &Outcome) -> Printed {
         let (mut printed, gap) = (Printed::default(), outcome.output_around_gap().0.len());
         let whole = outcome.arrival.is_empty().then_some((0, outcome.output.len()));
         for (start, end) in outcome.arrival.iter().copied().chain(whole) {
@@ -141,7 +141,7 @@ impl Printed {
     }
 
     /// Returns whether there was room for the text.
-    pub(super) fn print(&mut self, machine: AgentId, stamp: Stamp, text: &str) -> bool {
+    pub(crate) fn print(&mut self, machine: AgentId, stamp: Stamp, text: &str) -> bool {
         let has_room = self.text.len() <= OUTPUT_BYTES_MAX;
         if has_room {
             self.append(machine, stamp, text);
@@ -174,7 +174,7 @@ impl Printed {
     }
 
     /// Takes the output of a letter that comes after [`Printed::stop_at`]. A lost home may have read it already.
-    pub(super) fn read_later(
+    pub(crate) fn read_later(
         &mut self,
         machine: AgentId,
         number: u64,
@@ -254,7 +254,7 @@ impl Printed {
         gap
     }
 
-    pub(super) fn into_sorted(self) -> Sorted {
+    pub(crate) fn into_sorted(self) -> Sorted {
         let gap = self.gap();
         let is_after_gap = |piece: &Piece| gap.is_some_and(|gap| piece.stamp > gap);
         let after_gap_bytes =
