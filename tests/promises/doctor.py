@@ -32,6 +32,7 @@ class Falsehoods:
                 for reading in self.events["results"]
                 for outcome in reading["out"]
                 if outcome["id"] in plans and plans[outcome["id"]]["kind"] == kind
+                if not outcome["failures"]
                 if outcome["id"] in outcome.get("result", [outcome["id"]])
                 and wanted(plans[outcome["id"]], outcome)
             ),
