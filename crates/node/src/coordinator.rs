@@ -120,7 +120,9 @@ impl Coordinator {
                 successor_room_bytes: self.successor_room_bytes.get(&place).copied(),
             };
             tasks.insert(CoordinatorTask::Close(place), (place, thaw));
+            // In a paused cluster the handover could wait behind hops, and the frozen place would answer nobody.
             if map.handover.is_none()
+                && map.restoration.is_none()
                 && self.ready.contains_key(&place)
                 && let Ok(successor) = map.successor_for(place)
             {
