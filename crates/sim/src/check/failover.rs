@@ -17,6 +17,15 @@ pub fn check_is_replaced(sim: &Sim, victim: NodeId) -> Checked {
         let replicas = map.replicas(place).iter().copied();
         let leaders: Vec<NodeId> =
             replicas.filter(|node| sim.world().host(*node).node().is_some_and(leads)).collect();
+        let is_its_ally = |node: &NodeId| {
+            let mut world = sim.world();
+            let stored = world.host(*node).disk.durable.groups.get(&place.into());
+            stored.is_some_and(|it| it.exclusion.pacts.iter().any(|pact| pact.ally == victim))
+        };
+        require!(
+            !leaders.is_empty() || !map.replicas(place).iter().any(is_its_ally),
+            "K2c: a place did not fail over from a hung disk, because an exclusion could not end"
+        );
         require!(
             !leaders.is_empty() && !leaders.contains(&victim),
             "{WITHIN:?} after {victim}'s disk hung, {place:?} is led by {leaders:?}"
