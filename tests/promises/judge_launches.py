@@ -314,7 +314,9 @@ class Run:
         self.tickets, self.calls = launches.tickets, launches.calls
         self.batch, self.launch, self.outcome, self.span = batch, launch, outcome, span
         self.name, self.plan = launch["args"]
-        is_sorted = span[0] > self.timeline.upgraded_at  # The release gave its lines no stamps.
+        # The release gave its lines no stamps, and `waypoint run` prints them as they arrive.
+        is_streamed = any(done["args"][0] == "run" for done in self.calls["results"][batch])
+        is_sorted = span[0] > self.timeline.upgraded_at and not is_streamed
         self.routes, self.printed = (
             oracle.routes_of(launch),
             printed_trails(outcome, self.check, is_sorted),
