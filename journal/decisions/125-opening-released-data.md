@@ -10,7 +10,7 @@ A log's tail cannot be dropped or applied early, because the stored commit index
 |---|---|
 | Convert states and records as they are decoded, and gate each change of behaviour on the place's version | The first plan, and not built. Replicas convert at different indexes, so converting and applying must commute. Leases, provisional outcomes, blame for memory and the merging of output by arrival would all have stayed in the live code, each behind a gate. |
 | Require a clean stop, with every log checkpointed | A killed cluster could not be upgraded, and the released binary has no such command. |
-| Freeze the old state and its way of applying records | Chosen. The live code has no gate. It costs about 6,300 frozen lines, and 1,300 of conversion. |
+| Freeze the old state and its way of applying records | Chosen. The live code has no gate. It costs about 6,700 frozen lines, and 1,500 of conversion. |
 
 **The design.** A replica holds a `VersionedState`. That stays of version 10, in checkpoints and snapshots too, until the first newer record. A new leader converts as its tenure begins, since no old record can follow then,
 and writes a `Change::Version` so that its followers convert too. All replicas thus convert the same state. The conversion names every field, so a change to a live type does not compile until someone has decided what old data means.
