@@ -96,6 +96,10 @@ impl Caller {
         if !node.is_map_confirmed().await {
             return Err(unconfirmed());
         }
+        // The confirmed map may have brought a new operator's token.
+        if is_operators() {
+            return Ok(Caller::Operator);
+        }
         let map = node.map();
         match map.access.find(token.hash()) {
             Some(grant) => {
