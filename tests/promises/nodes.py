@@ -246,7 +246,7 @@ class Nodes(Fleet):
             self.record("first try", args, began, done.returncode, "", done.stderr, parse, {})
         began = now()
         done = harness.waypoint(*args, stdin=stdin, timeout_s=timeout_s, env=environment)
-        if "the token is wrong" in done.stderr and self.met_the_growth(began):
+        if "error: the token " in done.stderr and self.met_the_growth(began):
             self.record("first try", args, began, done.returncode, "", done.stderr, parse, {})
             return self.run(
                 role, *args, stdin=stdin, token=token, timeout_s=timeout_s, parse=parse, **about

@@ -213,7 +213,7 @@ class Waves:
             except BrokenPipeError:
                 pass
             out = (first + client.communicate()[0]).decode()
-            is_broken = "the token is wrong" in harness._text(err) and self.nodes.met_the_growth(
+            is_broken = "error: the token " in harness._text(err) and self.nodes.met_the_growth(
                 began
             )
             done = self.nodes.record(
