@@ -235,6 +235,7 @@ def test_a_node_that_has_lost_the_program_is_given_it_again(cluster, failed_atte
             node.start()
         command(cluster, "status", "--wait-healthy")
         # Otherwise the client might avoid the node that it believes to have the program.
+        cluster.client._nodes.close()  # Its idle connections are to the killed processes.
         cluster.client._nodes._suspects.clear()
         yield from visits(range(3), cluster.places)
 
