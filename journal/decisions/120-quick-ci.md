@@ -31,3 +31,6 @@ These ran on a machine of 32 cores whose load average was 35 to 90, so they are 
 
 **A wrong guess.** The first version ran one `cargo test`, on the ground that the seeds would fill the cores that it left idle. But it was then the longest stage by five minutes,
 because several of its programs have a single test of a minute. So it was divided into shares.
+
+The first whole run, at 25c6816d, took 18:57, while other work shared the machine. The builds took 5:19, and every test of real processes had ended by 13:03.
+The 13,945 seeds end last, because they get only what is left. So the total is bound by CPU, and each new line of seeds adds to it.
