@@ -160,6 +160,7 @@
 | [111](111-checking-the-promises.md) | Checking the promises |
 | [115](115-what-was-tried-for-the-open-bugs.md) | What was tried for the bugs that were open at f37bc3b1 |
 | [120](120-quick-ci.md) | CI runs its stages side by side |
+| [121](121-the-promise-check.md) | The promise check is part of the project |
 | [125](125-opening-released-data.md) | Old records are applied by frozen code, and the state is converted once |
 | [126](126-reads-by-heartbeats.md) | Reads are confirmed by heartbeats |
 | [127](127-reports-of-the-dead.md) | A voter that has stopped answering does not vouch for a copy |
