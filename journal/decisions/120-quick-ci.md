@@ -34,3 +34,4 @@ because several of its programs have a single test of a minute. So it was divide
 
 The first whole run, at 25c6816d, took 18:57, while other work shared the machine. The builds took 5:19, and every test of real processes had ended by 13:03.
 The 13,945 seeds end last, because they get only what is left. So the total is bound by CPU, and each new line of seeds adds to it.
+The second run took 14:15 with its builds already done, of which the seeds took 13:47. A fresh clone therefore has about a minute to spare.

@@ -42,6 +42,8 @@ At 25c6816d, each of the 30 profiles ran once: 90,035 launches, 1.7 million hops
 | `growing`, seed 314318 | An owner's token was refused. | The check was wrong. Growth from one node revokes every token, and it knew only the words for the operator's. |
 | `calm`, seed 314298 | Three falsehoods passed. | The doctor had falsified the result of a launch whose server was cancelled. The judge does not read such a result, which remains a gap. |
 
+After the last fix, at 9c5e60a6, ten of the profiles ran with new seeds: 27,170 launches, and 690 faults and changes. No promise was broken.
+
 ## A planted bug that was not caught
 
 The simulator caught three new planted bugs within five seeds: a place that cuts its backup by itself, an ignored stamp, and a second `Cancelled` in a handler.
