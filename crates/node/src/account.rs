@@ -31,7 +31,7 @@ const SMALL_PROGRAM_BYTES_MAX: u64 = 8 << 20;
 pub struct DiskSpace {
     /// What the log could write now.
     pub free_bytes: u64,
-    /// That, and what the log takes already.
+    /// That, and what the log and the store take already.
     pub usable_bytes: u64,
 }
 

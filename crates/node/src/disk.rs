@@ -12,7 +12,11 @@ use waypoint_place::{Place, PlaceId, VersionedState};
 
 pub use self::watermark::Watermark;
 use crate::exclusion::Promises;
+use crate::flush::{Generation, MemoryStore, Opened, Space};
 use crate::provenance::Provenance;
+
+/// Begins the data of a checkpoint that is in the store. No state has this version.
+const IN_THE_STORE: u8 = 0;
 
 /// Identifies a Raft group. A place's group has the same number as the place.
 #[derive(
@@ -116,6 +120,10 @@ pub struct Stored {
     pub blobs: BTreeMap<BlobKey, Bytes>,
     /// The host keeps this elsewhere, and adds it at a start. There is none at a node's first start.
     pub watermark: Option<Watermark>,
+    /// The store of a host that has no disk. Others leave it empty.
+    pub store: MemoryStore,
+    /// The spaces that [`Stored::open_states`] has found.
+    pub spaces: BTreeSet<Space>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,28 +139,16 @@ pub struct StoredGroup {
     pub checkpoint: Option<Checkpoint>,
     /// Consecutive entries, starting just after the checkpoint.
     pub entries: Vec<Entry>,
-    /// Present if `checkpoint` has been decoded. It then has no data, and may be newer than the one on
-    /// the disk. See [`Condenser`](crate::Condenser).
+    /// The state that [`Stored::open_states`] has found, if the checkpoint is in the store.
     #[serde(skip)]
-    pub condensed: Option<Box<Condensed>>,
+    pub opened: Option<Box<Opened>>,
 }
-
-/// A group's state as of its checkpoint's index, and what the disk really holds in place of that.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Condensed {
-    pub state: VersionedState,
-    pub checkpoint_index: u64,
-    pub checkpoint_bytes: usize,
-    pub entry_bytes: usize,
-    pub programs: BTreeSet<ProgramHash>,
-}
-
-impl Eq for Condensed {}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub index: u64,
     pub term: u64,
+    /// The generation of the store that has the state, or else the whole state.
     pub data: Bytes,
 }
 
@@ -242,6 +238,14 @@ impl Stored {
 }
 
 impl Write {
+    /// Records that the space holds the group's state at this position, or a later one.
+    pub(crate) fn checkpoint(space: Space, position: Position, discards_log: bool) -> Write {
+        let (group, Position { term, index }) = (space.group, position);
+        let data = postcard::to_extend(&space.generation, vec![IN_THE_STORE]);
+        let data = data.expect("writing to a vector cannot fail").into();
+        Write::Checkpoint { group, index, term, data, discards_log }
+    }
+
     /// The approximate size of the write on disk.
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
@@ -270,6 +274,11 @@ impl From<PlaceId> for GroupId {
 }
 
 impl StoredGroup {
+    /// The generation of the store that the checkpoint names.
+    pub fn generation(&self) -> Option<Generation> {
+        postcard::from_bytes(self.checkpoint.as_ref()?.data.strip_prefix(&[IN_THE_STORE])?).ok()
+    }
+
     pub fn last_position(&self) -> Position {
         self.entries.last().map_or(self.base(), |it| Position { term: it.term, index: it.index })
     }

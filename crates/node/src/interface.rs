@@ -10,6 +10,7 @@ use waypoint_map::{ClusterMap, DiskId, Edit, EditError, Incarnation, NodeId};
 use waypoint_place::{Command, PlaceId, Reply, State};
 
 use crate::disk::{GroupId, Write, WriteNumber};
+use crate::flush::Flush;
 use crate::job::Job;
 use crate::metrics::{NodeMetrics, Status};
 use crate::packet::{Lane, Packet};
@@ -37,6 +38,9 @@ pub enum Output {
     Run(ReplicaBatch),
     /// Run a job on another thread. The host must return the result of every job.
     Job(Job),
+    /// Run this on another thread, and give the result to [`Node::handle_flushed`](crate::Node::handle_flushed).
+    /// There is one at a time.
+    Flush(Flush),
     /// The node has a newer map.
     Map(Arc<ClusterMap>),
     /// The node's map has been confirmed, for the first time since it started. Until now it may have
@@ -157,6 +161,9 @@ pub enum StartError {
     /// The cluster's only node has less data than its watermark shows.
     #[error("the cluster's only node has lost data")]
     OnlyCopyLost,
+    /// The log or the store is an old copy, or has lost something.
+    #[error("the log and the store disagree about place {}: {reason}", group.0)]
+    Mismatch { group: GroupId, reason: &'static str },
     /// A group's stored data is invalid.
     #[error("the stored replica of place {} cannot be used: {reason}", group.0)]
     DamagedGroup { group: GroupId, reason: String },

@@ -35,7 +35,6 @@ pub enum Done {
 
 #[derive(Clone, Copy)]
 pub enum Purpose {
-    Checkpoint,
     Snapshot { to: NodeId },
     Backup { encoding: u64 },
 }

@@ -21,6 +21,7 @@
 //! | `net` | which neighbours are alive, which node leads each place, and how items get there |
 //! | `replica_sender` | when a snapshot is sent, and whether it was lost |
 //! | `writer` | what waits for the disk |
+//! | `flush` | what goes to the store together, and what it may delete |
 //! | `health` | whether the node is healthy, slow or overloaded, and which neighbours are slow |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
 //! | `balance` | which leaderships a busy node transfers to other nodes |
@@ -39,10 +40,12 @@
 //!   a read-only *view* of its node, and returns outputs (`replica/interface.rs`). Only `replica/raft.rs` uses the
 //!   `raft` crate.
 //! - `scheduler.rs`, `timers.rs`, `permits.rs`: Queues each replica's inputs, and divides the replicas that have work
-//!   among the threads. A replica needs a *permit* for costly work, such as a checkpoint, so that only a few do it at
+//!   among the threads. A replica needs a *permit* for costly work, such as a snapshot, so that only a few do it at
 //!   once.
-//! - `account.rs`, `condense.rs`: How much larger the node's memory and disk let its places become, which every packet
-//!   tells its neighbours; and applying entries while they are read at a start.
+//! - `flush/`, `node/flushes.rs`: Writing many replicas' changes to the host's store at once, and joining that store
+//!   with the log at a start.
+//! - `account.rs`: How much larger the node's memory and disk let its places become, which every packet tells its
+//!   neighbours.
 //! - `provenance.rs`, `halt.rs`, `disk/watermark.rs`, `node/losses.rs`, `node/founding.rs`: Telling an emptied disk
 //!   from a new one, and one history of a group from another. If a quorum of its disks have lost data, the group
 //!   *halts* in recovery.
@@ -81,11 +84,11 @@ mod account;
 mod audit;
 mod balance;
 mod code;
-mod condense;
 mod coordinator;
 mod disk;
 mod encoded;
 pub mod exclusion;
+mod flush;
 mod freshness;
 pub mod halt;
 mod health;
@@ -112,12 +115,12 @@ mod topology;
 mod writer;
 
 pub use account::DiskSpace;
-pub use condense::Condenser;
 pub use disk::Watermark;
 pub use disk::{
     BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
 };
 pub use encoded::Encoded;
+pub use flush::{Content, DiskFull, Flush, FlushDone, Generation, MemoryStore, Outcome, Space, SpaceSetter, Store};
 pub use halt::Halt;
 pub use interface::{Output, Request, Response, StartError};
 pub use job::{Job, JobDone};

@@ -1,4 +1,4 @@
-//! Limits on how many of a node's replicas do something costly at once, such as a checkpoint.
+//! Limits on how many of a node's replicas do something costly at once, such as a snapshot.
 
 use std::collections::VecDeque;
 

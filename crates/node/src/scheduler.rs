@@ -136,7 +136,6 @@ impl ReplicaBatch {
 impl Scheduler {
     pub fn new(settings: Arc<Settings>) -> Scheduler {
         let permits = Permit::ALL.map(|permit| match permit {
-            Permit::Checkpoint => Permits::new(settings.checkpoints_max),
             Permit::Snapshot => Permits::new(settings.snapshots_max),
             Permit::Transfer => Permits::new(settings.transfers_max),
         });

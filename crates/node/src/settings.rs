@@ -96,7 +96,10 @@ pub struct Settings {
     pub quiet_after: Duration,
     /// A quiet group with a smaller log waits several times as long before it checkpoints.
     pub quiet_log_bytes_min: usize,
-    pub checkpoints_max: usize,
+    /// Once the replicas together have applied this much since their checkpoints, they flush at once.
+    pub flush_bytes: usize,
+    /// How much of its store the host keeps in memory.
+    pub cache_bytes: u64,
     /// How long a checkpoint waits for the agents in it to leave, so that their images can be left out.
     pub checkpoint_delay: Duration,
 
@@ -185,6 +188,11 @@ impl Settings {
         }
     }
 
+    /// The time between two ticks at which replicas begin their checkpoints.
+    pub(crate) fn flush_interval(&self) -> Duration {
+        (self.quiet_after / 2).clamp(Duration::from_millis(1), Duration::from_secs(2))
+    }
+
     pub(crate) fn appends_in_flight_max(&self) -> usize {
         (self.group_flight_bytes_max / self.append_bytes_max.max(1)).max(1)
     }
@@ -231,7 +239,8 @@ impl Default for Settings {
             checkpoint_log_bytes_min: 2 << 20,
             quiet_after: Duration::from_secs(5),
             quiet_log_bytes_min: 16 << 10,
-            checkpoints_max: 2,
+            flush_bytes: 256 << 20,
+            cache_bytes: 64 << 20,
             checkpoint_delay: Duration::from_millis(400),
             code_kept_for: Duration::from_secs(60),
             parked_bytes_max: 64 << 20,

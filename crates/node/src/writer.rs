@@ -7,6 +7,7 @@ use std::sync::Arc;
 use waypoint_map::{ClusterMap, NodeId};
 
 use crate::disk::{GroupId, Write, WriteNumber};
+use crate::flush::Space;
 use crate::packet::Item;
 
 /// An action that must wait for a sync, because it would claim something false if the node crashed
@@ -17,6 +18,8 @@ pub enum Held {
     StartFrom(Arc<ClusterMap>),
     /// Reporting this version of the map in the node's status.
     MapVersion(u64),
+    /// Deleting a generation from the store.
+    Forget(Space),
     /// Telling Raft that the `Ready` with this number is on disk.
     Persisted {
         group: GroupId,

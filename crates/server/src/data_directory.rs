@@ -5,7 +5,8 @@
 //! release         the binary that last started from this log
 //! origin          shows whether these files are copies; see `watermark.rs`
 //! log/            the shared log
-//! damaged-1/      a log that could not be trusted, kept until the operator deletes it
+//! store/          the replicas' states, as of their last checkpoints
+//! damaged-1/      a log and a store that could not be trusted, kept until the operator deletes it
 //! lost/           what was left of places that were declared lost, kept in the same way
 //! ```
 //!
@@ -28,6 +29,7 @@ const IDENTITY_FILE: &str = "identity.json";
 const IDENTITY_DRAFT_FILE: &str = "identity.json.new";
 const RELEASE_FILE: &str = "release";
 const LOG_DIRECTORY: &str = "log";
+const STORE_DIRECTORY: &str = "store";
 
 /// The version of the layout and of the log's contents.
 pub const FORMAT: u32 = waypoint_place::VERSION as u32;
@@ -137,6 +139,14 @@ impl DataDirectory {
         self.path.join(LOG_DIRECTORY)
     }
 
+    pub fn store_path(&self) -> PathBuf {
+        self.path.join(STORE_DIRECTORY)
+    }
+
+    pub fn copies(&self) -> Copies {
+        self.copies
+    }
+
     /// Raises the directory's format, after which an older release refuses it. Call this when all the data has been
     /// read, and before anything of the new format is written.
     pub fn finish_upgrade(&self) -> Result<(), ServeError> {
@@ -188,7 +198,7 @@ impl DataDirectory {
         Err(ServeError::DataOfAnotherRelease { path, release, reason })
     }
 
-    /// Moves the log to a `damaged-N` directory and creates an empty log. Nothing is deleted,
+    /// Moves the log and the store to a `damaged-N` directory and creates an empty log. Nothing is deleted,
     /// because this may be the best remaining copy if the other replicas are damaged too.
     pub fn set_log_aside(&self, reason: &str) -> Result<(), ServeError> {
         if self.copies == Copies::OnlyHere {
@@ -199,9 +209,13 @@ impl DataDirectory {
         let mut paths = (1..=u32::MAX).map(|number| self.path.join(format!("damaged-{number}")));
         let aside = paths.find(|path| !path.exists()).unwrap_or_default();
         fs::rename(self.log_path(), &aside).map_err(unusable)?;
+        // If the node stops here, its next start finds a store without a log, and sets that aside too.
+        if self.store_path().exists() {
+            fs::rename(self.store_path(), aside.join(STORE_DIRECTORY)).map_err(unusable)?;
+        }
         tracing::error!(
             event = "log_set_aside",
-            "this node's data cannot be trusted: {reason}. Its log has been moved to {}, and it will \
+            "this node's data cannot be trusted: {reason}. It has been moved to {}, and it will \
              catch up from the other replicas. Check the disk, and delete that directory once the \
              node has recovered",
             aside.display()

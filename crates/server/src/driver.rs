@@ -29,6 +29,7 @@ use crate::pace::Pace;
 use crate::pool::Pool;
 use crate::process;
 use crate::set_aside::set_aside;
+use crate::store::StoreThreads;
 use crate::transport::{Event, Transport};
 use crate::uptimes::UptimeWriter;
 
@@ -111,6 +112,7 @@ pub struct Driver {
     pub uptimes: UptimeWriter,
     pub inbox: Arc<Inbox>,
     pub log: LogWriter,
+    pub store: StoreThreads,
     pub transport: Arc<Transport>,
     pub workers: Workers,
     pub pace: Pace,
@@ -243,6 +245,7 @@ impl Driver {
                 }
                 self.node.handle_job_done(now, done);
             }
+            Input::Flushed(done) => self.node.handle_flushed(now, done),
             Input::SetAside(place) => self.node.handle_set_aside(now, place),
             Input::Request { id, request, responder } => {
                 self.responders.insert(id, responder);
@@ -306,6 +309,7 @@ impl Driver {
                 }
                 Output::Run(batch) => self.workers.run_batch(batch, Arc::clone(&self.inbox)),
                 Output::Job(job) => self.workers.run(job, Arc::clone(&self.inbox)),
+                Output::Flush(flush) => self.store.flush(flush, Arc::clone(&self.inbox)),
                 Output::Respond { id, response } => {
                     if let Some(responder) = self.responders.remove(&id) {
                         // The caller may have given up a moment ago.

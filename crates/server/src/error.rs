@@ -71,6 +71,9 @@ pub enum ServeError {
          nothing is, use `waypoint cluster restore` or `cluster init`"
     )]
     OnlyCopyLost { path: PathBuf, watermark: PathBuf },
+    /// The store is damaged, or the operating system refused to let it be opened.
+    #[error("cannot open {path}: {source}")]
+    StoreUnreadable { path: PathBuf, source: waypoint_engine::Error },
     /// The operating system refused to let the log be read.
     #[error("the log in {path} cannot be read: {source}")]
     LogUnreadable { path: PathBuf, source: LogError },
@@ -94,6 +97,7 @@ impl ServeError {
             Self::OnlyCopyDamaged { .. }
                 | Self::OnlyCopyLost { .. }
                 | Self::LogUnreadable { .. }
+                | Self::StoreUnreadable { .. }
                 | Self::Node(_)
                 | Self::System(_)
         )

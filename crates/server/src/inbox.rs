@@ -28,6 +28,7 @@ pub enum Input {
     BatchDone(ReplicaBatch),
     /// The worker may wait until the sender is dropped.
     JobDone(JobDone, Option<std::sync::mpsc::Sender<()>>),
+    Flushed(waypoint_node::FlushDone),
     SetAside(PlaceId),
     Request {
         id: RequestId,

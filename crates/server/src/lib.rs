@@ -11,7 +11,7 @@
 //!
 //! The node has one thread to itself, and the log has another. The transport and the HTTP API are
 //! tasks on a small `tokio` runtime. Thread pools run the replicas of a busy node, long steps
-//! and checkpoints, and prepare the log's frames.
+//! and flushes, and prepare the log's frames.
 //!
 //! A clean stop transfers the node's leaderships, but saves no extra state. A node must survive
 //! being killed at any moment, so every start takes the same path as a start after a crash.
@@ -24,10 +24,11 @@
 //! - `configuration.rs`: Reads the operator's settings (`docs/configuration.md`), and applies them to the node's
 //!   defaults.
 //! - `driver.rs`, `inbox.rs`, `handle.rs`, `pool.rs`: The node's thread, the queue of its inputs, and the pools of
-//!   threads for replicas, long steps and checkpoints.
+//!   threads for replicas, long steps and other jobs.
 //! - `log/`: The write-ahead log that all the node's replicas share. One thread writes and syncs it, while a pool
 //!   checksums and deduplicates the next batches (`log/batch.rs`). `log/deduplicate.rs` avoids writing bytes that it
 //!   already holds.
+//! - `store/`: The ordered store that holds the replicas' states, and its threads.
 //! - `transport/`: Packets between nodes, over TCP and mutual TLS.
 //! - `http/`: The API, with a file for each group of routes. `guard.rs` checks the token, `caller.rs` keeps *owners*
 //!   (users other than the operator) apart, and `gateway.rs` sends commands to places. `allowance.rs` bounds the memory
@@ -64,6 +65,7 @@ mod process;
 mod recovery;
 mod serve;
 mod set_aside;
+mod store;
 pub mod transport;
 mod uptimes;
 mod usage;

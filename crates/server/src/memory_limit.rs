@@ -9,12 +9,20 @@ use std::path::Path;
 
 use rustix::process::{Resource, getrlimit};
 use waypoint_machine::Budget;
+use waypoint_node::Settings;
 
 /// Counting garbage and unused capacity, a runaway agent takes about three times its budget.
 const HOST_BYTES_PER_BUDGET_BYTE: u64 = 3;
 const SPARE_STEPS_MAX: u64 = 2;
 /// For a system that does not say how much it has.
 const ASSUMED_HOST_BYTES: u64 = 8 << 30;
+
+/// A node's cache is this part of its memory, once the host has set aside what one step may take.
+const CACHE_FRACTION: u64 = 8;
+const CACHE_BYTES_MIN: u64 = 16 << 20;
+/// A node flushes once its changes take this part of its memory. It may hold a few times as much meanwhile.
+const FLUSH_FRACTION: u64 = 24;
+const FLUSH_BYTES_MIN: usize = 16 << 20;
 
 /// Returns the most memory that one agent may use on this host. The result is never less than the
 /// default budget, so a program that stays within that budget behaves the same on every host.
@@ -45,11 +53,27 @@ pub fn steps_max(node_bytes: u64) -> (usize, usize) {
     (usual as usize, (all - usual).min(SPARE_STEPS_MAX) as usize)
 }
 
-/// The memory for one of this many nodes on the host. Nodes that share a host seldom fill up together, so
-/// each may count on a few gibibytes however many there are.
-pub fn node_bytes(nodes: usize) -> u64 {
-    let host_bytes = host_bytes();
-    (host_bytes / nodes.max(1) as u64).max(host_bytes.min(ASSUMED_HOST_BYTES))
+/// Fills in the settings that depend on memory, for one of this many nodes on the host.
+pub fn divide(settings: Settings, nodes: usize, cache_bytes: Option<u64>) -> Settings {
+    divide_bytes(host_bytes(), settings, nodes.max(1) as u64, cache_bytes)
+}
+
+fn divide_bytes(host_bytes: u64, settings: Settings, nodes: u64, cache: Option<u64>) -> Settings {
+    let step_bytes = HOST_BYTES_PER_BUDGET_BYTE * Budget::default().memory_bytes;
+    let usual_cache_bytes =
+        (host_bytes.saturating_sub(step_bytes) / nodes / CACHE_FRACTION).max(CACHE_BYTES_MIN);
+    let cache_bytes = cache.unwrap_or(usual_cache_bytes);
+    // Apart from their caches, nodes that share a host seldom fill up together. So each may count on a few
+    // gibibytes however many there are.
+    let node_bytes = (host_bytes / nodes).max(host_bytes.min(ASSUMED_HOST_BYTES));
+    let extra_cache_bytes = cache_bytes.saturating_sub(usual_cache_bytes).min(node_bytes / 2);
+    let flush_bytes = (host_bytes / nodes / FLUSH_FRACTION) as usize;
+    Settings {
+        memory_bytes: Some(node_bytes - extra_cache_bytes),
+        cache_bytes,
+        flush_bytes: flush_bytes.clamp(FLUSH_BYTES_MIN, settings.flush_bytes),
+        ..settings
+    }
 }
 
 fn host_bytes() -> u64 {
@@ -88,6 +112,15 @@ mod tests {
     fn the_steps_of_all_tenants_together_fit_their_host() {
         let steps = [2, 3, 4, 16].map(|gigabytes| steps_max(gigabytes * 1_000_000_000));
         assert_eq!(steps, [(1, 1), (2, 1), (2, 2), (9, 2)]);
+    }
+
+    #[test]
+    fn the_cache_follows_the_memory_unless_the_operator_sets_it() {
+        let cache_mib = |gibibytes: u64, nodes, cache| {
+            divide_bytes(gibibytes << 30, Settings::default(), nodes, cache).cache_bytes >> 20
+        };
+        assert_eq!([cache_mib(1, 1, None), cache_mib(16, 16, None)], [32, 122]);
+        assert_eq!([cache_mib(16, 600, None), cache_mib(16, 1, Some(1 << 20))], [16, 1]);
     }
 
     #[test]

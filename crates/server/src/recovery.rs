@@ -1,4 +1,4 @@
-//! Builds a node from the contents of its log, which is the first step of every start.
+//! Builds a node from the contents of its log and its store, which is the first step of every start.
 //!
 //! A damaged log is set aside, and the node starts empty and catches up from the other replicas. If
 //! the checksums are right but a new release cannot read the contents, the node refuses to start
@@ -7,15 +7,17 @@
 use std::io;
 use std::sync::Arc;
 
+use waypoint_engine::Error::Damaged;
 use waypoint_node::{ClusterMap, Node, NodeId, Settings, StartError, Watermark};
 
 use crate::clock::Clock;
 use crate::data_directory::DataDirectory;
 use crate::error::ServeError;
 use crate::log::{Directory, Log, LogError, Space};
+use crate::store::DiskStore;
 use crate::watermark::WatermarkFile;
 
-/// Opens the log and builds the node. Damage anywhere causes the whole log to be set aside. A
+/// Opens the log and builds the node. Damage anywhere causes all the data to be set aside. A
 /// replica can safely forget everything, because it consults its peers before it votes again, but
 /// it must not act on only a part of what it had stored.
 pub fn recover(
@@ -26,17 +28,19 @@ pub fn recover(
     watermark: &mut WatermarkFile,
     clock: &Clock,
     release: &str,
-) -> Result<(Log<Directory>, Node), ServeError> {
+) -> Result<(Log<Directory>, DiskStore, Node), ServeError> {
     let unless_upgraded = |reason: String| data.check_release(release, &reason).map(|()| reason);
     let reason = match start_from_log(settings, map, id, data, watermark, clock, release) {
         // A wrong checksum means that the disk is at fault, whichever release finds it.
         Err(ServeError::LogUnreadable { source: LogError::Damaged(reason), .. }) => reason,
+        Err(ServeError::StoreUnreadable { source: error @ Damaged(_), .. }) => error.to_string(),
         Err(ServeError::LogUnreadable { source: error @ LogError::Senseless, .. }) => {
             unless_upgraded(error.to_string())?
         }
         Err(ServeError::Node(error @ StartError::DamagedGroup { .. })) => {
             unless_upgraded(error.to_string())?
         }
+        Err(ServeError::Node(error @ StartError::Mismatch { .. })) => error.to_string(),
         outcome => return outcome,
     };
     data.set_log_aside(&reason)?;
@@ -51,7 +55,7 @@ fn start_from_log(
     watermark: &mut WatermarkFile,
     clock: &Clock,
     release: &str,
-) -> Result<(Log<Directory>, Node), ServeError> {
+) -> Result<(Log<Directory>, DiskStore, Node), ServeError> {
     let no_randomness = |error: getrandom::Error| io::Error::other(error.to_string());
     let (mut seed, log_seed) = ([0; 32], getrandom::u64().map_err(no_randomness)?);
     getrandom::fill(&mut seed).map_err(no_randomness)?;
@@ -66,6 +70,10 @@ fn start_from_log(
     {
         data.check_release(release, &reason)?;
     }
+    let unreadable = |source| ServeError::StoreUnreadable { path: data.store_path(), source };
+    let store = DiskStore::open(&data.store_path(), settings.cache_bytes, data.copies());
+    let store = store.map_err(unreadable)?;
+    stored.open_states(&store)?;
     // A log that has been set aside shows that the node has run, as well as the watermark does.
     stored.watermark = watermark.read().or(data.has_set_a_log_aside().then(Watermark::default));
     // A node that has peers asks them whether its data is old.
@@ -78,7 +86,7 @@ fn start_from_log(
             watermark: watermark.path().to_owned(),
         }),
         Err(error) => Err(error.into()),
-        Ok(node) => data.finish_upgrade().map(|()| (log, node)),
+        Ok(node) => data.finish_upgrade().map(|()| (log, store, node)),
     }
 }
 
@@ -140,7 +148,7 @@ mod tests {
                 &Clock::start(),
                 release,
             )
-            .map(|(log, _)| log)
+            .map(|(log, ..)| log)
         }
 
         fn has_set_log_aside(&self) -> bool {

@@ -28,6 +28,7 @@ use crate::logging::EventLog;
 use crate::pace::Pace;
 use crate::process::{self, StopSignals};
 use crate::recovery::recover;
+use crate::store::StoreThreads;
 use crate::transport::Transport;
 use crate::uptimes::{self, UptimeWriter};
 use crate::usage::Meters;
@@ -52,6 +53,7 @@ pub fn serve(
     cluster_directory: &Path,
     name: &str,
     data_path: &Path,
+    cache_bytes: Option<u64>,
     release: &str,
 ) -> Result<(), ServeError> {
     process::raise_open_file_limit();
@@ -65,8 +67,8 @@ pub fn serve(
 
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
-    let memory_bytes = Some(crate::memory_limit::node_bytes(nodes_on_host(cluster.map(), id)));
-    let settings = configuration.apply(Settings { memory_bytes, ..Settings::for_cores(cores) });
+    let (settings, nodes) = (Settings::for_cores(cores), nodes_on_host(cluster.map(), id));
+    let settings = configuration.apply(crate::memory_limit::divide(settings, nodes, cache_bytes));
     configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
     let outcome = runtime.block_on(run(&cluster, id, &data, &settings, cores, release));
@@ -139,7 +141,7 @@ fn assemble(
     release: &str,
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
-    let (log, node) = recover(
+    let (log, store, node) = recover(
         &Settings { uptimes: Some(uptimes::read(data.path(), id, &clock)), ..settings.clone() },
         &Arc::new(cluster.map().clone()),
         id,
@@ -189,6 +191,7 @@ fn assemble(
         event_log: EventLog::new(clock.now().moment),
         uptimes: UptimeWriter::start(data.path(), clock),
         clock,
+        store: StoreThreads::start(store, cores, Arc::clone(&meters))?,
         log: LogWriter::start(log, watermark, cores, Arc::clone(&inbox), meters)?,
         inbox,
         transport,

@@ -31,11 +31,12 @@ pub struct Usage {
     pub packets: u64,
 }
 
-/// What the log has cost so far.
+/// What the log has cost so far, and the size of the store.
 #[derive(Default)]
 pub struct Meters {
     disk_bytes: AtomicU64,
     syncs: AtomicU64,
+    store_bytes: AtomicU64,
     pub sync_times: Mutex<Histogram>,
 }
 
@@ -43,6 +44,14 @@ impl Meters {
     pub fn count_sync(&self, written_bytes: usize) {
         self.disk_bytes.fetch_add(written_bytes as u64, Relaxed);
         self.syncs.fetch_add(1, Relaxed);
+    }
+
+    pub fn store_bytes(&self) -> u64 {
+        self.store_bytes.load(Relaxed)
+    }
+
+    pub fn set_store_bytes(&self, bytes: u64) {
+        self.store_bytes.store(bytes, Relaxed);
     }
 
     pub fn usage(&self, traffic: Traffic) -> Usage {

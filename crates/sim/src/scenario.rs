@@ -349,7 +349,7 @@ fn draw_settings(random: &mut Random) -> Settings {
         (&mut settings.snapshots_max, 1..=2),
         (&mut settings.checkpoint_log_bytes_min, 256..=65_536),
         (&mut settings.quiet_log_bytes_min, 1..=1024),
-        (&mut settings.checkpoints_max, 1..=2),
+        (&mut settings.flush_bytes, 4096..=1 << 20),
         (&mut settings.transfers_max, 1..=2),
         (&mut settings.parked_bytes_max, 4096..=1 << 20),
         (&mut settings.agents_under_way_max, 2..=32),

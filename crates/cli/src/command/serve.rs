@@ -18,6 +18,9 @@ pub struct Serve {
     /// Where all of its state is kept [default: DIR/NODE]
     #[arg(long, value_name = "PATH")]
     data: Option<PathBuf>,
+    /// How much memory it uses to cache what is on its disk, such as 512MiB [default: about an eighth of its memory]
+    #[arg(long, value_name = "SIZE", env = "WAYPOINT_CACHE")]
+    cache: Option<bytesize::ByteSize>,
     /// How it logs, on standard error
     #[arg(long, value_name = "FORMAT", env = "WAYPOINT_LOG_FORMAT", default_value = "text")]
     log_format: Format,
@@ -48,7 +51,8 @@ impl Serve {
         };
         waypoint_server::keep_files_private();
         let _logging = waypoint_server::start_logging(format, self.log_level);
-        match waypoint_server::serve(&self.directory, &self.node, &data, crate::RELEASE) {
+        let cache_bytes = self.cache.map(|size| size.0);
+        match waypoint_server::serve(&self.directory, &self.node, &data, cache_bytes, crate::RELEASE) {
             // Whatever collects the log expects JSON on every line, and most of all on the last.
             Err(error) if format == LogFormat::Json => {
                 tracing::error!(event = "failed", "{error}");

@@ -15,7 +15,7 @@ use crate::replica::Input;
 
 impl Node {
     /// Does one round. A hop needs only the last steps: `run_replicas` runs the replicas that have work,
-    /// and `flush` passes on the writes and packets that have collected since the last round.
+    /// and `end_round` passes on the writes and packets that have collected since the last round.
     pub fn advance(&mut self, now: Now) {
         self.now = now;
         self.has_input = false;
@@ -30,11 +30,12 @@ impl Node {
         self.run_replicas();
         self.note_if_rejoined();
         self.free_code();
-        self.flush();
+        self.advance_flushes();
+        self.end_round();
     }
 
     /// Gives the round's jobs, writes and packets to the host.
-    fn flush(&mut self) {
+    fn end_round(&mut self) {
         let now = self.now.moment;
         self.code.link_fetched(&mut self.outputs);
         self.replica_sender.forget(&self.topology.removed);
@@ -61,6 +62,7 @@ impl Node {
             self.survey_deadline(),
             self.freshness.next_deadline(),
             self.salvage_deadline(),
+            self.flush_deadline(),
             self.stop_deadline(),
             self.is_recovering_or_has_no_replicas().then_some(self.ask_at),
             self.peers.next_deadline(),

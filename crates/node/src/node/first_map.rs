@@ -16,7 +16,7 @@ use waypoint_place::PlaceId;
 
 use super::Node;
 use super::losses::has_forked;
-use crate::disk::{GroupId, StoredGroup, Write};
+use crate::disk::{GroupId, StoredGroup};
 use crate::interface::{Output, StartError};
 
 /// What a node keeps while it runs on a placeholder.
@@ -120,7 +120,7 @@ impl Node {
         for (group, stored) in awaited.stored_groups {
             // It is too late to refuse to start, so a damaged replica is filled again by its peers.
             if self.recover_group(group, stored).is_err() {
-                self.writer.write(Write::DropGroup { group });
+                self.delete_group(group);
             }
         }
         true

@@ -7,6 +7,7 @@
 mod advance;
 mod early;
 mod first_map;
+mod flushes;
 mod founding;
 mod gossip;
 mod losses;
@@ -47,6 +48,7 @@ use crate::balance::Balancer;
 use crate::code::Code;
 use crate::coordinator::Coordinator;
 use crate::disk::{BlobKey, GroupId, Room, Stored, Watermark, WriteNumber};
+use crate::flush::Flusher;
 use crate::freshness::Freshness;
 use crate::health::Health;
 use crate::interface::{Output, Request, Response, StartError};
@@ -94,6 +96,8 @@ pub struct Node {
 
     // The disk.
     writer: Writer,
+    flusher: Flusher,
+    demand_flushes_at: Moment,
     room: Room,
     disk_space: Option<DiskSpace>,
     /// Present if the disk has lost data. See `losses.rs`.
@@ -139,7 +143,7 @@ impl Node {
         settings: Settings,
         me: NodeId,
         map: impl Into<Arc<ClusterMap>>,
-        stored: Stored,
+        mut stored: Stored,
         seed: [u8; 32],
         now: Now,
     ) -> Result<Node, StartError> {
@@ -164,6 +168,7 @@ impl Node {
         let (settings, mut random) = (Arc::new(settings), Random::new(seed));
         let incarnation = Incarnation(random.bytes());
         let disk = OwnDisk::recover(&stored, &mut random, &mut writer);
+        stored.finish_checkpoints().into_iter().for_each(|write| _ = writer.write(write));
         let mut node = Node {
             me,
             backstop: &(),
@@ -175,6 +180,8 @@ impl Node {
             stopping: None,
             scheduler: Scheduler::new(settings.clone()),
             disk,
+            flusher: Flusher::recover(&stored, now.moment),
+            demand_flushes_at: now.moment,
             salvage: Salvage::recover(&stored.blobs),
             code: Code::recover(settings.clone(), stored.blobs, now.moment, &mut writer),
             hints: Hints::default(),
@@ -298,6 +305,7 @@ impl Node {
                 Held::Send(to, item) => self.peers.send(to, *item),
                 Held::StartFrom(map) => self.outputs.push(Output::StartFrom(map)),
                 Held::MapVersion(version) => self.synced_map_version = version,
+                Held::Forget(space) => self.flusher.forget(now.moment, space),
                 Held::Persisted { group, ready } => {
                     self.scheduler.post(group, Input::Synced(ready))
                 }

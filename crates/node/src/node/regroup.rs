@@ -26,7 +26,8 @@ impl Node {
         let state = Replica::stored_state(&self.topology.map, id, &stored).map_err(damaged)?;
         let lost = self.lost_by(id, &stored);
         let replica = Replica::open(&self.view(), id, &stored, state, lost, self.random.bytes());
-        self.scheduler.insert(id, replica.map_err(damaged)?);
+        let replica = replica.map_err(damaged)?.after_generation(self.flusher.last_generation(id));
+        self.scheduler.insert(id, replica);
         self.scheduler.begin_recovery(id, &self.writer);
         self.ask_at = self.now.moment;
         Ok(())

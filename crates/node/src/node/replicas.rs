@@ -7,6 +7,7 @@ use waypoint_map::NodeId;
 use super::Node;
 use crate::account::{Account, DiskSpace, Holdings, TIGHT_THIRTY_SECONDS};
 use crate::disk::{GroupId, Room};
+use crate::flush::Space;
 use crate::health::Status;
 use crate::interface::{self};
 use crate::job::Linked;
@@ -209,6 +210,8 @@ impl Node {
             Output::WriteInBackground(write) => _ = self.writer.write(write),
             Output::AwaitSync(ready) => self.scheduler.await_sync(id, ready, &mut self.writer),
             Output::Job(work) => self.outputs.start_job(work),
+            Output::Flush(part) => self.flusher.add(self.now.moment, id, part),
+            Output::Forget(generation) => self.forget_once_synced(Space { group: id, generation }),
             Output::Park(hash, from, item) => self.park(hash, from, *item),
             Output::ConfirmMap => self.freshness.want_confirmation(self.now.moment),
             Output::WantPermit(permit) => self.scheduler.want_permit(id, permit),

@@ -127,7 +127,7 @@ impl Node {
                 .insert(place, Remains { state, term, is_set_aside: false, move_at });
             self.salvage.stage = None;
         } else {
-            self.writer.write(Write::DropGroup { group });
+            self.delete_group(group);
         }
     }
 
@@ -135,12 +135,13 @@ impl Node {
         if self.salvage.is_empty() {
             return;
         }
+        let mut needless = Vec::new();
         for (place, remains) in &mut self.salvage.remains {
             if remains.move_at.take_if(|due| *due <= self.now.moment).is_some() {
                 let data =
                     [&remains.term.to_le_bytes()[..], &remains.state.encode()].concat().into();
                 self.writer.write(Write::PutBlob { key: BlobKey::Salvage(*place), data });
-                self.writer.write(Write::DropGroup { group: (*place).into() });
+                needless.push(*place);
             }
         }
         if self.salvage.stage.is_none_or(|(_, era)| era != self.topology.directory.era()) {
@@ -160,11 +161,12 @@ impl Node {
             let is_saved = |_: &PlaceId, it: &mut Remains| it.is_set_aside && commands.is_empty();
             for (place, saved) in remains.extract_if(.., is_saved) {
                 if saved.move_at.is_some() {
-                    self.writer.write(Write::DropGroup { group: place.into() });
+                    needless.push(place);
                 }
                 self.writer.write(Write::DropBlob { key: BlobKey::Salvage(place) });
             }
         }
+        needless.into_iter().for_each(|place| self.delete_group(place.into()));
         let Salvage { commands, awaited, round, due, .. } = &mut self.salvage;
         let firsts =
             commands.iter().filter(|(to, _)| *due <= self.now.moment && awaited.insert(**to));

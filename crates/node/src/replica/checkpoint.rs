@@ -1,66 +1,76 @@
-//! Checkpoints, which keep a replica's log on disk short, and the set of programs that the disk still
-//! refers to.
+//! Checkpoints, which keep a replica's log short and its state out of memory, and the set of programs that the
+//! disk still refers to.
 //!
-//! A *checkpoint* is the replica's whole state, written to the log so that earlier entries can be
-//! deleted. A busy group takes one when its log has grown to four times the size of the previous one,
-//! so checkpoints add at most a quarter to what the group writes. A quiet group eventually takes one
-//! however little it has logged, because a small record can free a lot of state. So does a group whose
-//! state has shrunk to a small part of what it has on disk.
+//! A *checkpoint* flushes the state's header, and the keys that have changed, to the store (see the crate's module
+//! `flush`). Once that is durable, the replica drops those changes from memory and their entries from the log.
+//! A busy group takes one when its log has grown to four times the size of its header, so headers add at most a
+//! quarter to what it writes. A quiet group eventually takes one however little it has logged, and so does a
+//! group whose state has shrunk, because a small record can free a lot of disk. Unless the node is in a hurry,
+//! replicas wait for the next tick of a clock that they all share, so that one flush serves many.
 //!
 //! A busy place is full of agents that will soon leave. The group therefore copies its state, and waits
-//! for a moment. It then writes the copy without the images of the agents that have left in the meantime.
+//! for a moment. It then flushes the copy without the images of the agents that have left in the meantime.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use waypoint_machine::ProgramHash;
 use waypoint_map::Position;
 use waypoint_place::{Moment, Place, VersionedState};
 
-use super::interface::{Event, Output, OutputQueue, Permit};
+use super::Replica;
+use super::interface::{Event, Output, OutputQueue};
 use super::view::View;
-use crate::disk::{Entry, Room, Write};
-use crate::job::{Purpose, Work};
-use crate::packet::Snapshot;
+use crate::disk::{Entry, Room, StoredGroup, Write};
+use crate::flush::{Content, Flushed, Generation, Opened, Outcome, Part, RETRY_INTERVAL, Space};
 
-/// A higher ratio would write less, but a restart would replay more, and the log would outgrow its
-/// budget.
-const LOG_PER_CHECKPOINT: usize = 4;
-/// A group whose log is too small to be worth a checkpoint must be quiet this many times as long.
-const SMALL_LOG_TIMEOUT: u32 = 6;
-/// To repack a place whose checkpoint is larger would hold up its node for several milliseconds.
-const REPACKED_BYTES_MAX: usize = 2 << 20;
-
+/// A higher ratio would write less, but a restart would replay more.
+const LOG_PER_HEADER: usize = 4;
+/// A group whose log is too small to be worth a checkpoint must be quiet this many times as long. One that is
+/// never quiet waits as long at most.
+const PATIENCE: u32 = 6;
 /// While the disk is short of room, a checkpoint is taken as soon as it would free this much.
-const SHRINKAGE_BYTES_MIN: usize = 256 << 10;
-const SPACE_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// While outcomes are being salvaged, more arrive as a checkpoint of them is written.
-const ROOM_PER_UNJUDGED_BYTE: u64 = 3;
+const FREED_BYTES_MIN: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct Checkpoints {
-    /// The index of the last checkpoint. The next two fields describe the same checkpoint.
+    generation: Generation,
+    last_generation: Generation,
+    /// The index of the last checkpoint. The next three fields describe the same checkpoint.
     index: u64,
-    bytes: usize,
+    header_bytes: usize,
+    /// Its size if it is a whole state in the log, which has yet to move to the store.
+    whole_bytes: usize,
     programs: BTreeSet<ProgramHash>,
-    /// The most that the state has counted as its size since it was last copied, if that was in this run. What a place
-    /// is about to take over from another is in its checkpoint before it is counted.
-    counted_bytes: Option<usize>,
     /// The programs that entries refer to, each with the index of the last entry that may refer to it.
     logged: BTreeMap<ProgramHash, u64>,
-    /// The size of the entries that have been applied since the last checkpoint was begun.
+    /// The most that the state has counted as its size since it was last copied.
+    peak_bytes: usize,
+    /// The size of the entries that have been applied since then.
     log_bytes: usize,
+    /// What the state had in memory, when it was last seen, that a flush would free.
+    changed_bytes: usize,
+    /// The greater of those two when the checkpoint that is under way began.
+    flushing_bytes: usize,
     applied_at: Moment,
+    /// Since when there has been something to flush, and since when that has been worth doing.
+    changed_since: Option<Moment>,
+    due_since: Option<Moment>,
     is_wanted: bool,
-    is_encoding: bool,
-    copy: Option<StateCopy>,
+    is_urgent: bool,
+    retry_at: Moment,
+    stage: Stage,
 }
 
-/// A copy of the state, which waits until `write_at` before it is written as the next checkpoint.
-struct StateCopy {
-    position: Position,
-    state: Box<VersionedState>,
-    write_at: Moment,
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    Copied {
+        position: Position,
+        state: Box<VersionedState>,
+        flush_at: Moment,
+    },
+    Flushing,
 }
 
 fn is_short_of_disk(view: &View) -> bool {
@@ -68,13 +78,48 @@ fn is_short_of_disk(view: &View) -> bool {
 }
 
 impl Checkpoints {
-    pub fn new(index: u64, bytes: usize, programs: BTreeSet<ProgramHash>) -> Checkpoints {
-        Checkpoints { index, bytes, programs, ..Checkpoints::default() }
+    /// `programs` are those of the stored state.
+    pub fn open(stored: &StoredGroup, programs: BTreeSet<ProgramHash>) -> Checkpoints {
+        let whole = stored.checkpoint.as_ref().filter(|_| stored.generation().is_none());
+        let mut checkpoints = Checkpoints {
+            generation: stored.generation().unwrap_or_default(),
+            last_generation: stored.generation().unwrap_or_default(),
+            index: stored.base().index,
+            header_bytes: stored.opened.as_ref().map_or(0, |it| it.header_bytes),
+            whole_bytes: whole.map_or(0, |it| it.data.len()),
+            programs,
+            ..Checkpoints::default()
+        };
+        checkpoints.note_logged(&stored.entries);
+        checkpoints
     }
 
-    pub fn restart_at(&mut self, index: u64, bytes: usize, programs: BTreeSet<ProgramHash>) {
-        let is_encoding = self.is_encoding;
-        *self = Checkpoints { is_encoding, ..Checkpoints::new(index, bytes, programs) };
+    /// A generation that has no keys.
+    pub fn new_generation(&mut self) -> Generation {
+        self.last_generation.0 += 1;
+        self.last_generation
+    }
+
+    /// Goes on from a whole state of this size, which the caller has just written to the log.
+    pub fn restart_at(
+        &mut self,
+        outputs: &mut OutputQueue,
+        index: u64,
+        whole_bytes: usize,
+        programs: BTreeSet<ProgramHash>,
+    ) {
+        outputs.push(Output::Forget(self.generation));
+        let last_generation = self.last_generation;
+        *self = Checkpoints { last_generation, index, whole_bytes, programs, ..Self::default() };
+    }
+
+    /// Replaces the replica's whole log, and its generation, by one that has been staged.
+    #[expect(dead_code, reason = "snapshots are not staged yet")]
+    pub fn install(&mut self, outputs: &mut OutputQueue, generation: Generation, opened: &Opened) {
+        let space = Space { group: outputs.group, generation };
+        outputs.push(Output::Write(Write::checkpoint(space, opened.position, true)));
+        self.restart_at(outputs, opened.position.index, 0, opened.programs.clone());
+        (self.generation, self.header_bytes) = (generation, opened.header_bytes);
     }
 
     pub fn note_logged(&mut self, entries: &[Entry]) {
@@ -103,8 +148,24 @@ impl Checkpoints {
         self.programs.iter().chain(self.logged.keys()).copied()
     }
 
+    /// What another checkpoint would free: changes in memory, or entries that a start would have to read, beyond the
+    /// header that it would write.
+    pub fn unflushed_bytes(&self) -> usize {
+        let of_state = self.changed_bytes.saturating_sub(self.flushing_bytes);
+        self.log_bytes.max(of_state).saturating_sub(self.header_bytes)
+    }
+
+    /// The same for the checkpoint that is under way.
+    pub fn flushing_bytes(&self) -> usize {
+        self.flushing_bytes.saturating_sub(self.header_bytes)
+    }
+
     pub fn handle_wanted(&mut self) {
-        self.is_wanted = !self.is_encoding && self.copy.is_none();
+        self.is_wanted = matches!(self.stage, Stage::Idle);
+    }
+
+    pub fn handle_flush_wanted(&mut self, bytes_min: usize) {
+        self.is_urgent |= self.unflushed_bytes() > bytes_min;
     }
 
     /// Starts a checkpoint if one is due, and otherwise returns when one will be. `applied` is the
@@ -116,101 +177,128 @@ impl Checkpoints {
         place: &mut Place,
         applied: Position,
     ) -> Option<Moment> {
-        if self.is_encoding || applied.index == self.index {
-            return None;
-        }
-        if self.copy.is_none() {
-            let state_bytes = place.state().size_bytes() as usize;
-            self.counted_bytes = self.counted_bytes.map(|it| it.max(state_bytes));
-            let due = self.due(view, state_bytes);
+        self.changed_bytes = place.state().unflushed_bytes() as usize;
+        let has_changed = applied.index > self.index || self.whole_bytes + self.changed_bytes > 0;
+        if has_changed && matches!(self.stage, Stage::Idle) {
+            let due = self.due(view, place.state().size_bytes() as usize).max(self.retry_at);
             if view.now < due {
                 return Some(due);
             }
-            // The log would only postpone a checkpoint that does not fit, and hold it in memory.
-            let unjudged_bytes = || place.state().current().map_or(0, |it| it.unjudged_bytes());
-            let needed_bytes = || state_bytes as u64 + ROOM_PER_UNJUDGED_BYTE * unjudged_bytes();
-            if view.pressure.disk_free_bytes.is_some_and(|free| free < needed_bytes()) {
-                return Some(view.now + SPACE_RECHECK_INTERVAL);
-            }
-            // A node that is short of disk needs its log shortened now.
-            let may_wait = !self.is_quiet(view) && !is_short_of_disk(view);
-            if may_wait && place.state().usage().agent_bytes > 0 {
-                let write_at = view.now + view.settings.checkpoint_delay;
-                self.copy = Some(self.copy_state(place, applied, write_at));
-            }
+            self.copy_state(view, place, applied);
         }
-        if let Some(copy) = self.copy.as_ref().filter(|copy| view.now < copy.write_at) {
-            return Some(copy.write_at);
+        let Stage::Copied { flush_at, .. } = self.stage else { return None };
+        if view.now < flush_at {
+            return Some(flush_at);
         }
-        if outputs.take_permit(Permit::Checkpoint) {
-            let StateCopy { position, mut state, .. } =
-                self.copy.take().unwrap_or_else(|| self.copy_state(place, applied, view.now));
+        if let Stage::Copied { position, mut state, .. } =
+            std::mem::replace(&mut self.stage, Stage::Flushing)
+        {
             state.elide(place.state());
-            self.is_encoding = true;
-            let (group, purpose) = (outputs.group, Purpose::Checkpoint);
-            outputs.push(Output::Job(Work::Encode { group, purpose, position, state }));
+            if self.generation == Generation::default() {
+                self.generation = self.new_generation();
+            }
+            let changed_bytes = self.header_bytes + self.whole_bytes + self.flushing_bytes;
+            let size_bytes = changed_bytes.min(state.size_bytes() as usize);
+            let content = Content::State { position, state, size_bytes };
+            outputs.push(Output::Flush(Part { generation: self.generation, content }));
         }
         None
     }
 
-    fn copy_state(&mut self, place: &mut Place, position: Position, write_at: Moment) -> StateCopy {
-        (self.log_bytes, self.is_wanted) = (0, false);
-        self.counted_bytes = Some(place.state().size_bytes() as usize);
-        StateCopy { position, state: Box::new(place.copy_state()), write_at }
+    fn copy_state(&mut self, view: &View, place: &mut Place, position: Position) {
+        // Only agents are worth waiting for. But replicas that began at one tick must also flush together.
+        let is_hurried =
+            is_short_of_disk(view) || (self.is_urgent && place.state().usage().agent_bytes == 0);
+        let flush_at = view.now + view.settings.checkpoint_delay * u32::from(!is_hurried);
+        self.stage = Stage::Copied { position, state: Box::new(place.state().clone()), flush_at };
+        self.flushing_bytes = std::mem::take(&mut self.log_bytes).max(self.changed_bytes);
+        self.peak_bytes = place.state().size_bytes() as usize;
+        (self.changed_since, self.due_since, self.is_wanted, self.is_urgent) = Default::default();
     }
 
-    fn due(&self, view: &View, state_bytes: usize) -> Moment {
+    fn due(&mut self, view: &View, state_bytes: usize) -> Moment {
         let settings = &view.settings;
-        let log_bytes_max = settings.checkpoint_log_bytes_min.max(LOG_PER_CHECKPOINT * self.bytes);
-        let old_bytes = self.counted_bytes.map_or(self.bytes, |it| it.min(self.bytes));
-        let has_shrunk = match is_short_of_disk(view) {
-            false => old_bytes > 2 * state_bytes + settings.checkpoint_log_bytes_min,
-            true => old_bytes + self.log_bytes > state_bytes * 5 / 4 + SHRINKAGE_BYTES_MIN,
-        };
-        if self.is_wanted || has_shrunk || self.log_bytes >= log_bytes_max {
-            view.now
-        } else if self.log_bytes >= settings.quiet_log_bytes_min.max(self.bytes / 4) {
-            self.applied_at + settings.quiet_after
-        } else {
-            self.applied_at + settings.quiet_after * SMALL_LOG_TIMEOUT
+        self.peak_bytes = self.peak_bytes.max(state_bytes);
+        let freed_bytes = self.log_bytes.max(self.changed_bytes) + self.peak_bytes - state_bytes;
+        let header_bytes = self.header_bytes.min(state_bytes);
+        let needs_room = is_short_of_disk(view) && freed_bytes > header_bytes / 4 + FREED_BYTES_MIN;
+        if self.is_urgent || needs_room {
+            return view.now;
         }
+        let worthwhile_bytes = settings.checkpoint_log_bytes_min.max(LOG_PER_HEADER * header_bytes);
+        let has_shrunk = self.peak_bytes > 2 * state_bytes + settings.checkpoint_log_bytes_min;
+        let is_due = self.is_wanted || self.whole_bytes > 0 || freed_bytes >= worthwhile_bytes;
+        let changed_since = *self.changed_since.get_or_insert(view.now);
+        let due = if is_due || has_shrunk {
+            *self.due_since.get_or_insert(view.now)
+        } else if freed_bytes >= settings.quiet_log_bytes_min.max(header_bytes / 4) {
+            let latest = changed_since + settings.quiet_after * PATIENCE;
+            (self.applied_at + settings.quiet_after).clamp(changed_since, latest)
+        } else {
+            (self.applied_at + settings.quiet_after * PATIENCE).max(changed_since)
+        };
+        Moment(due.0.next_multiple_of(settings.flush_interval().as_micros() as u64))
     }
 
-    pub fn is_quiet(&self, view: &View) -> bool {
+    fn is_quiet(&self, view: &View) -> bool {
         self.applied_at + view.settings.quiet_after <= view.now
     }
 
-    /// Writes an encoded checkpoint, and returns whether it did.
-    pub fn handle_encoded(
-        &mut self,
-        outputs: &mut OutputQueue,
-        snapshot: Snapshot,
-        applied: u64,
-    ) -> bool {
-        let Snapshot { position: Position { term, index }, data, programs } = snapshot;
-        if !std::mem::take(&mut self.is_encoding) {
-            return false;
-        }
-        outputs.push(Output::ReturnPermit(Permit::Checkpoint));
-        // A snapshot from the leader may have superseded this checkpoint, or an earlier replica on this
-        // node may have started it.
-        if !(self.index + 1..=applied).contains(&index) {
-            return false;
-        }
-        (self.index, self.bytes) = (index, data.len());
-        self.programs = programs.into_iter().collect();
-        let group = outputs.group;
-        let write = Write::Checkpoint { group, index, term, data, discards_log: false };
-        outputs.push(Output::WriteInBackground(write));
-        outputs.note(Event::Checkpointed);
-        true
+    fn handle_disk_full(&mut self, now: Moment) {
+        self.log_bytes += std::mem::take(&mut self.flushing_bytes);
+        (self.stage, self.is_wanted, self.retry_at) = (Stage::Idle, true, now + RETRY_INTERVAL);
     }
 
-    /// Copies long-lived data into new memory, as [`Place::repack`] explains.
-    pub fn repack(&mut self, place: &mut Place) {
-        if self.bytes <= REPACKED_BYTES_MAX {
-            place.repack();
+    /// Only now that the store has the copy may the log drop its entries.
+    fn handle_checkpointed(&mut self, outputs: &mut OutputQueue, copy: Opened) {
+        assert!(matches!(self.stage, Stage::Flushing), "a checkpoint has ended twice");
+        if copy.position.index > self.index || self.whole_bytes > 0 {
+            let space = Space { group: outputs.group, generation: self.generation };
+            outputs.push(Output::WriteInBackground(Write::checkpoint(space, copy.position, false)));
         }
-        (self.programs, self.logged) = (self.programs.clone(), self.logged.clone());
+        (self.stage, self.whole_bytes, self.flushing_bytes) = (Stage::Idle, 0, 0);
+        (self.index, self.header_bytes) = (copy.position.index, copy.header_bytes);
+        self.programs = copy.programs;
+        outputs.note(Event::Checkpointed);
+    }
+}
+
+impl Replica {
+    /// Makes the replica take only later generations than this. Call it before the first input.
+    pub fn after_generation(mut self, last: Generation) -> Replica {
+        self.checkpoints.last_generation = self.checkpoints.last_generation.max(last);
+        self
+    }
+
+    pub(super) fn handle_flushed(&mut self, view: &View, Flushed { generation, outcome }: Flushed) {
+        // A snapshot may have superseded the checkpoint, or an earlier replica on this node may have begun it.
+        let is_current = generation == self.checkpoints.generation;
+        match outcome {
+            Outcome::DiskFull if is_current => self.checkpoints.handle_disk_full(view.now),
+            Outcome::Checkpointed(copy, base) if is_current => {
+                if let Some(state) = copy.state.current() {
+                    self.place.handle_flushed(state, &base);
+                }
+                self.checkpoints.handle_checkpointed(&mut self.outputs, *copy);
+                if self.checkpoints.is_quiet(view) {
+                    self.free_unused_memory();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Every period of activity ends with a checkpoint, so that is the time for this. See [`Place::repack`].
+    fn free_unused_memory(&mut self) {
+        /// To repack a place whose header is larger would hold up its node for several milliseconds.
+        const REPACKED_BYTES_MAX: usize = 2 << 20;
+        let Checkpoints { header_bytes, programs, logged, .. } = &mut self.checkpoints;
+        if *header_bytes <= REPACKED_BYTES_MAX {
+            self.place.repack();
+        }
+        (*programs, *logged) = (programs.clone(), logged.clone());
+        self.raft.shrink();
+        self.lazy_follower.shrink();
+        self.outputs.shrink();
     }
 }

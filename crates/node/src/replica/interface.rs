@@ -12,6 +12,7 @@ use waypoint_place::{
 
 use crate::disk::{GroupId, Write};
 use crate::exclusion::Stance;
+use crate::flush::{Flushed, Generation, Part};
 use crate::job::{Decoded, Origin, Purpose, Work};
 use crate::packet::{Call, ExclusionMessage, Item, Lane, Notice, RaftMessage, Snapshot};
 use crate::provenance::{History, Provenance};
@@ -111,6 +112,10 @@ pub enum Input {
     MapConfirmed,
     /// The replica's old entries keep the node's log from freeing space.
     CheckpointWanted,
+    /// The node's replicas hold too many changes. Each that has more than this must flush at once.
+    FlushWanted { bytes_min: usize },
+    /// Answers [`Output::Flush`].
+    Flushed(Box<Flushed>),
     /// The node needs the memory of the applied entries up to this index.
     Trim(u64),
 }
@@ -136,6 +141,9 @@ pub enum Output {
     /// Return this number in [`Input::Synced`] once all the replica's writes so far are synced.
     AwaitSync(u64),
     Job(Work),
+    Flush(Part),
+    /// Delete this generation from the store, once all the replica's writes so far are synced.
+    Forget(Generation),
     /// Fetch the program from the node, and then handle the node's item again.
     Park(ProgramHash, NodeId, Box<Item>),
     /// Confirm that the map is current, and answer with [`Input::MapConfirmed`].
@@ -148,13 +156,12 @@ pub enum Output {
 /// Work that only a few of a node's replicas may do at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Permit {
-    Checkpoint,
     Snapshot,
     Transfer,
 }
 
 impl Permit {
-    pub const ALL: [Permit; 3] = [Permit::Checkpoint, Permit::Snapshot, Permit::Transfer];
+    pub const ALL: [Permit; 2] = [Permit::Snapshot, Permit::Transfer];
 }
 
 /// Something for the node to count or to average.
@@ -211,6 +218,9 @@ pub struct Totals {
     pub mail_bytes: usize,
     pub standstill_bytes: usize,
     pub retained_bytes: usize,
+    /// What checkpoints that began now would free, and what those that are under way will.
+    pub unflushed_bytes: usize,
+    pub flushing_bytes: usize,
 }
 
 impl Totals {
@@ -225,6 +235,8 @@ impl Totals {
         self.standstill_bytes = self.standstill_bytes + new.standstill_bytes - old.standstill_bytes;
         self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;
         self.retained_bytes = self.retained_bytes + new.retained_bytes - old.retained_bytes;
+        self.unflushed_bytes = self.unflushed_bytes + new.unflushed_bytes - old.unflushed_bytes;
+        self.flushing_bytes = self.flushing_bytes + new.flushing_bytes - old.flushing_bytes;
     }
 }
 

@@ -124,8 +124,8 @@ impl Replica {
         id: GroupId,
         stored: &StoredGroup,
     ) -> Result<VersionedState, String> {
-        if let Some(condensed) = &stored.condensed {
-            return Ok(condensed.state.clone());
+        if let Some(opened) = &stored.opened {
+            return Ok(opened.state.clone());
         }
         match &stored.checkpoint {
             Some(checkpoint) => {
@@ -151,14 +151,8 @@ impl Replica {
     ) -> Result<Replica, String> {
         let slots = Slots::of(view, id.place());
         let raft = Raft::new(view.me, &slots.configuration, stored, &view.settings)?;
-        let bytes = stored.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.data.len());
-        let mut checkpoints = Checkpoints::new(stored.base().index, bytes, state.programs());
-        if let Some(disk) = &stored.condensed {
-            let programs = disk.programs.iter().copied().chain(checkpoints.programs()).collect();
-            checkpoints = Checkpoints::new(disk.checkpoint_index, disk.checkpoint_bytes, programs);
-            checkpoints.note_applied(view.now, disk.entry_bytes);
-        }
-        checkpoints.note_logged(&stored.entries);
+        let programs = stored.opened.as_ref().map(|it| it.programs.clone());
+        let checkpoints = Checkpoints::open(stored, programs.unwrap_or_else(|| state.programs()));
         if let Some(hash) = checkpoints.programs().find(|hash| !view.has_program(*hash)) {
             return Err(format!("the program {hash} is missing"));
         }
@@ -257,6 +251,8 @@ impl Replica {
                 standstill_bytes: self.place.standstill_bytes() as usize,
                 state_bytes: self.outputs.counted_bytes as usize,
                 retained_bytes: self.raft.log().size_bytes(),
+                unflushed_bytes: self.checkpoints.unflushed_bytes(),
+                flushing_bytes: self.checkpoints.flushing_bytes(),
             },
         }
     }
@@ -369,10 +365,10 @@ impl Replica {
         assert!(self.tenure.is_none(), "only a follower takes a snapshot");
         self.place = Place::new(state);
         self.record_term = position.term;
-        self.checkpoints.restart_at(index, data.len(), programs);
-        let (group, term) = (self.outputs.group, position.term);
+        let (group, term, bytes) = (self.outputs.group, position.term, data.len());
         let write = Write::Checkpoint { group, index, term, data, discards_log: true };
         self.outputs.push(Output::Write(write));
+        self.checkpoints.restart_at(&mut self.outputs, index, bytes, programs);
         self.outputs.note(Event::SnapshotInstalled);
     }
 

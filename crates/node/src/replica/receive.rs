@@ -89,7 +89,6 @@ impl Replica {
                 );
                 self.request_turn();
             }
-            Input::Encoded(Purpose::Checkpoint, snapshot) => self.handle_checkpoint(view, snapshot),
             Input::Encoded(Purpose::Snapshot { to }, snapshot) => {
                 if let Some(follower) = self.followers.iter_mut().find(|it| it.node == to) {
                     follower.handle_snapshot_encoded(&self.raft, &mut self.outputs, snapshot);
@@ -125,6 +124,8 @@ impl Replica {
             }
             Input::MapConfirmed => self.request_turn(),
             Input::CheckpointWanted => self.checkpoints.handle_wanted(),
+            Input::FlushWanted { bytes_min } => self.checkpoints.handle_flush_wanted(bytes_min),
+            Input::Flushed(flushed) => self.handle_flushed(view, *flushed),
             Input::Trim(index) => self.trim(index),
         }
     }
@@ -295,19 +296,6 @@ impl Replica {
             && self.raft.handle_snapshot(origin.node, origin.term, decoded.position)
         {
             self.installing = Some(decoded);
-        }
-    }
-
-    /// Every period of activity ends with a checkpoint, so this is also the time to free unused memory.
-    fn handle_checkpoint(&mut self, view: &View, snapshot: Snapshot) {
-        let applied = self.raft.applied().index;
-        if self.checkpoints.handle_encoded(&mut self.outputs, snapshot, applied)
-            && self.checkpoints.is_quiet(view)
-        {
-            self.checkpoints.repack(&mut self.place);
-            self.raft.shrink();
-            self.lazy_follower.shrink();
-            self.outputs.shrink();
         }
     }
 }

@@ -12,6 +12,7 @@
 //! ```
 
 mod convert;
+mod flush;
 #[cfg(test)]
 mod tests;
 mod v10;

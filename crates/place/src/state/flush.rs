@@ -25,7 +25,7 @@ impl State {
     pub fn open(base: &Arc<dyn Base>) -> Result<State, Malformed> {
         let missing = || Malformed("they have no header".to_owned());
         let (mut state, totals): (State, _) =
-            encoding::decode(FORMAT_VERSION, &base.get(keys::HEADER).ok_or_else(missing)?)?;
+            encoding::decode(FORMAT_VERSION, &crate::store::header::read(&**base).ok_or_else(missing)?)?;
         *state.tables.catch_up() = Tables::flushed(totals, base);
         Ok(state)
     }

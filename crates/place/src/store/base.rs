@@ -20,7 +20,7 @@ pub trait Base: Send + Sync {
 }
 
 /// A base for hosts that have no disk. A copy is cheap, and does not see later changes.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MemoryBase(OrdMap<Arc<[u8]>, Arc<[u8]>>);
 
 impl MemoryBase {

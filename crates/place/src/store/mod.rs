@@ -7,6 +7,7 @@
 pub mod base;
 pub mod clauses;
 pub mod footprint;
+pub mod header;
 pub mod keys;
 pub mod rows;
 pub mod table;

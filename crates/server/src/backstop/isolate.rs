@@ -124,7 +124,7 @@ fn run_child(
 }
 
 fn be_child(parent: Pid, unpaid_time_max: Duration, work: &mut dyn FnMut()) -> ! {
-    close_all_files();
+    close_all_but_plain_files();
     let _ = process::set_parent_process_death_signal(Some(Signal::KILL));
     // If memory runs out, the kernel should kill this process and not the node.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
@@ -140,13 +140,19 @@ fn be_child(parent: Pid, unpaid_time_max: Duration, work: &mut dyn FnMut()) -> !
     exit_child(None)
 }
 
-/// The child must not keep the node's ports, connections or lock on its data.
-fn close_all_files() {
-    // SAFETY: nothing that owns one of these files runs in the child.
-    unsafe {
-        if libc::syscall(libc::SYS_close_range, 0, u32::MAX, 0) != 0 {
-            let count = process::getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
-            (0..count as i32).for_each(|file| _ = libc::close(file));
+/// The child must not keep the node's ports, connections, standard streams or lock on its data directory. But a
+/// step may read the store, whose files are open.
+fn close_all_but_plain_files() {
+    let entries = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let files: Vec<i32> = entries.filter_map(|it| it.file_name().to_str()?.parse().ok()).collect();
+    for file in files {
+        // SAFETY: zeros are a valid `stat`, and nothing that owns a file that is closed runs in the child.
+        unsafe {
+            let mut status: libc::stat = std::mem::zeroed();
+            libc::fstat(file, &mut status);
+            if file <= libc::STDERR_FILENO || status.st_mode & libc::S_IFMT != libc::S_IFREG {
+                libc::close(file);
+            }
         }
     }
 }

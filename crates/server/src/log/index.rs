@@ -3,7 +3,6 @@
 //! start.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
 use waypoint_node::GroupId;
@@ -27,10 +26,6 @@ impl Location {
     /// The oldest segment that is needed to read the item.
     fn oldest_segment(self) -> u64 {
         self.sources.map_or(self.segment, |sources| sources.oldest_segment)
-    }
-
-    fn segments(self) -> RangeInclusive<u64> {
-        self.oldest_segment()..=self.segment
     }
 
     /// The space that a full copy of the item would take, without deduplication.
@@ -92,23 +87,15 @@ impl Index {
         }
     }
 
-    /// The items of each group, and the blobs.
-    pub fn groups(&self) -> impl ExactSizeIterator<Item = &BTreeMap<Key, Location>> {
-        self.by_group.values()
+    /// Each group's items come in the order of their keys.
+    pub fn items(&self) -> impl Iterator<Item = (&Key, &Location)> {
+        self.by_group.values().flatten()
     }
 
     #[cfg(test)]
     pub fn deduplicated(&self) -> impl Iterator<Item = (Key, Location)> {
         let items = self.by_group.values().flatten().filter(|(_, it)| it.sources.is_some());
         items.map(|(key, location)| (*key, *location))
-    }
-
-    /// The size of the largest checkpoint of any other group.
-    pub fn largest_checkpoint_bytes(&self, except: GroupId) -> usize {
-        let others = self.by_group.iter().filter(|(group, _)| **group != Some(except));
-        let checkpoints =
-            others.filter_map(|(group, items)| items.get(&Key::Group((*group)?, Part::Checkpoint)));
-        checkpoints.map(|location| location.whole_bytes()).max().unwrap_or(0)
     }
 
     /// Returns the groups that have entries which need this segment or an older one.
@@ -126,32 +113,10 @@ impl Index {
         let items =
             self.by_group.values().flat_map(|it| it.iter().take_while(|it| may_be_old(it.0)));
         let items = items.filter(|(_, location)| location.oldest_segment() <= segment);
-        in_order(items)
+        let mut items: Vec<_> = items.map(|(key, location)| (*key, *location)).collect();
+        items.sort_unstable_by_key(|(_, location)| (location.segment, location.offset));
+        items
     }
-
-    /// The same for the items that may need this very segment.
-    pub fn items_in(&self, segment: u64) -> Vec<(Key, Location)> {
-        in_order(
-            self.by_group.values().flatten().filter(|(_, it)| it.segments().contains(&segment)),
-        )
-    }
-
-    /// The size of those items, for each segment that has any.
-    pub fn bytes_by_segment(&self) -> BTreeMap<u64, usize> {
-        let mut sizes = BTreeMap::new();
-        for location in self.by_group.values().flat_map(BTreeMap::values) {
-            location
-                .segments()
-                .for_each(|it| *sizes.entry(it).or_default() += location.whole_bytes());
-        }
-        sizes
-    }
-}
-
-fn in_order<'a>(items: impl Iterator<Item = (&'a Key, &'a Location)>) -> Vec<(Key, Location)> {
-    let mut items: Vec<_> = items.map(|(key, location)| (*key, *location)).collect();
-    items.sort_unstable_by_key(|(_, location)| (location.segment, location.offset));
-    items
 }
 
 impl Tally {

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use waypoint_node::{BlobKey, Checkpoint, Condenser, Entry, GroupId, Stored, Write};
+use waypoint_node::{BlobKey, Checkpoint, Entry, GroupId, Stored, Write};
 
 use super::frame::Draft;
 
@@ -86,41 +86,29 @@ fn add(draft: &mut Draft, write: &Write) {
     }
 }
 
-/// Adds all the items of one group, or all the blobs, in the order of their keys. Returns `None` if a
-/// value is not one that [`draft_of`] makes.
-pub fn add_items(
-    stored: &mut Stored,
-    mut condenser: Condenser,
-    items: impl Iterator<Item = (Key, Bytes)>,
-) -> Option<()> {
-    let mut id = None;
-    for (key, value) in items {
-        id = key.group();
-        let (group, part) = match key {
-            Key::Group(group, part) => (stored.groups.entry(group).or_default(), part),
-            Key::Blob(key) => {
-                stored.blobs.insert(key, value);
-                continue;
-            }
-        };
-        match part {
-            Part::HardState => {
-                (group.term, group.vote, group.commit, group.led_term) = split(&value)?.0
-            }
-            Part::Exclusion => group.exclusion = split(&value)?.0,
-            Part::Provenance => group.provenance = split(&value)?.0,
-            Part::Checkpoint => {
-                let ((index, term), data) = split(&value)?;
-                group.checkpoint = Some(Checkpoint { index, term, data });
-            }
-            Part::Entry(index) => {
-                let ((term, programs), data) = split(&value)?;
-                condenser.push(group, Entry { index, term, data, programs });
-            }
+/// A group's entries must come in order. Returns `None` if the value is not one that [`draft_of`] makes.
+pub fn add_item(stored: &mut Stored, key: Key, value: Bytes) -> Option<()> {
+    let (group, part) = match key {
+        Key::Group(group, part) => (stored.groups.entry(group).or_default(), part),
+        Key::Blob(key) => {
+            stored.blobs.insert(key, value);
+            return Some(());
         }
-    }
-    if let Some(group) = id.and_then(|id| stored.groups.get_mut(&id)) {
-        condenser.finish(group);
+    };
+    match part {
+        Part::HardState => {
+            (group.term, group.vote, group.commit, group.led_term) = split(&value)?.0
+        }
+        Part::Exclusion => group.exclusion = split(&value)?.0,
+        Part::Provenance => group.provenance = split(&value)?.0,
+        Part::Checkpoint => {
+            let ((index, term), data) = split(&value)?;
+            group.checkpoint = Some(Checkpoint { index, term, data });
+        }
+        Part::Entry(index) => {
+            let ((term, programs), data) = split(&value)?;
+            group.entries.push(Entry { index, term, data, programs });
+        }
     }
     Some(())
 }

@@ -28,9 +28,8 @@ const BUDGET_BYTES_MIN: usize = 32 << 20;
 const BUDGET_BYTES_MAX: usize = 512 << 20;
 const SEGMENTS_PER_BUDGET: usize = 16;
 
-/// Every checkpoint is written or copied again in each cycle through the segments. A budget of this
-/// many times their size keeps that work a small share of all writes, however large the places
-/// grow.
+/// Code is copied again in each cycle through the segments. A budget of this many times its size keeps that
+/// work a small share of all writes.
 const BUDGET_PER_SETTLED_BYTE: usize = 5;
 
 /// Less garbage than this is not worth waking an idle node for.
@@ -92,24 +91,8 @@ impl<F: Files> Log<F> {
     }
 
     /// Measures how much the log could write now.
-    pub(super) fn free_bytes(&mut self) -> Result<usize, LogError> {
+    fn free_bytes(&mut self) -> Result<usize, LogError> {
         Ok(self.files.available_bytes()?.saturating_add(self.spare_bytes() + self.tail_bytes()))
-    }
-
-    /// Frees segments until the log could write this much, and returns whether it could.
-    pub(super) fn make_room_for(&mut self, bytes: usize) -> Result<bool, LogError> {
-        // A frame takes whole blocks, so some of what is not live cannot be freed.
-        let kept_bytes = self.index.tally.live_bytes() + self.tail_bytes() + GARBAGE_BYTES_MIN;
-        if self.free_bytes()?.saturating_add(self.used_bytes().saturating_sub(kept_bytes)) >= bytes
-        {
-            for _ in 1..self.segments.len() {
-                if self.free_bytes()? < bytes {
-                    self.free_oldest()?;
-                }
-            }
-        }
-        self.remove_spares()?;
-        Ok(self.free_bytes()? >= bytes)
     }
 
     /// The space as it was last measured.
@@ -121,8 +104,8 @@ impl<F: Files> Log<F> {
         }
     }
 
-    /// The most that the log should take of a small disk. The rest is for the checkpoints that must be
-    /// written before any segment can be freed, and for what is written meanwhile.
+    /// The most that the log should take of a small disk. The rest is for the flushes that must be
+    /// done before any segment can be freed, and for what is written meanwhile.
     fn affordable_bytes(&self) -> usize {
         let least = self.index.tally.settled_bytes * 5 / 4 + 2 * self.space.segment_bytes();
         (self.space.usable_bytes.saturating_sub(LOW_WATER_BYTES) / 3).max(least)
@@ -161,7 +144,7 @@ impl<F: Files> Log<F> {
         let too_old = self.segments.iter().rposition(|segment| {
             newer_bytes += segment.size_bytes;
             newer_bytes > reach_bytes
-                || segment.number <= self.space.asked_through.max(self.hollowed_through)
+                || segment.number <= self.space.asked_through
         });
         self.segments.range(too_old.map_or(0, |position| position + 1)..)
     }
@@ -225,7 +208,7 @@ impl<F: Files> Log<F> {
             self.files.remove(RESERVE_FILE)?;
         }
         self.remove_spares()?;
-        if self.is_mostly_garbage() { self.shrink(|| true) } else { self.hollow_segments() }
+        if self.is_mostly_garbage() { self.shrink(|| true) } else { Ok(()) }
     }
 
     /// Measures the free space. The result is never [`Room::Full`], which only a failed write can
@@ -253,22 +236,6 @@ impl<F: Files> Log<F> {
     fn free_oldest(&mut self) -> Result<(), LogError> {
         let oldest_needed = self.segments[0].end.max(self.next.oldest_needed);
         let items = self.index.items_through(self.segments[0].number);
-        if let Err(error) = self.copy_forward(items, oldest_needed) {
-            // The caller tries again later, and may then find room.
-            if matches!(error, LogError::Full) {
-                self.hollow_segments()?;
-            }
-            return Err(error);
-        }
-        self.release_unneeded()
-    }
-
-    /// Writes these items again, in a new frame.
-    pub(super) fn copy_forward(
-        &mut self,
-        items: Vec<(Key, Location)>,
-        oldest_needed: Sequence,
-    ) -> Result<(), LogError> {
         // A large write that fails would leave the disk with no space at all.
         let bytes: usize = items.iter().map(|(_, location)| location.whole_bytes()).sum();
         if bytes > GARBAGE_BYTES_MIN && bytes > self.free_bytes()? {
@@ -279,7 +246,8 @@ impl<F: Files> Log<F> {
             let (value, bytes) = read_value(&mut self.files, self.segments.iter(), location)?;
             draft.put_again(key, value, bytes);
         }
-        self.append(&[&draft], oldest_needed).map(drop)
+        self.append(&[&draft], oldest_needed)?;
+        self.release_unneeded()
     }
 
     pub(super) fn release_unneeded(&mut self) -> Result<(), LogError> {

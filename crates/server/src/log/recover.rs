@@ -11,7 +11,7 @@
 //! becomes idle or is closed ends with an empty frame, the *end marker*, whose loss does not
 //! matter.
 
-use waypoint_node::{Condenser, Stored};
+use waypoint_node::Stored;
 
 use super::LogError;
 use super::deduplicate::read_value;
@@ -50,18 +50,11 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
     }
     replay.check()?;
     drop(bytes);
-    // The values are read only now, one group at a time, because together they may not fit in memory.
+    // The values are read only now, because most of what the segments hold has been replaced.
     let mut stored = Stored::default();
-    for locations in replay.index.groups() {
-        let mut failure = Ok(());
-        let items = locations.iter().map_while(|(key, location)| {
-            let read = read_value(files, replay.segments.iter(), *location);
-            Some((*key, read.map_err(|error| failure = Err(error)).ok()?.1))
-        });
-        let added =
-            item::add_items(&mut stored, Condenser::new(replay.index.groups().len()), items);
-        failure?;
-        added.ok_or(LogError::Senseless)?;
+    for (key, location) in replay.index.items() {
+        let (_, value) = read_value(files, replay.segments.iter(), *location)?;
+        item::add_item(&mut stored, *key, value).ok_or(LogError::Senseless)?;
     }
     Ok((replay, stored))
 }

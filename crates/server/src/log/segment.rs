@@ -16,8 +16,6 @@ pub struct Segment {
     pub used_bytes: usize,
     /// The sequence number that follows that of the segment's last frame.
     pub end: Sequence,
-    /// Whether it has been found to hold no values any more. See `hollow.rs`.
-    pub is_hollow: bool,
     /// The open file, once the segment has bytes that deduplication can find.
     pub cached: Option<Arc<dyn CachedFile>>,
 }
@@ -32,7 +30,6 @@ impl Segment {
             size_bytes,
             used_bytes: 0,
             end: Sequence::default(),
-            is_hollow: false,
             cached: None,
         }
     }

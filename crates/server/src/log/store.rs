@@ -78,8 +78,6 @@ pub struct Log<F> {
     /// Whether a write failed for lack of space. That write may still have left a complete frame,
     /// so the next frame must overwrite it instead of going to another segment.
     pub(super) must_overwrite: bool,
-    /// The newest segment that has been hollowed. No new entry may refer to it, or to an older one.
-    pub(super) hollowed_through: u64,
     /// Whether the last frame is one whose loss would not matter.
     has_end_marker: bool,
     are_names_synced: bool,
@@ -107,7 +105,6 @@ impl<F: Files> Log<F> {
             space,
             next: Header { sequence: next, oldest_needed },
             must_overwrite: false,
-            hollowed_through: 0,
             has_end_marker: true,
             are_names_synced: false,
             last_number,
@@ -125,7 +122,6 @@ impl<F: Files> Log<F> {
             batches.iter().map(|it| it.prepare(&self.deduplicator)).collect();
         // A segment may have been freed since another thread referred to it.
         let oldest = self.segments.front().map_or(u64::MAX, |segment| segment.number);
-        let oldest = oldest.max(self.hollowed_through + 1);
         let in_full: Vec<Prepared>;
         if prepared.iter().any(|it| it.draft.refers_before(oldest)) {
             in_full = batches.iter().map(|batch| batch.prepare_in_full()).collect();

@@ -15,7 +15,6 @@ use waypoint_node::{DiskSpace, Room, Write, WriteNumber};
 use super::batch::Batch;
 use super::deduplicate::Deduplicator;
 use super::files::{Files, Progress};
-use super::postpone::Postponed;
 use super::{Directory, Log, LogError};
 use crate::inbox::{Inbox, Input};
 use crate::pool::Pool;
@@ -114,7 +113,7 @@ pub(super) fn write_or_halt(
         meters,
         room,
         space: None,
-        postponed: Postponed::default(),
+        store_bytes: 0,
         measured_at,
         busy_at,
     };
@@ -127,13 +126,14 @@ struct Writer<F> {
     queue: Receiver<Arc<Batch>>,
     /// A batch that was taken from the queue, and left for the next frame.
     deferred: Option<Arc<Batch>>,
-    postponed: Postponed,
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
     /// The state of the disk's free space that was last reported to the node.
     room: Room,
     /// The space that was last reported to the node.
     space: Option<DiskSpace>,
+    /// The size of the store when the free space was last measured.
+    store_bytes: u64,
     measured_at: Instant,
     busy_at: Instant,
 }
@@ -158,7 +158,6 @@ impl<F: Files> Writer<F> {
             if self.measured_at.elapsed() >= MEASURE_INTERVAL {
                 self.measure_room()?;
             }
-            unless_full(self.postponed.retry(&mut self.log))?;
             self.report_space();
         }
     }
@@ -188,7 +187,7 @@ impl<F: Files> Writer<F> {
     fn timeout(&self) -> Duration {
         if self.watermark.as_ref().is_some_and(WatermarkFile::is_behind) {
             QUIET_AFTER
-        } else if self.room != Room::Plenty || !self.postponed.is_empty() {
+        } else if self.room != Room::Plenty {
             MEASURE_INTERVAL
         } else if self.log.is_mostly_garbage() || !self.log.has_end_marker() {
             IDLE_AFTER
@@ -214,15 +213,16 @@ impl<F: Files> Writer<F> {
         }
         match self.write_to_log(&batches) {
             Err(LogError::Full) => return self.commit_when_there_is_room(batches),
-            written => self.report_synced(&written?),
+            written => written?,
         }
+        self.report_synced(&batches);
         self.meters.sync_times.lock().record(self.busy_at - began);
         Ok(())
     }
 
     fn commit_when_there_is_room(&mut self, mut batches: Vec<Arc<Batch>>) -> Result<(), LogError> {
         batches.extend(self.deferred.take());
-        let written = loop {
+        loop {
             unless_full(self.log.make_room())?;
             match self.write_to_log(&batches) {
                 Err(LogError::Full) => self.report_room(Room::Full),
@@ -238,19 +238,16 @@ impl<F: Files> Writer<F> {
                     Err(TryRecvError::Disconnected) => return Ok(()),
                 }
             }
-        };
-        self.report_synced(&written);
+        }
+        self.report_synced(&batches);
         self.measure_room()
     }
 
-    /// Returns the batches without what has been postponed.
-    fn write_to_log(&mut self, batches: &[Arc<Batch>]) -> Result<Vec<Arc<Batch>>, LogError> {
-        self.postponed.commit(&mut self.log, batches, |log, batches| {
-            if let Some(watermark) = &mut self.watermark {
-                watermark.lower(batches.iter().flat_map(|batch| &batch.writes));
-            }
-            log.commit(batches)
-        })
+    fn write_to_log(&mut self, batches: &[Arc<Batch>]) -> Result<(), LogError> {
+        if let Some(watermark) = &mut self.watermark {
+            watermark.lower(batches.iter().flat_map(|batch| &batch.writes));
+        }
+        self.log.commit(batches)
     }
 
     fn report_synced(&mut self, batches: &[Arc<Batch>]) {
@@ -300,7 +297,7 @@ impl<F: Files> Writer<F> {
     }
 
     fn measure_room(&mut self) -> Result<(), LogError> {
-        unless_full(self.log.relieve())?;
+        self.store_bytes = self.meters.store_bytes();
         self.measured_at = Instant::now();
         let room = self.log.measure_room()?;
         self.report_room(room);
@@ -310,7 +307,8 @@ impl<F: Files> Writer<F> {
 
     /// Tells the node of any change that is large enough to matter.
     fn report_space(&mut self) {
-        let space = self.log.disk_space();
+        let mut space = self.log.disk_space();
+        space.usable_bytes = space.usable_bytes.saturating_add(self.store_bytes);
         let differs = |old: u64, new: u64| old.abs_diff(new) > (old.min(new) / 64).max(1 << 20);
         if self.space.is_none_or(|old| {
             differs(old.free_bytes, space.free_bytes)

@@ -9,9 +9,8 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use waypoint_node::{Entry, GroupId, METADATA_GROUP, Node, NodeId, Write};
-use waypoint_place::{PlaceId, State, VersionedState};
+use waypoint_place::{Malformed, PlaceId, State, VersionedState};
 
 use super::Checked;
 use super::replicas::Replicas;
@@ -21,7 +20,7 @@ use crate::world::Log;
 pub struct Elision {
     /// The checkpoints written in this turn. They are checked at its end, once the later states
     /// that justify their elisions have been seen.
-    checkpoints: Vec<(PlaceId, u64, Bytes)>,
+    checkpoints: Vec<(PlaceId, u64, Result<VersionedState, Malformed>)>,
     /// The size of each entry's first copy, by group, term and index. A smaller copy has been
     /// elided.
     entry_bytes: BTreeMap<(GroupId, u64, u64), usize>,
@@ -50,9 +49,8 @@ impl Elision {
                 let elided = entries.iter().filter(|entry| self.is_elided(*group, entry));
                 log.count("payload elision: elided entry stored", elided.count() as u64);
             }
-            // A metadata group has no agents, and when it is founded again its indexes start afresh.
-            Write::Checkpoint { group, index, data, .. } if PlaceId(group.0) != METADATA_GROUP => {
-                self.checkpoints.push((PlaceId(group.0), *index, data.clone()));
+            Write::Checkpoint { group, index, data, discards_log: true, .. } => {
+                self.note_checkpoint(group.place(), *index, VersionedState::decode(data));
             }
             Write::HardState { group, term, vote, .. } => {
                 let place = PlaceId(group.0);
@@ -65,6 +63,13 @@ impl Elision {
         }
     }
 
+    pub fn note_checkpoint(&mut self, place: PlaceId, index: u64, state: Result<VersionedState, Malformed>) {
+        // A metadata group has no agents, and when it is founded again its indexes start afresh.
+        if place != METADATA_GROUP {
+            self.checkpoints.push((place, index, state));
+        }
+    }
+
     fn is_elided(&mut self, group: GroupId, entry: &Entry) -> bool {
         let first = self.entry_bytes.entry((group, entry.term, entry.index));
         entry.data.len() < *first.or_insert(entry.data.len())
@@ -72,10 +77,9 @@ impl Elision {
 
     /// Checks the checkpoints of this turn. Call this at the end of a node's turn.
     pub fn check(&mut self, id: NodeId, replicas: &mut Replicas, log: &mut Log) -> Checked {
-        for (place, index, data) in self.checkpoints.drain(..) {
+        for (place, index, state) in self.checkpoints.drain(..) {
             let failure = |error| format!("in a checkpoint of {place:?}: {error}");
-            let state = VersionedState::decode(&data).map_err(|it| failure(it.to_string()))?;
-            let state = state.into_current();
+            let state = state.map_err(|it| failure(it.to_string()))?.into_current();
             log.count("payload elision: hollow checkpoint written", u64::from(is_hollow(&state)));
             replicas.check_state(id, place, index, &state).map_err(failure)?;
         }

@@ -9,6 +9,7 @@ mod forger;
 mod host;
 mod log;
 mod network;
+mod store;
 mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use waypoint_node::{
-    ClusterMap, Job, Lane, NodeId, ReplicaBatch, Request, RequestId, Response, Room, Settings,
+    ClusterMap, Flush, FlushDone, Job, Lane, NodeId, ReplicaBatch, Request, RequestId, Response, Room, Settings,
     WriteNumber,
 };
 use waypoint_place::PlaceId;
@@ -87,6 +88,7 @@ enum Event {
 enum Local {
     Turn,
     Sync(WriteNumber),
+    Flush(Flush),
     Input(Input),
 }
 
@@ -99,6 +101,7 @@ enum Input {
     Synced(WriteNumber),
     Batch(ReplicaBatch),
     Job(Job),
+    Flushed(FlushDone),
     SetAside(PlaceId),
     Request(RequestId, Request),
     Cancel(RequestId),
@@ -170,6 +173,7 @@ impl World {
             Event::Local { node, event: Local::Sync(number), .. } => {
                 return self.sync(node, number);
             }
+            Event::Local { node, event: Local::Flush(flush), .. } => return self.flush(node, flush),
             Event::Local { node, event: Local::Input(input), .. } => self.give(node, input),
         }
         Ok(())

@@ -93,6 +93,7 @@ impl World {
                     node.handle_batch_done(now, batch);
                 }
                 Input::Job(job) => node.handle_job_done(now, job.run()),
+                Input::Flushed(done) => node.handle_flushed(now, done),
                 Input::SetAside(place) => node.handle_set_aside(now, place),
                 Input::Cancel(request_id) => node.cancel_request(request_id),
                 Input::Room(room) => node.handle_room(now, room),
@@ -175,6 +176,7 @@ impl World {
                     self.random.micros(100..=self.pace.job_us) + self.host(node).job_slowness;
                 self.schedule_at(node, time, Local::Input(Input::Job(job)));
             }
+            Output::Flush(flush) => self.begin_flush(node, flush),
             Output::Respond { id, response } => {
                 self.log.note(Everything, format_args!("{node} -> {id:?} {response:?}"));
                 self.log.digest(&id.0.to_le_bytes());

@@ -16,6 +16,7 @@ use waypoint_map::{
 use waypoint_place::{Command, Moment, PlaceId, Reply, State, Timestamp};
 
 use crate::disk::{Entry, Stored, Write};
+use crate::flush::{Flush, Flushed, Store};
 use crate::job::{Done, Job};
 use crate::packet::{Call, ExclusionMessage, Item, Notice, RaftMessage};
 use crate::replica::{Input, Output, Replica, RunSummary, View};
@@ -99,7 +100,11 @@ impl Group {
         self.starts += 1;
         self.host(node).has_crashed = false;
         let (incarnation, seed) = (Incarnation([self.starts; 8]), [self.starts; 32]);
-        let stored = self.hosts[&id].disk.groups.get(&PLACE.into()).cloned().unwrap_or_default();
+        let (mut disk, store) = (self.disk(node).clone(), self.disk(node).store.clone());
+        disk.open_states(&store).unwrap();
+        disk.finish_checkpoints();
+        let generation = store.spaces().last().map(|it| it.generation).unwrap_or_default();
+        let stored = disk.groups.remove(&PLACE.into()).unwrap_or_default();
         let state = match stored.checkpoint {
             Some(_) => Replica::stored_state(&self.map, PLACE.into(), &stored).unwrap(),
             // This has today's version, so that the transcripts need not begin with the record that raises it.
@@ -110,7 +115,7 @@ impl Group {
         let lost = self.host(node).lost.take();
         let view = View { incarnation, ..self.view(id) };
         self.host(node).process = Some(Process {
-            replica: Replica::open(&view, PLACE.into(), &stored, state, lost, seed).unwrap(),
+            replica: Replica::open(&view, PLACE.into(), &stored, state, lost, seed).unwrap().after_generation(generation),
             incarnation,
             summary: RunSummary::default(),
             inputs: Vec::new(),
@@ -357,6 +362,12 @@ impl Group {
             }
             Output::AwaitSync(number) => self.give(id.0, Input::Synced(number)),
             Output::WantPermit(permit) => self.give(id.0, Input::Permit(permit)),
+            Output::Flush(part) => {
+                let generation = part.generation;
+                let mut done = Flush::of(PLACE.into(), part).run(&mut self.disk(id.0).store);
+                let outcome = done.0.remove(0).1.unwrap();
+                self.give(id.0, Input::Flushed(Box::new(Flushed { generation, outcome })));
+            }
             Output::Job(work) => match Job(work).run().0 {
                 Done::Encoded { purpose, snapshot, .. } => {
                     self.give(id.0, Input::Encoded(purpose, snapshot));

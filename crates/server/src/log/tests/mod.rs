@@ -44,9 +44,6 @@ fn upkeep(log: &mut Log<impl Files>, model: &mut Model) -> Result<(), LogError> 
         0 => log.shrink(|| model.random.u8(..8) > 0)?,
         1 => log.add_end_marker()?,
         2..10 => _ = log.measure_room()?,
-        10..14 if log.segment_count() > 2 => {
-            log.hollow(model.random.usize(..log.segment_count() - 1))?
-        }
         _ => _ = log.ask_for_checkpoints(),
     }
     while log.reclaim()? && model.random.u8(..4) > 0 {}

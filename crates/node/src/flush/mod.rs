@@ -1,0 +1,127 @@
+//! Flushes, which move what the replicas have applied from memory and the log into the host's store.
+//!
+//! The log is the only write-ahead log. A *flush* writes the changes of many replicas to the store at once,
+//! because it costs several syncs however small it is. Each replica then writes a small record to the log, which
+//! names its place in the store and drops the entries that are in there.
+//!
+//! ```text
+//! replicas ── parts ──► Flusher ── one flush ──► store
+//!     │◄───────────────── new bases ───────────────┘
+//!     └── generation and position ──► log
+//! ```
+//!
+//! So after a crash the store may be ahead of the log's record, but never behind it, and never ahead of the
+//! log's last entry. Anything else is damage (`start.rs`). The log alone says which generation of a group is in
+//! use. Any other is *forgotten*, once the log's word is synced, and the store then deletes its keys.
+
+mod job;
+mod start;
+mod store;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use waypoint_place::Moment;
+
+pub use self::job::{Content, Flush, FlushDone, Flushed, Opened, Outcome, Part};
+pub use self::store::{DiskFull, Generation, MemoryStore, Space, SpaceSetter, Store};
+use crate::disk::{GroupId, Stored};
+
+/// How long a part waits for those of the other replicas that are due at the same moment.
+const GATHERING_TIME: Duration = Duration::from_millis(15);
+/// How long to wait after the disk has had no room for a flush.
+pub const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Gathers parts into flushes, of which one is under way at a time. Parts are stored in the order they came.
+#[derive(Default)]
+pub struct Flusher {
+    /// A space without content is to be forgotten.
+    waiting: VecDeque<(Space, Option<Content>)>,
+    due: Moment,
+    is_flushing: bool,
+    /// The spaces that may have keys, and that nobody has given up.
+    spaces: BTreeSet<Space>,
+    last_generations: BTreeMap<GroupId, Generation>,
+}
+
+impl Flusher {
+    pub fn recover(stored: &Stored, now: Moment) -> Flusher {
+        let mut flusher = Flusher::default();
+        for &space in &stored.spaces {
+            flusher.note(space);
+            let in_use = stored.groups.get(&space.group).and_then(|it| it.generation());
+            if in_use != Some(space.generation) {
+                flusher.give_up(space);
+                flusher.forget(now, space);
+            }
+        }
+        flusher
+    }
+
+    fn note(&mut self, space: Space) {
+        let last = self.last_generations.entry(space.group).or_default();
+        *last = space.generation.max(*last);
+        self.spaces.insert(space);
+    }
+
+    /// A new replica of the group must take later generations than this.
+    pub fn last_generation(&self, group: GroupId) -> Generation {
+        self.last_generations.get(&group).copied().unwrap_or_default()
+    }
+
+    pub fn spaces_of(&self, group: GroupId) -> Vec<Space> {
+        self.spaces.iter().copied().filter(|space| space.group == group).collect()
+    }
+
+    pub fn add(&mut self, now: Moment, group: GroupId, Part { generation, content }: Part) {
+        self.note(Space { group, generation });
+        self.enqueue(now, Space { group, generation }, Some(content));
+    }
+
+    /// Returns whether the space has yet to be forgotten, which is then up to the caller.
+    pub fn give_up(&mut self, space: Space) -> bool {
+        self.spaces.remove(&space)
+    }
+
+    /// The synced log must no longer name the space.
+    pub fn forget(&mut self, now: Moment, space: Space) {
+        self.enqueue(now, space, None);
+    }
+
+    fn enqueue(&mut self, now: Moment, space: Space, content: Option<Content>) {
+        if self.waiting.is_empty() {
+            self.due = now + GATHERING_TIME;
+        }
+        self.waiting.push_back((space, content));
+    }
+
+    pub fn next_deadline(&self) -> Option<Moment> {
+        (!self.is_flushing && !self.waiting.is_empty()).then_some(self.due)
+    }
+
+    /// Begins a flush if one is due. It has at most about `bytes_max`, unless one part is larger.
+    pub fn poll_flush(&mut self, now: Moment, bytes_max: usize, live_bytes: u64) -> Option<Flush> {
+        self.next_deadline().filter(|due| *due <= now)?;
+        let mut bytes = 0;
+        let fitting = self.waiting.iter().take_while(|(_, content)| {
+            bytes += content.as_ref().map_or(0, Content::size_bytes);
+            bytes <= bytes_max
+        });
+        let count = fitting.count().max(1);
+        self.is_flushing = true;
+        Some(Flush { parts: self.waiting.drain(..count).collect(), live_bytes })
+    }
+
+    /// Returns the answers for the replicas.
+    pub fn handle_done(&mut self, now: Moment, done: FlushDone) -> Vec<(GroupId, Flushed)> {
+        assert!(std::mem::take(&mut self.is_flushing), "the host has made up a flush");
+        let mut answers = Vec::new();
+        for (space @ Space { group, generation }, outcome) in done.0 {
+            match outcome {
+                Some(outcome) => answers.push((group, Flushed { generation, outcome })),
+                None => self.forget(now + RETRY_INTERVAL, space),
+            }
+        }
+        answers
+    }
+}

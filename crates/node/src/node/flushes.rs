@@ -1,0 +1,67 @@
+//! The node's part in flushes, which the crate's module `flush` explains.
+
+use std::time::Duration;
+
+use waypoint_place::Moment;
+
+use super::Node;
+use crate::disk::{GroupId, Write};
+use crate::flush::{FlushDone, Space};
+use crate::interface::Output;
+use crate::now::Now;
+use crate::replica::Input;
+use crate::writer::Held;
+
+/// How often replicas are asked to flush while they hold too much together.
+const DEMAND_INTERVAL: Duration = Duration::from_millis(100);
+/// A flush takes at most this part of the free space. On a tight disk, a part that does not fit then holds up no other.
+const FREE_DISK_FRACTION: u64 = 4;
+
+impl Node {
+    /// Takes the result of an [`Output::Flush`].
+    pub fn handle_flushed(&mut self, now: Now, done: FlushDone) {
+        self.note_input(now);
+        for (group, flushed) in self.flusher.handle_done(now.moment, done) {
+            self.scheduler.post(group, Input::Flushed(Box::new(flushed)));
+        }
+    }
+
+    /// Nothing goes into the store until the log has something too. A store without a log counts as damaged.
+    pub(super) fn flush_deadline(&self) -> Option<Moment> {
+        self.flusher.next_deadline().filter(|_| self.synced_map_version > 0)
+    }
+
+    pub(super) fn advance_flushes(&mut self) {
+        let (now, load) = (self.now.moment, self.scheduler.load());
+        if load.unflushed_bytes > self.settings.flush_bytes && self.demand_flushes_at <= now {
+            self.demand_flushes_at = now + DEMAND_INTERVAL;
+            // Those that hold less have under half of it between them.
+            let bytes_min = load.unflushed_bytes / self.scheduler.replica_count() / 2;
+            for id in self.scheduler.ids().collect::<Vec<_>>() {
+                self.scheduler.post(id, Input::FlushWanted { bytes_min });
+            }
+        }
+        if self.flush_deadline().is_some() {
+            let room_bytes = self.disk_space.map_or(u64::MAX, |it| it.free_bytes);
+            let bytes_max = self.settings.flush_bytes.min((room_bytes / FREE_DISK_FRACTION) as usize);
+            if let Some(flush) = self.flusher.poll_flush(now, bytes_max, load.state_bytes as u64) {
+                self.outputs.push(Output::Flush(flush));
+            }
+        }
+    }
+
+    /// Deletes a closed replica from the log and the store.
+    pub(super) fn delete_group(&mut self, group: GroupId) {
+        self.writer.write(Write::DropGroup { group });
+        self.flusher.spaces_of(group).into_iter().for_each(|space| self.forget_once_synced(space));
+    }
+
+    pub(super) fn forget_once_synced(&mut self, space: Space) {
+        let write = self.writer.latest();
+        match self.flusher.give_up(space) {
+            true if self.writer.is_synced(write) => self.flusher.forget(self.now.moment, space),
+            true => self.writer.hold(write, Held::Forget(space)),
+            false => {}
+        }
+    }
+}
