@@ -57,12 +57,18 @@ impl Batches {
         self.open.lock().clone()
     }
 
-    /// A forgotten batch's name cannot be used again, so the seed will not do. The console reads a
-    /// batch's size from the end of its name, to tell the time left before all is launched.
+    /// A batch of other agents, which is forgotten or cancelled with the night's.
+    pub fn begin_beside(&self, kind: &str) -> String {
+        let batch = new_name(kind);
+        self.open.lock().push(batch.clone());
+        batch
+    }
+
+    /// The console reads a batch's size from the end of its name, to tell the time left before all is
+    /// launched.
     fn begin(&self, agents_left: Option<u64>) -> String {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let size = agents_left.map(|left| format!("-of-{}", left.min(self.size)));
-        let batch = format!("night-{:x}{}", since_1970.as_micros(), size.unwrap_or_default());
+        let batch = new_name("night") + &size.unwrap_or_default();
         self.open.lock().push(batch.clone());
         batch
     }
@@ -80,6 +86,11 @@ impl Batches {
         }
         Ok(())
     }
+}
+
+/// A forgotten batch's name cannot be used again, so the seed will not do.
+pub(crate) fn new_name(kind: &str) -> String {
+    format!("{kind}-{:x}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros())
 }
 
 pub(crate) async fn join_all(tasks: &mut JoinSet<Result<(), Error>>) -> Result<(), Error> {

@@ -60,6 +60,10 @@ impl Collector {
     }
 }
 
+pub(crate) fn result_or_report(outcome: &Outcome) -> String {
+    outcome.result.as_ref().map_or_else(|| describe(outcome.report()), |it| it.text().to_owned())
+}
+
 fn describe(report: Option<Report>) -> String {
     let Some(Report { error, place, state, .. }) = report else {
         return "it has neither a result nor a report".to_owned();

@@ -27,8 +27,15 @@ pub(crate) async fn require_idle(client: &Client, workload: &Workload) -> Result
     }
 }
 
+pub(crate) fn table_of(workload: &Workload) -> &'static str {
+    if workload.stock().is_some() { crate::stock::TABLE } else { TABLE }
+}
+
 /// Overwrites whatever an earlier night left, so every chain starts at `rev` 0.
 pub(crate) async fn stock(client: &Client, workload: &Arc<Workload>) -> Result<(), Error> {
+    if let Some(stock) = workload.stock() {
+        return crate::stock::load(client, stock, workload.depots()).await;
+    }
     let row = |depot: usize, sku| {
         let opening = Row { qty: workload.opening_quantity(depot, sku), rev: 0 };
         let value = Json::of(&opening).expect("two integers are JSON");
@@ -44,11 +51,14 @@ pub(crate) async fn stock(client: &Client, workload: &Arc<Workload>) -> Result<(
 pub(crate) async fn inspect(
     client: &Client,
     workload: &Workload,
-    checker: &Checker,
+    checker: &Arc<Checker>,
 ) -> Result<(), Error> {
     for place in settled_status(client, workload).await?.places {
         let (agents, in_doubt) = (place.agents.unwrap_or(0), place.in_doubt.unwrap_or(0));
         checker.check_place_is_empty(&place.name, agents, in_doubt);
+    }
+    if let Some(stock) = workload.stock() {
+        return crate::stock::inspect(client, stock, workload.depots(), checker).await;
     }
     let check_depot = async |(depot, name): (usize, &String)| {
         let rows: Vec<api::Row> = client.dump(TABLE, Some(name)).try_collect().await?;

@@ -78,10 +78,7 @@ impl Window {
             }
             Window::Rate(rate) => {
                 let due = start + Duration::from_secs_f64(hops_launched as f64 / *rate as f64);
-                // Even a timer that has run out would cost a tick, and so limit the rate.
-                if due > Instant::now() {
-                    tokio::time::sleep_until(due.into()).await;
-                }
+                crate::schedule::wait_until(due).await;
                 due
             }
         }

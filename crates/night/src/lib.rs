@@ -7,20 +7,27 @@
 //!   `batches` runs the two for each batch, and `programs` uploads each version of the agent.
 //! - `crashes` kills nodes meanwhile, and `usage` and `timing` keep the figures for the [`Summary`].
 //! - `depots` prepares the places beforehand and inspects them afterwards, and `disk` measures
-//!   what the disk would allow.
+//!   what the disk would allow. `stock` does the same as `depots` for larger tables.
+//! - `clerks`, `errands` and `sleepers` are the night's `company` on the cluster. The first two keep to a `schedule`.
 //!
 //! Everything streams, so memory follows the depots and the agents in flight, and not the total.
 
 mod batches;
 pub mod checker;
+mod clerks;
 mod collector;
+mod company;
 mod crashes;
 mod depots;
 mod disk;
+mod errands;
 mod launcher;
 mod night;
 mod programs;
 mod progress;
+mod schedule;
+mod sleepers;
+mod stock;
 mod summary;
 mod timing;
 mod usage;
@@ -38,6 +45,11 @@ pub const AGENT_SOURCE: &str = include_str!("../../../examples/reconcile.py");
 /// The agent of [`workload::Variant::talk`]. It imports the other.
 pub const TALKER_FILE: &str = "reconcile_with_partner.py";
 pub const TALKER_SOURCE: &str = include_str!("../../../examples/reconcile_with_partner.py");
+/// The agent of a night that has [`workload::stock`]. It imports the first too.
+pub const WORKER_FILE: &str = "revalue.py";
+pub const WORKER_SOURCE: &str = include_str!("../../../examples/revalue.py");
+pub const ERRAND_SOURCE: &str = include_str!("../agents/errand.py");
+pub const SLEEPER_SOURCE: &str = include_str!("../agents/sleeper.py");
 
 /// The agent's source, changed to another version.
 pub fn agent_source(version: u64) -> String {

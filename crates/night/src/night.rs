@@ -10,12 +10,13 @@ use waypoint_client::{Client, api};
 use crate::batches::{Batches, join_all};
 use crate::checker::Checker;
 use crate::collector::Collector;
+use crate::company::Company;
 use crate::crashes::{CrashPlan, Nodes};
 use crate::launcher::{Launcher, Pace, Window};
 use crate::programs::{Code, Programs};
 use crate::progress::Progress;
 use crate::summary::{Setting, Summary};
-use crate::timing::Timing;
+use crate::timing::{Timing, timed};
 use crate::usage::Meter;
 use crate::workload::Workload;
 use crate::{Error, depots, disk};
@@ -69,9 +70,12 @@ impl Night {
 
     async fn work(&self, batches: &Batches) -> Result<Summary, Error> {
         let mut setting = self.prepare().await?;
+        self.progress.stage("loading the inventories");
+        let load_seconds = timed(depots::stock(&self.client, &self.workload)).await?;
         let programs = Programs::upload_first(&self.client, &self.code).await?;
         let checker = Checker::new(self.workload.clone()).allowing_salted_ids(self.is_confined);
         let checker = Arc::new(checker);
+        let mut company = Company::prepare(self, batches, &checker).await?;
         let disk_bandwidth = self.measure_disk(setting.nodes).await?;
         if let Some(time) = self.settle {
             self.progress.stage("letting the nodes settle");
@@ -86,6 +90,7 @@ impl Night {
         tokio::select! {
             ended = join_all(&mut tasks) => ended?,
             Err(error) = crashing => return Err(error),
+            Err(error) = company.run(self) => return Err(error),
             () = meter.keep_sampling() => {}
             () = self.progress.keep_showing(&self.workload, &timing, self.time_limit) => {}
         }
@@ -93,12 +98,14 @@ impl Night {
         self.nodes.restart_all()?;
         let used = meter.used().await;
         setting.agents = timing.launched();
+        let company = company.finish(self, &checker).await?;
 
         self.progress.stage("checking the tables and the places");
         checker.check_all_ended(timing.launched());
         depots::inspect(&self.client, &self.workload, &checker).await?;
         let mut summary =
             Summary::new(setting, checker.take_verdict(), timing.figures(), used, disk_bandwidth);
+        (summary.company, summary.load_seconds) = (company, load_seconds);
         self.clear_away(batches, &summary).await?;
         if let Some(time) = self.settle {
             self.progress.stage("letting the nodes settle");
@@ -117,8 +124,6 @@ impl Night {
         }
         let setting = Setting::new(self, &status);
         self.progress.say(&setting.to_string());
-        self.progress.stage("loading the inventories");
-        depots::stock(&self.client, &self.workload).await?;
         Ok(setting)
     }
 

@@ -10,6 +10,9 @@ pub struct Code {
     pub first: Vec<Module>,
     /// Of [`crate::workload::Workload::released_version`].
     pub released: Vec<Module>,
+    /// Each is empty if the night has none.
+    pub errand: Vec<Module>,
+    pub sleeper: Vec<Module>,
 }
 
 pub(crate) struct Programs {

@@ -8,11 +8,12 @@ use serde::Serialize;
 use waypoint_client::api::{Status, Usage};
 
 use crate::checker::Verdict;
+use crate::company::CompanyFigures;
 use crate::launcher::Pace;
 use crate::night::Night;
 use crate::timing::{Figures, Held, Spread};
 use crate::usage::{Footprints, NodeUse, Used};
-use crate::workload::{DEPOT_SKEW, LARGE_DEPOTS, Shape, Variant};
+use crate::workload::{DEPOT_SKEW, LARGE_DEPOTS, Shape, Variant, Visit};
 
 #[derive(Serialize)]
 pub struct Summary {
@@ -28,6 +29,10 @@ pub struct Summary {
     figures: Figures,
     #[serde(flatten)]
     pub(crate) footprints: Footprints,
+    #[serde(flatten)]
+    pub(crate) company: CompanyFigures,
+    /// How long the tables took to load.
+    pub(crate) load_seconds: f64,
     per_hop: PerHop,
     /// The night's own process, which `per_hop` leaves out.
     client_cpu_us_per_hop: f64,
@@ -124,8 +129,15 @@ impl Setting {
     }
 
     fn describe_variant(&self) -> String {
-        let Variant { skew, hub, rows, talk, release } = self.variant;
+        let Variant { skew, hub, rows, talk, release, visit, computes, .. } = self.variant;
+        let Variant { total_rows, clerks, errands, sleepers, .. } = self.variant;
         let parts = [
+            (visit != Visit::Plain).then(|| format!(", {visit} visits")),
+            (!computes).then(|| " with no computing".to_owned()),
+            total_rows.map(|rows| format!(", {}", counted(rows, "row"))),
+            clerks.map(|rate| format!(", {} a second", counted(rate.into(), "request"))),
+            errands.map(|rate| format!(", {} a second", counted(rate.into(), "errand"))),
+            sleepers.map(|count| format!(", {}", counted(count, "sleeper"))),
             (skew != DEPOT_SKEW).then(|| format!(", skew {skew}")),
             hub.map(|share| format!(", a hub with {:.0}% of the hops", share * 100.0)),
             rows.map(|rows| {
@@ -167,6 +179,8 @@ impl Summary {
             disk_bytes_per_state_byte: disk_bytes / figures.mean_state_bytes.max(1.0),
             client_cpu_us_per_hop: own_cpu.as_micros() as f64 / hops,
             footprints: Footprints::default(),
+            company: CompanyFigures::default(),
+            load_seconds: 0.0,
             code_fetches: usage.iter().map(|node| node.code_fetches).sum(),
             by_node,
             setting,
@@ -261,6 +275,14 @@ impl Summary {
             let rate = HumanCount(hops_per_second);
             writeln!(to, "held     {rate} hops/s for {seconds} s, {seconds_unbroken} s unbroken")?;
         }
+        if let Some(rows) = self.setting.variant.total_rows {
+            let rate = HumanCount((rows as f64 / self.load_seconds) as u64);
+            writeln!(to, "load     {:.1} s, at {rate} rows/s", self.load_seconds)?;
+        }
+        let CompanyFigures { sleepers_launch_seconds, sleepers_wake_seconds, .. } = self.company;
+        if let Some((launch, wake)) = sleepers_launch_seconds.zip(sleepers_wake_seconds) {
+            writeln!(to, "sleepers {launch:.1} s to launch, and {wake:.1} s to wake")?;
+        }
         if let Some(at) = self.figures.released_at_seconds {
             let fetches = HumanCount(self.code_fetches);
             writeln!(to, "release  at {at:.1} s; code fetches in the whole night: {fetches}")?;
@@ -297,6 +319,15 @@ impl Summary {
         }
         if let Some(times) = &self.figures.talk_times {
             write_spread(to, "message and answer", times)?;
+        }
+        if let Some(times) = &self.company.clerk_times {
+            write_spread(to, "clerk's read", &times.reads)?;
+            write_spread(to, "  at the busiest", &times.reads_at_busiest)?;
+            write_spread(to, "clerk's write", &times.writes)?;
+            write_spread(to, "  at the busiest", &times.writes_at_busiest)?;
+        }
+        if let Some(times) = &self.company.errand_times {
+            write_spread(to, "errand", times)?;
         }
         write_spread(to, "launch", &self.figures.launch_wait)
     }

@@ -45,7 +45,7 @@ struct Books {
     crashes: Vec<Crash>,
 }
 
-struct Durations {
+pub(crate) struct Durations {
     histogram: Histogram<u64>,
     longest_us: u64,
 }
@@ -257,14 +257,20 @@ impl Books {
     }
 }
 
+/// How many seconds the work took.
+pub(crate) async fn timed<E>(work: impl Future<Output = Result<(), E>>) -> Result<f64, E> {
+    let start = Instant::now();
+    work.await.map(|()| start.elapsed().as_secs_f64())
+}
+
 impl Durations {
-    fn record(&mut self, time_us: u64) {
+    pub fn record(&mut self, time_us: u64) {
         // It grows to fit, so it refuses only a time of thousands of years.
         let _ = self.histogram.record(time_us);
         self.longest_us = self.longest_us.max(time_us);
     }
 
-    fn spread(&self) -> Spread {
+    pub fn spread(&self) -> Spread {
         let ms = |time_us: u64| time_us.min(self.longest_us) as f64 / 1e3;
         Spread {
             count: self.histogram.len(),

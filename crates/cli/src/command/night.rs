@@ -11,11 +11,13 @@ use waypoint_client::Client;
 use waypoint_compiler::Sources;
 use waypoint_config::Cluster;
 use waypoint_local::Throwaway;
-use waypoint_machine::{Budget, Module};
-use waypoint_night::workload::{DEPOT_SKEW, FIRST_VERSION, Shape, StateSize, Variant, Workload};
+use waypoint_machine::Budget;
+use waypoint_night::workload::{
+    DEPOT_SKEW, FIRST_VERSION, Shape, StateSize, Variant, Visit, Workload,
+};
 use waypoint_night::{
-    AGENT_FILE, Code, CrashPlan, Nodes, Pace, Progress, Summary, TALKER_FILE, TALKER_SOURCE,
-    agent_source,
+    AGENT_FILE, Code, CrashPlan, ERRAND_SOURCE, Nodes, Pace, Progress, SLEEPER_SOURCE, Summary,
+    TALKER_FILE, TALKER_SOURCE, WORKER_FILE, WORKER_SOURCE, agent_source,
 };
 
 use crate::connection::{self, ClusterOption, Interrupts};
@@ -40,6 +42,11 @@ const SECONDS: RangeInclusive<f64> = 0.01..=1e9;
 const SKEWS: RangeInclusive<f64> = 0.0..=4.0;
 /// No agent goes to a depot twice running.
 const HUB_SHARES: RangeInclusive<f64> = 0.0..=0.5;
+/// The busiest depot's share of working visits, unless --hub gives another.
+const WORKING_HUB_SHARE: f64 = 0.15;
+/// The aisles' numbers have seven digits.
+const TOTAL_ROWS_MAX: u64 = 5_000_000_000;
+const REQUEST_RATE_MAX: i64 = 1_000_000;
 
 // With none of its options, a night is the main job alone, at its top rate and without faults.
 #[derive(clap::Args)]
@@ -92,6 +99,30 @@ pub struct Night {
     /// Give each of the four busiest depots this many rows, and spread the visits evenly over them
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=ROWS_MAX))]
     rows: Option<u32>,
+    // The next six make the real night (journal/decisions/165-the-real-night.md). They are off because each
+    // is a load of its own, to be measured alone too. Use them after a change to steps, tables or admission.
+    /// Correct one row at each visit, or value an aisle of 50 to 500 and correct ten, with prices in cents or as Decimal
+    #[arg(long, value_name = "plain|integer|money", default_value_t = Visit::Plain)]
+    #[arg(conflicts_with_all = ["rows", "talk"])]
+    visit: Visit,
+    /// Leave out the arithmetic that one integer or money visit in ten does
+    #[arg(long, requires = "visit")]
+    no_compute: bool,
+    /// Give the depots this many rows of about 100 bytes in all, a fifth of them at the busiest
+    #[arg(long, value_name = "N", conflicts_with_all = ["rows", "talk"])]
+    #[arg(value_parser = value_parser!(u64).range(1..=TOTAL_ROWS_MAX))]
+    total_rows: Option<u64>,
+    /// Have clerks read rows and make conditional writes throughout, at this many requests a second
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=REQUEST_RATE_MAX))]
+    clerks: Option<u32>,
+    /// Have a second owner launch this many three-stop agents a second
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=REQUEST_RATE_MAX))]
+    #[arg(conflicts_with = "only")]
+    errands: Option<u32>,
+    /// Have this many other agents of 4 KiB wait throughout, and wake them afterwards
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=AGENTS_MAX))]
+    #[arg(conflicts_with = "only")]
+    sleepers: Option<u64>,
     // This checks and times messages too. No reason for its being off is recorded, but it slows the
     // night: it first gave 38,000 hops/s against 146,000 (journal/decisions/43-cliffs.md), before the gains
     // of journal/decisions/55-talk.md. Use it after a change to messages.
@@ -179,17 +210,29 @@ impl Night {
         ending.map_err(|error| interruption.unwrap_or_else(|| error.into()))
     }
 
-    fn build(&self, version: u64) -> Result<Vec<Module>, Error> {
-        let sources = self.sources(&agent_source(version));
-        Ok(waypoint_compiler::build(&sources, Budget::default())?.modules)
+    fn build(&self, workload: &Workload) -> Result<Code, Error> {
+        let build = |is_needed: bool, sources: Sources| match is_needed {
+            true => waypoint_compiler::build(&sources, Budget::default()).map(|it| it.modules),
+            false => Ok(Vec::new()),
+        };
+        let released = self.sources(workload, workload.released_version());
+        Ok(Code {
+            first: build(true, self.sources(workload, FIRST_VERSION))?,
+            released: build(self.release.is_some(), released)?,
+            errand: build(self.errands.is_some(), Sources::single("errand.py", ERRAND_SOURCE))?,
+            sleeper: build(self.sleepers.is_some(), Sources::single("sleeper.py", SLEEPER_SOURCE))?,
+        })
     }
 
-    fn sources(&self, agent: &str) -> Sources {
-        if !self.talk {
-            return Sources::single(AGENT_FILE, agent);
-        }
-        let files = [(TALKER_FILE, TALKER_SOURCE), (AGENT_FILE, agent)];
-        Sources::in_memory(TALKER_FILE, files.map(|(name, text)| (name.into(), text.into())))
+    fn sources(&self, workload: &Workload, version: u64) -> Sources {
+        let agent = agent_source(version);
+        let main = match (workload.stock(), self.talk) {
+            (Some(_), _) => (WORKER_FILE, WORKER_SOURCE),
+            (None, true) => (TALKER_FILE, TALKER_SOURCE),
+            (None, false) => return Sources::single(AGENT_FILE, &agent),
+        };
+        let files = [main, (AGENT_FILE, &agent)];
+        Sources::in_memory(main.0, files.map(|(name, text)| (name.into(), text.into())))
     }
 
     async fn set_up(&self, named: &ClusterOption) -> Result<waypoint_night::Night, Error> {
@@ -204,12 +247,8 @@ impl Night {
         let workload = self.workload(self.choose_depots(&client).await?)?;
         let regions = workload.depots().iter().map(|depot| client.region_of(depot)).collect();
         let workload = workload.in_regions(regions);
-        let released = self.release.map(|_| self.build(workload.released_version())).transpose()?;
         Ok(waypoint_night::Night {
-            code: Code {
-                first: self.build(FIRST_VERSION)?,
-                released: released.unwrap_or_default(),
-            },
+            code: self.build(&workload)?,
             workload: Arc::new(workload),
             is_confined: !self.only.is_empty(),
             settle: self.settle,
@@ -267,8 +306,19 @@ impl Night {
         depots.truncate(wanted);
         let seed = self.seed.map_or_else(new_seed, Ok)?;
         let default = if self.seconds.is_some() { DEFAULT_AGENTS_IN_TIME } else { DEFAULT_AGENTS };
-        let Night { skew, hub, rows, talk, release, .. } = *self;
-        let variant = Variant { skew, hub, rows, talk, release };
+        let variant = Variant {
+            skew: self.skew,
+            hub: self.hub.or((self.visit != Visit::Plain).then_some(WORKING_HUB_SHARE)),
+            rows: self.rows,
+            talk: self.talk,
+            release: self.release,
+            visit: self.visit,
+            computes: !self.no_compute,
+            total_rows: self.total_rows,
+            clerks: self.clerks,
+            errands: self.errands,
+            sleepers: self.sleepers,
+        };
         Workload::new(seed, self.agents.unwrap_or(default), depots, self.state, self.shape)
             .map(|workload| workload.vary(variant))
             .ok_or_else(|| Error::Input("a night needs a cluster of two places or more".to_owned()))

@@ -50,6 +50,25 @@ fn a_night_of_talkers_round_a_hub_is_right_while_nodes_are_frozen() {
 }
 
 #[test]
+fn the_real_night_is_right_while_nodes_are_killed() {
+    let variant = "--visit money --total-rows 50000 --clerks 100 --errands 5 --sleepers 300";
+    let line = format!("night --json --agents 60 --rate 300 --crash-every 4 {variant}");
+    let summary = right_night(run(&mut waypoint(&words(&line)), ""), 60);
+    assert_eq!(summary["crashes"][0]["fault"], "kill");
+    for times in [&summary["clerk_times"]["writes_at_busiest"], &summary["errand_times"]] {
+        assert!(times["count"].as_u64() > Some(0), "{summary}");
+    }
+}
+
+#[test]
+fn plain_visits_to_large_tables_and_integer_visits_are_right() {
+    for variant in ["--total-rows 150000", "--visit integer --release 5"] {
+        let line = format!("night --json --agents 20 {variant}");
+        right_night(run(&mut waypoint(&words(&line)), ""), 20);
+    }
+}
+
+#[test]
 fn a_night_with_a_release_keeps_to_its_places_and_accounts_for_each_node() {
     let line = "night --json --agents 200 --release 50 --only depot-1,depot-5 --settle 0.1";
     let summary = right_night(run(&mut waypoint(&words(line)), ""), 200);

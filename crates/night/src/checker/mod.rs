@@ -5,8 +5,10 @@
 //! and a [`Chain`] for each SKU. Afterwards each depot's table is held against its chains.
 
 mod chain;
+mod stock;
 #[cfg(test)]
 mod tests;
+mod variants;
 mod violation;
 
 use std::sync::Arc;
@@ -30,6 +32,8 @@ pub struct Checker {
     ended: Vec<AtomicU64>,
     /// By depot, then by SKU.
     chains: Vec<Mutex<Vec<Chain>>>,
+    /// By depot. These take the chains' place if the depots have stock.
+    books: Vec<Mutex<stock::Books>>,
     verdict: Mutex<Verdict>,
     allows_salted_ids: bool,
 }
@@ -72,6 +76,10 @@ struct AgentResult<'a> {
     totals: Vec<i64>,
     #[serde(default)]
     talk_times_us: Vec<i64>,
+    #[serde(default)]
+    old_lots: u32,
+    #[serde(default)]
+    audit: u64,
 }
 
 #[derive(Deserialize)]
@@ -86,13 +94,15 @@ impl Checker {
     pub fn new(workload: Arc<Workload>) -> Checker {
         let open_depot = |depot| {
             let open_chain = |sku| Chain::new(workload.opening_quantity(depot, sku));
-            Mutex::new((0..workload.skus_at(depot)).map(open_chain).collect())
+            let skus = if workload.stock().is_some() { 0 } else { workload.skus_at(depot) };
+            Mutex::new((0..skus).map(open_chain).collect())
         };
         Checker {
             ended: (0..workload.agents.div_ceil(AGENTS_PER_WORD))
                 .map(|_| AtomicU64::new(0))
                 .collect(),
             chains: (0..workload.depots().len()).map(open_depot).collect(),
+            books: workload.depots().iter().map(|_| Mutex::default()).collect(),
             verdict: Mutex::default(),
             allows_salted_ids: false,
             workload,
@@ -178,8 +188,13 @@ impl Checker {
         if self.workload.variant().talk && !result.has_right_totals() {
             self.note(Violation::WrongAnswers { id: id.to_owned() });
         }
+        let (mut old_lots, mut turns) = (0, 0);
         for (stop, finding) in plan.route.iter().zip(&result.findings) {
-            self.add_visit(stop, Row { qty: finding.qty, rev: finding.rev });
+            old_lots += self.add_visit(stop, Row { qty: finding.qty, rev: finding.rev });
+            turns += u64::from(stop.turns);
+        }
+        if (result.old_lots, result.audit) != (old_lots, workload::stock::audit(turns)) {
+            self.note(Violation::WrongWork { id: id.to_owned() });
         }
         let AgentResult { started, hop_times_us, talk_times_us, .. } = result;
         let crossings = self.workload.crossings(&plan);
@@ -213,19 +228,30 @@ impl Checker {
     fn first_stop_missed(&self, plan: &Plan, result: &AgentResult) -> Option<usize> {
         let was_made = |(stop, finding): &(&Stop, &Finding)| {
             finding.depot == self.workload.depots()[stop.depot]
-                && workload::sku_of_key(finding.key) == Some(stop.sku)
+                && finding.key == self.workload.finding_key(stop)
         };
         let made = plan.route.iter().zip(&result.findings).take_while(was_made).count();
         let lengths = [plan.route.len(), result.findings.len(), result.hop_times_us.len()];
         (lengths != [made; 3]).then_some(made)
     }
 
-    fn add_visit(&self, stop: &Stop, seen: Row) {
-        let added = self.chains[stop.depot].lock()[stop.sku as usize].add(seen, stop.correction);
+    /// Returns how many old lots the visit must have counted.
+    fn add_visit(&self, stop: &Stop, seen: Row) -> u32 {
+        let (old_lots, added) = match self.workload.stock() {
+            Some(stock) => self.books[stop.depot].lock().add(stock, stop, seen),
+            None => {
+                (0, self.chains[stop.depot].lock()[stop.sku as usize].add(seen, stop.correction))
+            }
+        };
         if let Err(cause) = added {
-            let (depot, key) = self.names(stop.depot, stop.sku);
-            self.note(Violation::BrokenChain { depot, key, cause });
+            let depot = self.workload.depots()[stop.depot].clone();
+            self.note(Violation::BrokenChain {
+                depot,
+                key: self.workload.finding_key(stop),
+                cause,
+            });
         }
+        old_lots
     }
 
     fn check_row(

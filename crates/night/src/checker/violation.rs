@@ -1,5 +1,7 @@
 //! The ways in which a night can be wrong.
 
+use std::ops::RangeInclusive;
+
 use super::chain::{Break, Row};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,6 +26,16 @@ pub enum Violation {
     BrokenChain { depot: String, key: String, cause: Break },
     #[error("{key} at {depot} should end with qty {} and rev {}, but is {found}", .end.qty, .end.rev)]
     WrongRow { depot: String, key: String, end: Row, found: String },
+    #[error("the old lots that {id} counted, or its arithmetic, are wrong")]
+    WrongWork { id: String },
+    #[error("{key} at {depot} has not had exactly the corrections of its visits")]
+    WrongCorrections { depot: String, key: String },
+    #[error("{key} at {depot} is not the row that was loaded there: it is {found}")]
+    SpoiltRow { depot: String, key: String, found: String },
+    #[error("a clerk read {found} as the tally of writes at {depot}, which was in {possible:?}")]
+    WrongTally { depot: String, found: String, possible: RangeInclusive<u64> },
+    #[error("{id} should return {expected}, but gave {found}")]
+    WrongResult { id: String, expected: String, found: String },
     #[error("{place} still holds {agents} agents and {in_doubt} hops in doubt")]
     LeftBehind { place: String, agents: u64, in_doubt: u64 },
 }

@@ -5,9 +5,11 @@
 
 mod cargo;
 mod size;
+pub mod stock;
 mod zipf;
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use fastrand::Rng;
 use serde::Serialize;
@@ -15,6 +17,8 @@ use twox_hash::XxHash3_64;
 
 pub use cargo::Shape;
 pub use size::{BANDS, StateSize, band_of};
+use stock::Stock;
+pub use stock::Visit;
 use zipf::Zipf;
 
 pub const SKUS_PER_DEPOT: u32 = 1000;
@@ -42,6 +46,8 @@ pub struct Workload {
     regions: Vec<Option<String>>,
     depot_odds: Zipf,
     sku_odds: Zipf,
+    /// With this, the depots have no inventory of SKUs.
+    stock: Option<Arc<Stock>>,
 }
 
 /// How a night departs from the usual one, in search of a cliff.
@@ -57,11 +63,34 @@ pub struct Variant {
     pub talk: bool,
     /// How many agents, in the middle of the night, are launched with a new version.
     pub release: Option<u64>,
+    pub visit: Visit,
+    /// Whether one working visit in ten also computes.
+    pub computes: bool,
+    /// The rows of all depots together, of which the busiest has a fifth.
+    pub total_rows: Option<u64>,
+    /// Clerks' requests a second.
+    pub clerks: Option<u32>,
+    /// A second owner's small agents a second.
+    pub errands: Option<u32>,
+    /// Other agents, which wait throughout.
+    pub sleepers: Option<u64>,
 }
 
 impl Default for Variant {
     fn default() -> Variant {
-        Variant { skew: DEPOT_SKEW, hub: None, rows: None, talk: false, release: None }
+        Variant {
+            skew: DEPOT_SKEW,
+            hub: None,
+            rows: None,
+            talk: false,
+            release: None,
+            visit: Visit::Plain,
+            computes: true,
+            total_rows: None,
+            clerks: None,
+            errands: None,
+            sleepers: None,
+        }
     }
 }
 
@@ -77,8 +106,13 @@ pub struct Plan {
 #[derive(Clone, Copy)]
 pub struct Stop {
     pub depot: usize,
+    /// Or the aisle, if the depots have [`Stock`].
     pub sku: u32,
     pub correction: i64,
+    /// Within the aisle.
+    pub row: u32,
+    /// Of the arithmetic that the visit does.
+    pub turns: u32,
 }
 
 /// Keeps the draws for one purpose independent of those for another.
@@ -87,6 +121,10 @@ pub enum Purpose {
     Agent,
     Inventory,
     Crash,
+    Aisle,
+    Item,
+    Clerk,
+    Sleeper,
 }
 
 impl Workload {
@@ -111,12 +149,29 @@ impl Workload {
             regions: Vec::new(),
             depot_odds,
             sku_odds,
+            stock: None,
         };
         (workload.depots.len() >= 2).then_some(workload)
     }
 
     pub fn vary(self, variant: Variant) -> Workload {
-        Workload { variant, depot_odds: Zipf::new(self.depots.len(), variant.skew), ..self }
+        let has_stock = variant.visit != Visit::Plain || variant.total_rows.is_some();
+        let stock = has_stock.then(|| Arc::new(Stock::new(self.seed, self.depots.len(), variant)));
+        Workload { variant, stock, depot_odds: Zipf::new(self.depots.len(), variant.skew), ..self }
+    }
+
+    pub fn stock(&self) -> Option<&Arc<Stock>> {
+        self.stock.as_ref()
+    }
+
+    /// What the visit's finding must name.
+    pub fn finding_key(&self, stop: &Stop) -> String {
+        if self.stock.is_some() { stock::aisle_prefix(stop.sku) } else { sku_key(stop.sku) }
+    }
+
+    /// A row that the visit corrects.
+    pub fn row_key(&self, stop: &Stop) -> String {
+        if self.stock.is_some() { stock::row_key(stop.sku, stop.row) } else { sku_key(stop.sku) }
     }
 
     pub fn in_regions(self, regions: Vec<Option<String>>) -> Workload {
@@ -164,7 +219,7 @@ impl Workload {
         let mut route: Vec<Stop> = Vec::new();
         for _ in 0..random.usize(STOPS) {
             let previous = route.last().map_or(start, |stop| stop.depot);
-            route.push(self.stop_after(previous, &mut random));
+            route.push(self.stop_at(self.depot_after(previous, &mut random), &mut random));
         }
         let cargo_bytes = self.state.draw(&mut random);
         Plan { start, route, cargo_bytes, cargo_seed: format!("{}/{agent}", self.seed) }
@@ -172,10 +227,16 @@ impl Workload {
 
     /// The arguments of the agent's `main`, as a JSON array.
     pub fn arguments(&self, plan: &Plan) -> String {
-        let describe = |stop: &Stop| (&self.depots[stop.depot], sku_key(stop.sku), stop.correction);
-        let route: Vec<_> = plan.route.iter().map(describe).collect();
-        serde_json::to_string(&(route, self.shape, plan.cargo_bytes, &plan.cargo_seed))
-            .expect("strings and integers are JSON")
+        let (shape, size, seed) = (self.shape, plan.cargo_bytes, &plan.cargo_seed);
+        let stops = plan.route.iter().map(|it| (&self.depots[it.depot], self.finding_key(it), it));
+        let arguments = if self.stock.is_some() {
+            let route = stops.map(|(depot, key, it)| (depot, key, it.correction, it.row, it.turns));
+            serde_json::to_string(&(Vec::from_iter(route), shape, size, seed, self.variant.visit))
+        } else {
+            let route = stops.map(|(depot, key, it)| (depot, key, it.correction));
+            serde_json::to_string(&(Vec::from_iter(route), shape, size, seed))
+        };
+        arguments.expect("strings and integers are JSON")
     }
 
     /// What the agent must report, in hexadecimal.
@@ -190,17 +251,18 @@ impl Workload {
     }
 
     pub fn random(&self, purpose: Purpose, number: u64) -> Rng {
-        let name = [(purpose as u64).to_le_bytes(), number.to_le_bytes()];
-        Rng::with_seed(XxHash3_64::oneshot_with_seed(self.seed, name.as_flattened()))
+        random(self.seed, purpose, number)
     }
 
-    fn stop_after(&self, previous: usize, random: &mut Rng) -> Stop {
-        let depot = self.depot_after(previous, random);
+    pub fn stop_at(&self, depot: usize, random: &mut Rng) -> Stop {
+        if let Some(stock) = &self.stock {
+            return stock.draw(depot, random.i64(CORRECTIONS), random);
+        }
         let sku = match self.large_table_at(depot) {
             Some(rows) => random.u32(..rows),
             None => self.sku_odds.draw(random) as u32,
         };
-        Stop { depot, sku, correction: random.i64(CORRECTIONS) }
+        Stop { depot, sku, correction: random.i64(CORRECTIONS), row: 0, turns: 0 }
     }
 
     fn depot_after(&self, previous: usize, random: &mut Rng) -> usize {
@@ -220,6 +282,11 @@ impl Workload {
     fn large_table_at(&self, depot: usize) -> Option<u32> {
         self.variant.rows.filter(|_| depot < LARGE_DEPOTS)
     }
+}
+
+fn random(seed: u64, purpose: Purpose, number: u64) -> Rng {
+    let name = [(purpose as u64).to_le_bytes(), number.to_le_bytes()];
+    Rng::with_seed(XxHash3_64::oneshot_with_seed(seed, name.as_flattened()))
 }
 
 pub fn sku_key(sku: u32) -> String {

@@ -1,4 +1,4 @@
-//! Zipf's distribution over a few thousand ranks, drawn from a table of running totals.
+//! Zipf's distribution over ranks, drawn from a table of running totals.
 
 use fastrand::Rng;
 
@@ -14,6 +14,10 @@ impl Zipf {
             total
         };
         Zipf { totals: (1..=ranks).map(add_rank).collect() }
+    }
+
+    pub fn ranks(&self) -> u32 {
+        self.totals.len() as u32
     }
 
     /// A rank from 0, the likeliest.
