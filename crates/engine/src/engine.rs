@@ -1,24 +1,30 @@
-//! Opening the tree, and the two ways in which it changes: flushes and compactions.
+//! Opening the store, and the two ways in which it changes: flushes and compactions.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io;
+use std::fs;
+use std::ops::ControlFlow::{Break, Continue};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use lsm_tree::compaction::Leveled;
-use lsm_tree::config::PinningPolicy;
-use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounter, Table};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard};
 
-use crate::snapshot::{Run, Snapshot};
-use crate::{Batch, Error, files};
+use crate::file::Folder;
+use crate::keys::Space;
+use crate::merge::merge;
+use crate::policy::{self, Merge};
+use crate::shards::{Key, Shard, Shards};
+use crate::snapshot::Snapshot;
+use crate::writer::Writer;
+use crate::{Batch, Error, manifest};
+
+const FILES: &str = "tables";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// For blocks of data, indexes and filters together.
     pub cache_bytes: u64,
-    /// The size at which a compaction begins another file.
+    /// Of keys and values. A compaction usually needs room for two such files.
     pub file_bytes: u64,
 }
 
@@ -31,40 +37,51 @@ impl Default for Options {
 /// Any number of threads may flush and compact at once.
 pub struct Engine {
     path: PathBuf,
-    tree: AnyTree,
-    strategy: Arc<Leveled>,
-    /// Flushes and compactions share it. Tidying up after one of them needs it alone.
-    writing: RwLock<()>,
-    /// Held while a snapshot is made, so that an older one cannot replace a newer. That may wait for a sync.
-    published: Mutex<Vec<Weak<[Run]>>>,
+    folder: Arc<Folder>,
+    file_bytes: u64,
+    /// Held while the manifest is replaced, which waits for syncs.
+    committing: Mutex<()>,
     newest: Mutex<Snapshot>,
+    compactions: Mutex<Compactions>,
+    forgotten: Mutex<BTreeSet<Space>>,
+}
+
+#[derive(Default)]
+struct Compactions {
+    /// The shards that are being merged, by where they begin.
+    busy: BTreeSet<Key>,
+    /// Purges take the shards in turn.
+    last_purged: Key,
 }
 
 impl Engine {
     /// Creates the directory if its parent has none.
     pub fn open(path: &Path, options: Options) -> Result<Engine, Error> {
-        let is_new = files::check_manifest(path)?.is_none();
-        let sequence = SequenceNumberCounter::default();
-        // A whole index or filter of a large file would not stay in a small cache.
-        let config = Config::new(path, sequence.clone(), SequenceNumberCounter::default())
-            .use_cache(Arc::new(Cache::with_capacity_bytes(options.cache_bytes)))
-            .index_block_partitioning_policy(PinningPolicy::all(true))
-            .filter_block_partitioning_policy(PinningPolicy::all(true));
-        let tree = config.open()?;
-        if is_new {
-            File::open(path.join(".."))?.sync_all()?;
+        fs::create_dir_all(path.join(FILES))?;
+        let mut unlisted = BTreeSet::<u64>::new();
+        for entry in fs::read_dir(path.join(FILES))? {
+            unlisted.extend(entry?.file_name().to_str().and_then(|it| it.parse::<u64>().ok()));
         }
-        sequence.set(tree.get_highest_persisted_seqno().map_or(0, |highest| highest + 1));
-        let engine = Engine {
+        if unlisted.is_empty() && !manifest::exists(path)? {
+            manifest::write(path, &Shards::default())?;
+            fs::File::open(path.join(".."))?.sync_all()?;
+        }
+        let next_id = unlisted.last().map_or(0, |last| last + 1);
+        let folder = Folder::new(path.join(FILES), options.cache_bytes, next_id);
+        let shards = manifest::read(path, &folder)?;
+        // A killed process may have renamed the manifest, and a power cut would bring back the one before.
+        fs::File::open(path)?.sync_all()?;
+        shards.runs().for_each(|run| _ = unlisted.remove(&run.file.id()));
+        unlisted.into_iter().try_for_each(|id| fs::remove_file(folder.path_of(id)))?;
+        Ok(Engine {
             path: path.to_owned(),
-            tree,
-            strategy: Arc::new(Leveled::default().with_table_target_size(options.file_bytes)),
-            writing: RwLock::default(),
-            published: Mutex::default(),
-            newest: Mutex::default(),
-        };
-        engine.publish();
-        Ok(engine)
+            folder,
+            file_bytes: options.file_bytes,
+            committing: Mutex::default(),
+            newest: Mutex::new(Snapshot::new(shards)),
+            compactions: Mutex::default(),
+            forgotten: Mutex::default(),
+        })
     }
 
     /// It has every flush that has returned, and never waits for the disk.
@@ -72,60 +89,128 @@ impl Engine {
         self.newest.lock().clone()
     }
 
+    /// By flushes and compactions, since it was opened.
+    pub fn written_bytes(&self) -> u64 {
+        self.folder.written_bytes.load(Ordering::Relaxed)
+    }
+
     /// Stores the whole batch durably, or none of it.
     pub fn flush(&self, batch: &mut Batch) -> Result<(), Error> {
-        self.write(|| {
-            let mut files = self.tree.ingestion()?;
-            for (key, value) in batch.sorted().cloned() {
-                match value {
-                    Some(value) => files.write(key, value)?,
-                    None => files.write_tombstone(key)?,
-                }
+        let starts = Vec::from_iter(self.snapshot().shards.0.iter().map(|it| it.from.clone()));
+        let mut starts = starts.iter().peekable();
+        let mut writer = Writer::new(&self.folder, false, self.file_bytes);
+        for (key, value) in batch.sorted().cloned() {
+            while starts.next_if(|start| start[..] <= key[..]).is_some() {
+                writer.end_run();
             }
-            files.finish()
+            writer.add(key, value)?;
+        }
+        let runs = writer.finish()?;
+        if runs.is_empty() {
+            return Ok(());
+        }
+        self.commit(|shards| runs.iter().for_each(|run| shards.push(run)))
+    }
+
+    /// Compactions drop its keys from now on, so later snapshots may have any part of it. This is not stored.
+    pub fn forget(&self, space: Space) {
+        self.forgotten.lock().insert(space);
+    }
+
+    /// Does one compaction, if any is due. Returns whether it did.
+    pub fn compact(&self) -> Result<bool, Error> {
+        let compactions = self.compactions.lock();
+        let is_free = |shard: &Shard| !compactions.busy.contains(&shard.from);
+        let merges = policy::choose(&self.snapshot().shards, is_free, self.file_bytes);
+        self.carry_out(compactions, &merges)
+    }
+
+    /// Rewrites the next shard that may hold deleted, overwritten or forgotten keys, although it is not due.
+    /// Returns whether there was one.
+    pub fn purge(&self) -> Result<bool, Error> {
+        let mut compactions = self.compactions.lock();
+        let (shards, forgotten) = (self.snapshot().shards, self.forgotten.lock().clone());
+        let (done, ahead) = shards.0.split_at(shards.position_of(&compactions.last_purged) + 1);
+        let mut merges = Vec::new();
+        for shard in ahead.iter().chain(done) {
+            if !compactions.busy.contains(&shard.from) && has_waste(shard, &forgotten)? {
+                compactions.last_purged = shard.from.clone();
+                merges.push(Merge { shard: shard.clone(), first: 0 });
+                break;
+            }
+        }
+        drop(shards);
+        self.carry_out(compactions, &merges)
+    }
+
+    fn carry_out(
+        &self,
+        mut compactions: MutexGuard<'_, Compactions>,
+        merges: &[Merge],
+    ) -> Result<bool, Error> {
+        if merges.is_empty() {
+            return Ok(false);
+        }
+        compactions.busy.extend(merges.iter().map(|merge| merge.shard.from.clone()));
+        let merged = MutexGuard::unlocked(&mut compactions, || self.merge_all(merges));
+        merges.iter().for_each(|merge| _ = compactions.busy.remove(&merge.shard.from));
+        merged.map(|()| true)
+    }
+
+    fn merge_all(&self, merges: &[Merge]) -> Result<(), Error> {
+        // Bases are most of the bytes, and are seldom rewritten, so only they are worth compressing.
+        let (is_base, bytes) = (merges[0].first == 0, merges[0].bytes().max(self.file_bytes));
+        let share =
+            if is_base { bytes.div_ceil(bytes.div_ceil(self.file_bytes)) } else { u64::MAX };
+        let mut writer = Writer::new(&self.folder, is_base, share);
+        let (forgotten, mut ends) = (self.forgotten.lock().clone(), vec![0]);
+        for each in merges {
+            let mut from = Some(Vec::new());
+            while let Some(start) = from.take() {
+                let _ = merge(each.runs(), &start, None, false, |key, value| {
+                    if forgotten.contains(&Space::of(key)) {
+                        from = Space::of(key).end();
+                        return Ok(Break(()));
+                    }
+                    if value.is_some() || !is_base {
+                        writer.add(key.into(), value.map(Into::into))?;
+                    }
+                    Ok(Continue(()))
+                })?;
+            }
+            ends.push(writer.end_run());
+        }
+        let runs = writer.finish()?;
+        self.commit(|shards| {
+            for (each, ends) in merges.iter().zip(ends.windows(2)) {
+                shards.replace(&each.shard, each.first, &runs[ends[0]..ends[1]]);
+            }
         })
     }
 
-    /// Does one compaction, if any is due. Returns whether to call it again before the next flush.
-    pub fn compact(&self) -> Result<bool, Error> {
-        let before = self.tree.current_version().id();
-        // Snapshots hold files, not sequence numbers, so no overwritten value need be kept for them.
-        self.write(|| self.tree.compact(self.strategy.clone(), SeqNo::MAX))?;
-        Ok(self.tree.current_version().id() != before)
+    fn commit(&self, change: impl FnOnce(&mut Shards)) -> Result<(), Error> {
+        let committing = self.committing.lock();
+        let old = self.snapshot();
+        let mut shards = Shards::clone(&old.shards);
+        change(&mut shards);
+        manifest::write(&self.path, &shards)?;
+        let listed = BTreeSet::from_iter(shards.runs().map(|run| run.file.id()));
+        old.shards.runs().for_each(|run| run.file.set_listed(listed.contains(&run.file.id())));
+        let new = Snapshot::new(shards);
+        *self.newest.lock() = new;
+        // Dropping `old` may delete files, which nobody else need wait for.
+        drop(committing);
+        Ok(())
     }
+}
 
-    fn write(&self, work: impl FnOnce() -> lsm_tree::Result<()>) -> Result<(), Error> {
-        let shared = self.writing.read();
-        let result = work().map_err(Error::from);
-        self.publish();
-        drop(shared);
-        if let Err(Error::DiskFull) = result {
-            self.remove_unfinished_files()?;
+fn has_waste(shard: &Shard, forgotten: &BTreeSet<Space>) -> Result<bool, Error> {
+    let [run] = &shard.runs[..] else { return Ok(!shard.runs.is_empty()) };
+    for space in forgotten.range(Space::of(&run.extent.from)..=Space::of(&run.extent.to)) {
+        let (from, to) = (space.head(&[]), space.end());
+        if merge(&shard.runs, &from, to.as_deref(), false, |_, _| Ok(Break(())))?.is_break() {
+            return Ok(true);
         }
-        result
     }
-
-    fn publish(&self) {
-        let mut published = self.published.lock();
-        let version = self.tree.current_version();
-        let runs = version.iter_levels().flat_map(|level| level.iter());
-        let runs: Arc<[Run]> = runs.map(|run| run.to_vec()).collect();
-        published.retain(|it| it.strong_count() > 0);
-        published.push(Arc::downgrade(&runs));
-        // Dropping the older snapshot may delete files, which readers must not wait for.
-        let _older = std::mem::replace(&mut *self.newest.lock(), Snapshot { runs });
-    }
-
-    fn remove_unfinished_files(&self) -> Result<(), Error> {
-        let _alone = self.writing.write();
-        // If only the last sync failed, the manifest on the disk lists the new files.
-        if files::check_manifest(&self.path)? != Some(self.tree.current_version().id()) {
-            return Err(Error::Io(io::Error::other("its manifest could not be synced")));
-        }
-        let living: Vec<_> = self.published.lock().iter().filter_map(Weak::upgrade).collect();
-        let used: BTreeSet<_> =
-            living.iter().flat_map(|it| it.iter().flatten()).map(Table::id).collect();
-        let all = files::table_ids(&self.path)?;
-        all.difference(&used).try_for_each(|id| files::remove_table(&self.path, *id))
-    }
+    Ok(run.extent.deletions > 0 || run.extent.bytes < run.extent.file_bytes)
 }

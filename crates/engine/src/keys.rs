@@ -1,11 +1,11 @@
-//! How keys and values lie in the tree.
+//! How keys and values lie in the files.
 //!
 //! ```text
 //! group | generation | key                                   → value
 //! group | generation | a long key's head | hash of its tail  → length of the tail | tail | value
 //! ```
 //!
-//! The tree takes keys of 65,535 bytes at most, and copies them into its indexes. So a long key is cut
+//! A file takes keys of 65,535 bytes at most, and copies them into its indexes. So a long key is cut
 //! into a *head* and a *tail*. Keys with one head lie together, but in the order of their hashes.
 
 use crate::Error;
@@ -14,13 +14,23 @@ pub const SPACE_BYTES: usize = 8;
 pub const HEAD_BYTES: usize = 4096;
 
 /// The keys of one replica. A replica that starts afresh, as from a snapshot, takes a new generation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Space {
     pub group: u32,
     pub generation: u32,
 }
 
 impl Space {
+    pub(crate) fn of(stored_key: &[u8]) -> Space {
+        let both = u64::from_be_bytes(*stored_key.first_chunk().expect("every key has a space"));
+        Space { group: (both >> 32) as u32, generation: both as u32 }
+    }
+
+    /// The least stored key beyond all of its own, if there is any.
+    pub(crate) fn end(self) -> Option<Vec<u8>> {
+        end_of_prefix(self.head(&[]))
+    }
+
     /// The least stored key among those with this key's head.
     pub(crate) fn head(self, key: &[u8]) -> Vec<u8> {
         let head = &key[..key.len().min(HEAD_BYTES)];
@@ -34,6 +44,18 @@ impl Space {
         }
         stored
     }
+}
+
+pub fn successor(key: &[u8]) -> Vec<u8> {
+    [key, &[0]].concat()
+}
+
+/// The least key beyond all that begin so, if there is any.
+pub fn end_of_prefix(mut prefix: Vec<u8>) -> Option<Vec<u8>> {
+    let last = prefix.iter().rposition(|byte| *byte < u8::MAX)?;
+    prefix.truncate(last + 1);
+    prefix[last] += 1;
+    Some(prefix)
 }
 
 pub fn tail_of(key: &[u8]) -> Option<&[u8]> {

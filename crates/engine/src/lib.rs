@@ -5,6 +5,13 @@
 //! [`Engine::compact`]. Readers use a [`Snapshot`], which takes no lock, and holds back only the
 //! deletion of the files that it reads.
 //!
+//! The sorted files, their filters and the cache are `lsm-tree`'s. How they are arranged is ours, because
+//! that crate's compaction cannot be replaced (journal/decisions/166-shards.md).
+//!
+//! - `shards`, `manifest`: which files hold which keys, and how that is stored.
+//! - `policy`: what to compact. `engine`: carrying out flushes and compactions.
+//! - `file`, `writer`, `cursor`, `merge`, `snapshot`: writing and reading. `keys`: spaces and long keys.
+//!
 //! Invariants:
 //!
 //! - **After any crash, the engine has whole flushes,** and at least those that were confirmed.
@@ -15,11 +22,17 @@
 //! It cannot tell that its whole directory is an old copy. The host must compare that with its log.
 
 mod batch;
+mod cursor;
 mod engine;
 mod error;
-mod files;
+mod file;
 mod keys;
+mod manifest;
+mod merge;
+mod policy;
+mod shards;
 mod snapshot;
+mod writer;
 
 pub use batch::Batch;
 pub use engine::{Engine, Options};

@@ -1,35 +1,32 @@
-//! Reading the tree as it was at one moment.
-//!
-//! A snapshot holds the tree's files themselves. Reads through `lsm-tree`'s own snapshots wait for a lock
-//! that every flush holds while it syncs, and one old reader keeps every later file from being deleted.
+//! Reading the store as it was at one moment. A snapshot holds its files, and takes no lock.
 
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
-use lsm_tree::merge::Merger;
-use lsm_tree::mvcc_stream::MvccStream;
-use lsm_tree::table::filter::standard_bloom::Builder as Filter;
-use lsm_tree::{InternalValue, SeqNo, Slice, Table};
 use waypoint_place::{Base, Visitor};
 
-use crate::keys::{HEAD_BYTES, SPACE_BYTES, Space, split_tail, tail_of};
-use crate::{Error, files};
-
-/// Files in the order of their keys, which do not overlap.
-pub type Run = Vec<Table>;
+use crate::Error;
+use crate::keys::{HEAD_BYTES, SPACE_BYTES, Space, end_of_prefix, split_tail, successor, tail_of};
+use crate::merge::{Flow, merge};
+use crate::shards::Shards;
 
 #[derive(Clone, Default)]
 pub struct Snapshot {
-    /// Newest first.
-    pub(crate) runs: Arc<[Run]>,
+    pub(crate) shards: Arc<Shards>,
+    disk_bytes: u64,
 }
 
 impl Snapshot {
+    pub(crate) fn new(shards: Shards) -> Snapshot {
+        let disk_bytes = shards.files().iter().map(|file| file.disk_bytes()).sum();
+        Snapshot { shards: Arc::new(shards), disk_bytes }
+    }
+
     pub fn get(&self, space: Space, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-        let stored_key = space.stored_key(key);
-        let hash = Filter::get_hash(&stored_key);
-        let tables = self.runs.iter().filter_map(|run| tables_from(run, &stored_key).first());
-        for table in tables.filter(|it| it.metadata.key_range.contains_key(&stored_key)) {
-            return match table.get(&stored_key, SeqNo::MAX, hash)? {
+        let stored = &space.stored_key(key)[..];
+        let runs = self.shards.0[self.shards.position_of(stored)].runs.iter().rev();
+        for run in runs.filter(|it| (&it.extent.from[..]..&it.extent.to[..]).contains(&stored)) {
+            return match run.file.get(stored)? {
                 None => continue,
                 Some(entry) if entry.is_tombstone() => Ok(None),
                 Some(entry) if tail_of(key).is_some() => {
@@ -50,33 +47,40 @@ impl Snapshot {
         visit: &mut Visitor<'_>,
     ) -> Result<(), Error> {
         let from = from.max(prefix);
-        let (stored_prefix, stored_from) = (space.head(prefix), space.head(from));
-        let mut entries = self.entries(&stored_prefix, &stored_from).peekable();
-        while let Some(entry) = entries.next().transpose()? {
-            let key = &entry.key.user_key[SPACE_BYTES..];
-            if key.len() <= HEAD_BYTES {
-                // The head of a long `from` may be a key too.
-                if (key.len() < HEAD_BYTES || key >= from) && visit(key, &entry.value).is_break() {
-                    return Ok(());
+        let (mut next, end) = (Some(space.head(from)), end_of_prefix(space.head(prefix)));
+        while let Some(start) = next.take() {
+            let _ = self.entries(&start, end.as_deref(), |stored, value| {
+                let key = &stored[SPACE_BYTES..];
+                if key.len() <= HEAD_BYTES {
+                    // The head of a long `from` may be a key too.
+                    let is_due = key.len() < HEAD_BYTES || key >= from;
+                    return Ok(if is_due { visit(key, value) } else { Continue(()) });
                 }
-                continue;
-            }
-            let (head, stored_head) = (&key[..HEAD_BYTES], space.head(key));
-            let mut tails = vec![split_tail(&entry.value)?.0.to_vec()];
-            let is_sibling = |it: &InternalValue| it.key.user_key.starts_with(&stored_head);
-            while let Some(sibling) = entries.next_if(|it| it.as_ref().map_or(true, is_sibling)) {
-                tails.push(split_tail(&sibling?.value)?.0.to_vec());
-            }
-            tails.sort_unstable();
-            let keys = tails.iter().map(|tail| [head, tail].concat());
-            for key in keys.filter(|key| &key[..] >= from && key.starts_with(prefix)) {
-                let vanished = || Error::Damaged("a long key has the wrong hash".to_owned());
-                if visit(&key, &self.get(space, &key)?.ok_or_else(vanished)?).is_break() {
-                    return Ok(());
+                let keys = self.long_keys(space, &key[..HEAD_BYTES])?.into_iter();
+                for key in keys.filter(|key| &key[..] >= from && key.starts_with(prefix)) {
+                    let vanished = || Error::Damaged("a long key has the wrong hash".to_owned());
+                    if visit(&key, &self.get(space, &key)?.ok_or_else(vanished)?).is_break() {
+                        return Ok(Break(()));
+                    }
                 }
-            }
+                next = end_of_prefix(space.head(key));
+                Ok(Break(()))
+            })?;
         }
         Ok(())
+    }
+
+    /// Every space that has a key, in order.
+    pub fn spaces(&self) -> Result<Vec<Space>, Error> {
+        let (mut spaces, mut next) = (Vec::new(), Some(Vec::new()));
+        while let Some(start) = next.take() {
+            let _ = self.entries(&start, None, |stored, _| {
+                spaces.push(Space::of(stored));
+                next = Space::of(stored).end();
+                Ok(Break(()))
+            })?;
+        }
+        Ok(spaces)
     }
 
     /// One space, as a place reads it. A place cannot go on without its data, so `stop` must end the process.
@@ -86,37 +90,54 @@ impl Snapshot {
 
     /// Reads every file from the disk, and checks it.
     pub fn scrub(&self) -> Result<(), Error> {
-        self.runs.iter().flatten().try_for_each(files::check_table)
+        self.shards.files().iter().try_for_each(|file| file.check())
+    }
+
+    /// Checks one file, and gives where to go on, until all have been. A round begins at 0.
+    pub fn scrub_from(&self, at: u64) -> Result<Option<u64>, Error> {
+        let file = self.shards.files().into_iter().find(|file| file.id() >= at);
+        file.map(|file| file.check().map(|()| file.id() + 1)).transpose()
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.runs.iter().flatten().map(|table| table.metadata.file_size).sum()
+        self.disk_bytes
     }
 
-    /// The newest entry of each stored key that has not been deleted.
+    /// The most files that a read of one key may need. It is five or less while compaction keeps up.
+    pub fn depth(&self) -> usize {
+        self.shards.0.iter().map(|shard| shard.runs.len()).max().unwrap_or(0)
+    }
+
+    /// The whole keys that go on beyond this head, in order.
+    fn long_keys(&self, space: Space, head: &[u8]) -> Result<Vec<Vec<u8>>, Error> {
+        let (from, to) = (successor(&space.head(head)), end_of_prefix(space.head(head)));
+        let mut keys = Vec::new();
+        let _ = self.entries(&from, to.as_deref(), |_, value| {
+            keys.push([head, split_tail(value)?.0].concat());
+            Ok(Continue(()))
+        })?;
+        keys.sort_unstable();
+        Ok(keys)
+    }
+
+    /// Visits each stored key that has not been deleted.
     fn entries(
         &self,
-        prefix: &[u8],
         from: &[u8],
-    ) -> impl Iterator<Item = lsm_tree::Result<InternalValue>> {
-        let runs = self.runs.iter().filter_map(|run| {
-            let tables = tables_from(run, from);
-            let begins_in_time = |least: &[u8]| least < prefix || least.starts_with(prefix);
-            let count = tables.partition_point(|it| begins_in_time(it.metadata.key_range.min()));
-            let entries = tables[..count].iter().flat_map(move |it| it.range(Slice::from(from)..));
-            (count > 0).then_some(entries)
-        });
-        MvccStream::new(Merger::new(runs.collect()))
-            .take_while(move |it| {
-                it.as_ref().map_or(true, |it| it.key.user_key.starts_with(prefix))
-            })
-            .filter(|it| !it.as_ref().is_ok_and(InternalValue::is_tombstone))
+        to: Option<&[u8]>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Flow,
+    ) -> Flow {
+        let shards = self.shards.0[self.shards.position_of(from)..].iter();
+        for shard in shards.take_while(|shard| to.is_none_or(|to| &shard.from[..] < to)) {
+            let flow = merge(&shard.runs, from, to, true, |key, value| {
+                value.map_or(Ok(Continue(())), |value| visit(key, value))
+            })?;
+            if flow.is_break() {
+                return Ok(flow);
+            }
+        }
+        Ok(Continue(()))
     }
-}
-
-/// Leaves out the files that end before this key.
-fn tables_from<'a>(run: &'a Run, key: &[u8]) -> &'a [Table] {
-    &run[run.partition_point(|table| &table.metadata.key_range.max()[..] < key)..]
 }
 
 struct SpaceBase {

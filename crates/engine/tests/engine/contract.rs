@@ -84,3 +84,66 @@ fn a_snapshot_keeps_only_its_own_files_and_only_while_it_lasts() {
     assert!(file_bytes() < both_bytes && both_bytes <= file_bytes() + old_bytes);
     assert!(file_bytes() < 2 * old_bytes, "overwritten rows pile up");
 }
+
+#[test]
+fn purging_gives_back_the_room_of_deleted_and_forgotten_keys() {
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let engine = Engine::open(folder.path(), SMALL).unwrap();
+    let set = |space, key: &[u8], value: Option<&[u8]>| {
+        let mut batch = Batch::default();
+        batch.set(space, key, value);
+        engine.flush(&mut batch).unwrap();
+        ledger::compact(&engine).unwrap();
+    };
+    let (last, large) = (Space { group: u32::MAX, generation: u32::MAX }, &mut [0; 100_000]);
+    for number in 0..30 {
+        random.fill(large);
+        set(last, &[number], Some(large));
+        set(space(1), &[number], Some(large));
+        set(space(1), &[number, 0], Some(b""));
+        set(space(2), &[number], Some(&large[..900]));
+    }
+    let old = engine.snapshot();
+    (0..30).for_each(|number| set(space(1), &[number], None));
+    [space(2), last].into_iter().for_each(|space| engine.forget(space));
+    while engine.purge().unwrap() {}
+    assert_eq!(old.spaces().unwrap(), [space(1), space(2), last]);
+    assert_eq!(old.get(last, &[29]).unwrap().as_deref(), Some(&large[..]));
+    drop(old);
+    let (snapshot, mut count) = (engine.snapshot(), 0);
+    assert_eq!(snapshot.spaces().unwrap(), [space(1)]);
+    let mut visit = |_: &[u8], value: &[u8]| {
+        count += 1 + value.len();
+        ControlFlow::Continue(())
+    };
+    snapshot.scan(space(1), b"", b"", &mut visit).unwrap();
+    let files = folder.path().join("tables").read_dir().unwrap();
+    assert_eq!(count, 30);
+    assert!(files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() < 100_000);
+}
+
+#[test]
+fn flushes_stay_whole_while_several_threads_split_their_shards() {
+    let folder = tempfile::tempdir().unwrap();
+    let engine = Engine::open(folder.path(), SMALL).unwrap();
+    std::thread::scope(|scope| {
+        let flusher = Arc::new(scope.spawn(|| {
+            for number in 1..=60 {
+                ledger::flush(&engine, number).unwrap();
+                assert!(number % 6 > 0 || ledger::check(&engine.snapshot()).unwrap() == number);
+            }
+        }));
+        for work in [Engine::compact, Engine::compact, Engine::purge] {
+            let (engine, flusher) = (&engine, flusher.clone());
+            scope.spawn(move || {
+                while !flusher.is_finished() {
+                    work(engine).unwrap();
+                    std::thread::sleep(std::time::Duration::from_micros(100));
+                }
+            });
+        }
+    });
+    ledger::compact(&engine).unwrap();
+    assert!(engine.snapshot().depth() <= 5);
+    assert_eq!(ledger::check(&engine.snapshot()).unwrap(), 60);
+}

@@ -17,8 +17,6 @@ fn filled() -> tempfile::TempDir {
         ledger::compact(&engine).unwrap();
     }
     drop(engine);
-    // This removes the earlier manifests.
-    Engine::open(folder.path(), SMALL).unwrap();
     folder
 }
 
@@ -45,8 +43,8 @@ fn every_flipped_bit_is_noticed() {
     let (folder, mut random) = (filled(), fastrand::Rng::with_seed(1));
     for file in files(folder.path()) {
         let sound = fs::read(&file).unwrap();
-        // A sorted file ends with what describes it. The last byte of `current` is never read.
-        let length = sound.len() - usize::from(file.ends_with("current"));
+        // A sorted file ends with what describes it.
+        let length = sound.len();
         let anywhere = Vec::from_iter((0..20).map(|_| random.usize(..length)));
         for at in (length.saturating_sub(200)..length).chain(anywhere) {
             let mut damaged = sound.clone();
