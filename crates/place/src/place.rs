@@ -43,12 +43,8 @@ impl Place {
         &self.committed
     }
 
-    /// A copy of the committed state, for a checkpoint. This first applies the backlog of table writes,
-    /// which frees the rows that they replace.
-    pub fn copy_state(&mut self) -> VersionedState {
-        if let Some(committed) = self.committed.current_mut() {
-            committed.tables.catch_up();
-        }
+    /// A copy of the committed state, for a checkpoint.
+    pub fn copy_state(&self) -> VersionedState {
         self.committed.clone()
     }
 
@@ -68,7 +64,7 @@ impl Place {
     /// adjacent.
     pub fn repack(&mut self) {
         let Some(committed) = self.committed.current_mut() else { return };
-        committed.tables.catch_up().repack();
+        committed.tables.repack();
         *committed = committed.clone();
         if let Some(leader) = &mut self.leader {
             leader.repack(committed);
@@ -79,6 +75,12 @@ impl Place {
     pub fn size_bytes(&self) -> u64 {
         let speculative = self.leader.as_ref().map_or(0, |it| it.speculative().size_bytes());
         self.committed.size_bytes().max(speculative)
+    }
+
+    /// About how much memory the place takes. A leader's two states share nearly all of theirs.
+    pub fn memory_bytes(&self) -> u64 {
+        let speculative = self.leader.as_ref().map_or(0, |it| it.speculative().memory_bytes());
+        self.committed.memory_bytes().max(speculative)
     }
 
     /// The size of the letters and launches in the outbox, as far as they may all be on their way at once.

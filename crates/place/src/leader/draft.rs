@@ -102,8 +102,7 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub fn new(mut state: State, is_wide_area: bool) -> Draft {
-        state.tables.catch_up();
+    pub fn new(state: State, is_wide_area: bool) -> Draft {
         Draft {
             state,
             events: Vec::new(),
@@ -123,7 +122,7 @@ impl Draft {
     pub fn repack(&mut self, committed: &State) {
         self.state = self.state.clone();
         if self.open.changes.is_empty() && self.proposed.is_empty() {
-            self.state.tables.catch_up().share_pages_of(committed.tables.current());
+            self.state.tables.share_pages_of(&committed.tables);
         }
         self.events.shrink_to_fit();
         self.proposed.shrink_to_fit();
@@ -134,7 +133,7 @@ impl Draft {
     }
 
     pub fn tables(&self) -> &Tables {
-        self.state.tables.current()
+        &self.state.tables
     }
 
     pub fn counters(&mut self) -> &mut Counters {
@@ -248,8 +247,6 @@ impl Draft {
         }
         self.open.bytes += change.size_bytes();
         match &change {
-            // This is the one state whose tables are read, so it has no backlog.
-            Change::Write(write) => self.state.tables.catch_up().write(write.clone()),
             &Change::Backup(BackupChange::Reach(number, stage)) => self.state.reach(number, stage),
             change => self.state.apply(change.clone(), &mut self.events),
         }

@@ -141,12 +141,22 @@ impl VersionedState {
         }
     }
 
-    /// About how much memory the whole state takes.
+    /// The size of the whole state, in memory or not.
     pub fn size_bytes(&self) -> u64 {
         match &self.0 {
             Version::V10(state) => state.size_bytes(),
             Version::Current(state) => state.size_bytes(),
         }
+    }
+
+    /// See [`State::memory_bytes`]. An old state is all in memory.
+    pub fn memory_bytes(&self) -> u64 {
+        self.current().map_or_else(|| self.size_bytes(), State::memory_bytes)
+    }
+
+    /// See [`State::unflushed_bytes`].
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.current().map_or(0, State::unflushed_bytes)
     }
 
     /// What all owners together hold. An old state counts as nothing, since its place has no leader to give it work.

@@ -98,7 +98,6 @@ impl State {
             && state.id == self.id
             && state.programs().is_subset(&programs)
         {
-            state.tables.catch_up();
             state.backup = BackupState { is_loaded: true, ..BackupState::default() };
             *self = state;
         }

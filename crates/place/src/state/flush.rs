@@ -13,10 +13,20 @@ use crate::store::keys;
 use crate::store::tables::Tables;
 
 impl State {
+    /// About how much memory the state takes. Replicas differ in this.
+    pub fn memory_bytes(&self) -> u64 {
+        self.size_bytes() - self.tables.size_bytes() + self.tables.memory_bytes()
+    }
+
+    /// About how much memory a flush would free. Replicas differ in this.
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.tables.unflushed_bytes()
+    }
+
     /// Gives each key that has changed since the last flush.
     pub fn flush(&self, set: &mut Setter<'_>) {
         let mut header = self.clone();
-        let tables = std::mem::take(header.tables.catch_up());
+        let tables = std::mem::take(&mut header.tables);
         set(keys::HEADER, Some(&encoding::encode(FORMAT_VERSION, &(header, tables.totals()), 0)));
         tables.flush(set);
     }
@@ -26,11 +36,11 @@ impl State {
         let missing = || Malformed("they have no header".to_owned());
         let (mut state, totals): (State, _) =
             encoding::decode(FORMAT_VERSION, &base.get(keys::HEADER).ok_or_else(missing)?)?;
-        *state.tables.catch_up() = Tables::flushed(totals, base);
+        *state.tables = Tables::flushed(totals, base);
         Ok(state)
     }
 
     pub(crate) fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
-        self.tables.catch_up().rebase(&copy.tables.to_tables(), base);
+        self.tables.rebase(&copy.tables, base);
     }
 }

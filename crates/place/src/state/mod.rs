@@ -3,7 +3,6 @@
 //! Applying a change is deterministic and cannot fail. It also reports [`Event`]s, which only a leader
 //! uses.
 
-mod backlog;
 mod backup;
 mod cancellation;
 mod capacity;
@@ -30,7 +29,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
-use backlog::Backlogged;
 use loss_recovery::LossRecovery;
 pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};
@@ -54,6 +52,7 @@ use crate::home::{Home, Launch, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp};
 use crate::launchers::Launchers;
 use crate::record::{Anchor, Change, Lifecycle};
+use crate::store::tables::Tables;
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
 const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
@@ -73,7 +72,7 @@ pub struct State {
     /// How far the time of day is ahead of that clock.
     pub(crate) wall_offset_micros: i64,
     pub(crate) anchor: Option<Anchor>,
-    pub(crate) tables: Backlogged,
+    pub(crate) tables: Tables,
     pub(crate) residents: Residents,
     pub(crate) alarms: BTreeSet<(Timestamp, Alarm)>,
     /// Those of `sleep_until`, which go by the time of day.
@@ -162,7 +161,7 @@ impl State {
             clock: Timestamp::default(),
             wall_offset_micros: 0,
             anchor: None,
-            tables: Backlogged::default(),
+            tables: Tables::default(),
             residents: Residents::default(),
             alarms: BTreeSet::new(),
             appointments: BTreeSet::new(),
@@ -187,7 +186,7 @@ impl State {
             backup: Default::default(),
             options: Options,
         };
-        tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
+        tables.iter().for_each(|name| state.tables.create(name.clone()));
         state
     }
 
@@ -226,7 +225,7 @@ impl State {
         of_residents.chain(of_homes).chain(on_their_way).chain(self.backup.programs()).collect()
     }
 
-    /// About how much memory the whole state takes.
+    /// The size of the whole state, in memory or not.
     pub fn size_bytes(&self) -> u64 {
         let Usage { total_bytes, name_bytes, .. } = self.usage();
         let total_bytes = total_bytes + self.backup.loading_bytes();
@@ -310,7 +309,7 @@ impl State {
             launches_running: launches().count() as u64,
             launches_waiting: self.queue.len() as u64,
             unsettled: self.outbox.len() as u64,
-            rows: self.tables.to_tables().rows(),
+            rows: self.tables.rows(),
             is_halted: self.is_halted,
         }
     }
@@ -404,7 +403,7 @@ impl State {
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)
             }
-            Change::CreateTable(name) => self.tables.catch_up().create(name),
+            Change::CreateTable(name) => self.tables.create(name),
             Change::Publish(document) => self.document = document,
             Change::Launchers(launchers) => self.learn_launchers(launchers),
             Change::OpenSession => self.sessions.open(self.clock, self.time_of_day()),
@@ -467,7 +466,7 @@ impl State {
             }
             Letter::Wakeup { .. } => {}
             Letter::TableCall { reply_to, launch, table, operation } => {
-                let tables = self.tables.catch_up();
+                let tables = &mut self.tables;
                 let mut transaction = crate::store::tables::Transaction::new(tables);
                 let answer = match at == self.id {
                     true => transaction.perform(&table, &operation),

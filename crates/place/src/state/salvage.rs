@@ -60,7 +60,7 @@ impl State {
         &self,
         visit: impl FnMut(&str, &str, &str) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.tables.to_tables().try_for_each_row(visit)
+        self.tables.try_for_each_row(visit)
     }
 
     /// Every outcome, with its home and its batch.

@@ -58,10 +58,6 @@ impl Rows {
         size(value) - size(self.get(key))
     }
 
-    pub fn large_len(&self) -> usize {
-        self.large.len()
-    }
-
     pub fn get(&self, key: &str) -> Option<&str> {
         let paged = self.pages_from(key).next();
         let paged = paged.and_then(|page| Some(page.row(page.search(key).ok()?).1));

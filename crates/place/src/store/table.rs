@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::base::{Base, Setter};
 use super::keys;
-use super::rows::{Rows, is_paged, row_bytes};
+use super::rows::{Rows, row_bytes};
 use crate::ids::Name;
 
 /// In the overlay, this hides a row of the base. No JSON is empty.
@@ -34,7 +34,6 @@ struct Beneath {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Totals {
     pub rows: u64,
-    pub large_rows: u64,
     pub bytes: u64,
 }
 
@@ -46,11 +45,7 @@ impl Table {
     }
 
     pub fn totals(&self) -> Totals {
-        let own = || Totals {
-            rows: self.overlay.len() as u64,
-            large_rows: self.overlay.large_len() as u64,
-            bytes: self.overlay.size_bytes(),
-        };
+        let own = || Totals { rows: self.overlay.len() as u64, bytes: self.overlay.size_bytes() };
         self.beneath.as_ref().map_or_else(own, |it| it.totals)
     }
 
@@ -59,8 +54,8 @@ impl Table {
         size(key, value) as i64 - size(key, self.get(key).as_deref()) as i64
     }
 
-    pub fn has_large(&self, key: &str) -> bool {
-        self.totals().large_rows > 0 && is_large(key, self.get(key).as_deref())
+    pub fn overlay_bytes(&self) -> u64 {
+        self.overlay.size_bytes()
     }
 
     pub fn get(&self, key: &str) -> Option<Cow<'_, str>> {
@@ -74,11 +69,9 @@ impl Table {
     /// With `None` it deletes the row.
     pub fn set(&mut self, key: Name, value: Option<Name>) {
         let Some(beneath) = &self.beneath else { return self.overlay.set(key, value) };
-        let (old, Totals { rows, large_rows, bytes }) = (self.get(&key), beneath.totals);
+        let (old, Totals { rows, bytes }) = (self.get(&key), beneath.totals);
         let totals = Totals {
             rows: rows + u64::from(value.is_some()) - u64::from(old.is_some()),
-            large_rows: large_rows + u64::from(is_large(&key, value.as_deref()))
-                - u64::from(is_large(&key, old.as_deref())),
             bytes: bytes + size(&key, value.as_deref()) - size(&key, old.as_deref()),
         };
         // A row that comes and goes between two flushes leaves nothing behind.
@@ -159,10 +152,6 @@ impl Beneath {
 
 fn text(bytes: &[u8]) -> &str {
     std::str::from_utf8(bytes).expect("only text was flushed")
-}
-
-fn is_large(key: &str, value: Option<&str>) -> bool {
-    value.is_some_and(|value| !is_paged(key, value))
 }
 
 fn size(key: &str, value: Option<&str>) -> u64 {

@@ -90,6 +90,14 @@ impl Tables {
         self.tables.values().map(|rows| rows.totals().bytes).sum()
     }
 
+    pub fn memory_bytes(&self) -> u64 {
+        self.tables.values().map(Table::overlay_bytes).sum()
+    }
+
+    pub fn unflushed_bytes(&self) -> u64 {
+        self.memory_bytes()
+    }
+
     pub fn size_bytes_of(&self, table: &str) -> u64 {
         self.tables.get(table).map_or(0, |rows| rows.totals().bytes)
     }
@@ -97,10 +105,6 @@ impl Tables {
     /// How much larger the table would be if this row were set.
     pub fn growth_bytes(&self, table: &str, key: &str, value: Option<&str>) -> i64 {
         self.tables.get(table).map_or(0, |rows| rows.growth_bytes(key, value))
-    }
-
-    pub fn has_large_row(&self, table: &str, key: &str) -> bool {
-        self.tables.get(table).is_some_and(|rows| rows.has_large(key))
     }
 
     pub fn try_for_each_row<E>(

@@ -27,7 +27,7 @@ impl Convert for v10::state::State {
                 None => (!self.alarms.is_empty()).then_some(Anchor::TimeOfDay),
             },
             appointments: Default::default(),
-            tables: Default::default(),
+            tables: self.tables.convert(),
             residents: self.residents.convert(),
             alarms: self.alarms.convert(),
             outbox: self.outbox.convert(),
@@ -51,7 +51,6 @@ impl Convert for v10::state::State {
             backup: Default::default(),
             options: Options,
         };
-        *state.tables.catch_up() = self.tables.convert();
         let cancelled = state.cancellations.cancelled_batches.iter();
         for batch in cancelled.filter(|it| !state.forgotten.contains(it)) {
             state.closed_bytes.add(owner_of(batch), name_bytes(batch));
