@@ -120,7 +120,10 @@ pub use disk::{
     BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
 };
 pub use encoded::Encoded;
-pub use flush::{Content, DiskFull, Flush, FlushDone, Generation, MemoryStore, Outcome, Space, SpaceSetter, Store};
+pub use flush::{
+    Content, DiskFull, Flush, FlushDone, Generation, MemoryStore, Outcome, Space, SpaceSetter,
+    Store,
+};
 pub use halt::Halt;
 pub use interface::{Output, Request, Response, StartError};
 pub use job::{Job, JobDone};

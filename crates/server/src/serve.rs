@@ -31,7 +31,6 @@ use crate::recovery::recover;
 use crate::store::StoreThreads;
 use crate::transport::Transport;
 use crate::uptimes::{self, UptimeWriter};
-use crate::usage::Meters;
 use crate::watermark::WatermarkFile;
 
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
@@ -157,7 +156,7 @@ fn assemble(
     let (confirmation, is_map_confirmed) = watch::channel(false);
 
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
-    let (inbox, meters) = (Arc::new(Inbox::default()), Arc::new(Meters::default()));
+    let (inbox, meters) = (Arc::new(Inbox::default()), Arc::clone(&store.meters));
     let sink = Arc::clone(&inbox);
     let transport =
         Arc::new(Transport::start(cluster, id, move |event| sink.push(Input::Transport(event)))?);
@@ -191,7 +190,7 @@ fn assemble(
         event_log: EventLog::new(clock.now().moment),
         uptimes: UptimeWriter::start(data.path(), clock),
         clock,
-        store: StoreThreads::start(store, cores, Arc::clone(&meters))?,
+        store: StoreThreads::start(store, cores)?,
         log: LogWriter::start(log, watermark, cores, Arc::clone(&inbox), meters)?,
         inbox,
         transport,

@@ -21,7 +21,7 @@ pub struct Usage {
     pub memory_bytes: u64,
     /// The most memory that was ever resident. It is 0 on systems other than Linux.
     pub peak_memory_bytes: u64,
-    /// Bytes written to the log, with padding and what is copied out of old segments.
+    /// Bytes written to the log and the store, with padding and whatever is copied.
     pub disk_bytes: u64,
     /// Syncs of the log.
     pub syncs: u64,
@@ -31,12 +31,13 @@ pub struct Usage {
     pub packets: u64,
 }
 
-/// What the log has cost so far, and the size of the store.
+/// What the log and the store have cost so far.
 #[derive(Default)]
 pub struct Meters {
     disk_bytes: AtomicU64,
     syncs: AtomicU64,
     store_bytes: AtomicU64,
+    store_written_bytes: AtomicU64,
     pub sync_times: Mutex<Histogram>,
 }
 
@@ -50,7 +51,8 @@ impl Meters {
         self.store_bytes.load(Relaxed)
     }
 
-    pub fn set_store_bytes(&self, bytes: u64) {
+    pub fn measure_store(&self, bytes: u64, written_bytes: u64) {
+        self.store_written_bytes.fetch_max(written_bytes, Relaxed);
         self.store_bytes.store(bytes, Relaxed);
     }
 
@@ -60,7 +62,7 @@ impl Meters {
             cpu_micros: cpu.as_micros() as u64,
             memory_bytes: process_status_bytes("VmRSS:").unwrap_or(0),
             peak_memory_bytes: process_status_bytes("VmHWM:").unwrap_or(0),
-            disk_bytes: self.disk_bytes.load(Relaxed),
+            disk_bytes: self.disk_bytes.load(Relaxed) + self.store_written_bytes.load(Relaxed),
             syncs: self.syncs.load(Relaxed),
             wire_bytes: traffic.bytes_sent,
             packets: traffic.packets_sent,

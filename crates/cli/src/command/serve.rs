@@ -52,7 +52,13 @@ impl Serve {
         waypoint_server::keep_files_private();
         let _logging = waypoint_server::start_logging(format, self.log_level);
         let cache_bytes = self.cache.map(|size| size.0);
-        match waypoint_server::serve(&self.directory, &self.node, &data, cache_bytes, crate::RELEASE) {
+        match waypoint_server::serve(
+            &self.directory,
+            &self.node,
+            &data,
+            cache_bytes,
+            crate::RELEASE,
+        ) {
             // Whatever collects the log expects JSON on every line, and most of all on the last.
             Err(error) if format == LogFormat::Json => {
                 tracing::error!(event = "failed", "{error}");

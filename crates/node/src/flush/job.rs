@@ -144,6 +144,10 @@ impl Flush {
         FlushDone(self.parts.into_iter().map(refuse).collect())
     }
 
+    pub fn forgets(&self) -> bool {
+        self.parts.iter().any(|(_, content)| content.is_none())
+    }
+
     /// The spaces that will hold a whole state afterwards, each with its position.
     pub fn positions(&self) -> Vec<(Space, Position)> {
         let all = self.parts.iter().map(|(space, it)| (*space, it.as_ref()));

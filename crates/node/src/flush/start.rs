@@ -43,12 +43,14 @@ impl StoredGroup {
         let group = space.group;
         let mismatch = |reason| StartError::Mismatch { group, reason };
         let position = space.position(store).filter(|it| it.index >= self.base().index);
-        let position = position.ok_or(mismatch("the store lacks the checkpoint that the log names"))?;
+        let position =
+            position.ok_or(mismatch("the store lacks the checkpoint that the log names"))?;
         // A replica applies only entries that it has synced.
         let logged = self.entries.iter().map(|it| Position { term: it.term, index: it.index });
         if !logged.chain([self.base()]).any(|it| it == position) {
             return Err(mismatch("the log lacks entries that the store has seen"));
         }
-        Opened::read(&store.base(space), position).map_err(|error| StartError::DamagedGroup { group, reason: error.to_string() })
+        Opened::read(&store.base(space), position)
+            .map_err(|error| StartError::DamagedGroup { group, reason: error.to_string() })
     }
 }

@@ -43,7 +43,8 @@ impl Node {
         }
         if self.flush_deadline().is_some() {
             let room_bytes = self.disk_space.map_or(u64::MAX, |it| it.free_bytes);
-            let bytes_max = self.settings.flush_bytes.min((room_bytes / FREE_DISK_FRACTION) as usize);
+            let bytes_max =
+                self.settings.flush_bytes.min((room_bytes / FREE_DISK_FRACTION) as usize);
             if let Some(flush) = self.flusher.poll_flush(now, bytes_max, load.state_bytes as u64) {
                 self.outputs.push(Output::Flush(flush));
             }

@@ -113,7 +113,9 @@ pub enum Input {
     /// The replica's old entries keep the node's log from freeing space.
     CheckpointWanted,
     /// The node's replicas hold too many changes. Each that has more than this must flush at once.
-    FlushWanted { bytes_min: usize },
+    FlushWanted {
+        bytes_min: usize,
+    },
     /// Answers [`Output::Flush`].
     Flushed(Box<Flushed>),
     /// The node needs the memory of the applied entries up to this index.

@@ -143,8 +143,7 @@ impl<F: Files> Log<F> {
         let mut newer_bytes = 0;
         let too_old = self.segments.iter().rposition(|segment| {
             newer_bytes += segment.size_bytes;
-            newer_bytes > reach_bytes
-                || segment.number <= self.space.asked_through
+            newer_bytes > reach_bytes || segment.number <= self.space.asked_through
         });
         self.segments.range(too_old.map_or(0, |position| position + 1)..)
     }

@@ -4,13 +4,15 @@
 //! |---|---|
 //! | `bases` | what places read, and how they let go of old files |
 //! | `failure` | stopping the node when a read or a checksum fails |
-//! | `threads` | flushing, compacting and scrubbing in the background |
+//! | `threads` | flushing and compacting in the background |
+//! | `upkeep` | giving disk space back, and checking cold files |
 
 mod bases;
 mod failure;
 #[cfg(test)]
 mod tests;
 mod threads;
+mod upkeep;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -24,7 +26,11 @@ use self::bases::Bases;
 use self::failure::Failure;
 pub use self::threads::StoreThreads;
 use crate::data_directory::Copies;
+use crate::usage::Meters;
 
+/// A compaction needs room for two files, so they are smaller on a small disk.
+const FILES_PER_DISK_MIN: u64 = 128;
+const FILE_BYTES_MIN: u64 = 1 << 20;
 /// A flush leaves this much for the log, which would otherwise find the disk full for a moment.
 const SPARED_BYTES: u64 = 1 << 20;
 
@@ -32,6 +38,8 @@ const SPARED_BYTES: u64 = 1 << 20;
 #[derive(Clone)]
 pub struct DiskStore {
     path: PathBuf,
+    file_bytes: u64,
+    pub meters: Arc<Meters>,
     engine: Arc<Engine>,
     bases: Arc<Bases>,
     failure: Arc<Failure>,
@@ -40,9 +48,44 @@ pub struct DiskStore {
 impl DiskStore {
     pub fn open(path: &Path, cache_bytes: u64, copies: Copies) -> Result<DiskStore, Error> {
         let failure = Arc::new(Failure::check(path, copies)?);
-        let engine = Arc::new(Engine::open(path, Options { cache_bytes, file_bytes: 8 << 20 })?);
+        let disk = path.parent().and_then(measure);
+        let whole_bytes = disk.map_or(u64::MAX, |it| it.f_blocks.saturating_mul(it.f_frsize));
+        let file_bytes =
+            (whole_bytes / FILES_PER_DISK_MIN).clamp(FILE_BYTES_MIN, Options::default().file_bytes);
+        let engine = Arc::new(Engine::open(path, Options { cache_bytes, file_bytes })?);
         let bases = Arc::new(Bases::new(Arc::clone(&engine), Arc::clone(&failure)));
-        Ok(DiskStore { path: path.to_owned(), engine, bases, failure })
+        let (path, meters) = (path.to_owned(), Arc::default());
+        let store = DiskStore { path, file_bytes, meters, engine, bases, failure };
+        store.note_change();
+        Ok(store)
+    }
+
+    /// Does one compaction, and returns whether one was due.
+    fn compact(&self) -> Result<bool, DiskFull> {
+        // One that fails would leave the log no room for a moment.
+        if self.free_bytes() < self.compaction_bytes().min(self.disk_bytes()) + SPARED_BYTES {
+            return Err(DiskFull);
+        }
+        let has_compacted = self.unless_full(self.engine.compact())?;
+        if has_compacted {
+            self.note_change();
+        }
+        Ok(has_compacted)
+    }
+
+    /// Returns whether readers still hold old files.
+    fn note_change(&self) -> bool {
+        let are_some_held = self.bases.refresh();
+        self.meters.measure_store(self.disk_bytes(), self.engine.written_bytes());
+        are_some_held
+    }
+
+    fn compaction_bytes(&self) -> u64 {
+        2 * self.file_bytes
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        self.engine.snapshot().disk_bytes()
     }
 
     /// Stops the node at any other error than a full disk.
@@ -53,11 +96,14 @@ impl DiskStore {
         })
     }
 
-    /// A file system that has no fixed size reports none.
     fn free_bytes(&self) -> u64 {
-        let disk = rustix::fs::statvfs(&self.path).ok().filter(|it| it.f_blocks > 0);
-        disk.map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize))
+        measure(&self.path).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize))
     }
+}
+
+/// A file system that has no fixed size reports none.
+fn measure(path: &Path) -> Option<rustix::fs::StatVfs> {
+    rustix::fs::statvfs(path).ok().filter(|it| it.f_blocks > 0)
 }
 
 impl Store for DiskStore {
@@ -84,7 +130,9 @@ impl Store for DiskStore {
         if bytes + bytes.min(SPARED_BYTES) > self.free_bytes() {
             return Err(DiskFull);
         }
-        self.bases.change(&spaces, || self.unless_full(self.engine.flush(&mut batch)))
+        self.bases.change(&spaces, || self.unless_full(self.engine.flush(&mut batch)))?;
+        self.note_change();
+        Ok(())
     }
 
     fn forget(&mut self, space: Space) {

@@ -17,11 +17,6 @@ fn open(root: &tempfile::TempDir) -> DiskStore {
     DiskStore::open(&root.path().join("store"), 1 << 20, Copies::OnlyHere).unwrap()
 }
 
-fn compact(store: &DiskStore) {
-    while store.engine.compact().unwrap() {}
-    store.bases.refresh();
-}
-
 fn assert_has(base: &dyn Base, expected: &Keys) {
     let mut found = Keys::new();
     base.scan(&[], &[], &mut |key, value| {
@@ -72,14 +67,16 @@ fn the_store_in_memory_keeps_the_contract() {
 fn the_store_on_disk_keeps_the_contract() {
     let root = tempfile::tempdir().unwrap();
     let store = open(&root);
-    keeps_the_contract(&mut store.clone(), || compact(&store));
+    keeps_the_contract(&mut store.clone(), || while store.compact().unwrap() {});
 }
 
 #[test]
 fn the_base_of_an_idle_place_holds_no_old_files() {
     let root = tempfile::tempdir().unwrap();
     let (mut store, idle, busy) = (open(&root), space(1, 1), space(2, 1));
-    store.write(&mut |set| [idle, busy].into_iter().for_each(|it| set(it, b"k", Some(b"0")))).unwrap();
+    store
+        .write(&mut |set| [idle, busy].into_iter().for_each(|it| set(it, b"k", Some(b"0"))))
+        .unwrap();
     let (of_idle, of_busy) = (store.base(idle), store.base(busy));
     store.write(&mut |set| set(busy, b"k", None)).unwrap();
     assert!(store.bases.refresh());

@@ -63,7 +63,12 @@ impl Elision {
         }
     }
 
-    pub fn note_checkpoint(&mut self, place: PlaceId, index: u64, state: Result<VersionedState, Malformed>) {
+    pub fn note_checkpoint(
+        &mut self,
+        place: PlaceId,
+        index: u64,
+        state: Result<VersionedState, Malformed>,
+    ) {
         // A metadata group has no agents, and when it is founded again its indexes start afresh.
         if place != METADATA_GROUP {
             self.checkpoints.push((place, index, state));

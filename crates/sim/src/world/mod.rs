@@ -19,8 +19,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use waypoint_node::{
-    ClusterMap, Flush, FlushDone, Job, Lane, NodeId, ReplicaBatch, Request, RequestId, Response, Room, Settings,
-    WriteNumber,
+    ClusterMap, Flush, FlushDone, Job, Lane, NodeId, ReplicaBatch, Request, RequestId, Response,
+    Room, Settings, WriteNumber,
 };
 use waypoint_place::PlaceId;
 
@@ -173,7 +173,9 @@ impl World {
             Event::Local { node, event: Local::Sync(number), .. } => {
                 return self.sync(node, number);
             }
-            Event::Local { node, event: Local::Flush(flush), .. } => return self.flush(node, flush),
+            Event::Local { node, event: Local::Flush(flush), .. } => {
+                return self.flush(node, flush);
+            }
             Event::Local { node, event: Local::Input(input), .. } => self.give(node, input),
         }
         Ok(())

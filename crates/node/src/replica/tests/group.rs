@@ -115,7 +115,9 @@ impl Group {
         let lost = self.host(node).lost.take();
         let view = View { incarnation, ..self.view(id) };
         self.host(node).process = Some(Process {
-            replica: Replica::open(&view, PLACE.into(), &stored, state, lost, seed).unwrap().after_generation(generation),
+            replica: Replica::open(&view, PLACE.into(), &stored, state, lost, seed)
+                .unwrap()
+                .after_generation(generation),
             incarnation,
             summary: RunSummary::default(),
             inputs: Vec::new(),
