@@ -52,7 +52,6 @@ impl Node {
                 share_bytes: self
                     .account()
                     .share_bytes(self.settings.load_bytes_max, self.scheduler.replica_count()),
-                disk_free_bytes: self.disk_space().map(|space| space.free_bytes),
                 replicas: self.scheduler.replica_count(),
                 is_impaired: self.health.assessment().status == Status::Slow,
                 retains_much: retained_bytes > self.settings.retained_bytes_max / 2,

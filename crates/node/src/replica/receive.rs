@@ -10,7 +10,7 @@ use super::raft::NUMBER_MAX;
 use super::view::View;
 use super::{Question, Replica};
 use crate::job::{Decoded, Origin, Purpose, Work};
-use crate::packet::{Call, Item, RaftMessage, Snapshot};
+use crate::packet::{Call, Item, RaftMessage};
 use crate::provenance::History;
 
 impl Replica {

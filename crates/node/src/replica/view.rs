@@ -55,8 +55,6 @@ pub struct Pressure {
     pub holds_starts: bool,
     pub share_bytes: u64,
     pub replicas: usize,
-    /// What the log could write now, if that is known.
-    pub disk_free_bytes: Option<u64>,
     pub is_impaired: bool,
     /// Whether log entries take much of the memory that is allowed for them.
     pub retains_much: bool,

@@ -38,7 +38,7 @@ impl State {
             FORMAT_VERSION,
             &crate::store::header::read(&**base).ok_or_else(missing)?,
         )?;
-        *state.tables = Tables::flushed(totals, base);
+        state.tables = Tables::flushed(totals, base);
         Ok(state)
     }
 

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::io::retry_on_intr;
-use rustix::process::{self, Pid, Resource, Signal, WaitOptions};
+use rustix::process::{self, Pid, Signal, WaitOptions};
 use waypoint_place::Fault;
 
 use super::Stop;

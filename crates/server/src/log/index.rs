@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use waypoint_node::GroupId;
 
 use super::frame::{Change, Digest, Sources};
-use super::item::{Key, Part};
+use super::item::Key;
 
 /// An upper bound on the space that an item takes in a frame, apart from its value.
 const ITEM_OVERHEAD_BYTES: usize = 80;

@@ -14,9 +14,7 @@ use waypoint_node::{DiskSpace, GroupId, Room};
 
 use super::deduplicate::read_value;
 use super::files::Files;
-use super::frame::{Draft, Sequence};
-use super::index::Location;
-use super::item::Key;
+use super::frame::Draft;
 use super::segment::Segment;
 use super::{Log, LogError};
 

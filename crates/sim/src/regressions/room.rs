@@ -1,6 +1,7 @@
 //! Nodes that have little memory, and places that shrink.
 
 use waypoint_machine::TableOperation;
+use waypoint_node::Store;
 use waypoint_place::Once;
 
 use super::*;
@@ -54,9 +55,14 @@ fn a_place_that_has_shrunk_checkpoints_although_it_is_not_quiet() {
         async |sim| {
             Client::new(sim).command(PLACE, Command::CreateTable("stock".into())).await;
             let checkpoint_bytes = || {
-                let mut world = sim.world();
-                let stored = &world.host(N0).disk.durable.groups[&PLACE.into()];
-                stored.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.data.len())
+                let (store, mut bytes) = (sim.world().host(N0).disk.durable.store.clone(), 0);
+                for space in store.spaces().into_iter().filter(|it| it.group == PLACE.into()) {
+                    store.base(space).scan(&[], &[], &mut |_, value| {
+                        bytes += value.len();
+                        std::ops::ControlFlow::Continue(())
+                    });
+                }
+                bytes
             };
             for row in 0..50 {
                 set_row(sim, row, true).await;
