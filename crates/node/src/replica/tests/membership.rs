@@ -105,6 +105,7 @@ fn a_learner_does_not_help_to_commit_and_never_campaigns() {
         5000 ms: n3 syncs [1.3]
         5000 ms: n3 -> n0: has 3
         5675 ms: n0 steps down
+        6400 ms: n3 syncs a checkpoint at 1.2
     "#]]);
 }
 

@@ -89,8 +89,8 @@ fn a_quiet_group_replaces_its_log_with_a_checkpoint() {
     let mut group = Group::led_by_first();
     group.run_for(30_000);
     group.expect(expect![[r#"
-        30359 ms: n0 syncs a checkpoint at 1.1
-        30359 ms: n2 syncs a checkpoint at 1.1
-        30859 ms: n1 syncs a checkpoint at 1.1
+        32400 ms: n0 syncs a checkpoint at 1.1
+        32400 ms: n1 syncs a checkpoint at 1.1
+        32400 ms: n2 syncs a checkpoint at 1.1
     "#]]);
 }
