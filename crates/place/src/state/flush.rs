@@ -36,7 +36,7 @@ impl State {
         let missing = || Malformed("they have no header".to_owned());
         let (mut state, totals): (State, _) =
             encoding::decode(FORMAT_VERSION, &base.get(keys::HEADER).ok_or_else(missing)?)?;
-        *state.tables = Tables::flushed(totals, base);
+        state.tables = Tables::flushed(totals, base);
         Ok(state)
     }
 
