@@ -98,6 +98,11 @@ pub struct Features {
     /// Disks fill up, in every third seed.
     #[arg(long)]
     pub full_disks: bool,
+    // It checks that a log and a store are used only together (journal/decisions/180-flushes.md). It is off to
+    // keep plain seeds as they are. Use it after a change to checkpoints or snapshots.
+    /// A store fills up, or is rolled back, apart from its log.
+    #[arg(long)]
+    pub store_faults: bool,
     // It checks that places fail over in 5 s, which 625 hangs passed in journal/decisions/69-hung-disks.md.
     // It is off to keep plain seeds as they are, and 21 of 400 seeds meet K2c with it
     // (journal/decisions/114-how-the-fault-tests-differ.md). Use it after a change to how failures are
@@ -199,6 +204,9 @@ impl Features {
         }
         if self.full_disks && seed.is_multiple_of(3) {
             scenario.faults.extend(faults::FULL_DISKS.repeat(2));
+        }
+        if self.store_faults {
+            scenario.faults.extend(faults::STORES.repeat(3));
         }
         if self.regions {
             scenario.divide_into_regions(&mut Random::new(!seed).fork());

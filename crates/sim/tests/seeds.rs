@@ -131,3 +131,13 @@ fn a_seed_replays_exactly() {
     }
     assert_ne!(run("", 0).digest, run("", 1).digest);
 }
+
+#[test]
+fn stores_fill_and_roll_back_apart_from_their_logs() {
+    let paths = [
+        "store: flush refused",
+        "store: set aside with a log that it does not match",
+        "store: ahead of the log's record at a start",
+    ];
+    check(&[(0..12, "--store-faults"), (0..6, "--store-faults --frenzy")], &paths);
+}

@@ -99,7 +99,7 @@ pub async fn stay_down_until_replaced(mut strike: Strike<'_>) -> Checked {
     sim.world().start(victim)
 }
 
-async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
+pub(super) async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
     let (sim, victim) = (strike.sim, strike.victim);
     if sim.world().host(victim).life().is_none() || !is_within_the_fault_model(&strike) {
         return Ok(());

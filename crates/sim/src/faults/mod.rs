@@ -10,6 +10,7 @@ mod network;
 mod operator;
 mod planned;
 mod process;
+mod store;
 
 use std::time::Duration;
 
@@ -62,6 +63,8 @@ pub const ALL: &[Fault] = faults![
 
 /// A run has the faults below only if a feature asks for them.
 pub const FULL_DISKS: &[Fault] = faults![disk::fill_disk];
+
+pub const STORES: &[Fault] = faults![store::fill_store, store::roll_back_one_half];
 
 pub const LONG_OUTAGES: &[Fault] = faults![disk::stay_down_until_replaced];
 

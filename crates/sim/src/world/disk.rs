@@ -31,6 +31,8 @@ pub struct Disk {
     /// restore them.
     pub owed: Vec<(PlaceId, u64)>,
     pub(super) room: Room,
+    /// How many faults are leaving the store no room.
+    pub store_fillers: u32,
     /// How many faults are hanging the disk. No sync completes until they have all ended.
     pub(super) hangs: u32,
     /// The sync that would have completed meanwhile.

@@ -3,14 +3,34 @@
 
 use std::time::Duration;
 
-use waypoint_node::{Flush, NodeId, Room, Store};
+use waypoint_node::{Flush, NodeId, Room, StartError, Store, Stored};
 use waypoint_place::VersionedState;
 
-use super::{Input, Local, World};
+use super::disk::Disk;
+use super::{Input, Local, Log, World};
 use crate::check::Checked;
 
 /// How often a flush looks whether its disk still hangs.
 const HUNG_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Disk {
+    /// What a node starts from. As on a real host, a log and a store that do not belong together are set aside.
+    pub(super) fn open(&mut self, log: &mut Log) -> Result<Stored, StartError> {
+        let mut stored = self.durable.clone();
+        match stored.open_states(&self.durable.store) {
+            Err(StartError::Mismatch { .. }) if self.is_bad => {
+                log.count("store: set aside with a log that it does not match", 1);
+                self.watermark.get_or_insert_default();
+                (stored, self.durable) = Default::default();
+            }
+            opened => opened?,
+        }
+        let groups = stored.groups.values();
+        let ahead = groups.filter(|it| it.opened.iter().any(|state| state.position != it.base()));
+        log.count("store: ahead of the log's record at a start", ahead.count() as u64);
+        Ok(stored)
+    }
+}
 
 impl World {
     pub(super) fn begin_flush(&mut self, node: NodeId, flush: Flush) {
@@ -25,7 +45,7 @@ impl World {
             self.schedule_at(node, HUNG_POLL_INTERVAL, Local::Flush(flush));
             return Ok(());
         }
-        if disk.room == Room::Full {
+        if disk.room == Room::Full || disk.store_fillers > 0 {
             self.log.count("store: flush refused", 1);
             self.give(node, Input::Flushed(flush.refuse()));
             return Ok(());
