@@ -53,7 +53,6 @@ def power_cuts(rounds: int = 8) -> str:
                 if site.transact(site.nodes[number % 3], place, operations, 1)[0] == 200:
                     confirmed.update((place, key) for key in keys)
 
-        unfinished = 0
         with Background(write):
             for round in range(rounds):
                 node, deadline = site.rng.choice(site.nodes), time.monotonic() + 60
@@ -67,11 +66,10 @@ def power_cuts(rounds: int = 8) -> str:
                 site.cut_power(node, *set(site.nodes) - {node})
                 site.heal()
                 site.require_sound()
-                unfinished += max(new, key=lambda it: int(it.name)) not in store_files(site, node)
         rows = site.dump("inventory", timeout_s=120)
         require(confirmed and confirmed <= rows.keys(), f"{len(confirmed - rows.keys())} confirmed rows are lost")
         require(all(value == value_of(key) for (_, key), value in rows.items()), "a row has a wrong value")
-        return f"{len(confirmed)} rows; the newest file was gone after {unfinished} of {rounds} cuts"
+        return f"{len(confirmed)} rows outlasted {rounds} cuts"
 
 
 def damage_while_running() -> str:

@@ -2,21 +2,33 @@
 //! a neighbour the result, and a place's leader keeps within the least of its replicas' nodes, but for one
 //! follower's disk (`replica/view.rs`). The module `leader/room.rs` of `waypoint_place` decides what is put off.
 //!
-//! Both accounts leave room for what a state needs besides itself. It must be possible to checkpoint it, to
-//! send it to a replica, and to read it at a start.
+//! The disk holds all of every state. Memory holds only the *work under way*, such as agents that can run or are in
+//! doubt, and the changes that have yet to be flushed. Those changes are in no account, and nothing is refused for
+//! their sake. A node that has too many is *behind*, and its places wait until flushes have caught up.
 
 use serde::{Deserialize, Serialize};
 use waypoint_place::Headroom;
 
+use crate::settings::Settings;
+
 /// What a host needs whatever its places hold: for the program, packets, retained entries and running
 /// steps. It is this part of its memory.
 const MEMORY_RESERVED_FRACTION: u64 = 3;
+/// A byte of work under way is in the state, in the record that brought it, and in a flush.
+const MEMORY_COPIES: u64 = 3;
+/// A stored byte may have an older copy, in the store or the log, that has yet to be deleted.
+const DISK_COPIES: u64 = 2;
+/// A node is behind once its unflushed changes would fill this many flushes.
+const FLUSHES_BEHIND_MAX: u64 = 3;
 /// Each byte that is on its way exists about six times, so only this part of the memory may be.
 const MEMORY_MOVING_FRACTION: u64 = 40;
 /// A letter is copied into a packet, into its destination's inputs, and into a record there.
 const MAIL_COPIES: u64 = 4;
 /// What is kept free on a disk for small records, and for the segments that wait to be reused.
 const DISK_RESERVED_BYTES: u64 = 48 << 20;
+/// A disk is cramped once less than this part of it, or than this many bytes, is left beside that.
+const CRAMPED_FRACTION: u64 = 8;
+const CRAMPED_BYTES_MAX: u64 = 256 << 20;
 /// The bounds on what each owner and each table may hold at a place in any case.
 const SHARE_BYTES_MIN: u64 = 64 << 10;
 const SHARE_BYTES_MAX: u64 = 16 << 20;
@@ -36,15 +48,18 @@ pub struct DiskSpace {
 }
 
 /// What a node holds.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Holdings {
     pub state_bytes: u64,
-    pub largest_state_bytes: u64,
+    /// The part of that which no flush would take out of memory.
+    pub working_bytes: u64,
+    /// The changes that have been applied, and are not in the store yet.
+    pub unflushed_bytes: u64,
     /// The records that are not committed, and the writes that are not synced.
     pub moving_bytes: u64,
-    /// The part of `state_bytes` that is being sent from place to place.
+    /// The part of `working_bytes` that is being sent from place to place.
     pub mail_bytes: u64,
-    /// The part of `state_bytes` that is held by launches which can go on only with more memory.
+    /// What is held by launches which can go on only with more memory.
     pub standstill_bytes: u64,
     /// The size of the programs in memory, and of their modules on the disk.
     pub code_bytes: u64,
@@ -62,39 +77,42 @@ pub struct Account {
     pub disk: Option<Headroom>,
     /// What the log could write now, with nothing set aside.
     pub free_disk_mib: Option<u32>,
-    /// The log is about to take the space that a checkpoint needs. Until checkpoints have freed some, the
-    /// node's places write slowly.
+    /// The log is about to take the space that flushes need. Until they have freed some, the node's places write slowly.
     pub is_disk_cramped: bool,
+    /// The same if it is memory that flushes must free.
+    pub is_behind: bool,
     /// See [`waypoint_place::Room::is_busy`].
     pub is_busy: bool,
 }
 
 impl Account {
-    pub fn new(held: Holdings, memory_bytes: Option<u64>, disk: Option<DiskSpace>) -> Account {
-        // A replica that takes a snapshot holds the packet, the new state and the write, besides its old
-        // state. A disk holds the old checkpoint until the new one is written, and may have to copy that of
-        // another place before it can free the old one.
+    pub fn new(held: Holdings, settings: &Settings, disk: Option<DiskSpace>) -> Account {
         let memory_beside = |other_bytes| {
-            let usable_bytes = memory_bytes.map(|bytes| bytes - bytes / MEMORY_RESERVED_FRACTION);
-            usable_bytes.map(|bytes| held.headroom(bytes, (4, 5), held.code_bytes + other_bytes))
+            let whole_bytes = settings.memory_bytes.map(|it| it - it / MEMORY_RESERVED_FRACTION)?;
+            let used_bytes = held.working_bytes + (held.code_bytes + other_bytes) / MEMORY_COPIES;
+            Some(Headroom::new(whole_bytes / MEMORY_COPIES, used_bytes))
         };
         let reserved_bytes = disk.map_or(0, |it| DISK_RESERVED_BYTES.min(it.usable_bytes / 2));
-        let usable_bytes = disk.map(|it| it.usable_bytes - reserved_bytes);
-        let other_bytes =
-            held.largest_state_bytes.min(held.state_bytes.saturating_sub(held.largest_state_bytes));
-        let needed_bytes = held.largest_state_bytes + other_bytes + reserved_bytes;
-        let is_disk_cramped = disk
-            .is_some_and(|it| it.free_bytes < needed_bytes + (it.usable_bytes / 8).min(256 << 20));
+        let is_disk_cramped = disk.is_some_and(|it| {
+            let slack_bytes = (it.usable_bytes / CRAMPED_FRACTION).min(CRAMPED_BYTES_MAX);
+            it.free_bytes < held.unflushed_bytes + reserved_bytes + slack_bytes
+        });
+        // Nobody waits for flushes that have no room. The log will soon have none either.
+        let is_behind = held.unflushed_bytes > FLUSHES_BEHIND_MAX * settings.flush_bytes as u64
+            && disk.is_none_or(|it| it.free_bytes > held.unflushed_bytes);
+        let moves_much = |all| held.moving_bytes > all / MEMORY_MOVING_FRACTION;
         Account {
             memory: memory_beside(0),
-            standstill_mib: memory_beside(0).map_or(0, |it| held.standstill_part_of(it)),
+            standstill_mib: (held.standstill_bytes.min(held.working_bytes) >> 20) as u32,
             memory_beside_mail: memory_beside(MAIL_COPIES * held.mail_bytes),
             free_disk_mib: disk.map(|it| u32::try_from(it.free_bytes >> 20).unwrap_or(u32::MAX)),
             is_disk_cramped,
-            is_busy: memory_bytes
-                .is_some_and(|all| held.moving_bytes > all / MEMORY_MOVING_FRACTION),
-            disk: usable_bytes
-                .map(|bytes| held.headroom(bytes, (3, 2), other_bytes + held.module_bytes)),
+            is_behind,
+            is_busy: is_behind || settings.memory_bytes.is_some_and(moves_much),
+            disk: disk.map(|it| {
+                let whole_bytes = (it.usable_bytes - reserved_bytes) / DISK_COPIES;
+                Headroom::new(whole_bytes, held.state_bytes + held.module_bytes)
+            }),
         }
     }
 
@@ -136,48 +154,33 @@ impl Account {
     }
 }
 
-impl Holdings {
-    fn standstill_part_of(self, memory: Headroom) -> u32 {
-        let used_mib = memory.whole_mib.saturating_add_signed(-memory.free_mib);
-        (u64::from(used_mib) * self.standstill_bytes.min(self.state_bytes)
-            / self.state_bytes.max(1)) as u32
-    }
-
-    /// Each byte of every state costs `of_all` half bytes, because a leader has two copies of some parts, and a
-    /// log has entries besides its checkpoints. Each byte of the largest costs `of_largest` more, for its
-    /// copies. The result is in terms of the growth of that one, which costs most.
-    fn headroom(
-        self,
-        limit_bytes: u64,
-        (of_all, of_largest): (u64, u64),
-        other_bytes: u64,
-    ) -> Headroom {
-        let of_states = (of_all * self.state_bytes + of_largest * self.largest_state_bytes) / 2;
-        let as_growth = |bytes: u64| bytes.saturating_mul(2) / (of_all + of_largest);
-        Headroom::new(as_growth(limit_bytes), as_growth(of_states + other_bytes))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn account(held: Holdings, disk: Option<DiskSpace>) -> Account {
+        let settings = Settings { memory_bytes: Some(3_000_000_000), ..Settings::default() };
+        Account::new(held, &settings, disk)
+    }
+
     #[test]
-    fn letters_leave_less_room_than_rows_of_the_same_size() {
+    fn letters_leave_less_room_than_agents_of_the_same_size() {
         let free_mib = |mail_bytes| {
-            let held = Holdings {
-                state_bytes: 384 << 20,
-                largest_state_bytes: 64 << 20,
-                moving_bytes: 0,
-                mail_bytes,
-                standstill_bytes: 0,
-                code_bytes: 0,
-                module_bytes: 0,
-            };
-            let account = Account::new(held, Some(3_000_000_000), None);
+            let held = Holdings { working_bytes: 384 << 20, mail_bytes, ..Holdings::default() };
+            let account = account(held, None);
             assert!(account.memory.unwrap().free_mib > 200, "the letters cannot be delivered");
             account.memory_beside_mail.unwrap().free_mib
         };
         assert!(free_mib(0) > 200 && free_mib(384 << 20) < 0);
+    }
+
+    #[test]
+    fn places_wait_for_flushes_only_if_those_have_room() {
+        let is_behind = |unflushed_bytes, free_bytes| {
+            let disk = DiskSpace { free_bytes, usable_bytes: 100 << 30 };
+            account(Holdings { unflushed_bytes, ..Holdings::default() }, Some(disk)).is_behind
+        };
+        assert!(is_behind(1 << 30, 10 << 30));
+        assert!(!is_behind(1 << 20, 10 << 30) && !is_behind(1 << 30, 100 << 20));
     }
 }

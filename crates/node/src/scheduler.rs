@@ -53,8 +53,6 @@ pub struct Scheduler {
     retained: VecDeque<Retained>,
     /// The sum of all the replicas' loads.
     load: Totals,
-    /// The size of the largest state.
-    largest_state_bytes: usize,
     led: BTreeSet<GroupId>,
     /// The replicas whose disk cannot be relied on yet. One that has caught up stays here until the
     /// given batch of writes is synced, because a power cut would lose its new entries.
@@ -151,7 +149,6 @@ impl Scheduler {
             permits,
             retained: VecDeque::new(),
             load: Totals::default(),
-            largest_state_bytes: 0,
             led: BTreeSet::new(),
             recovering: BTreeMap::new(),
             readmitting: BTreeSet::new(),
@@ -191,7 +188,7 @@ impl Scheduler {
         assert!(!queue.is_running, "a replica that is running cannot be removed");
         self.count -= 1;
         self.waiting_inputs -= queue.inputs.len();
-        self.recount(queue.summary.load, Totals::default());
+        self.load.replace(queue.summary.load, Totals::default());
         self.led.remove(&id);
         self.recovering.remove(&id);
         self.readmitting.remove(&id);
@@ -238,20 +235,6 @@ impl Scheduler {
 
     pub fn replica_count(&self) -> usize {
         self.count
-    }
-
-    pub fn largest_state_bytes(&self) -> usize {
-        self.largest_state_bytes
-    }
-
-    /// Updates the totals after a replica's summary has changed.
-    fn recount(&mut self, old: Totals, new: Totals) {
-        self.load.replace(old, new);
-        if old.state_bytes == self.largest_state_bytes && new.state_bytes < old.state_bytes {
-            let sizes = self.queues.iter().flatten().map(|queue| queue.summary.load.state_bytes);
-            self.largest_state_bytes = sizes.max().unwrap_or(0);
-        }
-        self.largest_state_bytes = self.largest_state_bytes.max(new.state_bytes);
     }
 
     /// The groups whose places this node leads.
@@ -482,7 +465,7 @@ impl Scheduler {
             true => self.readmitting.insert(id),
             false => self.readmitting.remove(&id),
         };
-        self.recount(before.load, summary.load);
+        self.load.replace(before.load, summary.load);
         match (before.leading_term, summary.leading_term) {
             (None, Some(_)) => _ = self.led.insert(id),
             (Some(_), None) => _ = self.led.remove(&id),

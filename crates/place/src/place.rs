@@ -77,10 +77,11 @@ impl Place {
         self.committed.size_bytes().max(speculative)
     }
 
-    /// About how much memory the place takes. A leader's two states share nearly all of theirs.
-    pub fn memory_bytes(&self) -> u64 {
-        let speculative = self.leader.as_ref().map_or(0, |it| it.speculative().memory_bytes());
-        self.committed.memory_bytes().max(speculative)
+    /// The memory that the place takes, and that no flush would free.
+    pub fn working_bytes(&self) -> u64 {
+        let of = |state: &State| state.memory_bytes().saturating_sub(state.unflushed_bytes());
+        let committed = self.committed.current().map_or_else(|| self.committed.memory_bytes(), of);
+        committed.max(self.leader.as_ref().map_or(0, |it| of(it.speculative())))
     }
 
     /// The size of the letters and launches in the outbox, as far as they may all be on their way at once.

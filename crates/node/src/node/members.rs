@@ -168,7 +168,7 @@ impl Node {
             long_down: self.long_down().collect(),
             has_salvage: !self.salvage.is_empty(),
             owes_outcomes: self.owes_outcomes(),
-            is_short_of_disk: self.room != Room::Plenty,
+            is_short_of_disk: self.room != Room::Plenty || self.account().is_disk_tight(),
         };
         self.send_once_synced(self.writer.latest(), from, Item::Report(report));
     }

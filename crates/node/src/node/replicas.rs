@@ -74,7 +74,9 @@ impl Node {
     pub(super) fn account(&self) -> Account {
         let held = Holdings {
             state_bytes: self.scheduler.load().state_bytes as u64,
-            largest_state_bytes: self.scheduler.largest_state_bytes() as u64,
+            working_bytes: self.scheduler.load().working_bytes as u64,
+            unflushed_bytes: (self.scheduler.load().unflushed_bytes
+                + self.scheduler.load().flushing_bytes) as u64,
             moving_bytes: (self.scheduler.load().uncommitted_bytes + self.writer.unsynced_bytes())
                 as u64,
             mail_bytes: self.scheduler.load().mail_bytes as u64,
@@ -82,7 +84,7 @@ impl Node {
             code_bytes: self.code.linked_bytes() + self.code.module_bytes(),
             module_bytes: self.code.module_bytes(),
         };
-        Account::new(held, self.settings.memory_bytes, self.disk_space())
+        Account::new(held, &self.settings, self.disk_space())
     }
 
     /// Whether a client's program may be kept. One that a peer has must be, because an entry may name it.

@@ -207,8 +207,9 @@ impl Checkpoints {
 
     fn copy_state(&mut self, view: &View, place: &mut Place, position: Position) {
         // Only agents are worth waiting for. But replicas that began at one tick must also flush together.
-        let is_hurried =
-            is_short_of_disk(view) || (self.is_urgent && place.state().usage().agent_bytes == 0);
+        let is_hurried = is_short_of_disk(view)
+            || view.node(view.me).account.is_behind
+            || (self.is_urgent && place.state().usage().agent_bytes == 0);
         let flush_at = view.now + view.settings.checkpoint_delay * u32::from(!is_hurried);
         self.stage = Stage::Copied { position, state: Box::new(place.state().clone()), flush_at };
         self.flushing_bytes = std::mem::take(&mut self.log_bytes).max(self.changed_bytes);

@@ -216,6 +216,7 @@ pub struct Totals {
     /// `agent_bytes`, and the size of the waiting launches and the failed agents' states.
     pub load_bytes: usize,
     pub state_bytes: usize,
+    pub working_bytes: usize,
     pub uncommitted_bytes: usize,
     pub mail_bytes: usize,
     pub standstill_bytes: usize,
@@ -236,6 +237,7 @@ impl Totals {
         self.mail_bytes = self.mail_bytes + new.mail_bytes - old.mail_bytes;
         self.standstill_bytes = self.standstill_bytes + new.standstill_bytes - old.standstill_bytes;
         self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;
+        self.working_bytes = self.working_bytes + new.working_bytes - old.working_bytes;
         self.retained_bytes = self.retained_bytes + new.retained_bytes - old.retained_bytes;
         self.unflushed_bytes = self.unflushed_bytes + new.unflushed_bytes - old.unflushed_bytes;
         self.flushing_bytes = self.flushing_bytes + new.flushing_bytes - old.flushing_bytes;

@@ -250,6 +250,7 @@ impl Replica {
                 mail_bytes: self.place.mail_bytes() as usize,
                 standstill_bytes: self.place.standstill_bytes() as usize,
                 state_bytes: self.outputs.counted_bytes as usize,
+                working_bytes: self.place.working_bytes() as usize,
                 retained_bytes: self.raft.log().size_bytes(),
                 unflushed_bytes: self.checkpoints.unflushed_bytes(),
                 flushing_bytes: self.checkpoints.flushing_bytes(),

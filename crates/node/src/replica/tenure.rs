@@ -25,16 +25,18 @@ use crate::packet::{Call, Item};
 /// measured, and is included in its node's load.
 const ROUNDS_LED_MIN: u32 = 4;
 
-/// What all the places of a node may write together while a disk is cramped, so that checkpoints can catch up.
+/// What all the places of a node may write together while its flushes must catch up.
 const CRAMPED_BYTES_PER_SECOND: f64 = 30e6;
 const CRAMPED_PAUSE_MAX: Duration = Duration::from_secs(1);
+/// How often a place that pauses looks whether they have.
+const CRAMPED_RECHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Tenure {
     pub term: u64,
     /// Whether the place has had an input since its last turn.
     wants_turn: bool,
-    /// The place takes no turn before this, because it has written much to a cramped disk.
+    /// The place takes no turn before this, because it has written much while flushes were behind.
     paused_until: Moment,
     /// Commands that the place has yet to reply to.
     callers: BTreeMap<Ticket, (NodeId, Call)>,
@@ -95,16 +97,17 @@ impl Tenure {
         place: &mut Place,
     ) {
         for _ in 0..view.turns_max {
-            if view.now < self.paused_until {
+            if view.now < self.paused_until && view.outruns_flushes(outputs.group.place()) {
                 return;
             }
+            self.paused_until = Moment::default();
             let is_due = || place.next_deadline(view.now).is_some_and(|due| due <= view.now);
             if !std::mem::take(&mut self.wants_turn) && !is_due() {
                 return;
             }
             place.advance(view.context_at(outputs.group.place(), outputs.counted_bytes));
             while let Some(proposal) = place.poll_proposal(view.now) {
-                if view.has_cramped_disk(outputs.group.place()) {
+                if view.outruns_flushes(outputs.group.place()) {
                     let bytes = proposal.record.len() * view.pressure.replicas;
                     let pause = Duration::from_secs_f64(bytes as f64 / CRAMPED_BYTES_PER_SECOND);
                     self.paused_until = view.now + pause.min(CRAMPED_PAUSE_MAX);
@@ -120,7 +123,7 @@ impl Tenure {
     /// When the place needs its next turn.
     pub fn deadline(&self, now: Moment, place: &Place) -> Option<Moment> {
         let due = if self.wants_turn { Some(now) } else { place.next_deadline(now) };
-        due.map(|due| due.max(self.paused_until))
+        due.map(|due| due.max(self.paused_until.min(now + CRAMPED_RECHECK_INTERVAL)))
     }
 
     /// Notes that a record has been applied, and returns what leading added to its cost.

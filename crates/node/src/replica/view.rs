@@ -125,8 +125,9 @@ impl View {
         least.map_or(self.me, |(_, node)| node)
     }
 
-    pub fn has_cramped_disk(&self, place: PlaceId) -> bool {
-        self.disk_accounts(place).any(|account| account.is_disk_cramped)
+    /// Whether the place must give the flushes of one of its nodes time to catch up.
+    pub fn outruns_flushes(&self, place: PlaceId) -> bool {
+        self.disk_accounts(place).any(|account| account.is_disk_cramped || account.is_behind)
     }
 
     /// The context for a call in which the place decides what may grow.

@@ -71,6 +71,8 @@ pub struct Usage {
     pub saved_bytes: u64,
     /// All of the above, and launch records, mailboxes, outcomes, claims and letters.
     pub total_bytes: u64,
+    /// The part of that which stays in memory.
+    pub working_bytes: u64,
     /// Besides that: launchers, and the names of closed batches, which are kept for ever.
     pub name_bytes: u64,
 }

@@ -270,8 +270,9 @@ pub fn check_room_of(
     let is_overloaded = context.is_short_of_room
         && load_bytes + bytes
             > context.room.share_bytes + shares.held_back_bytes(state, owner_of(batch));
-    let held_bytes = usage.total_bytes + usage.name_bytes;
-    match room::check(state, context, Priority::Launch, held_bytes, bytes) {
+    let working_bytes = Some(usage.working_bytes + usage.name_bytes);
+    let held = room::Holding { total_bytes: usage.total_bytes + usage.name_bytes, working_bytes };
+    match room::check(state, context, Priority::Launch, held, bytes) {
         _ if context.is_short_of_disk => Err(Rejection::ShortOfDisk),
         Err(Lack::Disk) => Err(Rejection::ShortOfDisk),
         Ok(()) if !is_overloaded => Ok(()),
@@ -288,7 +289,7 @@ fn may_start(state: &State, shares: &Shares, context: Context<'_>, owner: &str) 
     // be held back.
     !is_overloaded
         && (usage.agent_bytes == 0
-            || room::check(state, context, Priority::Start, usage.total_bytes, 0).is_ok())
+            || room::check(state, context, Priority::Start, usage.into(), 0).is_ok())
 }
 
 fn check_new_claim(

@@ -152,8 +152,10 @@ fn check_room(
     }
     // A launcher is enough for a batch to exist, and so for its name to be kept for ever.
     let held_bytes = state.usage_of(owner_of(batch)).name_bytes;
-    room::check(state, context, Priority::Small, held_bytes, bytes).map_err(|lack| match lack {
-        Lack::Memory => Rejection::ShortOfMemory,
-        Lack::Disk => Rejection::ShortOfDisk,
-    })
+    room::check(state, context, Priority::Small, room::Holding::of(held_bytes), bytes).map_err(
+        |lack| match lack {
+            Lack::Memory => Rejection::ShortOfMemory,
+            Lack::Disk => Rejection::ShortOfDisk,
+        },
+    )
 }

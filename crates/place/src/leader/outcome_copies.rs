@@ -15,7 +15,6 @@ use std::time::Duration;
 use waypoint_machine::RefusalReason;
 
 use super::Leader;
-use super::room::PLACE_BYTES_MAX;
 use super::salvage;
 use super::witness::WITNESS_TIMEOUT;
 use crate::agent::report::Outcome;
@@ -338,8 +337,7 @@ impl Leader {
         let fit = |bytes: u64, spared: [i64; 2]| {
             let mut rooms = [room.memory, room.disk].into_iter().zip(spared);
             let wanted = (uncounted_bytes + bytes) as i64;
-            state.size_bytes() + bytes < PLACE_BYTES_MAX
-                && salvage::fits(context, bytes)
+            salvage::fits(context, bytes)
                 && rooms.all(|(room, spared)| room.is_none_or(|it| it.free_bytes(spared) >= wanted))
         };
         if !fit(bytes(outcomes), SPARED_BY_STATES) {

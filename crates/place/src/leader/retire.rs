@@ -12,6 +12,8 @@ use crate::record::{Change, Lifecycle};
 const OCCUPANTS_NAMED_MAX: usize = 10;
 /// A handover leaves this much of a disk free, or a quarter of what was free. With less, a node takes no new work.
 const DISK_SPARED_BYTES: u64 = 32 << 20;
+/// A handover is one packet, of at most 4,000 MiB.
+const HANDOVER_BYTES_MAX: u64 = 3584 << 20;
 /// A handover of this size needs no more room than any other record.
 const SMALL_HANDOVER_BYTES_MAX: u64 = 1 << 20;
 
@@ -22,7 +24,8 @@ impl Leader {
         let launches: BTreeSet<_> =
             named.map(|(_, resident)| resident.terms.launch.clone()).collect();
         let free_bytes = context.room.free_disk.map_or(u64::MAX, |it| it.least_bytes);
-        let room_bytes = free_bytes - DISK_SPARED_BYTES.min(free_bytes / 4);
+        let room_bytes =
+            (free_bytes - DISK_SPARED_BYTES.min(free_bytes / 4)).min(HANDOVER_BYTES_MAX);
         let handover_bytes = state.handover_bytes();
         Occupancy {
             agents: state.residents.agents(),

@@ -1,5 +1,5 @@
-//! Deciding what may make a place larger, so that no node runs out of memory or disk, and no place
-//! outgrows what a replica can be sent.
+//! Deciding what may make a place larger, so that no node runs out of disk or memory. Everything counts against the
+//! disk. Only work under way counts against memory, because a flush takes the rest out.
 //!
 //! Every byte of a place belongs to a *holder*, which is an owner or a table. There is one rule: **a holder
 //! may grow only while it holds less than a few times the room that is still free.** This is the dynamic
@@ -41,17 +41,15 @@ use crate::agent::credit::ShareNews;
 use crate::agent::launch::Terms;
 use crate::agent::post::{Post, Posts};
 use crate::agent::resident::{Resident, Traveller, Wait, Wakeup};
-use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
+use crate::common::ledger::{SMALL_ANSWER_BYTES_MAX, Usage};
 use crate::handoff::letter::Letter;
 use crate::home::{CHILD_BYTES, Verdict};
-use crate::host::{Context, Headroom, Room};
+use crate::host::{Context, Room};
 use crate::ids::{AgentId, LaunchKey, Moment, Name, PlaceId, ResidentId};
 use crate::state::State;
 use crate::step::Effects;
 use crate::store::tables::Write;
 
-/// A snapshot is one packet of at most 4,000 MiB. The rest is for what is admitted without a check.
-pub const PLACE_BYTES_MAX: u64 = 3584 << 20;
 /// A holder that is alone takes six sevenths of the room.
 const HELD_PER_FREE_BYTE: i64 = 6;
 /// Growth up to this size is small. An agent that leaves or ends may always grow by this much.
@@ -181,31 +179,57 @@ pub struct Bound {
 pub fn bounds(state: &State, context: Context<'_>) -> impl Iterator<Item = Bound> + use<> {
     let (room, size_bytes) = (context.room, state.size_bytes());
     let uncounted_bytes = size_bytes.saturating_sub(room.counted_bytes);
-    let snapshot = Headroom::new(PLACE_BYTES_MAX, size_bytes - uncounted_bytes);
-    let all =
-        [(Lack::Memory, Some(snapshot)), (Lack::Memory, room.memory), (Lack::Disk, room.disk)];
-    all.into_iter().filter_map(move |(lack, headroom)| {
-        let free_bytes = headroom?.free_bytes(0) - uncounted_bytes as i64;
-        Some(Bound { lack, whole_bytes: u64::from(headroom?.whole_mib) << 20, free_bytes })
-    })
+    [(Lack::Memory, room.memory), (Lack::Disk, room.disk)].into_iter().filter_map(
+        move |(lack, headroom)| {
+            let free_bytes = headroom?.free_bytes(0) - uncounted_bytes as i64;
+            Some(Bound { lack, whole_bytes: u64::from(headroom?.whole_mib) << 20, free_bytes })
+        },
+    )
 }
 
-/// Whether a holder of `held_bytes` may grow by `more_bytes`.
+/// What a holder has at the place.
+#[derive(Clone, Copy)]
+pub struct Holding {
+    pub total_bytes: u64,
+    /// The part that is work under way. It is `None` for a table, which needs no memory.
+    pub working_bytes: Option<u64>,
+}
+
+impl Holding {
+    /// For what stays in memory.
+    pub fn of(bytes: u64) -> Holding {
+        Holding { total_bytes: bytes, working_bytes: Some(bytes) }
+    }
+
+    fn halved(self) -> Holding {
+        let working_bytes = self.working_bytes.map(|bytes| bytes / 2);
+        Holding { total_bytes: self.total_bytes / 2, working_bytes }
+    }
+}
+
+impl From<Usage> for Holding {
+    fn from(usage: Usage) -> Holding {
+        Holding { total_bytes: usage.total_bytes, working_bytes: Some(usage.working_bytes) }
+    }
+}
+
+/// Whether a holder may grow by `more_bytes`.
 pub fn check(
     state: &State,
     context: Context<'_>,
     priority: Priority,
-    held_bytes: u64,
+    held: Holding,
     more_bytes: u64,
 ) -> Result<(), Lack> {
-    let wanted = (held_bytes + more_bytes) as i64;
-    if wanted <= context.room.share_bytes as i64 {
-        return (state.size_bytes() < PLACE_BYTES_MAX).then_some(()).ok_or(Lack::Memory);
-    }
     let exceeded = bounds(state, context).find(|bound| {
+        let held_bytes = match bound.lack {
+            Lack::Memory => held.working_bytes,
+            Lack::Disk => Some(held.total_bytes),
+        };
         let left =
             bound.free_bytes - (bound.whole_bytes / 32 * priority as u64 + more_bytes) as i64;
-        wanted > left.saturating_mul(HELD_PER_FREE_BYTE)
+        let allowed = left.saturating_mul(HELD_PER_FREE_BYTE).max(context.room.share_bytes as i64);
+        held_bytes.is_some_and(|held_bytes| (held_bytes + more_bytes) as i64 > allowed)
     });
     exceeded.map_or(Ok(()), |bound| Err(bound.lack))
 }
@@ -213,8 +237,8 @@ pub fn check(
 /// Whether this much would not fit in memory even if the place's nodes held nothing else. A disk is never too small
 /// for good, because another program may be what fills it.
 pub fn can_never_fit(context: Context<'_>, bytes: u64) -> bool {
-    let of_nodes = context.room.memory.map_or(u64::MAX, |it| u64::from(it.whole_mib) << 20);
-    bytes > of_nodes.min(PLACE_BYTES_MAX) / 32 * ALONE_THIRTY_SECONDS_MAX
+    let whole_bytes = context.room.memory.map_or(u64::MAX, |it| u64::from(it.whole_mib) << 20);
+    bytes > whole_bytes / 32 * ALONE_THIRTY_SECONDS_MAX
 }
 
 /// Whether the disks have too little room for what the place holds to be written once more.
@@ -271,10 +295,13 @@ fn net_bytes(bytes: usize, is_leaving: bool) -> u64 {
 }
 
 impl Leader {
-    fn held_by(&self, holder: &Holder) -> u64 {
+    fn held_by(&self, holder: &Holder) -> Holding {
         match holder {
-            Holder::Owner(owner) => self.draft.state().usage_of(owner).total_bytes,
-            Holder::Table(table) => self.draft.tables().size_bytes_of(table),
+            Holder::Owner(owner) => self.draft.state().usage_of(owner).into(),
+            Holder::Table(table) => Holding {
+                total_bytes: self.draft.tables().size_bytes_of(table),
+                working_bytes: None,
+            },
         }
     }
 
@@ -292,14 +319,14 @@ impl Leader {
         let is_favoured = self.shortage.favoured.as_ref() == Some(launch)
             && matches!(growth.holder, Holder::Owner(_))
             && !growth.is_flood;
-        let held_bytes = self.held_by(&growth.holder);
-        self.check_holder(context, if is_favoured { held_bytes / 2 } else { held_bytes }, growth)
+        let held = self.held_by(&growth.holder);
+        self.check_holder(context, if is_favoured { held.halved() } else { held }, growth)
     }
 
     fn check_holder(
         &self,
         context: Context<'_>,
-        held_bytes: u64,
+        held: Holding,
         growth: &Growth,
     ) -> Result<(), Lack> {
         let priority = match growth.bytes {
@@ -308,7 +335,7 @@ impl Leader {
             1..=SMALL_BYTES_MAX => Priority::Small,
             _ => Priority::Large,
         };
-        check(self.draft.state(), context, priority, held_bytes, growth.bytes)
+        check(self.draft.state(), context, priority, held, growth.bytes)
     }
 
     /// The first table that has no room for these writes.
@@ -340,7 +367,10 @@ impl Leader {
     ) -> bool {
         let addition =
             if traveller.boundary.hops == 0 { Addition::Births } else { Addition::Child };
-        self.lack_for(context, traveller.terms.launch.owner(), bytes).is_none()
+        // An arrival frees as much at its source, so it may use the room that starts and large steps have to leave.
+        let state = self.draft.state();
+        let held = state.usage_of(traveller.terms.launch.owner()).into();
+        check(state, context, Priority::Small, held, bytes as u64).is_ok()
             && (traveller.boundary.agent == AgentId::FIRST
                 || self.is_within_share(context, (None, &traveller.terms), addition, 0))
     }
@@ -423,7 +453,14 @@ impl Leader {
             || context.is_short_of_disk
             || self.blocked.any_lacks_room()
             || context.now < self.shortage.short_until
-            || check(state, context, Priority::Start, state.size_bytes(), 0).is_err()
+            || check(
+                state,
+                context,
+                Priority::Start,
+                Holding { total_bytes: state.size_bytes(), ..state.usage().into() },
+                0,
+            )
+            .is_err()
     }
 
     /// Lets some held steps run again, if they now fit or their agents are to stop.
@@ -529,7 +566,7 @@ impl Leader {
             && !growth.is_flood
             && self.shortage.favoured.is_none()
             && matches!(growth.holder, Holder::Owner(_))
-            && self.check_holder(context, self.held_by(&growth.holder) / 2, &growth).is_ok()
+            && self.check_holder(context, self.held_by(&growth.holder).halved(), &growth).is_ok()
         {
             self.shortage.favoured = Some(launch.clone());
         }
@@ -589,11 +626,11 @@ impl Leader {
         let Some((launch, growth)) = self.growth_of(at, letter) else { return Some(verdict) };
         let Err(lack) = self.check_growth(context, &growth) else { return Some(verdict) };
         // Letters that take the room for their own delivery may use what large steps leave free.
-        let (state, held_bytes) = (self.draft.state(), self.held_by(&growth.holder));
+        let (state, held) = (self.draft.state(), self.held_by(&growth.holder));
         if lack == Lack::Memory
             && is_full_of_mail(context)
             && !growth.is_flood
-            && check(state, context, Priority::Small, held_bytes, growth.bytes).is_ok()
+            && check(state, context, Priority::Small, held, growth.bytes).is_ok()
         {
             return Some(verdict);
         }
@@ -606,9 +643,9 @@ impl Leader {
         }
         match letter {
             Letter::Posts(posts) => {
-                let of_place = Headroom::new(PLACE_BYTES_MAX, state.size_bytes());
-                let mut limits = context.room.memory.into_iter().chain([of_place]);
-                if limits.any(|it| it.free_bytes(0) < growth.bytes as i64) {
+                if bounds(state, context)
+                    .any(|it| it.lack == Lack::Memory && it.free_bytes < growth.bytes as i64)
+                {
                     posts.take_bulk(RefusalReason::TooLarge);
                     verdict = Verdict::Refused(RefusalReason::TooLarge);
                 }

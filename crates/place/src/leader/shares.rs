@@ -110,8 +110,8 @@ fn held_bytes(state: &State, terms: &Terms) -> u64 {
 
 pub fn fills(state: &State, context: Context<'_>, key: &LaunchKey, record: &Launch) -> Fills {
     // The mail of many launches together must also leave room for the agents that receive it.
-    let owner_bytes = state.usage_of(key.owner()).total_bytes;
-    let of_owner = match room::check(state, context, Priority::Credit, owner_bytes, 0) {
+    let held = state.usage_of(key.owner()).into();
+    let of_owner = match room::check(state, context, Priority::Credit, held, 0) {
         Ok(()) => Fill::WithinShare,
         Err(_) => Fill::OverShare,
     };

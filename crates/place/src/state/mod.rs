@@ -256,6 +256,7 @@ impl State {
             waiting_bytes,
             saved_bytes: homes().map(|home| read(&home.saved_bytes)).sum(),
             total_bytes: agent_bytes + waiting_bytes + of_homes + read(self.outbox.bytes()),
+            working_bytes: agent_bytes + waiting_bytes + of_homes + read(self.outbox.bytes()),
             name_bytes: read(self.launchers.bytes())
                 + read(self.forgotten.bytes())
                 + read(&self.closed_bytes),
