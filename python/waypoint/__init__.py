@@ -261,6 +261,12 @@ class Table:
         """The rows whose keys begin with `prefix`, in key order, from the first beyond `after`."""
         raise _only_in_an_agent("Table.scan")
 
+    def items(
+        self, prefix: str = "", after: str | None = None
+    ) -> _typing.Iterator[tuple[str, _typing.Any]]:
+        """The same rows, read a page at a time, so that they need not fit in memory."""
+        raise _only_in_an_agent("Table.items")
+
 
 def rebind(name: str, decimals: bool = False) -> Table:
     """The table `name` of whichever place the agent is at. Its calls never wait.

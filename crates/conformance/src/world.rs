@@ -262,9 +262,9 @@ impl World {
                     .iter()
                     .filter(|(key, _)| key.starts_with(&prefix) && Some(*key) > after.as_ref());
                 let wanted = wanted.take(limit.map_or(usize::MAX, |limit| limit as usize));
-                let rows: Vec<String> =
-                    wanted.map(|(key, value)| format!("[{key:?},{value}]")).collect();
-                return Answer::Json(format!("[{}]", rows.join(",")));
+                let mut found = waypoint_machine::Rows::default();
+                wanted.for_each(|(key, value)| found.push(key, value));
+                return Answer::Rows(found.into());
             }
         }
         Answer::Done

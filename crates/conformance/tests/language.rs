@@ -64,6 +64,7 @@ fn oracle_trials() -> Vec<Trial> {
         ("dates", "dates.py"),
         ("lifetimes", "lifetimes.py"),
         ("subclasses", "subclasses.py"),
+        ("shortcuts", "shortcuts.py"),
     ];
     for (name, script) in scripts {
         trials.push(Trial::test(format!("oracle::{name}"), move || {

@@ -30,7 +30,8 @@
 //!   of a message's copies.
 //! - `library/`: Built-in types, and the modules that stand for CPython's C modules. Each has tables of *natives*
 //!   (functions written in Rust), and `.py` files for the functions that call back into the program. The files listed
-//!   in `library/mod.rs` form the *prelude*, the first module of every program.
+//!   in `library/mod.rs` form the *prelude*, the first module of every program. `shortcut.rs` lets Rust do the common
+//!   cases of any of the library's Python functions.
 
 mod agent;
 pub mod bytecode;
@@ -49,13 +50,13 @@ mod value;
 
 pub use agent::{
     Answer, BUDGET_EXCEEDED, Clause, Encoding, Ending, Extent, Failure, FrameReport, Holder,
-    MemoryReport, Problem, ROW_BYTES_MAX, RefusalReason, Request, SavedState, Site, TableOperation,
-    Tags, add_json, row_bytes,
+    MemoryReport, Problem, ROW_BYTES_MAX, RefusalReason, Request, Rows, SavedState, Site,
+    TableOperation, Tags, add_json, row_bytes,
 };
 pub use cpython::cpython_module_lacks;
 pub use heap::{fuel_spent_in_this_process, fuel_spent_on_this_thread};
 pub use image::{ImageError, program_named_in};
-pub use library::{PRELUDE, is_builtin, is_public, library_source, native_names};
+pub use library::{PRELUDE, has_shortcut, is_builtin, is_public, library_source, native_names};
 pub use machine::{Budget, Machine, Output, Stop};
 pub use module::{MODULES_MAX, Manifest, Module, ModuleError, ModuleHash, ProgramHash, Twins};
 pub use program::Program;

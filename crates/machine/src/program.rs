@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 
-use crate::bytecode::{CAUGHT, Code, Constant, Op, Origin, Unit, verify};
-use crate::heap::{Changed, Complex, Id, Object, Region};
-use crate::interpreter::{Fused, fuse, plain_arity};
+use crate::bytecode::{CAUGHT, Code, Constant, Op, Origin, Parameters, Unit, verify};
+use crate::heap::{Changed, Complex, Heap, Id, Object, Region};
+use crate::interpreter::{Registers, plain_arity};
+use crate::library::shortcut::{Known, Shortcut, shortcut};
 use crate::library::{self, is_public};
 use crate::module::Provenance;
 use crate::value::Value;
@@ -38,6 +39,8 @@ pub struct Program {
     pub(crate) global_names: Vec<String>,
     /// For each global, the builtin of its name, if there is one. An unbound global falls back on it.
     pub(crate) fallbacks: Vec<Value>,
+    /// The slot of each, if its module is there.
+    pub(crate) known: [Option<u32>; Known::NAMES.len()],
     pub(crate) objects: Vec<Object>,
     /// The ids that frozen objects were given while their top levels ran.
     pub(crate) ids: HashMap<Id, u64>,
@@ -92,18 +95,34 @@ pub struct Routine {
     pub constants: Vec<Value>,
     /// How many operands there are before each op, or `None` if nothing leads to it.
     pub depths: Vec<Option<u32>>,
-    pub fused: Box<[Fused]>,
+    registers: OnceLock<Registers>,
+    /// Whether only the general path may end its frames.
+    pub returns_slowly: bool,
     pub plain_arity: usize,
+    /// The name of each parameter but `*args` and `**kwargs`. It is unbound if no short keyword gives it.
+    pub keywords: Box<[Value]>,
+    pub shortcut: Option<Shortcut>,
     is_builtin: bool,
 }
 
 impl Routine {
     /// The exceptions that a frame has caught must learn of its views when it ends, and the fast tier would not tell them.
     fn return_slowly_if_it_catches(&mut self) {
-        if self.code.locals.iter().any(|name| name == CAUGHT) {
-            let is_return = |it: &&mut Fused| matches!(it, Fused::Return | Fused::ReturnLocal(_));
-            self.fused.iter_mut().filter(is_return).for_each(|it| *it = Fused::Other);
-        }
+        self.returns_slowly = self.code.locals.iter().any(|name| name == CAUGHT);
+    }
+
+    #[inline(always)]
+    pub(crate) fn registers(&self) -> &Registers {
+        self.registers.get_or_init(|| Registers::of(self))
+    }
+
+    /// Runs [`Op::Shortcut`] in a frame that has these slots.
+    #[inline]
+    pub(crate) fn try_shortcut(&self, heap: &mut Heap, slots: &[Value]) -> Option<Value> {
+        let Parameters { has_star_args, has_star_keywords, .. } = self.code.parameters;
+        let count =
+            self.keywords.len() + usize::from(has_star_args) + usize::from(has_star_keywords);
+        self.shortcut?(heap, slots.get(..count)?)
     }
 
     /// The op at `pc`, and how many locals and operands a frame has before it; or `None` if no frame
@@ -221,7 +240,7 @@ impl Program {
                 && code.constants.iter().any(
                     |it| matches!(it, Constant::Builtin(it) | Constant::Str(it) if is_view(it)),
                 );
-            let (fused, plain_arity) = (fuse(&code.ops), plain_arity(&code));
+            let plain_arity = plain_arity(&code);
             let is_builtin = match module {
                 ModuleId::PRELUDE => !code.qualified_name.contains(['_', '.', '<']),
                 _ => {
@@ -229,12 +248,22 @@ impl Program {
                         && crate::library::is_builtin_in_cpython(&unit.name, &code.qualified_name)
                 }
             };
+            let Parameters { positional_only, positional, keyword_only, .. } = code.parameters;
+            let keywords = (0..positional + keyword_only).zip(&code.locals).map(|(at, name)| {
+                Value::short_str(name).filter(|_| at >= positional_only).unwrap_or(Value::UNBOUND)
+            });
+            let has_shortcut = matches!(code.ops.first(), Some(Op::Shortcut(_)));
             self.routines.push(Routine {
+                keywords: keywords.collect(),
+                shortcut: has_shortcut
+                    .then(|| shortcut(&unit.name, &code.qualified_name))
+                    .flatten(),
                 module,
                 code,
                 constants,
                 depths,
-                fused,
+                registers: OnceLock::new(),
+                returns_slowly: false,
                 plain_arity,
                 is_builtin,
             });
@@ -255,6 +284,12 @@ impl Program {
             globals: unit.globals.iter().cloned().zip(first_global..).collect(),
             top_level: RoutineId(first_routine),
         });
+        for (slot, (owner, name)) in self.known.iter_mut().zip(Known::NAMES) {
+            let added = &self.modules[module.0 as usize];
+            if added.name == *owner && added.origin != Origin::Program {
+                *slot = added.globals.get(*name).copied();
+            }
+        }
         for name in unit.globals {
             self.fallbacks.push(self.public_builtin(&name).unwrap_or(Value::UNBOUND));
             self.global_names.push(name);

@@ -67,9 +67,12 @@ impl Stack {
         Stack { room: values, len }
     }
 
-    /// All the room, and how much of it is in use.
+    /// All the room, which is made at least this large, and how much of it is in use.
     #[inline]
-    pub fn parts(&mut self) -> (&mut [Value], &mut usize) {
+    pub fn parts(&mut self, slots: usize) -> (&mut [Value], &mut usize) {
+        if slots > self.room.len() {
+            self.room.resize(slots + slots / 4, Value::UNBOUND);
+        }
         (&mut self.room, &mut self.len)
     }
 

@@ -108,6 +108,17 @@ impl Value {
         self.as_float().map_or(0, |_| (u64::from_le(self.head) >> 8) as u8)
     }
 
+    /// An unbound value that carries 56 bits and 64 more. It is the payload of a packed instance.
+    #[inline(always)]
+    pub const fn unbound_with([head, payload]: [u64; 2]) -> Value {
+        Value { head: (tag::UNBOUND as u64 | head << 8).to_le(), payload }
+    }
+
+    #[inline(always)]
+    pub fn spare_bits(self) -> Option<[u64; 2]> {
+        self.is_unbound().then_some([u64::from_le(self.head) >> 8, self.payload])
+    }
+
     #[inline]
     pub const fn builtin_type(builtin: Type) -> Value {
         Value::new(tag::TYPE, builtin as u64)

@@ -123,6 +123,7 @@ impl Assembler {
             | Op::JumpIfFalse(to)
             | Op::JumpIfTrue(to)
             | Op::ForIter(to)
+            | Op::Shortcut(to)
             | Op::Send(to)
             | Op::Throw(to) = op
             {

@@ -157,6 +157,14 @@ impl<'a> Generator<'a, '_> {
         let mut frame = Frame::new(self.scopes, scope, self.frame.code.line);
         frame.has_positional_parameter = parameters.positional > 0;
         let outer = std::mem::replace(&mut self.frame, frame);
+        if self.file.origin != waypoint_machine::bytecode::Origin::Program
+            && waypoint_machine::has_shortcut(self.file.module, &self.scope().qualified_name)
+        {
+            let declined = self.label();
+            self.jump(Op::Shortcut, declined);
+            self.emit(Op::Return);
+            self.bind(declined);
+        }
         self.make_cells();
         if self.scope().is_generator && !self.scope().is_async {
             self.emit_all([Op::MakeGenerator, Op::Pop]);

@@ -17,6 +17,7 @@ mod memory;
 mod natives;
 mod report;
 mod request;
+mod rows;
 mod saved;
 
 use std::sync::Arc;
@@ -32,11 +33,13 @@ pub use request::{
     Answer, Ending, Problem, ROW_BYTES_MAX, RefusalReason, Request, TableOperation, add_json,
     row_bytes,
 };
+pub use rows::Rows;
 pub use saved::{Encoding, SavedState};
 
 use crate::error::{Result, fault, raise};
 use crate::heap::{Fuel, Id, View};
 use crate::library::modules::json;
+use crate::library::shortcut::Known;
 use crate::machine::{Budget, Machine};
 use crate::program::Program;
 use crate::stack::Role;
@@ -187,7 +190,14 @@ impl Machine {
             Answer::Refused(reason) => self.heap.new_str(reason.name())?,
             Answer::Number(number) => Value::float(number),
             Answer::Text(text) => self.heap.new_str(text)?,
-            Answer::Json(text) => json::decode(self, &text)?,
+            Answer::Json(text) => {
+                let fractions = self.fractions();
+                json::decode_as(&mut self.heap, &text, fractions)?
+            }
+            Answer::Rows(rows) => {
+                let fractions = self.fractions();
+                json::decode_rows(&mut self.heap, &rows, fractions)?
+            }
             Answer::Bytes(bytes) => self.heap.new_bytes(bytes)?,
             Answer::Parcel(parcel) => return self.deliver_parcel(&parcel),
             Answer::Failed(message, parting) => {
@@ -198,6 +208,15 @@ impl Machine {
             Answer::Error(problem, message) => return Err(raise(problem.class(), message)),
         };
         self.deliver(value)
+    }
+
+    /// A request may be answered after a restore, so only the frame that made it can say how to read the answer.
+    fn fractions(&self) -> json::Fractions {
+        let receiver = self.stack.get(self.frame().base as usize);
+        match receiver.is_some_and(|it| self.heap.has_class(*it, Known::DecimalTable)) {
+            true => json::Fractions::Decimal,
+            false => json::Fractions::Float,
+        }
     }
 
     /// Nothing has run since the traveller was captured, so capturing it again finds the same

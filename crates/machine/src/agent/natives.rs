@@ -61,6 +61,7 @@ pub const NATIVES: &[Native] = &[
     Native::function("agent.call", call),
     Native::function("agent.reply", reply),
     Native::function("agent.table", table),
+    Native::function("agent.size", super::rows::size),
     Native::function("agent.unpack", unpack),
     Native::function("agent.from_json", from_json),
     Native::function("agent.to_json", |machine, args| {
@@ -295,6 +296,14 @@ fn table(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         (Some("delete"), &[key]) => TableOperation::Delete { key: machine.string(key)? },
         (Some("put"), &[key, value]) => {
             let (key, value) = (machine.string(key)?, json::encode(machine, value)?);
+            check_row(&key, &value)?;
+            TableOperation::Put { key, value }
+        }
+        (Some("put_decimals"), &[key, value]) => {
+            let key = machine.string(key)?;
+            let Some(value) = json::encode_with_decimals(machine, value)? else {
+                return Ok(Value::NOT_IMPLEMENTED);
+            };
             check_row(&key, &value)?;
             TableOperation::Put { key, value }
         }

@@ -77,7 +77,7 @@ pub enum TableOperation {
     Delete {
         key: String,
     },
-    /// `Json`: an array of `[key, value]`.
+    /// `Rows`. A client gets `Json`: an array of `[key, value]`.
     Scan {
         prefix: String,
         after: Option<String>,
@@ -110,6 +110,7 @@ pub enum Answer {
     Failed(String, Bytes),
     /// Like `Ended`, but `Cancelled` is raised in the caller, with this message.
     Unwound(String),
+    Rows(std::sync::Arc<super::Rows>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

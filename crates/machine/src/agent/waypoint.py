@@ -22,6 +22,8 @@ _new_handle = _native("agent.new_handle")
 _enter = _native("agent.enter")
 _start_server = _native("agent.serve")
 
+_PAGE_BYTES = 1 << 17
+_PAGE_ROWS_MAX = 256
 _BACKOFF_FIRST_SECONDS = 0.02
 _BACKOFF_LONGEST_SECONDS = 2.0
 
@@ -270,8 +272,16 @@ class Table:
         _table(self._place, self._name, "delete", key)
 
     def scan(self, prefix="", after=None, limit=None):
-        rows = _table(self._place, self._name, "scan", prefix, after, limit)
-        return [(key, value) for key, value in rows]
+        return _table(self._place, self._name, "scan", prefix, after, limit)
+
+    def items(self, prefix="", after=None):
+        limit = 1
+        while rows := self.scan(prefix, after, limit):
+            # The next page has about as many bytes as a page should, if its rows are like these.
+            after, limit = rows[-1][0], min(2 * limit, _PAGE_ROWS_MAX, 1 + limit * _PAGE_BYTES // _native("agent.size")(rows))
+            rows.reverse()
+            while rows:
+                yield rows.pop()
 
     def __eq__(self, other):
         return type(other) is type(self) and (other._place, other._name) == (self._place, self._name)
@@ -290,28 +300,29 @@ class _DecimalTable(Table):
         _import("decimal")
 
     def get(self, key, default=None):
+        _need_decimal()
         value = _table(self._place, self._name, "get", key)
-        return default if value is _EXHAUSTED else _with_decimals(value)
+        return default if value is _EXHAUSTED else value
 
     def put(self, key, value):
-        super().put(key, _json_data(value, _decimal_as_number))
+        if _table(self._place, self._name, "put_decimals", key, value) is NotImplemented:
+            super().put(key, _json_data(value, _decimal_as_number))
 
     def add(self, key, n):
+        _need_decimal()
         if not isinstance(amount := _decimal_as_number(n), (int, float)):
             raise TypeError(f"only a number can be added, not '{type(n).__name__}'")
-        return _with_decimals(_table(self._place, self._name, "add_exactly", key, int(amount) if isinstance(amount, int) else amount))
+        return _table(self._place, self._name, "add_exactly", key, int(amount) if isinstance(amount, int) else amount)
 
     def scan(self, prefix="", after=None, limit=None):
-        return [(key, _with_decimals(value)) for key, value in super().scan(prefix, after, limit)]
+        _need_decimal()
+        return Table.scan(self, prefix, after, limit)
 
 
-def _with_decimals(value):
-    """For what has just been read from JSON, whose floats have their digits."""
-    if type(value) is float:
-        return _import("decimal").Decimal(_native("agent.to_json")(value))
-    if type(value) is list:
-        return [_with_decimals(item) for item in value]
-    return {key: _with_decimals(item) for key, item in value.items()} if type(value) is dict else value
+def _need_decimal():
+    """The machine makes decimals for the methods of this class. The table may have come in a message."""
+    if "decimal" not in _modules:
+        _import("decimal")
 
 
 def rebind(name, decimals=False):

@@ -141,6 +141,10 @@ instruction_set! {
     Reraise [1 => 0]
     /// `exception classes` becomes `exception matched`.
     MatchException [2 => 2]
+
+    /// Pushes what the function's shortcut (`library/shortcut.rs`) makes of its parameters. If it has none,
+    /// or that declines, this only jumps.
+    Shortcut(target: u32) [0 => 1]
 }
 
 impl Op {
@@ -148,6 +152,7 @@ impl Op {
     pub fn jump(self) -> Option<(u32, Effect)> {
         match self {
             Op::Jump(to) | Op::JumpIfFalse(to) | Op::JumpIfTrue(to) => Some((to, self.effect())),
+            Op::Shortcut(to) => Some((to, Effect { pops: 0, pushes: 0 })),
             Op::ForIter(to) => Some((to, Effect { pops: 1, pushes: 0 })),
             Op::Send(to) | Op::Throw(to) => Some((to, Effect { pops: 2, pushes: 1 })),
             _ => None,

@@ -229,6 +229,7 @@ impl Heap {
     /// An instance's `__dict__`. One that has slots has none until it is needed.
     pub fn instance_dict(&self, instance: &Instance) -> Result<Option<Value>> {
         match self.has_slots(instance.class)? {
+            _ if instance.packed().is_some() => Ok(None),
             true => Ok(self.lookup_bits(self.dict(instance.attributes)?, DICT)),
             false => Ok(Some(instance.attributes)),
         }

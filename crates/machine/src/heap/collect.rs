@@ -111,6 +111,7 @@ impl Heap {
         self.note_dropped_generators(&marks);
         self.sweep(&mut marks);
         self.class_cache.forget();
+        self.decimal_context.forget();
         self.restored.release_spare_room();
         self.milestones.get_mut().clear();
         self.used_bytes = marks.live_bytes();

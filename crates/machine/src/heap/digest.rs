@@ -84,6 +84,9 @@ impl Heap {
             Object::MemoryView(it) => {
                 write(&[it.start, it.stride, it.count.into(), it.format.into()])
             }
+            Object::Instance(it) => it.packed().into_iter().for_each(|it| {
+                write(&[it.kind as i64, it.small.into(), it.high.into(), it.low as i64])
+            }),
             Object::Iterator(it) => write(&[it.position]),
             Object::Function(it) => write(&[it.routine.0.into()]),
             Object::Generator(it) => write(&[it.routine.0.into(), it.state as i64, it.pc.into()]),

@@ -51,6 +51,7 @@ impl Heap {
         }
         Ok(match key {
             Key::Bits(bits) => self.hash_of_bits(bits, demand)?,
+            Key::Packed(key) => crate::library::packed::hash(key, demand),
             Key::BigInt(number) => Some(hash_of_big_int(&number)),
             Key::Str(_) | Key::Bytes(_) if demand == Demand::Numeric => None,
             Key::Str(text) => Some(hash_of_bytes(text.as_bytes())),
@@ -168,7 +169,7 @@ fn hash_of_float(number: f64) -> Option<i64> {
     Some(signed(sign < 0, residue as u64))
 }
 
-fn hash_of_bytes(bytes: &[u8]) -> i64 {
+pub fn hash_of_bytes(bytes: &[u8]) -> i64 {
     if bytes.is_empty() { 0 } else { valid_hash(XxHash3_64::oneshot(bytes) as i64) }
 }
 

@@ -30,10 +30,12 @@ type Parts = SmallVec<[Value; 8]>;
 type AsKey = for<'a> fn(&'a Heap, &'a Value) -> Result<Key<'a>>;
 
 /// A hashable value, reduced to what its equality depends on.
-pub(super) enum Key<'a> {
+pub enum Key<'a> {
     /// Equal only to a value with the same bits.
     Bits(Value),
     BigInt(std::borrow::Cow<'a, BigInt>),
+    /// A date, a time, or a decimal that equals no integer or float, in one canonical form.
+    Packed(super::Packed),
     Str(&'a str),
     Bytes(&'a [u8]),
     /// Equal to one with the same class and equal parts.
@@ -48,7 +50,7 @@ impl Key<'_> {
             Key::Str(text) => text.len(),
             Key::Bytes(bytes) => bytes.len(),
             Key::BigInt(number) => number.bits() as usize / 8,
-            Key::Bits(_) | Key::Compound(..) | Key::Set(_) => 0,
+            Key::Bits(_) | Key::Packed(_) | Key::Compound(..) | Key::Set(_) => 0,
         }
     }
 }
@@ -90,6 +92,7 @@ impl Heap {
     pub fn check_hashable(&self, key: Value) -> Result<()> {
         match self.peek(key) {
             None if is_simple(key) => Ok(()),
+            Some(Object::Instance(it)) if it.is_self_contained() => Ok(()),
             Some(Object::Str { text, .. }) => self.charge_bytes(text.len()),
             Some(Object::Tuple(parts)) if is_flat(parts) => self.charge(1 + parts.len()),
             _ => self.charge_for_hashing(key, Heap::as_key, true),
@@ -162,6 +165,7 @@ impl Heap {
                     Ok(hash((so_far, self.hash_leaf(part, true)?)))
                 })
             }
+            Some(Object::Instance(it)) if it.is_self_contained() => self.hash_leaf(&key, true),
             None => self.hash_leaf(&key, true),
             _ => self.hash_leaves(&self.leaves(key, Heap::as_key)?.0, true),
         }
@@ -199,7 +203,10 @@ impl Heap {
 
     #[inline(always)]
     fn is_scalar(&self, value: Value) -> bool {
-        value.as_object().is_none() || matches!(self.peek(value), Some(Object::Str { .. }))
+        match self.peek(value) {
+            Some(Object::Instance(it)) => it.is_self_contained(),
+            object => value.as_object().is_none() || matches!(object, Some(Object::Str { .. })),
+        }
     }
 
     #[inline(always)]
@@ -264,6 +271,7 @@ impl Heap {
         }
         Ok(match self.as_plain_key(leaf)? {
             Key::Bits(bits) => hash(bits),
+            Key::Packed(packed) => hash(packed),
             Key::BigInt(number) => hash(&*number),
             Key::Str(text) => hash(text),
             Key::Bytes(bytes) => hash(bytes),
@@ -312,8 +320,17 @@ impl Heap {
             {
                 self.charge(1 + left.len()).map(|()| left == right)
             }
-            _ => self.parts_of_keys_equal(left, right, nesting),
+            _ => match (self.packed_key(left), self.packed_key(right)) {
+                (Some(Key::Packed(left)), Some(Key::Packed(right))) => Ok(left == right),
+                _ => self.parts_of_keys_equal(left, right, nesting),
+            },
         }
+    }
+
+    /// Most packed instances are built-in keys, although their classes define `__hash__`.
+    #[inline]
+    fn packed_key(&self, value: Value) -> Option<Key<'static>> {
+        crate::library::packed::key(self, self.packed(value)?.1)
     }
 
     #[inline(never)]
@@ -329,6 +346,7 @@ impl Heap {
             // Taking a compound key apart costs fuel, and looking up a free key must cost none.
             let sought = self.as_key(&right)?;
             if !matches!(sought, Key::Compound(..))
+                && self.packed_key(left).is_none()
                 && matches!(self.plain_view(&left), Ok(View::Tuple(_) | View::Instance(_)))
             {
                 return Ok(false);
@@ -342,6 +360,7 @@ impl Heap {
             self.charge_bytes(stored.bytes().min(sought.bytes()))?;
             let equal = match (stored, sought) {
                 (Key::Bits(left), Key::Bits(right)) => left == right,
+                (Key::Packed(left), Key::Packed(right)) => left == right,
                 (Key::BigInt(left), Key::BigInt(right)) => left == right,
                 (Key::Str(left), Key::Str(right)) => left == right,
                 (Key::Bytes(left), Key::Bytes(right)) => left == right,
@@ -402,6 +421,9 @@ impl Heap {
         {
             return Ok(Key::Bits(self.original(*value)));
         }
+        if let Some(key) = self.packed_key(*value) {
+            return Ok(key);
+        }
         match self.view(value)? {
             View::Instance(instance) => {
                 self.plain_as_key(self.plain(*value)?, self.plain_view_of(instance)?)
@@ -450,6 +472,9 @@ impl Heap {
     }
 
     fn instance_as_key<'a>(&'a self, value: Value, instance: &'a Instance) -> Result<Key<'a>> {
+        if let Some(key) = self.packed_key(value) {
+            return Ok(key);
+        }
         let Some(method) = self.inherited(instance.class, const { Value::name("__hash__") })?
         else {
             return self.plain_as_key(self.plain(value)?, self.plain_view_of(instance)?);

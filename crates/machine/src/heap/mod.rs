@@ -19,9 +19,11 @@ mod hash;
 mod identity;
 mod key;
 mod make;
+mod memo;
 mod module_state;
 mod names;
 mod object;
+mod packed;
 mod reach;
 mod restored;
 mod versions;
@@ -34,12 +36,13 @@ pub use ancestry::ANCESTORS_MAX;
 pub use attributes::{Access, Storage};
 pub use dict::{DUMMY, Dict};
 pub use fuel::{Fuel, count_as_spent, fuel_spent_in_this_process, fuel_spent_on_this_thread};
-pub use hash::{Demand, hash_of_tuple, valid_hash};
+pub use hash::{Demand, hash_of_bytes, hash_of_tuple, valid_hash};
 pub use identity::{Identities, Identity};
-pub use key::{check_identity, is_simple};
+pub use key::{Key, check_identity, is_simple};
 pub use module_state::Changed;
 pub use names::{Maker, Name, Named};
 pub use object::*;
+pub use packed::{Kind, Packed};
 pub use restored::{Restored, Stored};
 pub use versions::Versions;
 pub use view::View;
@@ -122,6 +125,7 @@ pub struct Heap {
     restored: Restored,
     module_state: module_state::ModuleState,
     class_cache: attributes::ClassCache,
+    pub decimal_context: memo::Memo<crate::library::modules::decimal::Context>,
     /// The objects that `move` has marked.
     pub marked_to_move: foldhash::HashSet<Id>,
     /// It is a cell because hashing, which only reads the heap, can give an object its id.
@@ -152,6 +156,7 @@ impl Heap {
             restored: Restored::default(),
             module_state: Default::default(),
             class_cache,
+            decimal_context: Default::default(),
             marked_to_move: Default::default(),
             identities: Default::default(),
             reach: None,
@@ -288,6 +293,7 @@ impl Heap {
 
     #[inline(always)]
     fn note_change(&mut self, id: Id) {
+        self.decimal_context.note_change(id);
         if let Some(reach) = &mut self.reach {
             reach.note_change(id);
         }
@@ -310,6 +316,13 @@ impl Heap {
         }
         self.young.push(object);
         Value::object(Id::new(Region::Young, self.young.len() - 1))
+    }
+
+    /// Makes room for about so many more objects at once, which is cheaper than growing by steps.
+    pub fn expect_objects(&mut self, count: usize) -> Result<()> {
+        self.reserve_scratch(count.saturating_mul(OBJECT_BYTES / 4))?;
+        self.young.reserve(count.saturating_sub(self.free.len()).min(LARGE_BYTES / OBJECT_BYTES));
+        Ok(())
     }
 
     /// For after a class has been changed behind the back of the cache of its attributes.

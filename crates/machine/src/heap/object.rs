@@ -211,6 +211,7 @@ pub struct Instance {
     /// A class; or a built-in one, for `object()` and for the built-in exceptions.
     pub class: Value,
     /// Its `__dict__`, or a dict of its slots if its class has any. See [`super::Storage`].
+    /// A [packed](super::packed) instance has neither.
     pub attributes: Value,
     /// What it inherits from its built-in ancestor: the plain list of a subclass of `list`, the
     /// [`Exception`] of an exception. Unbound if that ancestor is `object`.

@@ -142,6 +142,7 @@ impl Heap {
         self.used_bytes = size_bytes;
         self.plan_collection();
         self.class_cache.forget();
+        self.decimal_context.forget();
         self.restored = Restored {
             pages: (0..arena.count().div_ceil(PAGE_OBJECTS)).map(|_| OnceCell::new()).collect(),
             dirty: SmallVec::new(),

@@ -178,6 +178,9 @@ impl Machine {
     ) -> Result<()> {
         let text = self.heap.str(&name)?;
         if self.heap.storage(instance.class, self.heap.plain(name)?)? == Storage::Slot {
+            if instance.packed().is_some() {
+                return Err(self.no_attribute(object, name));
+            }
             return self.change_entry(object, instance.attributes, name, value);
         } else if let Some(attribute) = self.heap.class_attribute(instance.class, text)? {
             if let Some((function, arguments)) = self.descriptor_change(attribute, object, value)? {

@@ -5,7 +5,7 @@ use super::members::{lacks_hash, native_member};
 use crate::cpython::{self, exists_in_cpython};
 use crate::error::{Interrupt, Result, raise, unsupported};
 use crate::heap::{Access, Class, Instance, Object, Storage, View};
-use crate::library::{Args, Native, NativeKind, slot};
+use crate::library::{Args, Native, NativeKind, packed, slot};
 use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::{Unpacked, Value};
@@ -153,8 +153,14 @@ impl Machine {
         key: Value,
         name: &str,
     ) -> Result<Found> {
+        if let Some(value) = packed::attribute(&self.heap, &instance, key) {
+            return Ok(Found::Value(value));
+        }
         let inherited = self.heap.inherited(instance.class, key)?;
         if self.heap.storage(instance.class, key)? == Storage::Slot {
+            if instance.packed().is_some() {
+                return packed::slot(&mut self.heap, &instance, key).map(Found::Value);
+            }
             let own = self.heap.lookup_str(self.heap.dict(instance.attributes)?, name)?;
             return Ok(own.map_or(Found::Missing, Found::Value));
         }

@@ -6,7 +6,7 @@ use super::Flow;
 use super::price::{NATIVE_CALL_FUEL, SPREAD_ARGUMENTS_PER_FUEL};
 use crate::bytecode::Op;
 use crate::error::{Result, fault, raise, type_error, unsupported};
-use crate::heap::{Object, View};
+use crate::heap::{Heap, Object, View};
 use crate::library::{self, Args, NativeId, NativeKind, modules};
 use crate::machine::Machine;
 use crate::stack::Role;
@@ -58,7 +58,13 @@ impl Machine {
                     {
                         return self.finish(op.effect().pops as usize, [value]);
                     }
-                    call.callee = self.call_method_of(callee)?;
+                    call.callee = match self.heap.special(callee, "__call__")? {
+                        Some(method) if binds_as_method(&self.heap, method) => {
+                            call.positional.insert(0, callee);
+                            method
+                        }
+                        _ => self.call_method_of(callee)?,
+                    };
                 }
             }
         }
@@ -162,6 +168,17 @@ impl Machine {
         if !is_simple && class.as_type().is_some() && builtin != Type::Module {
             return self.instantiate_unusual(builtin, &call);
         }
+        if let Some(constructor) = sole_constructor(&self.heap, class) {
+            self.pop_operands();
+            call.positional.insert(0, class);
+            return self.enter(
+                constructor,
+                &call.positional,
+                &call.keywords,
+                Role::Call,
+                Value::NONE,
+            );
+        }
         let initializer = self.heap.class_attribute(class, "__init__")?;
         let has_plain_initializer = match initializer {
             Some(initializer) => {
@@ -177,7 +194,7 @@ impl Machine {
             || self.is_abstract(class)?
         {
             if call.keywords.is_empty()
-                && let Some(made) = modules::new_instance(&mut self.heap, class, &call.positional)?
+                && let Some(made) = modules::named_tuple(&mut self.heap, class, &call.positional)?
             {
                 self.pop_operands();
                 return self.finish(0, [made]);
@@ -229,4 +246,22 @@ impl Machine {
         }
         Ok(dict)
     }
+}
+
+/// The `__new__` of a class, if calling the class does nothing else. One that has a shortcut always gives an
+/// instance of the class itself, so no subclass's `__init__` can be due.
+#[inline]
+pub(super) fn sole_constructor(heap: &Heap, class: Value) -> Option<Value> {
+    let new = heap.inherited(class, const { Value::name("__new__") }).ok()??;
+    let &Object::StaticMethod(new) = heap.peek(new)? else { return None };
+    let Object::Function(function) = heap.peek(new)? else { return None };
+    heap.program().routine(function.routine).shortcut?;
+    let is_plain = matches!(heap.peek(class)?, Object::Class(it) if it.metaclass().is_none());
+    (is_plain && heap.lacks(class, const { Value::name("__init__") })).then_some(new)
+}
+
+/// Whether it is a plain function, which takes the instance on which it is found as its first argument.
+#[inline]
+pub(super) fn binds_as_method(heap: &Heap, value: Value) -> bool {
+    matches!(heap.peek(value), Some(Object::Function(it)) if !heap.program().is_builtin_routine(it.routine))
 }

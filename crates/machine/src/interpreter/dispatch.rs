@@ -9,11 +9,13 @@ use super::{Flow, Resumption};
 use crate::bytecode::{Code, Op};
 use crate::error::{Interrupt, Result, fault, raise, value_error};
 use crate::heap::{Dict, Function, Object};
-use crate::library::modules::decimal;
+use crate::library::packed;
 use crate::machine::Machine;
 use crate::program::{Routine, RoutineId};
 use crate::types::Type;
 use crate::value::Value;
+
+pub(super) const NEXT: Value = Value::name("__next__");
 
 impl Machine {
     pub(super) fn execute(&mut self, routine: &Routine, op: Op) -> Result<Flow> {
@@ -73,9 +75,8 @@ impl Machine {
             Op::Not => Value::bool(!self.truth(self.peek(0))?),
             Op::Binary(_) | Op::InPlace(_) | Op::Compare(_)
                 if self.answers.is_empty()
-                    && decimal::is_decimal(&self.heap, self.peek(1))
-                    && let operands = [self.peek(1), self.peek(0)]
-                    && let Some(value) = decimal::operate(&mut self.heap, op, operands)? =>
+                    && let (left, right) = (self.peek(1), self.peek(0))
+                    && let Some(value) = packed::operate(&mut self.heap, op, left, right) =>
             {
                 value
             }
@@ -127,6 +128,11 @@ impl Machine {
                 if self.is_generator(iterator)? {
                     return self.resume_generator(iterator, Resumption::Send(Value::NONE));
                 }
+                if self.answers.is_empty()
+                    && let Some(item) = self.heap.special_shortcut(iterator, NEXT)
+                {
+                    return self.finish(0, [item]);
+                }
                 return match self.next(iterator)? {
                     Some(item) => self.finish(0, [item]),
                     None => self.jump(1, [], target),
@@ -162,6 +168,11 @@ impl Machine {
                 return self.call_operands(op);
             }
             Op::MakeFunction(routine) => self.make_function(RoutineId(routine), base)?,
+            Op::Shortcut(target) => match routine.try_shortcut(&mut self.heap, &self.stack[base..])
+            {
+                Some(value) => value,
+                None => return self.jump(0, [], target),
+            },
             Op::Return => return self.leave(self.peek(0)),
 
             Op::MakeGenerator => {

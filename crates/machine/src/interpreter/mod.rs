@@ -33,7 +33,9 @@ mod unwind;
 use std::sync::Arc;
 
 pub use arithmetic::SEQUENCE_MARK;
-pub use fast::{Fused, fuse, plain_arity};
+pub use fast::{
+    Registers, look_ahead, plain_arithmetic, plain_arity, plain_attribute, plain_item, take_next,
+};
 pub use generator::Resumption;
 pub use parameters::{missing_arguments, too_many_arguments};
 pub use unwind::{Unwinding, Unwound};

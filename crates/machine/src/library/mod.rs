@@ -9,12 +9,15 @@ pub mod container;
 pub mod modules;
 mod native;
 pub mod number;
+pub mod packed;
+pub mod shortcut;
 pub mod text;
 
 pub use args::Args;
 pub use native::{
     Native, NativeId, NativeKind, builtin, constructor, is_builtin, member, own_method, slot,
 };
+pub use shortcut::has_shortcut;
 
 /// The source of the prelude.
 pub const PRELUDE: &str = concat!(

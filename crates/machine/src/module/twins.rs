@@ -273,7 +273,9 @@ impl Heap {
             Object::BigInt(number) => return Ok(Some(Contents::BigInt(number))),
             Object::List(items) => items.clone(),
             Object::Tuple(items) => items.to_vec(),
-            Object::Instance(it) if it.payload.is_unbound() => vec![it.class, it.attributes],
+            Object::Instance(it) if it.payload.is_unbound() => {
+                vec![it.class, it.attributes, it.payload]
+            }
             Object::Dict(it) | Object::Set(it) | Object::FrozenSet(it)
                 if it.snapshots().is_empty() =>
             {

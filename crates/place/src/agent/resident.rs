@@ -195,6 +195,7 @@ pub fn answer_bytes(answer: &Answer) -> usize {
         Answer::Parcel(parcel) => parcel.len(),
         Answer::Failed(text, parting) => text.len() + parting.len(),
         Answer::Json(text) | Answer::Error(_, text) => text.len(),
+        Answer::Rows(rows) => rows.size_bytes(),
         _ => 0,
     }
 }

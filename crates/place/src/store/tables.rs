@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{Answer, Clause, Problem, TableOperation, add_json};
+use waypoint_machine::{Answer, Clause, Problem, Rows, TableOperation, add_json};
 
 use crate::common::sizes;
 use crate::ids::Name;
@@ -20,6 +20,9 @@ use crate::store::table::{Table, Totals};
 const SCAN_BYTES_MAX: usize = 512 << 20;
 /// A larger scan takes too long to run inline.
 pub const QUICK_SCAN_BYTES_MAX: usize = 128 << 10;
+/// A scan begins with room for so many rows of this size.
+const EXPECTED_ROWS: usize = 64;
+const EXPECTED_ROW_BYTES: usize = 128;
 /// No table has a longer name.
 pub const TABLE_NAME_BYTES_MAX: usize = 256;
 /// A client's transaction may not go on once its answers have passed this.
@@ -234,7 +237,7 @@ impl<'a> Transaction<'a> {
             if matches!(operation, TableOperation::Scan { .. }) {
                 scan_bytes += answer_bytes(&answer);
             }
-            answers.push(answer);
+            answers.push(for_client(answer));
         }
         Some(answers)
     }
@@ -287,7 +290,7 @@ impl<'a> Transaction<'a> {
             TableOperation::Scan { prefix, after, limit } => {
                 let rows = self.current_rows(name, rows);
                 let limit = limit.map_or(usize::MAX, |limit| limit as usize);
-                scan_as_json(rows, prefix, after.as_deref(), limit, scan_bytes_max)?
+                scan(rows, prefix, after.as_deref(), limit, scan_bytes_max)?
             }
         })
     }
@@ -328,28 +331,36 @@ impl<'a> Transaction<'a> {
     }
 }
 
-fn scan_as_json(
-    rows: &Table,
+fn scan(
+    table: &Table,
     prefix: &str,
     after: Option<&str>,
-    mut limit: usize,
+    limit: usize,
     bytes_max: usize,
 ) -> Option<Answer> {
-    let mut json = String::from("[");
-    let fits = rows.scan(after.unwrap_or(prefix).max(prefix), |key, value| {
+    let expected = limit.min(EXPECTED_ROWS);
+    let mut rows = Rows::with_capacity(expected, expected * EXPECTED_ROW_BYTES);
+    let fits = table.scan(after.unwrap_or(prefix).max(prefix), |key, value| {
         if limit == 0 || !key.starts_with(prefix) {
             return Break(true);
         }
-        if Some(key) != after {
-            if json.len() + key.len() + value.len() > bytes_max {
+        if !rows.is_empty() || Some(key) != after {
+            if rows.size_bytes() + key.len() + value.len() > bytes_max {
                 return Break(false);
             }
-            push_row(&mut json, key, value);
-            limit -= 1;
+            rows.push(key, value);
         }
-        Continue(())
+        if rows.len() == limit { Break(true) } else { Continue(()) }
     });
-    (fits != Break(false)).then(|| Answer::Json(json + "]"))
+    (fits != Break(false)).then(|| Answer::Rows(rows.into()))
+}
+
+/// A client gets a scan's rows as JSON.
+fn for_client(answer: Answer) -> Answer {
+    let Answer::Rows(rows) = answer else { return answer };
+    let mut json = String::from("[");
+    rows.iter().for_each(|(key, value)| push_row(&mut json, key, value));
+    Answer::Json(json + "]")
 }
 
 fn push_row(json: &mut String, key: &str, value: &str) {
@@ -367,7 +378,11 @@ pub fn too_many_answers() -> Answer {
 }
 
 pub fn answer_bytes(answer: &Answer) -> usize {
-    if let Answer::Json(json) = answer { json.len() } else { 0 }
+    match answer {
+        Answer::Json(json) => json.len(),
+        Answer::Rows(rows) => rows.size_bytes(),
+        _ => 0,
+    }
 }
 
 pub fn no_such_table(name: &str) -> Answer {

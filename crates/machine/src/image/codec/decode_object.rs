@@ -9,7 +9,8 @@ use crate::bytecode::Op;
 use crate::error::{Result, fault};
 use crate::heap::{
     ANCESTORS_MAX, ByteArray, Class, Complex, DUMMY, Dict, DictPart, Exception, Function,
-    Generator, GeneratorState, Instance, Iter, Lineage, MemoryView, Object, Position, Range,
+    Generator, GeneratorState, Instance, Iter, Kind, Lineage, MemoryView, Object, Packed, Position,
+    Range,
 };
 use crate::library::modules::json::finite_float;
 use crate::types::Type;
@@ -71,6 +72,7 @@ impl<'a> Decoder<'a> {
                 Object::Class(Box::new(self.class(kind)?))
             }
             kind::INSTANCE => Object::Instance(self.instance()?),
+            kind::PACKED_INSTANCE => Object::Instance(self.packed_instance()?),
             kind::EXCEPTION => Object::Exception(Box::new(self.exception()?)),
             kind::PROPERTY => {
                 Object::Property { get: self.value()?, set: self.value()?, delete: self.value()? }
@@ -276,6 +278,16 @@ impl<'a> Decoder<'a> {
 
     fn instance(&mut self) -> Result<Instance> {
         Ok(Instance { class: self.value()?, attributes: self.value()?, payload: self.value()? })
+    }
+
+    fn packed_instance(&mut self) -> Result<Instance> {
+        let (class, referent, input) = (self.value()?, self.value()?, &mut self.input);
+        let (kind, small) = (input.choice(&Kind::ALL)?, input.byte()? as i8);
+        let packed = Packed { kind, small, high: input.signed()? as i32, low: input.unsigned()? };
+        if !crate::library::packed::is_valid(packed) {
+            return Err(fault("a date or a time is out of range"));
+        }
+        Ok(Instance::of_packed(class, packed, referent))
     }
 
     fn exception(&mut self) -> Result<Exception> {

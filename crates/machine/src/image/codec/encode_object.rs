@@ -7,7 +7,8 @@ use super::decode_object::{DICT_PARTS, GENERATOR_STATES};
 use super::{Encoder, kind};
 use crate::error::{Result, fault};
 use crate::heap::{
-    Class, DUMMY, Dict, Exception, Function, Generator, Id, Iter, MemoryView, Object, Range,
+    Class, DUMMY, Dict, Exception, Function, Generator, Id, Instance, Iter, MemoryView, Object,
+    Range,
 };
 use crate::value::Value;
 
@@ -68,9 +69,7 @@ impl Encoder<'_> {
             }
             Object::Generator(generator) => self.kind(kind::GENERATOR).generator(id, generator),
             Object::Class(class) => self.class(class),
-            Object::Instance(it) => {
-                self.kind(kind::INSTANCE).values(&[it.class, it.attributes, it.payload]);
-            }
+            Object::Instance(instance) => self.instance(instance),
             Object::Exception(exception) => self.kind(kind::EXCEPTION).exception(exception),
             Object::Property { get, set, delete } => {
                 self.kind(kind::PROPERTY).values(&[*get, *set, *delete]);
@@ -188,6 +187,16 @@ impl Encoder<'_> {
             self.sequence(&lineage.bases);
             self.sequence(&lineage.order);
         }
+    }
+
+    fn instance(&mut self, it: &Instance) {
+        let Some(packed) = it.packed() else {
+            return self.kind(kind::INSTANCE).values(&[it.class, it.attributes, it.payload]);
+        };
+        self.kind(kind::PACKED_INSTANCE).values(&[it.class, it.attributes]);
+        self.output.slice(&[packed.kind as u8, packed.small as u8]);
+        self.output.signed(packed.high.into());
+        self.output.unsigned(packed.low);
     }
 
     fn exception(&mut self, exception: &Exception) {

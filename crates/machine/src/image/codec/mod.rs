@@ -89,6 +89,7 @@ mod kind {
     /// A set or frozenset whose entries are the slots of CPython's table.
     pub const SLOTTED_SET: u8 = 32;
     pub const SPELLED_FLOAT: u8 = 33;
+    pub const PACKED_INSTANCE: u8 = 34;
 
     // A *flat* list or tuple is short, and holds only immediate data, so it is a leaf too. Its
     // count is added to its kind.

@@ -4,7 +4,6 @@ use super::call::Entry;
 use super::{Sprint, bound, require};
 use crate::heap::{Access, BYTES_PER_FUEL, Dict, Heap, Instance, Object, Storage};
 use crate::library;
-use crate::program::Program;
 use crate::stack::Role;
 use crate::types::Type;
 use crate::value::{Unpacked, Value};
@@ -22,16 +21,23 @@ impl Sprint<'_> {
     #[inline(always)]
     pub(super) fn get_attribute(&mut self, name: Value) -> Option<()> {
         let object = self.peek(0)?;
-        match find_attribute(self.heap, self.program, object, name)? {
+        match find_attribute(self.heap, object, name)? {
             Attribute::Value(value) => self.give(1, value),
             Attribute::Property(getter) => {
                 let Object::Instance(instance) = self.heap.peek(object)? else { return None };
                 require(self.heap.lacks(instance.class, const { Value::name("__getattr__") }))?;
-                let entry =
-                    Entry { anchor_at: self.top - 1, first: self.top, receiver: Some(object) };
+                let entry = Entry {
+                    anchor_at: self.top - 1,
+                    first: self.top,
+                    receiver: Some(object),
+                    keywords: 0,
+                };
                 self.enter(getter, entry, Role::Call)
             }
-            Attribute::Method(_) => None,
+            Attribute::Method(function) => {
+                function.as_object()?;
+                self.make(1, |heap| heap.allocate(Object::Method { function, receiver: object }))
+            }
         }
     }
 
@@ -39,18 +45,18 @@ impl Sprint<'_> {
     pub(super) fn set_attribute(&mut self, name: Value) -> Option<()> {
         let (value, object) = (self.peek(1)?, self.peek(0)?);
         let Object::Instance(instance) = self.heap.peek(object)? else { return None };
-        require(self.heap.access(instance.class, name) == Access::Write)?;
+        require(
+            self.heap.access(instance.class, name) == Access::Write && instance.packed().is_none(),
+        )?;
         self.insert(2, instance.attributes, name, value)
     }
 }
 
 #[inline(always)]
-fn of_instance(
-    heap: &Heap,
-    program: &Program,
-    instance: &Instance,
-    name: Value,
-) -> Option<Attribute> {
+fn of_instance(heap: &Heap, instance: &Instance, name: Value) -> Option<Attribute> {
+    if let Some(value) = library::packed::attribute(heap, instance, name) {
+        return Some(Attribute::Value(value));
+    }
     let own_in = |table| {
         let Object::Dict(attributes) = heap.peek(table)? else { return None };
         match name.is_short_str() {
@@ -73,7 +79,7 @@ fn of_instance(
     match (heap.peek(inherited), own) {
         (Some(Object::Property { get, .. }), _) => Some(Attribute::Property(*get)),
         (Some(Object::Function(function)), None) => {
-            require(!program.is_builtin_routine(function.routine))?;
+            require(!heap.program().is_builtin_routine(function.routine))?;
             Some(Attribute::Method(inherited))
         }
         (Some(Object::Function(_)), Some(own)) => Some(Attribute::Value(own)),
@@ -102,17 +108,42 @@ fn by_long_name(heap: &Heap, attributes: &Dict, name: Value) -> Option<Option<Va
     }
 }
 
-/// An instance's own attribute, in which its class has no say.
+/// An attribute that is found without running or making anything. Most are an instance's own.
 #[inline(always)]
-pub(super) fn own_attribute(heap: &Heap, object: Value, name: Value) -> Option<Value> {
-    let Object::Instance(instance) = heap.peek(object)? else { return None };
-    let Object::Dict(attributes) = heap.peek(instance.attributes)? else { return None };
-    require(heap.access(instance.class, name) >= Access::Read)?;
-    heap.lookup_bits(attributes, name)
+pub fn plain_attribute(heap: &Heap, object: Value, name: Value) -> Option<Value> {
+    if let Some(Object::Instance(instance)) = heap.peek(object)
+        && let Some(Object::Dict(attributes)) = heap.peek(instance.attributes)
+        && heap.access(instance.class, name) >= Access::Read
+        && let Some(own) = heap.lookup_bits(attributes, name)
+    {
+        return Some(own);
+    }
+    other_plain_attribute(heap, object, name)
+}
+
+#[inline(never)]
+fn other_plain_attribute(heap: &Heap, object: Value, name: Value) -> Option<Value> {
+    let Attribute::Value(value) = find_attribute(heap, object, name)? else { return None };
+    Some(value)
 }
 
 fn of_payload(heap: &Heap, instance: &Instance, name: Value) -> Option<Value> {
     library::own_method(heap.builtin_ancestor(instance.class).ok()?, name).map(Value::native)
+}
+
+#[inline(never)]
+fn of_class(heap: &Heap, class: Value, name: Value) -> Option<Attribute> {
+    require(!name.as_short_bytes()?.starts_with(b"__"))?;
+    let found = heap.inherited(class, name).ok()??;
+    match heap.peek(found) {
+        Some(&Object::ClassMethod(inner)) => {
+            matches!(heap.peek(inner)?, Object::Function(_)).then_some(Attribute::Method(inner))
+        }
+        Some(&Object::StaticMethod(inner)) => Some(Attribute::Value(inner)),
+        Some(Object::Instance(it)) => it.packed().map(|_| Attribute::Value(found)),
+        Some(Object::Class(_) | Object::Moved) => None,
+        _ => Some(Attribute::Value(found)),
+    }
 }
 
 fn of_module(heap: &Heap, module: Value, name: Value) -> Option<Value> {
@@ -134,14 +165,9 @@ pub(super) fn replace_attribute(
 }
 
 /// The two operands that `LoadMethod` leaves.
-#[inline(always)]
-pub(super) fn method(
-    heap: &Heap,
-    program: &Program,
-    object: Value,
-    name: Value,
-) -> Option<[Value; 2]> {
-    match find_attribute(heap, program, object, name)? {
+#[inline(never)]
+pub(super) fn method(heap: &Heap, object: Value, name: Value) -> Option<[Value; 2]> {
+    match find_attribute(heap, object, name)? {
         Attribute::Method(function) => Some([function.by_words(), object]),
         Attribute::Value(value) => Some([value.by_words(), Value::UNBOUND]),
         Attribute::Property(_) => None,
@@ -149,13 +175,16 @@ pub(super) fn method(
 }
 
 #[inline(always)]
-fn find_attribute(heap: &Heap, program: &Program, object: Value, name: Value) -> Option<Attribute> {
+fn find_attribute(heap: &Heap, object: Value, name: Value) -> Option<Attribute> {
     let class = match heap.peek(object) {
-        Some(Object::Instance(instance)) => return of_instance(heap, program, instance, name),
+        Some(Object::Instance(instance)) => return of_instance(heap, instance, name),
         Some(Object::List(_)) => Type::List,
         Some(Object::Dict(_)) => Type::Dict,
         Some(Object::Set(_)) => Type::Set,
         Some(Object::Str { .. } | Object::StrPrefix { .. }) => Type::Str,
+        Some(Object::Class(class)) if class.metaclass().is_none() => {
+            return of_class(heap, object, name);
+        }
         None if object.is_short_str() => Type::Str,
         _ => return of_module(heap, object, name).map(Attribute::Value),
     };

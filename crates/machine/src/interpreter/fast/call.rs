@@ -1,8 +1,9 @@
 //! Entering and leaving frames: calls with positional arguments, and generators.
 
-use super::{FUEL_MARGIN, Fused, Sprint, require};
+use super::{FUEL_MARGIN, Sprint, require};
 use crate::bytecode::{Code, Op};
 use crate::heap::{Function, GeneratorState, Heap, OBJECT_BYTES, Object, VALUE_BYTES};
+use crate::interpreter::call::{binds_as_method, sole_constructor};
 use crate::program::{Routine, RoutineId};
 use crate::stack::{Frame, Role, SLOTS_PER_FUEL};
 use crate::types::Type;
@@ -17,25 +18,32 @@ pub(super) struct Entry {
     pub first: usize,
     /// An argument that goes before them.
     pub receiver: Option<Value>,
+    /// How many of the last arguments have keywords. Those lie just above the top.
+    pub keywords: usize,
 }
 
 impl<'a> Sprint<'a> {
     #[inline(always)]
     pub(super) fn call(&mut self, count: usize) -> Option<()> {
         let first = self.top - count;
-        self.call_at(first - 1, first)
+        self.call_at(first - 1, first, 0)
     }
 
     #[inline(always)]
     pub(super) fn call_method(&mut self, count: usize) -> Option<()> {
         let second = self.top - count - 1;
-        self.call_at(second - 1, second + usize::from(self.stack.get(second)?.is_unbound()))
+        self.call_at(second - 1, second + usize::from(self.stack.get(second)?.is_unbound()), 0)
     }
 
     #[inline(always)]
-    pub(super) fn call_at(&mut self, anchor_at: usize, first: usize) -> Option<()> {
+    pub(super) fn call_at(
+        &mut self,
+        anchor_at: usize,
+        first: usize,
+        keywords: usize,
+    ) -> Option<()> {
         let callee = *self.stack.get(anchor_at)?;
-        let entry = Entry { anchor_at, first, receiver: None };
+        let entry = Entry { anchor_at, first, receiver: None, keywords };
         let Some(object) = self.heap.peek(callee) else {
             return self.call_common_native(callee, anchor_at, first);
         };
@@ -44,6 +52,7 @@ impl<'a> Sprint<'a> {
                 let routine = self.program.routine(function.routine);
                 let count = self.top - anchor_at - 1;
                 if first == anchor_at + 1
+                    && keywords == 0
                     && routine.plain_arity == count
                     && function.cells.is_empty()
                 {
@@ -58,6 +67,12 @@ impl<'a> Sprint<'a> {
                 if class.builtin == Type::Object && class.metaclass().is_none() =>
             {
                 self.instantiate(callee, entry)
+            }
+            Object::Instance(ref instance) => {
+                require(self.heap.lacks(instance.class, const { Value::name("__is_cache__") }))?;
+                let method = self.heap.inherited(instance.class, const { Value::name("__call__") });
+                let method = method.ok()?.filter(|it| binds_as_method(self.heap, *it))?;
+                self.enter(method, Entry { receiver: Some(callee), ..entry }, Role::Call)
             }
             _ => None,
         }
@@ -91,7 +106,10 @@ impl<'a> Sprint<'a> {
     /// The frame comes first, for that is what may decline, and the instance is put in afterwards.
     #[inline(never)]
     fn instantiate(&mut self, class: Value, entry: Entry) -> Option<()> {
-        require(self.heap.lacks(class, const { Value::name("__new__") }))?;
+        if !self.heap.lacks(class, const { Value::name("__new__") }) {
+            let entry = Entry { receiver: Some(class), ..entry };
+            return self.enter(sole_constructor(self.heap, class)?, entry, Role::Call);
+        }
         let initializer = self.heap.inherited(class, const { Value::name("__init__") }).ok()??;
         // With this much to spare of both, making an instance cannot fail.
         require(self.fuel >= 2 * FUEL_MARGIN && self.heap.has_room(2 * OBJECT_BYTES))?;
@@ -102,10 +120,14 @@ impl<'a> Sprint<'a> {
     }
 
     #[inline(never)]
-    pub(super) fn enter(&mut self, function: Value, entry: Entry, role: Role) -> Option<()> {
-        let Object::Function(function) = self.heap.peek(function)? else { return None };
+    pub(super) fn enter(&mut self, callee: Value, entry: Entry, role: Role) -> Option<()> {
+        let Object::Function(function) = self.heap.peek(callee)? else { return None };
         let (id, base) = (function.routine, entry.anchor_at + 1);
         let routine = self.program.routine(id);
+        require(function.cells.len() == routine.code.captures.len())?;
+        if entry.keywords > 0 || takes_more_than_positional(&routine.code) {
+            return self.bind_and_enter(callee, entry, role);
+        }
         let slots = routine.code.locals.len();
         let cost = self.cost_of_frame(entry.anchor_at, slots)?;
         let start = base + usize::from(entry.receiver.is_some());
@@ -129,19 +151,42 @@ impl<'a> Sprint<'a> {
 
     /// The fuel of an instruction that pushes a frame, if there is room for one.
     #[inline(always)]
-    fn cost_of_frame(&self, below: usize, slots: usize) -> Option<u64> {
+    pub(super) fn cost_of_frame(&self, below: usize, slots: usize) -> Option<u64> {
         let cost = 1 + (slots / SLOTS_PER_FUEL) as u64;
         let has_memory = self.heap.has_room((below + slots) * VALUE_BYTES);
         (self.frames.len() < self.frames_max && cost <= FUEL_MARGIN && has_memory).then_some(cost)
     }
 
     #[inline(always)]
-    fn push_frame(&mut self, routine: RoutineId, base: usize, pc: u32, role: Role) -> Option<()> {
+    pub(super) fn push_frame(
+        &mut self,
+        routine: RoutineId,
+        base: usize,
+        pc: u32,
+        role: Role,
+    ) -> Option<()> {
         self.frames.last_mut()?.pc = self.pc as u32;
         self.frames.push(Frame { routine, pc, base: base as u32, answers: 0, role });
         self.routine = self.program.routine(routine);
         (self.base, self.pc) = (base, pc as usize);
         Some(())
+    }
+
+    #[inline(always)]
+    pub(super) fn take_shortcut(&mut self, declined: u32) -> Option<()> {
+        self.stack.get(self.top)?;
+        let (routine, stack, base) = (self.routine, std::mem::take(&mut self.stack), self.base);
+        let value = self.paying(|heap| Ok(routine.try_shortcut(heap, &stack[base..])));
+        self.stack = stack;
+        let Some(value) = value? else {
+            self.jump(0, declined);
+            return self.unless_collection_is_due();
+        };
+        self.give(0, value);
+        self.unless_collection_is_due()?;
+        let is_done =
+            routine.code.ops.get(self.pc) == Some(&Op::Return) && self.fuel >= FUEL_MARGIN;
+        if is_done { self.leave() } else { Some(()) }
     }
 
     /// The top frame, the one below it, and the instruction that waits there.
@@ -164,9 +209,10 @@ impl<'a> Sprint<'a> {
 
     #[inline(always)]
     pub(super) fn leave(&mut self) -> Option<()> {
+        require(!self.routine.returns_slowly)?;
         let [caller, frame] = self.frames.last_chunk()?;
         let (routine, pc) = (self.program.routine(caller.routine), caller.pc as usize);
-        let is_called = matches!(routine.fused.get(pc)?, Fused::Call(_) | Fused::CallMethod(_));
+        let is_called = matches!(routine.code.ops.get(pc)?, Op::Call(_) | Op::CallMethod(_));
         if !is_called || frame.role != Role::Call {
             return self.leave_otherwise();
         }
@@ -187,7 +233,13 @@ impl<'a> Sprint<'a> {
         }
         require(matches!(
             waiting,
-            Call(_) | CallMethod(_) | CallKeywords(_) | GetAttr(_) | GetItem
+            Call(_)
+                | CallMethod(_)
+                | CallKeywords(_)
+                | CallSpread
+                | GetAttr(_)
+                | GetItem
+                | Unary(_)
         ))?;
         let value = match (frame.role, self.peek(0)?) {
             (Role::Call, value) => value,
@@ -246,10 +298,7 @@ fn missing_arguments<'a>(
     routine: &Routine,
     given: usize,
 ) -> Option<&'a [Value]> {
-    let parameters = routine.code.parameters;
-    let takes_more = takes_more_than_positional(&routine.code);
-    require(!takes_more && function.cells.len() == routine.code.captures.len())?;
-    let missing = (parameters.positional as usize).checked_sub(given)?;
+    let missing = (routine.code.parameters.positional as usize).checked_sub(given)?;
     if missing == 0 {
         return Some(&[]);
     }
@@ -269,7 +318,7 @@ fn shift(stack: &mut [Value], from: std::ops::Range<usize>, to: usize) {
 
 /// One loop, because three calls of `memcpy` cost more than the few slots of a usual frame.
 #[inline(always)]
-fn fill_locals(slots: &mut [Value], defaults: &[Value], cells: &[Value]) {
+pub(super) fn fill_locals(slots: &mut [Value], defaults: &[Value], cells: &[Value]) {
     let first_cell = slots.len().wrapping_sub(cells.len());
     for (index, slot) in slots.iter_mut().enumerate() {
         let value = defaults.get(index).or(cells.get(index.wrapping_sub(first_cell)));

@@ -120,7 +120,7 @@ pub(super) fn replace_item(
 
 /// An item that costs no fuel to find.
 #[inline(always)]
-pub(super) fn item(heap: &Heap, container: Value, key: Value) -> Option<Value> {
+pub fn item(heap: &Heap, container: Value, key: Value) -> Option<Value> {
     let items: &[Value] = match heap.peek(container)? {
         Object::List(items) => items,
         Object::Tuple(items) => items,

@@ -3,6 +3,7 @@
 use super::{Sprint, require};
 use crate::bytecode::Op;
 use crate::heap::{Heap, Iter, OBJECT_BYTES, Object, VALUE_BYTES};
+use crate::interpreter::dispatch::NEXT;
 use crate::library::container::{ENTRY_BITS, Step, advance, new_iterator, range_iterator};
 use crate::types::Type;
 use crate::value::Value;
@@ -26,10 +27,11 @@ impl Sprint<'_> {
     #[inline(always)]
     pub(super) fn for_iter(&mut self) -> Option<()> {
         let iterator = self.peek(0)?;
-        if let Object::Generator(_) = self.heap.peek(iterator)? {
-            return self.resume(0, iterator, Value::NONE);
+        match self.heap.peek(iterator)? {
+            Object::Generator(_) => self.resume(0, iterator, Value::NONE),
+            Object::Instance(_) => self.attempt(0, |heap| heap.special_shortcut(iterator, NEXT)),
+            _ => self.advance_builtin(iterator),
         }
-        self.advance_builtin(iterator)
     }
 
     #[inline(never)]
@@ -102,7 +104,7 @@ fn take_pair(heap: &mut Heap, iterator: Value) -> Option<(Value, Value, u64)> {
 
 /// The next item of a range or of a container, unless it has ended.
 #[inline(always)]
-pub(super) fn take_next(heap: &mut Heap, iterator: Value) -> Option<Value> {
+pub fn take_next(heap: &mut Heap, iterator: Value) -> Option<Value> {
     let (item, position) = look_ahead(heap, iterator)?;
     changeable(heap, iterator)?.position = position;
     Some(item)
@@ -116,7 +118,7 @@ fn changeable(heap: &mut Heap, iterator: Value) -> Option<&mut Iter> {
 
 /// The next item, and the position after it.
 #[inline(always)]
-fn look_ahead(heap: &Heap, iterator: Value) -> Option<(Value, i64)> {
+pub fn look_ahead(heap: &Heap, iterator: Value) -> Option<(Value, i64)> {
     let Object::Iterator(state) = heap.peek(iterator)? else { return None };
     let at = state.position;
     if state.class == Type::RangeIterator {

@@ -7,33 +7,38 @@
 //! stack all take the same way out, by `?`. An instruction may write above the top of the stack
 //! before it declines, for nothing is kept there.
 //!
-//! There are two loops. The inner one, `dash`, runs superinstructions that need only a few
-//! registers. When it declines, the outer one tries that one op with the frames and the heap at hand.
+//! There are two loops. The inner one, `dash`, runs the routine's register form (`registers.rs`).
+//! When it declines, the outer one tries one op with the frames and the heap at hand.
 //!
 //! [`Machine::step`] never comes here, which is how the tests hold the two tiers to each other.
 
 mod attribute;
+mod bind;
 mod call;
 mod container;
 mod dash;
-mod fuse;
 mod iterate;
-mod keywords;
 mod native;
 mod operator;
+mod registers;
 
 use std::ops::ControlFlow;
 
 use std::convert::Infallible;
 
+pub use attribute::plain_attribute;
 pub use call::plain_arity;
-pub use fuse::{Fused, fuse};
+pub use container::item as plain_item;
+pub use iterate::{look_ahead, take_next};
+pub use operator::arithmetic as plain_arithmetic;
+pub use registers::Registers;
 
-use self::dash::Next;
+use self::dash::WINDOW_SLOTS;
 use super::stand_in::is_same_object;
 use crate::bytecode::{BinaryOp, Op};
 use crate::error::{Interrupt, Result};
 use crate::heap::{Heap, Object};
+use crate::library::shortcut::require;
 use crate::machine::Machine;
 use crate::program::{Program, Routine};
 use crate::stack::Frame;
@@ -88,7 +93,7 @@ impl Machine {
     fn sprint(&mut self, program: &Program) -> Result<Op> {
         let frame = self.frame();
         let routine = program.routine(frame.routine);
-        let (stack, len) = self.stack.parts();
+        let (stack, len) = self.stack.parts(frame.base as usize + WINDOW_SLOTS);
         let mut interrupt = None;
         let mut sprint = Sprint {
             fuel: self.heap.fuel.slice.get(),
@@ -118,20 +123,33 @@ impl Sprint<'_> {
     #[inline(never)]
     fn run(&mut self) -> Option<Infallible> {
         loop {
-            match self.dash()? {
-                Next::Call(count) => self.call(count as usize),
-                Next::CallMethod(count) => self.call_method(count as usize),
-                Next::Return => self.leave(),
-                Next::Yield => self.suspend(),
-                Next::ForIter => self.for_iter(),
-                Next::Stay | Next::Other => self.instruction(),
+            self.dash()?;
+            require(self.fuel >= FUEL_MARGIN)?;
+            match *self.routine.code.ops.get(self.pc)? {
+                Op::Call(count) => self.call(count as usize),
+                Op::CallMethod(count) => self.call_method(count as usize),
+                Op::Return => self.leave(),
+                Op::Yield => self.suspend(),
+                Op::ForIter(_) => self.for_iter(),
+                op => self.instruction(op),
             }?;
         }
     }
 
     #[inline(never)]
-    fn instruction(&mut self) -> Option<()> {
-        match *self.routine.code.ops.get(self.pc)? {
+    fn instruction(&mut self, op: Op) -> Option<()> {
+        match op {
+            Op::Pop => self.finish(1),
+            Op::Jump(target) => self.jump(0, target),
+            Op::JumpIfFalse(target) | Op::JumpIfTrue(target) => {
+                let is_taken =
+                    operator::truth(self.heap, self.peek(0)?)? == matches!(op, Op::JumpIfTrue(_));
+                if is_taken { self.jump(1, target) } else { self.finish(1) }
+            }
+            Op::StoreLocal(slot) => {
+                *self.stack.get_mut(self.base + slot as usize)? = self.peek(0)?;
+                self.finish(1)
+            }
             Op::Const(index) => self.give(0, self.constant(index)?),
             Op::LoadLocal(slot) => self.give(0, bound(self.local(slot)?)?),
             Op::ClearLocal(slot) => {
@@ -189,6 +207,8 @@ impl Sprint<'_> {
             Op::Unpack(count) => self.unpack(count as usize),
 
             Op::CallKeywords(count) => self.call_keywords(count as usize),
+            Op::CallSpread => self.call_spread(),
+            Op::Shortcut(target) => self.take_shortcut(target),
             Op::Send(_) => self.send(),
             _ => None,
         }
@@ -279,6 +299,24 @@ impl Sprint<'_> {
         self.unless_collection_is_due()
     }
 
+    /// The same for work that may decline. Then the general path tries again, and pays for it.
+    #[inline(always)]
+    fn attempt(
+        &mut self,
+        pops: usize,
+        work: impl FnOnce(&mut Heap) -> Option<Value>,
+    ) -> Option<()> {
+        self.stack.get(self.top - pops)?;
+        let (fuel, rest) = (self.fuel, self.heap.fuel.rest.get());
+        let Some(value) = self.paying(|heap| Ok(work(heap)))? else {
+            self.fuel = fuel;
+            self.heap.fuel.rest.set(rest);
+            return None;
+        };
+        self.give(pops, value);
+        self.unless_collection_is_due()
+    }
+
     /// An instruction that changes the heap, and leaves no value.
     #[inline(always)]
     fn change(&mut self, pops: usize, work: impl FnOnce(&mut Heap) -> Result<()>) -> Option<()> {
@@ -291,11 +329,6 @@ impl Sprint<'_> {
     fn unless_collection_is_due(&self) -> Option<()> {
         require(!self.heap.wants_collection())
     }
-}
-
-#[inline(always)]
-fn require(condition: bool) -> Option<()> {
-    condition.then_some(())
 }
 
 #[inline(always)]

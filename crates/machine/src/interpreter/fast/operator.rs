@@ -3,12 +3,13 @@
 use super::call::Entry;
 use super::{Sprint, require};
 use crate::bytecode::{BinaryOp, Comparison, Op, UnaryOp};
-use crate::heap::{Heap, Object};
+use crate::heap::{BYTES_PER_FUEL, Heap, Object};
 use crate::interpreter::SEQUENCE_MARK;
 use crate::interpreter::callback::QUESTION_SLOTS;
 use crate::interpreter::operator::SPELLINGS;
-use crate::library::modules::{decimal, length_of_deque};
+use crate::library::modules::length_of_deque;
 use crate::library::number::small_binary;
+use crate::library::packed;
 use crate::library::text::short_decimal;
 use crate::stack::{Frame, Role};
 use crate::value::Value;
@@ -47,29 +48,21 @@ impl Sprint<'_> {
     #[inline(never)]
     pub(super) fn ask_overload(&mut self, op: Op) -> Option<()> {
         let (left, right) = (self.peek(1)?, self.peek(0)?);
-        if decimal::is_decimal(self.heap, left) {
-            return self.operate_on_decimals(op, [left, right]);
+        if self.heap.packed(left).is_some() || self.heap.packed(right).is_some() {
+            return self.attempt(2, |heap| packed::operate(heap, op, left, right));
+        }
+        if let Op::Binary(op) | Op::InPlace(op) = op
+            && let Some(value) = arithmetic(op, left, right)
+        {
+            return self.give(2, value);
         }
         let (name, method) = overload(self.heap, op, left, right)?;
         *self.stack.get_mut(self.top..)?.first_chunk_mut()? = [name, left];
         let anchor_at = self.top + QUESTION_SLOTS;
-        let entry = Entry { anchor_at, first: self.top - 1, receiver: Some(left) };
+        let entry = Entry { anchor_at, first: self.top - 1, receiver: Some(left), keywords: 0 };
         self.enter(method, entry, Role::Answer)?;
         self.frames.iter_mut().nth_back(1)?.answers = QUESTION_SLOTS as u32;
         Some(())
-    }
-
-    #[inline(never)]
-    fn operate_on_decimals(&mut self, op: Op, operands: [Value; 2]) -> Option<()> {
-        let (fuel, rest) = (self.fuel, self.heap.fuel.rest.get());
-        let Some(value) = self.paying(|heap| decimal::operate(heap, op, operands))? else {
-            // The general path tries again, and pays for it.
-            self.fuel = fuel;
-            self.heap.fuel.rest.set(rest);
-            return None;
-        };
-        self.give(2, value);
-        self.unless_collection_is_due()
     }
 
     /// Returns from such a method, and runs the operator again with its answer.
@@ -122,14 +115,9 @@ fn is_str(heap: &Heap, value: Value) -> bool {
 }
 
 #[inline(always)]
-pub(super) fn arithmetic(op: BinaryOp, left: Value, right: Value) -> Option<Value> {
+pub fn arithmetic(op: BinaryOp, left: Value, right: Value) -> Option<Value> {
     if let (Some(left), Some(right)) = (left.as_int(), right.as_int()) {
-        // Two comparisons cost less than the jump table that the other operators need.
-        return match op {
-            BinaryOp::Add => left.checked_add(right).map(Value::int),
-            _ if op == BinaryOp::Subtract => left.checked_sub(right).map(Value::int),
-            _ => small_binary(op, left, right),
-        };
+        return small_binary(op, left, right);
     }
     if left.is_short_str() {
         require(op == BinaryOp::Add)?;
@@ -164,14 +152,27 @@ pub(super) fn unary(op: UnaryOp, operand: Value) -> Option<Value> {
 }
 
 #[inline(always)]
-pub(super) fn compare(op: Comparison, left: Value, right: Value) -> Option<bool> {
+pub(super) fn compare(heap: &Heap, op: Comparison, left: Value, right: Value) -> Option<bool> {
     if let (Some(left), Some(right)) = (left.as_int(), right.as_int()) {
         return Some(op.holds(Some(left.cmp(&right))));
     }
+    compare_others(heap, op, left, right)
+}
+
+#[inline(never)]
+fn compare_others(heap: &Heap, op: Comparison, left: Value, right: Value) -> Option<bool> {
     if let (Some(left), Some(right)) = (left.short_str_rank(), right.short_str_rank()) {
         return Some(op.holds(Some(left.cmp(&right))));
     }
-    Some(op.holds(real(left)?.partial_cmp(&real(right)?)))
+    if let (Some(left), Some(right)) = (real(left), real(right)) {
+        return Some(op.holds(left.partial_cmp(&right)));
+    }
+    // Only a zone can make packed instances cost fuel to compare.
+    if heap.packed(left).is_some_and(|(_, it)| it.is_self_contained()) {
+        return Some(op.holds(Some(packed::order(heap, left, right)?)));
+    }
+    let (left, right) = (heap.exact_str(&left)?, heap.exact_str(&right)?);
+    (left.len().min(right.len()) < BYTES_PER_FUEL).then(|| op.holds(Some(left.cmp(right))))
 }
 
 #[inline(always)]

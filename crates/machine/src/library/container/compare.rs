@@ -13,7 +13,7 @@ use super::wide_range::Wide;
 use crate::bytecode::Comparison;
 use crate::error::{Interrupt, Result, raise, type_error};
 use crate::heap::{Dict, DictPart, Heap, Object, Range, View, check_identity, is_simple};
-use crate::library::number;
+use crate::library::{number, packed};
 use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
@@ -166,6 +166,9 @@ fn likeness_of_items<'a>(
         check_identity(*left)?;
         return Ok(Likeness::Known(equal));
     }
+    if let Some(order) = packed::order(heap, *left, *right) {
+        return Ok(Likeness::Known(order.is_eq()));
+    }
     if heap.special(*left, "__eq__")?.is_some() || heap.special(*right, "__eq__")?.is_some() {
         return Ok(Likeness::NeedsProgram);
     }
@@ -267,7 +270,7 @@ fn order_of_flat_tuples(heap: &Heap, left: Value, right: Value) -> Result<Option
     };
     for (one, other) in ones.iter().zip(others) {
         heap.charge(1)?;
-        match order_by_bits(*one, *other) {
+        match order_by_bits(*one, *other).or_else(|| packed::order(heap, *one, *other).map(Some)) {
             Some(Some(Ordering::Equal)) => {}
             order => return Ok(order.flatten()),
         }
@@ -278,6 +281,9 @@ fn order_of_flat_tuples(heap: &Heap, left: Value, right: Value) -> Result<Option
 /// Sequences lie as their first differing items do, so each level replaces the one above it.
 fn order_of_objects(heap: &Heap, mut left: Value, mut right: Value) -> Result<Order> {
     for _ in 0..NESTING_MAX {
+        if let Some(order) = packed::order(heap, left, right) {
+            return Ok(Order::Known(Some(order)));
+        }
         if orders_itself(heap, left)? || orders_itself(heap, right)? {
             return Ok(Order::NeedsProgram);
         }

@@ -24,6 +24,8 @@ class Dialect:
             dialect = get_dialect(dialect)
         if type(dialect) is cls and not options:
             return dialect
+        if dialect is None and not options:
+            return _native("records.instance")(cls, _DEFAULTS.copy())
         for name in options.keys() - _DEFAULTS.keys():
             raise TypeError(f"{name!r} is an invalid keyword argument for this function")
         given = {name: getattr(dialect, name) for name in _DEFAULTS if hasattr(dialect, name)} | options
@@ -103,15 +105,13 @@ class reader:
         return line
 
     def __next__(self):
-        dialect, line = self.dialect, self._next_line()
-        text = line.rstrip("\r\n")
-        if (dialect.escapechar or dialect.skipinitialspace or dialect.quoting == QUOTE_NONNUMERIC or len(text) > _field_limit[0]
-                or (dialect.quotechar or "\n") in text or "\n" in text or "\r" in text):
-            return self._parse(line)
-        return text.split(dialect.delimiter) if text else []
+        return self._parse(self._next_line())
 
     def _parse(self, line):
-        dialect = self.dialect
+        dialect, text = self.dialect, line.rstrip("\r\n")
+        if not (dialect.escapechar or dialect.skipinitialspace or dialect.quoting == QUOTE_NONNUMERIC or len(text) > _field_limit[0]
+                or (dialect.quotechar or "\n") in text or "\n" in text or "\r" in text):
+            return text.split(dialect.delimiter) if text else []
         delimiter, escape = dialect.delimiter, dialect.escapechar
         quote = None if dialect.quoting == QUOTE_NONE else dialect.quotechar
         fields, field, is_number, state = [], "", False, _RECORD
@@ -195,7 +195,7 @@ class writer:
             text = "".join(pieces)
         return "".join([dialect.quotechar, text, dialect.quotechar]) if is_quoted else text
 
-    def writerow(self, row, /):
+    def _line(self, row):
         try:
             values = iter(row)
         except TypeError:
@@ -205,8 +205,11 @@ class writer:
             if dialect.quoting == QUOTE_NONE:
                 raise Error("single empty field record must be quoted")
             fields = [dialect.quotechar * 2]
-        return self._write(dialect.delimiter.join(fields) + dialect.lineterminator)
+        return dialect.delimiter.join(fields) + dialect.lineterminator
+
+    def writerow(self, row, /):
+        return self._write(self._line(row))
 
     def writerows(self, rows, /):
         for row in rows:
-            self.writerow(row)
+            self._write(self._line(row))

@@ -81,22 +81,25 @@ class repeat(_Native):
 
 
 class cycle(_Iterator):
-    __c_slots__ = ("_source__", "_seen__", "_is_replaying__")
+    __c_slots__ = ("_source__", "_seen__", "_replayed__")
 
     def __new__(cls, iterable, /):
         self = _new(cls)
         self._source__ = iter(iterable)
         self._seen__ = []
-        self._is_replaying__ = False
+        self._replayed__ = None
         return self
 
     def __next__(self):
-        item = next(self._source__, _ABSENT)
-        if item is _ABSENT:
-            self._source__, self._is_replaying__ = iter(self._seen__), True
-            return next(self._source__)
-        if not self._is_replaying__:
-            self._seen__.append(item)
+        seen = self._seen__
+        if self._replayed__ is None:
+            if (item := next(self._source__, _ABSENT)) is not _ABSENT:
+                seen.append(item)
+                return item
+            self._source__, self._replayed__ = None, 0
+        if not seen:
+            raise StopIteration
+        item, self._replayed__ = seen[self._replayed__], (self._replayed__ + 1) % len(seen)
         return item
 
 

@@ -3,10 +3,16 @@
 
 mod binary;
 pub mod collections;
+mod copy;
+mod csv;
+pub mod datetime;
 pub mod decimal;
 mod hashlib;
+mod heapq;
 pub mod itertools;
+mod itertools_steps;
 pub mod json;
+mod operator;
 mod random;
 mod records;
 mod shortcuts;
@@ -14,7 +20,7 @@ mod sre;
 mod unicodedata;
 
 pub use collections::ring::{length_of_deque, next_of_deque};
-pub use shortcuts::{cache_hit, new_instance};
+pub use shortcuts::{cache_hit, named_tuple};
 
 use super::Native;
 
@@ -32,6 +38,22 @@ pub const NATIVES: &[&[Native]] = &[
     sre::NATIVES,
     collections::NATIVES,
     collections::ring::NATIVES,
+];
+
+pub const SHORTCUTS: &[super::shortcut::Shortcuts] = &[
+    copy::SHORTCUTS,
+    csv::SHORTCUTS,
+    csv::IO_SHORTCUTS,
+    heapq::SHORTCUTS,
+    heapq::BISECT_SHORTCUTS,
+    itertools_steps::SHORTCUTS,
+    operator::SHORTCUTS,
+    sre::SHORTCUTS,
+    sre::FUNCTION_SHORTCUTS,
+    datetime::SHORTCUTS,
+    datetime::ZONE_SHORTCUTS,
+    decimal::SHORTCUTS,
+    decimal::GENERAL_SHORTCUTS,
 ];
 
 pub fn source(name: &str) -> Option<&'static str> {

@@ -48,17 +48,11 @@ pub fn cache_hit(heap: &mut Heap, wrapper: Value, arguments: &[Value]) -> Result
     Ok(Some(result))
 }
 
-/// A call of a class that has a `__new__`, with positional arguments only.
-pub fn new_instance(heap: &mut Heap, class: Value, arguments: &[Value]) -> Result<Option<Value>> {
-    match heap.builtin_ancestor(class)? {
-        Type::Tuple => named_tuple(heap, class, arguments),
-        Type::Object => super::decimal::new_decimal(heap, class, arguments),
-        _ => Ok(None),
-    }
-}
-
 /// A call of a named tuple's class with one positional argument for each field.
-fn named_tuple(heap: &mut Heap, class: Value, arguments: &[Value]) -> Result<Option<Value>> {
+pub fn named_tuple(heap: &mut Heap, class: Value, arguments: &[Value]) -> Result<Option<Value>> {
+    if heap.builtin_ancestor(class)? != Type::Tuple {
+        return Ok(None);
+    }
     let attribute = |name| heap.inherited(class, name);
     let Some(own) = attribute(const { Value::name("__plain_new__") })? else { return Ok(None) };
     let is_plain = matches!(heap.items(own), Ok(&[new, count]) if count == Value::count(arguments.len())

@@ -3,6 +3,8 @@
 
 use super::layout::{Contents, Layout, class_path};
 use crate::heap::{Heap, View};
+use crate::library::modules::decimal;
+use crate::library::packed;
 use crate::value::Value;
 
 struct Fields<'a> {
@@ -46,8 +48,11 @@ impl<'a> Fields<'a> {
     }
 
     fn get(&self, name: &str) -> Option<Value> {
-        let attributes = self.heap.instance(self.instance).ok()??.attributes;
-        self.heap.lookup_str(self.heap.dict(attributes).ok()?, name).ok()?
+        let instance = self.heap.instance(self.instance).ok()??;
+        match instance.packed() {
+            Some(_) => packed::attribute(self.heap, instance, Value::short_str(name)?),
+            None => self.heap.lookup_str(self.heap.dict(instance.attributes).ok()?, name).ok()?,
+        }
     }
 
     fn inner(&self, name: &str) -> Option<Fields<'a>> {
@@ -69,7 +74,8 @@ impl<'a> Fields<'a> {
 
     fn decimal(&self) -> Option<String> {
         let sign = if self.number("_sign__")? == 0 { "" } else { "-" };
-        let digits = self.text("_int__")?;
+        let digits = self.heap.packed(self.instance).map(|it| decimal::digits(it.0));
+        let digits = digits.or_else(|| self.text("_int__"))?;
         let Some(exponent) = self.number("_exp__") else {
             return Some(match &*self.text("_exp__")? {
                 "F" => format!("{sign}Infinity"),

@@ -300,7 +300,8 @@ impl Writer<'_> {
 
     fn enter_attributes(&mut self, instance: Value, class: Value, attributes: Value) -> Result<()> {
         let heap = &self.machine.heap;
-        if heap.dict(attributes).map_or(true, |attributes| attributes.is_empty()) {
+        if heap.packed(instance).is_none() && heap.dict(attributes).map_or(true, |it| it.is_empty())
+        {
             return self.begin(instance);
         }
         let class = class_path(heap, class)?;

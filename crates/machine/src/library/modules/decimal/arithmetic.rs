@@ -7,17 +7,32 @@ use std::cmp::Ordering;
 
 use num_bigint::BigUint;
 use num_integer::Integer;
-use num_traits::{CheckedAdd, CheckedMul};
+use num_traits::{CheckedAdd, CheckedMul, ToPrimitive};
 
 /// No coefficient or shift has more digits than this, which bounds the work of one operation.
 pub const DIGITS_MAX: usize = 400;
 
-pub trait Coefficient: Integer + CheckedAdd + CheckedMul + Clone + From<u64> {
+pub trait Coefficient:
+    Integer + CheckedAdd + CheckedMul + Clone + From<u128> + ToPrimitive
+{
     fn from_digits(digits: &[u8]) -> Option<Self>;
     fn power_of_ten(exponent: i64) -> Option<Self>;
     fn digit_count(&self) -> i64;
     fn with_digits<R>(&self, then: impl FnOnce(&str) -> R) -> R;
+
+    fn has_at_most(&self, digits: i64) -> bool {
+        self.digit_count() <= digits
+    }
 }
+
+static POWERS_OF_TEN: [u128; u128::MAX.ilog10() as usize + 1] = {
+    let (mut powers, mut exponent) = ([1; u128::MAX.ilog10() as usize + 1], 1);
+    while exponent < powers.len() {
+        powers[exponent] = powers[exponent - 1] * 10;
+        exponent += 1;
+    }
+    powers
+};
 
 impl Coefficient for u128 {
     #[inline]
@@ -30,12 +45,19 @@ impl Coefficient for u128 {
 
     #[inline]
     fn power_of_ten(exponent: i64) -> Option<u128> {
-        10u128.checked_pow(exponent.try_into().ok()?)
+        POWERS_OF_TEN.get(usize::try_from(exponent).ok()?).copied()
     }
 
     #[inline]
     fn digit_count(&self) -> i64 {
-        i64::from(self.checked_ilog10().unwrap_or(0)) + 1
+        // A bit is worth 1233/4096 of a digit. `ilog10` would divide.
+        let fewest = i64::from(((u128::BITS - self.leading_zeros()) * 1233) >> 12);
+        fewest + i64::from(!self.has_at_most(fewest))
+    }
+
+    #[inline(always)]
+    fn has_at_most(&self, digits: i64) -> bool {
+        digits > 0 && u128::power_of_ten(digits).is_none_or(|limit| *self < limit)
     }
 
     #[inline]
@@ -112,7 +134,7 @@ impl<C: Coefficient> Finite<C> {
     }
 
     /// Its coefficient at an exponent that is no higher.
-    #[inline]
+    #[inline(always)]
     fn padded(&self, exponent: i64) -> Option<C> {
         match self.exponent - exponent {
             0 => Some(self.coefficient.clone()),
@@ -149,7 +171,6 @@ impl<C: Coefficient> Finite<C> {
     }
 
     /// The number with no more digits than the precision allows.
-    #[inline]
     pub fn rounded(self, precision: Precision) -> Option<(Self, Loss)> {
         let excess = self.coefficient.digit_count() - precision.digits;
         if excess <= 0 {
@@ -161,6 +182,7 @@ impl<C: Coefficient> Finite<C> {
     }
 
     /// The exact sum. The rounding decides only the sign of a zero.
+    #[inline(always)]
     pub fn sum(&self, other: &Self, rounding: Rounding) -> Option<Self> {
         let exponent = self.exponent.min(other.exponent);
         let (left, right) = (self.padded(exponent)?, other.padded(exponent)?);
@@ -175,6 +197,7 @@ impl<C: Coefficient> Finite<C> {
         Some(Finite { is_negative, coefficient, exponent })
     }
 
+    #[inline(always)]
     pub fn product(&self, other: &Self) -> Option<Self> {
         Some(Finite {
             is_negative: self.is_negative != other.is_negative,

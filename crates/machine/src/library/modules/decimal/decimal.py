@@ -1,6 +1,6 @@
 """Makes CPython's `_pydecimal` fast, and makes it behave as the C module does that CPython really uses.
 
-The end of `_pydecimal` calls three of these functions with its classes. The natives are in mod.rs.
+The end of `_pydecimal` calls three of these functions with its classes. The natives and shortcuts are in mod.rs.
 """
 
 import _contextvars
@@ -13,13 +13,8 @@ _divide_int = _native("decimal.divide_int")
 _remainder = _native("decimal.remainder")
 _plus = _native("decimal.plus")
 _minus = _native("decimal.minus")
-_quantize = _native("decimal.quantize")
-_round = _native("decimal.round")
+_copy = _native("decimal.parse")
 _compare = _native("decimal.compare")
-_parse = _native("decimal.parse")
-_text = _native("decimal.text")
-_format = _native("decimal.format")
-_hash = _native("decimal.hash")
 
 _EXPONENT_MAX = 10**18 - 1
 
@@ -82,6 +77,40 @@ def _comparison(if_equal, if_greater, if_less):
     return make
 
 
+# The methods of `Decimal` that those of `_Quick` have replaced.
+_general = {}
+
+
+class _Quick:
+    """Each of these methods has a shortcut."""
+
+    def __new__(cls, value="0", context=None):
+        number = _general["__new__"](cls, value, context)
+        packed = _copy(cls, number) if cls is cls._shared__[0] else None
+        return number if packed is None else packed
+
+    def quantize(self, exp, rounding=None, context=None):
+        return _general["quantize"](self, exp, rounding, context)
+
+    def __round__(self, places=None, /):
+        return _general["__round__"](self, places)
+
+    def __str__(self, eng=False, context=None):
+        return _general["__str__"](self, eng, context)
+
+    def __format__(self, spec, /):
+        return _general["__format__"](self, spec)
+
+    def __hash__(self):
+        return _general["__hash__"](self)
+
+    def __int__(self):
+        return _general["__int__"](self)
+
+    def __float__(self):
+        return _general["__float__"](self)
+
+
 def accelerate(Decimal, Context, Inexact, Rounded, context_variable):
     Decimal._shared__ = Context._shared__ = (Decimal, Inexact, Rounded, _contextvars._current, context_variable)
     operators = {"add": _add, "sub": _subtract, "mul": _multiply, "truediv": _divide, "floordiv": _divide_int, "mod": _remainder}
@@ -98,14 +127,6 @@ def accelerate(Decimal, Context, Inexact, Rounded, context_variable):
     _replaces(Decimal, "__ge__")(_comparison(True, True, False))
 
     @_replaces(Decimal)
-    def __new__(general):
-        def method(cls, value="0", context=None):
-            result = _parse(cls, value) if context is None else None
-            return general(cls, value, context) if result is None else result
-
-        return method
-
-    @_replaces(Decimal)
     def __abs__(general):
         def method(self, round=True, context=None):
             result = (_minus if self._sign__ else _plus)(self, 0, context) if round else None
@@ -113,43 +134,9 @@ def accelerate(Decimal, Context, Inexact, Rounded, context_variable):
 
         return method
 
-    @_replaces(Decimal)
-    def quantize(general):
-        def method(self, exp, rounding=None, context=None):
-            result = _quantize(self, exp, context, rounding)
-            return general(self, exp, rounding, context) if result is None else result
-
-        return method
-
-    @_replaces(Decimal)
-    def __round__(general):
-        def method(self, places=None, /):
-            result = _round(self, places, None) if type(places) is int else None
-            return general(self, places) if result is None else result
-
-        return method
-
-    @_replaces(Decimal)
-    def __str__(general):
-        def method(self, eng=False, context=None):
-            return _text(self) or general(self, eng, context)
-
-        return method
-
-    @_replaces(Decimal)
-    def __format__(general):
-        def method(self, spec, /):
-            return _format(self, spec, None) or (not spec and _text(self)) or general(self, spec)
-
-        return method
-
-    @_replaces(Decimal)
-    def __hash__(general):
-        def method(self):
-            result = _hash(self)
-            return general(self) if result is None else result
-
-        return method
+    for name in "__new__ quantize __round__ __str__ __format__ __hash__ __int__ __float__".split():
+        _general[name] = getattr(Decimal, name)
+        _replaces(Decimal, name)(lambda _, name=name: getattr(_Quick, name))
 
 
 def ignore_subclasses(Decimal, plain):

@@ -1,43 +1,91 @@
-//! The native fast path of `decimal`.
+//! The shortcuts of `decimal`.
 //!
-//! `Decimal` is the class of CPython's `_pydecimal`, so a value is an ordinary instance with a sign, a string
-//! of digits and an exponent, and needs nothing special in an image. `decimal.py` puts these natives in
-//! front of its common methods. Each gives `None`, having changed nothing, for any case that is not plain:
-//! an infinity or a NaN, a trap, an exponent near its limits, or very many digits.
+//! `Decimal` is the class of CPython's `_pydecimal`. A finite value of up to 28 digits is a packed instance
+//! (`heap/packed.rs`). Any other has a sign, a string of digits and an exponent in its slots. The shortcuts
+//! read both, and decline any case that is not plain: an infinity or a NaN, a trap, an exponent near its
+//! limits, or very many digits.
 
 mod arithmetic;
+mod context;
+mod keys;
+mod text;
+
+use std::cmp::Ordering;
 
 use num_bigint::BigUint;
 
+use self::Operation::*;
 use self::arithmetic::{Coefficient, DIGITS_MAX, Finite, Loss, Precision, Rounding};
-use crate::bytecode::{BinaryOp, Op};
+pub use self::context::Context;
+pub use self::keys::{hash, key};
+use crate::bytecode::BinaryOp;
 use crate::error::Result;
-use crate::heap::{Dict, Heap, Instance, Object};
-use crate::library::number::spec::Spec;
-use crate::library::{Args, Native, number};
+use crate::heap::{Heap, Kind, Object, Packed};
+use crate::library::shortcut::{Known, Shortcut, Shortcuts, require};
+use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::value::Value;
 
+/// These give `None` where a shortcut would decline. An operator's instruction does not need them for packed
+/// operands. Only programs that an earlier release built call the last five.
 pub const NATIVES: &[Native] = &[
-    Native::function("decimal.add", |m, args| calculate(m, args, Operation::Add)),
-    Native::function("decimal.subtract", |m, args| calculate(m, args, Operation::Subtract)),
-    Native::function("decimal.multiply", |m, args| calculate(m, args, Operation::Multiply)),
-    Native::function("decimal.divide", |m, args| calculate(m, args, Operation::Divide)),
-    Native::function("decimal.divide_int", |m, args| calculate(m, args, Operation::DivideInt)),
-    Native::function("decimal.remainder", |m, args| calculate(m, args, Operation::Remainder)),
-    Native::function("decimal.plus", |m, args| calculate(m, args, Operation::Plus)),
-    Native::function("decimal.minus", |m, args| calculate(m, args, Operation::Minus)),
-    Native::function("decimal.quantize", |m, args| calculate(m, args, Operation::Quantize)),
-    Native::function("decimal.round", |m, args| calculate(m, args, Operation::Round)),
-    Native::function("decimal.compare", |machine, args| compare(&machine.heap, args.exactly()?)),
-    Native::function("decimal.parse", |machine, args| {
-        let [class, value] = args.exactly()?;
-        parse(&mut machine.heap, class, value)
+    Native::function("decimal.add", |m, args| native(m, args, |h, it| calculate(h, Add, it))),
+    Native::function("decimal.subtract", |m, args| {
+        native(m, args, |h, it| calculate(h, Subtract, it))
     }),
-    Native::function("decimal.text", text),
-    Native::function("decimal.format", format),
-    Native::function("decimal.hash", hash),
+    Native::function("decimal.multiply", |m, args| {
+        native(m, args, |h, it| calculate(h, Multiply, it))
+    }),
+    Native::function("decimal.divide", |m, args| native(m, args, |h, it| calculate(h, Divide, it))),
+    Native::function("decimal.divide_int", |m, args| {
+        native(m, args, |h, it| calculate(h, DivideInt, it))
+    }),
+    Native::function("decimal.remainder", |m, args| {
+        native(m, args, |h, it| calculate(h, Remainder, it))
+    }),
+    Native::function("decimal.plus", |m, args| native(m, args, |h, it| calculate(h, Plus, it))),
+    Native::function("decimal.minus", |m, args| native(m, args, |h, it| calculate(h, Minus, it))),
+    Native::function("decimal.compare", |m, args| native(m, args, compare)),
+    Native::function("decimal.parse", |m, args| native(m, args, new)),
+    Native::function("decimal.quantize", |m, args| {
+        native(m, args, |h, it| calculate(h, Quantize, it))
+    }),
+    Native::function("decimal.round", |m, args| native(m, args, |h, it| calculate(h, Round, it))),
+    Native::function("decimal.text", |m, args| native(m, args, to_str)),
+    Native::function("decimal.format", |m, args| native(m, args, format)),
+    Native::function("decimal.hash", |m, args| native(m, args, hash_method)),
 ];
+
+pub const SHORTCUTS: Shortcuts = (
+    "_fastdecimal",
+    &[
+        ("_Quick.__new__", new),
+        ("_Quick.quantize", |heap, args| {
+            let &[number, model, rounding, context] = args else { return None };
+            calculate(heap, Quantize, &[number, model, context, rounding])
+        }),
+        ("_Quick.__round__", |heap, args| match *args {
+            [number, Value::NONE] => to_int(heap, number, Rounding::HalfEven),
+            [number, places] => calculate(heap, Round, &[number, places, Value::NONE]),
+            _ => None,
+        }),
+        ("_Quick.__str__", to_str),
+        ("_Quick.__format__", format),
+        ("_Quick.__hash__", hash_method),
+        ("_Quick.__int__", |heap, args| to_int(heap, *args.first()?, Rounding::Down)),
+        ("_Quick.__float__", to_float),
+    ],
+);
+
+pub const GENERAL_SHORTCUTS: Shortcuts = (
+    "_pydecimal",
+    &[
+        ("_dec_from_triple", from_triple),
+        ("Decimal.__bool__", |heap, args| {
+            Some(Value::bool(read_small(heap, *args.first()?)?.coefficient != 0))
+        }),
+    ],
+);
 
 /// `Decimal` and `Context` both have this attribute. It is a tuple of `Decimal`, `Inexact` and `Rounded`, then
 /// the list in which `_contextvars` keeps its current context, and the variable for the decimal context.
@@ -50,9 +98,11 @@ const FIELDS: [Value; 4] = [
 ];
 /// Sums of a few exponents or precisions below this cannot overflow.
 const MAGNITUDE_MAX: i64 = 1 << 60;
+/// With any number of digits that a row can have, this is within the limits of every `Decimal`.
+const EXPONENT_MAX: i64 = 999_999_999_000_000_000;
 /// Only so many of the first attributes are searched.
 const ATTRIBUTES_MAX: usize = 16;
-const SMALL_FUEL: usize = 10;
+const SMALL_FUEL: usize = 5;
 /// The price of an operation on large coefficients, before their digits are counted.
 const LARGE_FUEL: usize = 200;
 const FUEL_PER_LARGE_DIGIT: usize = 2;
@@ -73,24 +123,112 @@ enum Operation {
     Round,
 }
 
-struct Context {
-    classes: [Value; 3],
-    precision: Precision,
-    /// The least and the greatest exponent of a first digit.
-    limits: [i64; 2],
-    flags: Value,
-    traps: Value,
+fn native(machine: &mut Machine, args: Args<'_>, shortcut: Shortcut) -> Result<Value> {
+    Ok(shortcut(&mut machine.heap, args.any_number()?).unwrap_or(Value::NONE))
 }
 
-/// The attributes with these names, if the value is a `Decimal` or a `Context` that has them all.
+impl Finite<u128> {
+    #[inline(always)]
+    fn of_packed(Packed { kind, small, high, low }: Packed) -> Self {
+        let coefficient = u128::from(high as u32) << 64 | u128::from(low);
+        Finite { is_negative: kind == Kind::NegativeDecimal, coefficient, exponent: small.into() }
+    }
+}
+
+impl<C: Coefficient> Finite<C> {
+    #[inline(always)]
+    fn packed(&self) -> Option<Packed> {
+        let coefficient = self.coefficient.to_u128()?;
+        Some(Packed {
+            kind: if self.is_negative { Kind::NegativeDecimal } else { Kind::Decimal },
+            small: self.exponent.try_into().ok()?,
+            high: u32::try_from(coefficient >> 64).ok()? as i32,
+            low: coefficient as u64,
+        })
+    }
+
+    /// As an instance of `Decimal` itself.
+    #[inline(always)]
+    fn store(&self, heap: &mut Heap, class: Value) -> Option<Value> {
+        match self.packed() {
+            Some(packed) => heap.new_packed(class, packed, Value::NONE),
+            None => self.store_in_slots(heap, class),
+        }
+    }
+
+    #[cold]
+    fn store_in_slots(&self, heap: &mut Heap, class: Value) -> Option<Value> {
+        self.coefficient
+            .with_digits(|it| with_slots(heap, class, self.is_negative, it, self.exponent))
+    }
+}
+
+pub fn attribute(packed: Packed, name: &[u8]) -> Option<Value> {
+    let number = Finite::of_packed(packed);
+    match name {
+        b"_sign__" => Some(Value::int(number.is_negative.into())),
+        b"_int__" => number.coefficient.with_digits(Value::short_str),
+        b"_exp__" => Some(Value::int(number.exponent)),
+        b"_is_special__" => Some(Value::FALSE),
+        _ => None,
+    }
+}
+
+pub fn digits(packed: Packed) -> String {
+    Finite::of_packed(packed).coefficient.to_string()
+}
+
+/// The `Decimal` for a JSON number.
 #[inline]
+pub fn from_json(heap: &mut Heap, text: &str) -> Option<Value> {
+    let class = heap.known(Known::Decimal)?;
+    if let Some(number) = text::parse(text.as_bytes()) {
+        return number.store(heap, class);
+    }
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let exponent = exponent.parse().ok().filter(|it| (-EXPONENT_MAX..EXPONENT_MAX).contains(it))?;
+    let places = mantissa.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+    let digits = mantissa.replace(['-', '.'], "");
+    let zeros = digits.bytes().take_while(|it| *it == b'0').count().min(digits.len() - 1);
+    with_slots(heap, class, text.starts_with('-'), &digits[zeros..], exponent - places as i64)
+}
+
+#[cold]
+fn with_slots(
+    heap: &mut Heap,
+    class: Value,
+    is_negative: bool,
+    digits: &str,
+    exponent: i64,
+) -> Option<Value> {
+    let digits = heap.new_str(digits).ok()?;
+    let values = [Value::int(is_negative.into()), digits, Value::int(exponent), Value::FALSE];
+    heap.with_slots(class, FIELDS.into_iter().zip(values).collect())
+}
+
+/// The other way.
+pub fn to_json(heap: &Heap, value: Value) -> Option<text::Text> {
+    heap.packed(value).and_then(|_| text::plainly(heap, value))
+}
+
+fn shared(heap: &Heap, class: Value) -> Option<&[Value; 5]> {
+    heap.class(class).ok()??;
+    heap.items(heap.inherited(class, SHARED).ok()??).ok()?.try_into().ok()
+}
+
+#[inline(always)]
+fn class_of(heap: &Heap, value: Value) -> Option<Value> {
+    let Object::Instance(instance) = heap.peek(value)? else { return None };
+    Some(instance.class)
+}
+
+/// The slots with these names, if the value is a `Decimal` or a `Context` that has them all.
 fn attributes<const N: usize>(
     heap: &Heap,
     value: Value,
     names: [Value; N],
-) -> Option<([&Value; N], Value)> {
+) -> Option<([&Value; N], &[Value; 5])> {
     let Object::Instance(instance) = heap.peek(value)? else { return None };
-    let shared = heap.inherited(instance.class, SHARED).ok()??;
     let Object::Dict(table) = heap.peek(instance.attributes)? else { return None };
     let mut found = [&Value::NONE; N];
     // They are usually in this order, so each search goes on from the last.
@@ -100,11 +238,10 @@ fn attributes<const N: usize>(
         let is_it = |entry: &&(Value, Value)| entry.0 == name;
         *slot = &rest.find(is_it).or_else(|| entries.iter().find(is_it))?.1;
     }
-    Some((found, shared))
+    Some((found, shared(heap, instance.class)?))
 }
 
-/// The sign, digits and exponent of a finite `Decimal`.
-#[inline]
+/// The sign, digits and exponent of a finite `Decimal` that is not packed.
 fn parts(heap: &Heap, value: Value) -> Option<(bool, &[u8], i64)> {
     let ([sign, digits, exponent], _) = attributes(heap, value, [FIELDS[0], FIELDS[1], FIELDS[2]])?;
     let exponent = exponent.as_int().filter(|it| it.unsigned_abs() < MAGNITUDE_MAX as u64)?;
@@ -113,365 +250,198 @@ fn parts(heap: &Heap, value: Value) -> Option<(bool, &[u8], i64)> {
     Some((sign.as_int()? != 0, digits, exponent))
 }
 
-/// A finite `Decimal`, or a small integer.
-#[inline]
-fn read<C: Coefficient>(heap: &Heap, value: Value) -> Option<Finite<C>> {
+/// A packed `Decimal`, or a small integer.
+#[inline(always)]
+fn read_small(heap: &Heap, value: Value) -> Option<Finite<u128>> {
     if let Some(int) = value.as_int() {
-        return Some(Finite {
-            is_negative: int < 0,
-            coefficient: int.unsigned_abs().into(),
-            exponent: 0,
-        });
+        let coefficient = int.unsigned_abs().into();
+        return Some(Finite { is_negative: int < 0, coefficient, exponent: 0 });
+    }
+    let (packed, _) = heap.packed(value)?;
+    packed.kind.is_decimal().then(|| Finite::of_packed(packed))
+}
+
+/// Any finite `Decimal`, or a small integer.
+#[inline(always)]
+fn read<C: Coefficient>(heap: &Heap, value: Value) -> Option<Finite<C>> {
+    if let Some(Finite { is_negative, coefficient, exponent }) = read_small(heap, value) {
+        return Some(Finite { is_negative, coefficient: coefficient.into(), exponent });
     }
     let (is_negative, digits, exponent) = parts(heap, value)?;
     Some(Finite { is_negative, coefficient: C::from_digits(digits)?, exponent })
 }
 
-fn store(
-    heap: &mut Heap,
-    class: Value,
-    is_negative: bool,
-    digits: &str,
-    exponent: i64,
-) -> Result<Value> {
-    let values =
-        [Value::int(is_negative.into()), heap.new_str(digits)?, Value::int(exponent), Value::FALSE];
-    let attributes =
-        heap.allocate(Object::Dict(Dict::from_entries(FIELDS.into_iter().zip(values).collect())))?;
-    heap.allocate(Object::Instance(Instance { class, attributes, payload: Value::UNBOUND }))
-}
-
-fn rounding(name: &Value) -> Option<Rounding> {
-    Some(match name.as_short_bytes()? {
-        b"ROUND_HALF_EVEN" => Rounding::HalfEven,
-        b"ROUND_HALF_UP" => Rounding::HalfUp,
-        b"ROUND_HALF_DOWN" => Rounding::HalfDown,
-        b"ROUND_DOWN" => Rounding::Down,
-        b"ROUND_UP" => Rounding::Up,
-        b"ROUND_CEILING" => Rounding::Ceiling,
-        b"ROUND_FLOOR" => Rounding::Floor,
-        b"ROUND_05UP" => Rounding::ZeroFiveUp,
-        _ => return None,
-    })
-}
-
-impl Context {
-    /// What `getcontext` would give, if that exists already.
-    #[inline]
-    fn current(heap: &Heap, shared: Value) -> Option<Value> {
-        let &[.., current, variable] = heap.items(shared).ok()? else { return None };
-        let Object::Instance(variables) = heap.peek(*heap.items(current).ok()?.first()?)? else {
-            return None;
-        };
-        let values = heap
-            .lookup_bits(heap.dict(variables.attributes).ok()?, const { Value::name("_values") })?;
-        heap.lookup_bits(heap.dict(values).ok()?, variable)
-    }
-
-    /// `None` stands for the current context.
-    #[inline]
-    fn read(heap: &Heap, context: Value, operands: &[Value]) -> Option<Context> {
-        let current =
-            || operands.iter().find_map(|it| Context::current(heap, attributes(heap, *it, [])?.1));
-        let context = if context.is_none() { current()? } else { context };
-        use Value as V;
-        let names = const {
-            [
-                V::name("prec"),
-                V::name("rounding"),
-                V::name("Emin"),
-                V::name("Emax"),
-                V::name("clamp"),
-                V::name("traps"),
-                V::name("flags"),
-            ]
-        };
-        let ([digits, mode, lowest, highest, clamp, traps, flags], shared) =
-            attributes(heap, context, names)?;
-        let digits = digits.as_int().filter(|digits| (1..MAGNITUDE_MAX).contains(digits))?;
-        (clamp.as_int()? == 0).then_some(Context {
-            classes: *heap.items(shared).ok()?.first_chunk()?,
-            precision: Precision { digits, rounding: rounding(mode)? },
-            limits: [lowest.as_int()?, highest.as_int()?],
-            flags: *flags,
-            traps: *traps,
-        })
-    }
-
-    /// Sets the flags for a loss. Returns `false`, having set none, if it is trapped.
-    fn signal(&self, heap: &mut Heap, loss: Loss) -> Result<bool> {
-        let signals = match loss {
-            Loss::Nothing => return Ok(true),
-            Loss::Rounded => &self.classes[2..],
-            Loss::Inexact => &self.classes[1..],
-        };
-        let (traps, flags) = (heap.plain(self.traps)?, heap.plain(self.flags)?);
-        for signal in signals {
-            if heap.lookup_bits(heap.dict(traps)?, *signal) != Some(Value::FALSE) {
-                return Ok(false);
-            }
-        }
-        for signal in signals {
-            // A flag that is set already is left alone, so that a restored context stays clean.
-            if heap.lookup_bits(heap.dict(flags)?, *signal) != Some(Value::TRUE) {
-                heap.insert(flags, *signal, Value::TRUE)?;
-            }
-        }
-        Ok(true)
-    }
-}
-
-/// `operation(left, right, context, rounding=None)`
-fn calculate(machine: &mut Machine, args: Args<'_>, operation: Operation) -> Result<Value> {
-    let (operands, context, mode) = match *args.any_number()? {
-        [left, right, context] | [left, right, context, Value::NONE] => {
-            ([left, right], context, None)
-        }
-        [left, right, context, mode] => ([left, right], context, Some(mode)),
-        _ => return Err(args.error("got the wrong number of arguments")),
+/// An operator's instruction.
+#[inline(never)]
+pub fn operate(heap: &mut Heap, op: BinaryOp, [left, right]: [Value; 2]) -> Option<Value> {
+    let numbers = [read_small(heap, left)?, read_small(heap, right)?];
+    let class = class_of(heap, left).or_else(|| class_of(heap, right))?;
+    let context = Context::of(heap, Value::NONE, class)?;
+    heap.pay(SMALL_FUEL)?;
+    let result = match op {
+        BinaryOp::Add => result_of(Add, numbers, &context),
+        BinaryOp::Subtract => result_of(Subtract, numbers, &context),
+        BinaryOp::Multiply => result_of(Multiply, numbers, &context),
+        BinaryOp::Divide => return calculate(heap, Divide, &[left, right, Value::NONE]),
+        BinaryOp::FloorDivide => return calculate(heap, DivideInt, &[left, right, Value::NONE]),
+        BinaryOp::Modulo => return calculate(heap, Remainder, &[left, right, Value::NONE]),
+        _ => None,
     };
-    calculated(&mut machine.heap, operation, operands, context, mode)
+    finish(heap, &context, result?)
 }
 
-#[inline]
-fn calculated(
-    heap: &mut Heap,
-    operation: Operation,
-    operands: [Value; 2],
-    context: Value,
-    mode: Option<Value>,
-) -> Result<Value> {
-    heap.charge(SMALL_FUEL)?;
-    let Some(mut context) = Context::read(heap, context, &operands) else { return Ok(Value::NONE) };
-    if let Some(mode) = mode {
-        let Some(mode) = rounding(&mode) else { return Ok(Value::NONE) };
-        context.precision.rounding = mode;
+/// The arguments are two operands, a context, and perhaps a rounding.
+#[inline(never)]
+fn calculate(heap: &mut Heap, operation: Operation, args: &[Value]) -> Option<Value> {
+    let &[left, right, context, ref rounding @ ..] = args else { return None };
+    heap.pay(2 * SMALL_FUEL)?;
+    let class = class_of(heap, left).or_else(|| class_of(heap, right))?;
+    let mut context = Context::of(heap, context, class)?;
+    if let Some(name) = rounding.first().filter(|it| !it.is_none()) {
+        context.precision.rounding = context::rounding(name)?;
     }
-    if let Some(result) = result_of::<u128>(heap, operation, operands, &context) {
+    require(operation != Round || right.as_int().is_some())?;
+    if let (Some(one), Some(other)) = (read::<u128>(heap, left), read(heap, right))
+        && let Some(result) = result_of(operation, [one, other], &context)
+    {
         return finish(heap, &context, result);
     }
-    pay_for_large(heap, operands, context.precision.digits)?;
-    let result = result_of::<BigUint>(heap, operation, operands, &context);
-    result.map_or(Ok(Value::NONE), |result| finish(heap, &context, result))
+    let numbers = read_large(heap, [left, right], context.precision.digits)?;
+    finish(heap, &context, result_of(operation, numbers, &context)?)
 }
 
-/// Whether it is an instance of `Decimal` itself.
-#[inline]
-pub fn is_decimal(heap: &Heap, value: Value) -> bool {
-    let Some(Object::Instance(instance)) = heap.peek(value) else { return false };
-    let shared =
-        heap.inherited(instance.class, SHARED).ok().flatten().and_then(|shared| heap.peek(shared));
-    matches!(shared, Some(Object::Tuple(shared)) if shared.first() == Some(&instance.class))
+/// Also pays for an operation on them.
+#[cold]
+fn read_large(heap: &Heap, [left, right]: [Value; 2], digits: i64) -> Option<[Finite<BigUint>; 2]> {
+    heap.pay(LARGE_FUEL)?;
+    let [one, other]: [Finite<BigUint>; 2] = [read(heap, left)?, read(heap, right)?];
+    let shift = one.exponent.abs_diff(other.exponent).saturating_add(digits as u64);
+    let digits = (one.coefficient.bits() + other.coefficient.bits()) / 3;
+    heap.pay((digits + shift.min(DIGITS_MAX as u64)) as usize * FUEL_PER_LARGE_DIGIT)?;
+    Some([one, other])
 }
 
-/// The value of an operator's instruction, without running a special method. The left operand [`is_decimal`].
-pub fn operate(heap: &mut Heap, op: Op, operands: [Value; 2]) -> Result<Option<Value>> {
-    let class = |value| heap.instance(value).ok().flatten().map(|it| it.class);
-    if operands[1].as_int().is_none() && class(operands[1]) != class(operands[0]) {
-        return Ok(None);
-    }
-    let operation = match op {
-        Op::Binary(op) | Op::InPlace(op) => match op {
-            BinaryOp::Add => Operation::Add,
-            BinaryOp::Subtract => Operation::Subtract,
-            BinaryOp::Multiply => Operation::Multiply,
-            BinaryOp::Divide => Operation::Divide,
-            _ => return Ok(None),
-        },
-        Op::Compare(op) => {
-            return Ok(compare(heap, operands)?
-                .as_int()
-                .map(|order| Value::bool(op.holds(Some(order.cmp(&0))))));
-        }
-        _ => return Ok(None),
-    };
-    Ok(Some(calculated(heap, operation, operands, Value::NONE, None)?).filter(|it| !it.is_none()))
-}
-
-fn pay_for_large(heap: &Heap, operands: [Value; 2], precision: i64) -> Result<()> {
-    let [left, right] =
-        operands.map(|it| parts(heap, it).map_or((0, 0), |(_, digits, at)| (digits.len(), at)));
-    let shift = left.1.abs_diff(right.1).saturating_add(precision as u64).min(DIGITS_MAX as u64);
-    heap.charge(LARGE_FUEL + (left.0 + right.0 + shift as usize) * FUEL_PER_LARGE_DIGIT)
-}
-
-#[inline]
+#[inline(always)]
 fn result_of<C: Coefficient>(
-    heap: &Heap,
     operation: Operation,
-    [left, right]: [Value; 2],
+    [one, other]: [Finite<C>; 2],
     context: &Context,
 ) -> Option<(Finite<C>, Loss)> {
-    let (one, other) = (read::<C>(heap, left)?, read::<C>(heap, right)?);
     let precision @ Precision { digits, rounding } = context.precision;
     let [lowest, highest] = context.limits;
     // Rounding may add a digit, so the greatest exponent is left to Python too.
-    let is_normal = |number: &Finite<C>| number.exponent >= lowest && number.adjusted() < highest;
-    let zero = Finite { is_negative: false, coefficient: C::zero(), exponent: one.exponent };
+    let is_normal = |number: &Finite<C>| {
+        number.exponent >= lowest
+            && number.coefficient.has_at_most(highest.saturating_sub(number.exponent))
+    };
+    let zero = || Finite { is_negative: false, coefficient: C::zero(), exponent: one.exponent };
     let exact = match operation {
-        Operation::Add => one.sum(&other, rounding)?,
-        Operation::Subtract => one.sum(&other.negated(), rounding)?,
-        Operation::Multiply => one.product(&other)?,
-        Operation::Divide => one.quotient(&other, digits)?,
-        Operation::DivideInt => one.whole_quotient(&other, digits).map(|[whole, _]| whole)?,
-        Operation::Remainder => one.whole_quotient(&other, digits).map(|[_, rest]| rest)?,
-        Operation::Plus => zero.sum(&one, rounding)?,
-        Operation::Minus => zero.sum(&one.negated(), rounding)?,
-        Operation::Quantize | Operation::Round => {
-            let places = || right.as_int().filter(|it| it.unsigned_abs() < MAGNITUDE_MAX as u64);
-            let exponent = if operation == Operation::Round { -places()? } else { other.exponent };
-            let fits = |(it, _): &(Finite<C>, Loss)| {
-                is_normal(it) && it.coefficient.digit_count() <= digits
-            };
+        Add => one.sum(&other, rounding)?,
+        Subtract => one.sum(&other.negated(), rounding)?,
+        Multiply => one.product(&other)?,
+        Divide => one.quotient(&other, digits)?,
+        DivideInt => one.whole_quotient(&other, digits).map(|[whole, _]| whole)?,
+        Remainder => one.whole_quotient(&other, digits).map(|[_, rest]| rest)?,
+        Plus => zero().sum(&one, rounding)?,
+        Minus => zero().sum(&one.negated(), rounding)?,
+        Quantize | Round => {
+            let places = || other.coefficient.to_i64().filter(|it| *it < MAGNITUDE_MAX);
+            let sign = if other.is_negative { 1 } else { -1 };
+            let exponent = if operation == Round { sign * places()? } else { other.exponent };
+            let fits =
+                |(it, _): &(Finite<C>, Loss)| is_normal(it) && it.coefficient.has_at_most(digits);
             return one.rescaled(exponent, rounding).filter(fits);
         }
     };
-    Some(exact).filter(is_normal)?.rounded(precision)
+    require(is_normal(&exact))?;
+    if exact.coefficient.has_at_most(digits) {
+        Some((exact, Loss::Nothing))
+    } else {
+        exact.rounded(precision)
+    }
 }
 
-#[inline]
+#[inline(always)]
 fn finish<C: Coefficient>(
     heap: &mut Heap,
     context: &Context,
     (number, loss): (Finite<C>, Loss),
-) -> Result<Value> {
-    if !context.signal(heap, loss)? {
-        return Ok(Value::NONE);
-    }
-    number.coefficient.with_digits(|digits| {
-        store(heap, context.classes[0], number.is_negative, digits, number.exponent)
-    })
+) -> Option<Value> {
+    context.signal(heap, loss)?;
+    number.store(heap, context.class)
+}
+
+#[inline]
+pub fn order(heap: &Heap, left: Value, right: Value) -> Option<Ordering> {
+    read_small(heap, left)?.order(&read_small(heap, right)?)
 }
 
 /// -1, 0 or 1.
-fn compare(heap: &Heap, operands: [Value; 2]) -> Result<Value> {
-    fn order<C: Coefficient>(heap: &Heap, [left, right]: [Value; 2]) -> Option<Value> {
-        Some(Value::int(read::<C>(heap, left)?.order(&read(heap, right)?)? as i64))
-    }
-    heap.charge(SMALL_FUEL)?;
-    if let Some(order) = order::<u128>(heap, operands) {
-        return Ok(order);
-    }
-    pay_for_large(heap, operands, 0)?;
-    Ok(order::<BigUint>(heap, operands).unwrap_or(Value::NONE))
+fn compare(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let &[left, right] = args else { return None };
+    heap.pay(2 * SMALL_FUEL)?;
+    let small = || read::<u128>(heap, left)?.order(&read(heap, right)?);
+    let large = || read_large(heap, [left, right], 0).and_then(|[one, other]| one.order(&other));
+    Some(Value::int(small().or_else(large)? as i64))
 }
 
-/// A call of `Decimal` itself with one plain argument, without running its `__new__`.
-pub fn new_decimal(heap: &mut Heap, class: Value, arguments: &[Value]) -> Result<Option<Value>> {
-    let shared = heap.inherited(class, SHARED)?.and_then(|shared| heap.items(shared).ok());
-    match (shared, arguments) {
-        (Some([decimal, ..]), [value]) if *decimal == class => {
-            Ok(Some(parse(heap, class, *value)?).filter(|it| !it.is_none()))
-        }
-        _ => Ok(None),
-    }
-}
-
-/// An instance of the class, from a small integer, a finite `Decimal`, or a short string of ASCII digits with no exponent.
-fn parse(heap: &mut Heap, class: Value, value: Value) -> Result<Value> {
-    heap.charge(2 * SMALL_FUEL)?;
+/// An instance of a class, from a small integer, a finite `Decimal`, or text with no exponent.
+fn new(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let (&[class, value] | &[class, value, Value::NONE]) = args else { return None };
+    heap.pay(SMALL_FUEL)?;
     // Making the first `Decimal` also makes the current context, which is left to the general method.
-    let shared = heap.class(class)?.and(heap.inherited(class, SHARED)?);
-    let is_decimal = shared.is_some_and(|shared| Context::current(heap, shared).is_some());
-    let from_text = || {
-        let text =
-            heap.str(&value).ok().filter(|text| text.len() <= u128::MAX.ilog10() as usize)?;
-        let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
-        let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
-        let high =
-            u128::from_digits(whole.as_bytes())? * u128::power_of_ten(fraction.len() as i64)?;
-        let coefficient = high + u128::from_digits(fraction.as_bytes())?;
-        let number = Finite {
-            is_negative: text.starts_with('-'),
-            coefficient,
-            exponent: -(fraction.len() as i64),
-        };
-        (whole.len() + fraction.len() > 0).then_some(number)
-    };
-    let is_text = value.is_short_str() || matches!(heap.peek(value), Some(Object::Str { .. }));
-    match if is_text { from_text() } else { read::<u128>(heap, value) }.filter(|_| is_decimal) {
-        Some(it) => it
-            .coefficient
-            .with_digits(|digits| store(heap, class, it.is_negative, digits, it.exponent)),
-        None => Ok(Value::NONE),
+    let is_exact = Context::of(heap, Value::NONE, class)?.class == class;
+    if is_exact && class_of(heap, value) == Some(class) && heap.packed(value).is_some() {
+        return Some(value);
+    }
+    let number = heap.exact_str(&value).map_or_else(|| read(heap, value), text::parse)?;
+    if is_exact { number.store(heap, class) } else { number.store_in_slots(heap, class) }
+}
+
+/// The general methods make their results with this, so those are packed too.
+fn from_triple(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let [sign, digits, exponent, Value::FALSE] = *args else { return None };
+    // Their steps on the way may have leading zeros, or no digits.
+    let digits = heap.exact_str(&digits).filter(|it| matches!(it, [_] | [b'1'..=b'9', ..]))?;
+    let (coefficient, exponent) = (u128::from_digits(digits)?, exponent.as_int()?);
+    let packed = Finite { is_negative: sign.as_int()? != 0, coefficient, exponent }.packed()?;
+    heap.new_packed(heap.known(Known::Decimal)?, packed, Value::NONE)
+}
+
+fn to_str(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    class_of(heap, *args.first()?)?;
+    let text = text::plainly(heap, args[0])?;
+    heap.str_of(&text)
+}
+
+fn format(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let &[value, spec, ..] = args else { return None };
+    if spec == const { Value::name("") } {
+        to_str(heap, args)
+    } else {
+        text::format(heap, value, spec)
     }
 }
 
-/// Digits with so many of them after a point, and how many are before it.
-fn with_point(digits: &str, places: usize) -> (String, usize) {
-    let mut text = format!("{digits:0>width$}", width = places + 1);
-    let whole = text.len() - places;
-    if places > 0 {
-        text.insert(whole, '.');
-    }
-    (text, whole)
+fn hash_method(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let number = read::<u128>(heap, *args.first()?)?;
+    require(number.exponent.abs() <= DIGITS_MAX as i64)?;
+    heap.pay(SMALL_FUEL + number.exponent.unsigned_abs() as usize)?;
+    Some(Value::int(keys::hash_of(&number)))
 }
 
-/// `text(number)`, if it is written without an exponent.
-fn text(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let heap = &mut machine.heap;
-    let Some((is_negative, digits, exponent)) = parts(heap, args.exactly::<1>()?[0]) else {
-        return Ok(Value::NONE);
-    };
-    heap.charge(SMALL_FUEL + digits.len())?;
-    if exponent > 0 || exponent + digits.len() as i64 <= -6 || !digits.is_ascii() {
-        return Ok(Value::NONE);
-    }
-    let (mut text, _) = with_point(&String::from_utf8_lossy(digits), -exponent as usize);
-    if is_negative {
-        text.insert(0, '-');
-    }
-    heap.new_str(text)
+fn to_int(heap: &Heap, value: Value, rounding: Rounding) -> Option<Value> {
+    heap.pay(SMALL_FUEL)?;
+    let (whole, _) = read_small(heap, value)?.rescaled(0, rounding)?;
+    let magnitude = i64::try_from(whole.coefficient).ok()?;
+    Some(Value::int(if whole.is_negative { -magnitude } else { magnitude }))
 }
 
-/// `format(number, spec, context)`, for a spec such as `>12,.2f`.
-fn format(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [value, spec, context] = args.exactly()?;
-    let heap = &mut machine.heap;
-    let text = heap.str(&spec)?;
-    heap.charge(4 * SMALL_FUEL + text.len())?;
-    let prepare = || {
-        let spec = Spec::parse(text)
-            .ok()
-            .filter(|it| matches!(it.kind, Some('f' | 'F')) && it.grouping != Some('_'))?;
-        // The C module refuses a `0` before the width if there is an alignment too.
-        let has_zero = text
-            .split('.')
-            .next()?
-            .split(|it: char| !it.is_ascii_digit())
-            .any(|it| it.starts_with('0'));
-        let is_plain = !spec.alternate && !spec.no_negative_zero && !has_zero;
-        let number = read::<u128>(heap, value).filter(|_| is_plain)?;
-        let places = spec.precision.unwrap_or(number.exponent.min(0).unsigned_abs() as usize);
-        let exponent = -i64::try_from(places).ok().filter(|places| *places <= DIGITS_MAX as i64)?;
-        Some((
-            spec,
-            number
-                .rescaled(exponent, Context::read(heap, context, &[value])?.precision.rounding)?
-                .0,
-            places,
-        ))
-    };
-    let Some((spec, number, places)) = prepare() else { return Ok(Value::NONE) };
-    let (body, whole) = number.coefficient.with_digits(|digits| with_point(digits, places));
-    let text =
-        number::lay_out(heap, &spec, number::sign(number.is_negative, &spec), body, whole, 3)?;
-    heap.new_str(text)
-}
-
-/// `hash(number)`, which is that of an equal integer or float.
-fn hash(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    const MODULUS: u128 = (1 << 61) - 1;
-    const INVERSE_OF_TEN: u128 = 2_075_258_708_292_324_556;
-    let number = read::<u128>(&machine.heap, args.exactly::<1>()?[0]);
-    let Some(number) = number.filter(|it| it.exponent.abs() <= DIGITS_MAX as i64) else {
-        return Ok(Value::NONE);
-    };
-    let (steps, factor) =
-        (number.exponent.unsigned_abs(), if number.exponent < 0 { INVERSE_OF_TEN } else { 10 });
-    machine.heap.charge(SMALL_FUEL + steps as usize)?;
-    let residue = (0..steps)
-        .fold(number.coefficient % MODULUS, |residue, _| residue * factor % MODULUS)
-        as i64;
-    Ok(Value::int(crate::heap::valid_hash(if number.is_negative { -residue } else { residue })))
+/// If the coefficient and the power of ten are both floats exactly, their quotient is rounded only once.
+fn to_float(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let number = read_small(heap, *args.first()?)?;
+    require(number.coefficient < 1 << f64::MANTISSA_DIGITS)?;
+    let unit = u64::try_from(u128::power_of_ten(-number.exponent)?).ok()?;
+    let magnitude = number.coefficient as u64 as f64 / unit as f64;
+    Some(Value::float(if number.is_negative { -magnitude } else { magnitude }))
 }

@@ -10,12 +10,15 @@ mod read;
 mod scan;
 mod write;
 
+use crate::agent::Rows;
 use crate::error::{Result, fault, raise, value_error};
+use crate::heap::Heap;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
 pub use digits::finite_float;
+pub use read::Fractions;
 use read::Reader;
 use scan::{Problem, Scanner};
 use write::{Style, Writer};
@@ -54,6 +57,12 @@ pub fn encode_plain(machine: &mut Machine, value: Value) -> Result<Option<String
     }
 }
 
+/// The same with each packed `Decimal` as a number, or `None` if there is more to do.
+pub fn encode_with_decimals(machine: &Machine, value: Value) -> Result<Option<String>> {
+    let mut writer = Writer::new(machine, Style { has_default: true, ..Style::COMPACT }, 0);
+    Ok(writer.write(value)?.filter(|_| !writer.may_repeat_keys))
+}
+
 /// What [`encode`] gave, from the string in which the library has kept it. The library comes from the
 /// program's owner, and a host trusts the text, so it is checked.
 pub fn encoded_earlier(machine: &Machine, text: Value) -> Result<String> {
@@ -64,8 +73,21 @@ pub fn encoded_earlier(machine: &Machine, text: Value) -> Result<String> {
 
 /// `json.loads(text)`, except that a syntax error is a plain `ValueError`. Never asks.
 pub fn decode(machine: &mut Machine, text: &str) -> Result<Value> {
-    let mut reader = Reader::building(&mut machine.heap, Scanner::new(text, 0, true));
-    match reader.read_document() {
+    decode_as(&mut machine.heap, text, Fractions::Float)
+}
+
+pub fn decode_as(heap: &mut Heap, text: &str, fractions: Fractions) -> Result<Value> {
+    raising(Reader::building(heap, Scanner::new(text, 0, true)).with(fractions).read_document())
+}
+
+/// A list of `(key, value)`.
+pub fn decode_rows(heap: &mut Heap, rows: &Rows, fractions: Fractions) -> Result<Value> {
+    let scanner = Scanner::new(rows.text(), 0, true);
+    raising(Reader::building(heap, scanner).with(fractions).read_rows(rows))
+}
+
+fn raising(outcome: scan::Scanned<Value>) -> Result<Value> {
+    match outcome {
         Ok(value) => Ok(value),
         Err(Problem::Interrupt(interrupt)) => Err(interrupt),
         Err(Problem::Syntax { message, at }) => Err(value_error(format!("{message}: byte {at}"))),
@@ -137,22 +159,27 @@ fn check_nesting(depth: usize) -> Result<()> {
 /// all that follows it cannot.
 #[inline]
 fn verbatim_length(bytes: &[u8], ascii_only: bool) -> usize {
-    let (words, _) = bytes.as_chunks();
-    let is_plain = |word: &&[u8; 8]| is_plain_ascii(u64::from_le_bytes(**word));
-    let plain_bytes = size_of::<u64>() * words.iter().take_while(is_plain).count();
+    let mut plain = 0;
+    for word in bytes.as_chunks().0 {
+        let count = plain_bytes(u64::from_le_bytes(*word));
+        plain += count;
+        if count < word.len() {
+            break;
+        }
+    }
     let highest = if ascii_only { b'~' } else { u8::MAX };
     let is_special = |byte: &u8| matches!(*byte, ..b' ' | b'"' | b'\\') || *byte > highest;
-    let special = bytes[plain_bytes..].iter().position(is_special);
-    special.map_or(bytes.len(), |offset| plain_bytes + offset)
+    let special = bytes[plain..].iter().position(is_special);
+    special.map_or(bytes.len(), |offset| plain + offset)
 }
 
-/// Whether eight bytes are all printable ASCII, other than a quote or a backslash.
-#[inline]
-fn is_plain_ascii(word: u64) -> bool {
+/// How many of eight bytes come before the first that is a quote, a backslash, or not printable ASCII.
+#[inline(always)]
+fn plain_bytes(word: u64) -> usize {
     let each = |byte: u8| u64::from_le_bytes([byte; 8]);
-    // Among ASCII bytes, each term sets a high bit only if some byte is of its sort.
+    // Among ASCII bytes, each term first sets a high bit at the first byte of its sort.
     let below = |word: u64, bound: u8| word.wrapping_sub(each(bound));
     let (quote, backslash) = (below(word ^ each(b'"'), 1), below(word ^ each(b'\\'), 1));
     let (control, delete) = (below(word, b' '), word.wrapping_add(each(1)));
-    (word | quote | backslash | control | delete) & each(0x80) == 0
+    ((word | quote | backslash | control | delete) & each(0x80)).trailing_zeros() as usize / 8
 }

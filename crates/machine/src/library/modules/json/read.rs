@@ -11,8 +11,10 @@ use smallvec::SmallVec;
 
 use super::scan::{Number, Scanned, Scanner};
 use super::{check_nesting, digits};
-use crate::error::{Result, fault};
+use crate::agent::Rows;
+use crate::error::{Result, fault, value_error};
 use crate::heap::{Dict, Heap, Object, VALUE_BYTES};
+use crate::library::modules::decimal;
 use crate::library::number::{DECIMAL_DIGITS_MAX, too_many_digits};
 use crate::value::Value;
 
@@ -20,8 +22,23 @@ use crate::value::Value;
 const FUEL_PER_VALUE: usize = 4;
 /// Scanning is slower than copying.
 const BYTES_PER_FUEL: usize = 4;
+const ROW_BYTES_PER_FUEL: usize = 8;
+/// A tuple, a dict, and a long string or a decimal or two.
+const OBJECTS_PER_ROW: usize = 4;
+/// Besides its digits.
+const DECIMAL_BYTES_MAX: usize = 512;
+/// So many fields are read without a look at the memory budget.
+const SIMPLE_FIELDS_MAX: usize = 256;
 /// Up to this many keys, comparing each pair is the quickest way to find a duplicate.
 const PAIRWISE_KEYS_MAX: usize = 24;
+
+/// What a number with a fraction or an exponent is read as.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Fractions {
+    #[default]
+    Float,
+    Decimal,
+}
 
 pub struct Reader<'h, 't> {
     heap: &'h mut Heap,
@@ -31,6 +48,9 @@ pub struct Reader<'h, 't> {
     waiting: SmallVec<[Value; 16]>,
     /// Records repeat their keys. Sharing them also makes equal keys equal in their bits.
     long_keys: HashMap<Cow<'t, str>, Value>,
+    /// The keys of the last object that had no key twice.
+    distinct_keys: SmallVec<[Value; 8]>,
+    fractions: Fractions,
     /// For a program with hooks, a list to fill instead of building containers: a step's name and
     /// its operand in turn, in the order in which values are completed.
     steps: Option<Value>,
@@ -44,8 +64,13 @@ struct Open {
 
 impl<'h, 't> Reader<'h, 't> {
     pub fn building(heap: &'h mut Heap, scanner: Scanner<'t>) -> Reader<'h, 't> {
-        let (open, waiting, long_keys) = Default::default();
-        Reader { heap, scanner, open, waiting, long_keys, steps: None }
+        let (open, waiting, long_keys, distinct_keys, fractions) = Default::default();
+        Reader { heap, scanner, open, waiting, long_keys, distinct_keys, fractions, steps: None }
+    }
+
+    pub fn with(&mut self, fractions: Fractions) -> &mut Self {
+        self.fractions = fractions;
+        self
     }
 
     pub fn listing_steps(heap: &'h mut Heap, scanner: Scanner<'t>) -> Result<Reader<'h, 't>> {
@@ -72,8 +97,30 @@ impl<'h, 't> Reader<'h, 't> {
         Ok(value)
     }
 
+    /// The scanner must have the rows' text.
+    pub fn read_rows(&mut self, rows: &'t Rows) -> Scanned<Value> {
+        self.heap.charge(rows.text().len() / ROW_BYTES_PER_FUEL)?;
+        self.heap.expect_objects(OBJECTS_PER_ROW * rows.len())?;
+        let mut pairs = Vec::with_capacity(rows.len());
+        for at in 0..rows.len() {
+            let (key, json) = rows.get(at).ok_or_else(|| fault("a scan's rows are damaged"))?;
+            // Only an object or an array surely ends with its row. The text after it lets more strings be read whole.
+            self.scanner = match json.starts_with(['{', '[']) {
+                true => Scanner::new(rows.text(), rows.start_of_json(at), true),
+                false => Scanner::new(json.trim_ascii_start(), 0, true),
+            };
+            let pair = [self.heap.new_str(key)?, self.read_paid_value()?];
+            pairs.push(self.heap.new_tuple(pair)?);
+        }
+        Ok(self.heap.new_list(pairs)?)
+    }
+
     pub fn read_value(&mut self) -> Scanned<Value> {
         self.heap.charge(self.scanner.remaining_bytes() / BYTES_PER_FUEL)?;
+        self.read_paid_value()
+    }
+
+    fn read_paid_value(&mut self) -> Scanned<Value> {
         loop {
             self.heap.charge(FUEL_PER_VALUE)?;
             let mut completed = self.begin()?;
@@ -114,8 +161,7 @@ impl<'h, 't> Reader<'h, 't> {
         if self.take_closer(open) {
             return Ok(Some(self.close(open)?));
         }
-        self.before_item(open)?;
-        Ok(None)
+        self.before_item(open)
     }
 
     /// Closes the container and returns it, or else stops at its next value.
@@ -123,12 +169,9 @@ impl<'h, 't> Reader<'h, 't> {
         if self.take_closer(open) {
             return Ok(Some(self.close(open)?));
         }
-        if !self.scanner.take(",") {
-            return Err(self.scanner.problem("Expecting ',' delimiter"));
-        }
+        self.take_comma()?;
         self.scanner.skip_space();
-        self.before_item(open)?;
-        Ok(None)
+        self.before_item(open)
     }
 
     #[inline]
@@ -137,23 +180,58 @@ impl<'h, 't> Reader<'h, 't> {
         if open.is_object { self.scanner.take("}") } else { self.scanner.take("]") }
     }
 
-    fn before_item(&mut self, open: Open) -> Scanned<()> {
+    /// Stops at the container's next value. But it takes an object's fields for as long as they are
+    /// simple, as most are, and returns the object if that ends it.
+    fn before_item(&mut self, open: Open) -> Scanned<Option<Value>> {
         if !open.is_object {
-            return Ok(());
+            return Ok(None);
         }
+        loop {
+            let key = match self.scanner.short_string() {
+                Some(key) => key,
+                None => self.other_key()?,
+            };
+            self.waiting.push(key);
+            self.note("value", key)?;
+            self.scanner.skip_space();
+            if !self.scanner.take(":") {
+                return Err(self.scanner.problem("Expecting ':' delimiter"));
+            }
+            self.scanner.skip_space();
+            if self.steps.is_some() || self.waiting.len() - open.first > 2 * SIMPLE_FIELDS_MAX {
+                return Ok(None);
+            }
+            let Some(value) = self.scanner.short_string().or_else(|| self.scanner.small_int())
+            else {
+                return Ok(None);
+            };
+            self.heap.charge(FUEL_PER_VALUE)?;
+            self.waiting.push(value);
+            if !self.scanner.take(",") {
+                if self.take_closer(open) {
+                    return Ok(Some(self.close(open)?));
+                }
+                self.take_comma()?;
+            }
+            self.scanner.skip_space();
+        }
+    }
+
+    fn take_comma(&mut self) -> Scanned<()> {
+        if self.scanner.take(",") {
+            Ok(())
+        } else {
+            Err(self.scanner.problem("Expecting ',' delimiter"))
+        }
+    }
+
+    #[inline(never)]
+    fn other_key(&mut self) -> Scanned<Value> {
         if self.scanner.peek() != Some(b'"') {
             return Err(self.scanner.problem("Expecting property name enclosed in double quotes"));
         }
         let key = self.scanner.string()?;
-        let key = self.key(key)?;
-        self.note("value", key)?;
-        self.waiting.push(key);
-        self.scanner.skip_space();
-        if !self.scanner.take(":") {
-            return Err(self.scanner.problem("Expecting ':' delimiter"));
-        }
-        self.scanner.skip_space();
-        Ok(())
+        Ok(self.key(key)?)
     }
 
     fn key(&mut self, text: Cow<'t, str>) -> Result<Value> {
@@ -172,7 +250,7 @@ impl<'h, 't> Reader<'h, 't> {
         let container = match (self.steps, open.is_object) {
             (Some(_), true) => self.note("object", count)?,
             (Some(_), false) => self.note("array", count)?,
-            (None, true) => new_dict(self.heap, contents.as_chunks().0)?,
+            (None, true) => new_dict(self.heap, contents.as_chunks().0, &mut self.distinct_keys)?,
             (None, false) => self.heap.new_list(contents.to_vec())?,
         };
         self.waiting.truncate(open.first);
@@ -191,8 +269,16 @@ impl<'h, 't> Reader<'h, 't> {
         }
         match kind {
             Number::Int => text.parse().map(Value::int).or_else(|_| self.big_int(text)),
+            Number::Float if self.fractions == Fractions::Decimal => self.decimal(text),
             _ => digits::read(self.heap, text),
         }
+    }
+
+    fn decimal(&mut self, text: &str) -> Result<Value> {
+        self.heap.reserve(DECIMAL_BYTES_MAX + text.len())?;
+        let number = decimal::from_json(self.heap, text);
+        self.heap.charge(1)?;
+        number.ok_or_else(|| value_error("a number's exponent is too large for a Decimal"))
     }
 
     #[cold]
@@ -217,9 +303,22 @@ impl<'h, 't> Reader<'h, 't> {
     }
 }
 
-fn new_dict(heap: &mut Heap, pairs: &[[Value; 2]]) -> Result<Value> {
-    let is_new = |at: usize| pairs[..at].iter().all(|[key, _]| *key != pairs[at][0]);
-    if pairs.len() <= PAIRWISE_KEYS_MAX && (1..pairs.len()).all(is_new) {
+fn new_dict(
+    heap: &mut Heap,
+    pairs: &[[Value; 2]],
+    distinct: &mut SmallVec<[Value; 8]>,
+) -> Result<Value> {
+    let keys = || pairs.iter().map(|[key, _]| *key);
+    let is_new = |at: usize| keys().take(at).all(|key| key != pairs[at][0]);
+    let are_distinct = || match pairs.len() <= PAIRWISE_KEYS_MAX {
+        true => (1..pairs.len()).all(is_new),
+        false => foldhash::HashSet::from_iter(keys()).len() == pairs.len(),
+    };
+    let is_like_the_last = keys().eq(distinct.iter().copied());
+    if is_like_the_last || are_distinct() {
+        if !is_like_the_last {
+            *distinct = keys().collect();
+        }
         let entries = pairs.iter().map(|&[key, value]| (key, value)).collect();
         return heap.allocate(Object::Dict(Dict::from_entries(entries)));
     }

@@ -2,8 +2,9 @@
 
 use std::borrow::Cow;
 
-use super::verbatim_length;
+use super::{plain_bytes, verbatim_length};
 use crate::error::{Interrupt, unsupported};
+use crate::value::Value;
 
 pub enum Problem {
     /// `at` counts bytes.
@@ -59,7 +60,7 @@ impl<'t> Scanner<'t> {
     }
 
     /// Passes this word if it is next, and says whether it was.
-    #[inline]
+    #[inline(always)]
     pub fn take(&mut self, word: &str) -> bool {
         let is_next = self.rest().starts_with(word.as_bytes());
         self.position += if is_next { word.len() } else { 0 };
@@ -76,6 +77,40 @@ impl<'t> Scanner<'t> {
     #[cold]
     pub fn problem(&self, message: &'static str) -> Problem {
         Problem::Syntax { message, at: self.position }
+    }
+
+    /// Passes a string that is short enough to be a value by itself, and is plain ASCII.
+    #[inline(always)]
+    pub fn short_string(&mut self) -> Option<Value> {
+        let &[b'"', ref bytes @ ..] = self.rest().first_chunk::<17>()? else { return None };
+        let (words, _) = bytes.as_chunks();
+        let length = match plain_bytes(u64::from_le_bytes(words[0])) {
+            8 => 8 + plain_bytes(u64::from_le_bytes(words[1])),
+            length => length,
+        };
+        let value = Value::short_ascii(*bytes, length).filter(|_| bytes[length] == b'"')?;
+        self.position += length + 2;
+        Some(value)
+    }
+
+    /// Passes an integer that surely fits 64 bits.
+    #[inline(always)]
+    pub fn small_int(&mut self) -> Option<Value> {
+        let (rest, mut number) = (self.rest(), 0);
+        let first = usize::from(*rest.first()? == b'-');
+        for at in first..i64::MAX.ilog10() as usize {
+            match *rest.get(at)? {
+                digit @ b'0'..=b'9' if at == first || number > 0 => {
+                    number = number * 10 + i64::from(digit - b'0');
+                }
+                b',' | b'}' | b']' if at > first => {
+                    self.position += at;
+                    return Some(Value::int(if first == 1 { -number } else { number }));
+                }
+                _ => break,
+            }
+        }
+        None
     }
 
     /// The longest number that starts here.

@@ -8,6 +8,7 @@ use super::{check_nesting, digits, verbatim_length};
 use crate::error::{Result, fault, type_error, value_error};
 use crate::heap::{Dict, Heap, Object, View};
 use crate::library::modules::collections::unless_overridden;
+use crate::library::modules::decimal;
 use crate::library::number;
 use crate::machine::Machine;
 use crate::value::Value;
@@ -27,7 +28,7 @@ pub struct Style<'a> {
     pub check_circular: bool,
     pub allow_nan: bool,
     pub sort_keys: bool,
-    /// Whether the program may know what to do with a value that JSON lacks.
+    /// Whether the program may know what to do with a value that JSON lacks. In a row that is a `Decimal`.
     pub has_default: bool,
     /// Whether the text is a row or a result, which the program does not see.
     pub is_for_host: bool,
@@ -125,7 +126,12 @@ impl<'a> Writer<'a> {
                 self.put(digits::write(self.heap, plain, number)?)?;
             }
             view if is_literal(view) => self.literal(plain, view)?,
-            _ if self.style.has_default => return Ok(Progress::NeedsProgram),
+            _ if self.style.has_default => {
+                match self.style.is_for_host.then(|| decimal::to_json(self.heap, value)).flatten() {
+                    Some(number) => self.put(number)?,
+                    None => return Ok(Progress::NeedsProgram),
+                }
+            }
             _ => {
                 let class = self.heap.bare_type_name(value);
                 return Err(type_error(format!("Object of type {class} is not JSON serializable")));

@@ -44,6 +44,7 @@ impl Case {
     }
 }
 
+#[inline]
 pub fn is_word(code: u32, is_unicode: bool) -> bool {
     match char::from_u32(code) {
         Some(character) if character.is_ascii() => {
@@ -54,6 +55,7 @@ pub fn is_word(code: u32, is_unicode: bool) -> bool {
 }
 
 /// The categories are numbered as `CHCODES` is in `re._constants`. Each odd one negates the one before it.
+#[inline]
 fn in_category(category: u32, code: u32) -> bool {
     let character = char::from_u32(code).unwrap_or_default();
     let is_in = match category / 2 {
@@ -70,6 +72,7 @@ fn in_category(category: u32, code: u32) -> bool {
 }
 
 /// Whether the set that starts at `pc` has the character. It adds a step for each further part that it reads.
+#[inline]
 pub fn in_set(code: Code, mut pc: usize, character: u32, steps: &mut usize) -> bool {
     let mut is_negated = false;
     let has_bit = |bitmap: usize| {

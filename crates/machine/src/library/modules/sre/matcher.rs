@@ -4,6 +4,8 @@
 //! for, and so is the stack's memory. The code may be hostile: a word that is missing reads as `FAILURE`.
 //! Positions are offsets in bytes, which for a string are in UTF-8.
 
+use smallvec::{SmallVec, smallvec};
+
 use super::classes::{Case, in_set, is_word};
 use super::{Code, Subject, op};
 use crate::error::Result;
@@ -14,6 +16,7 @@ const STEPS_PER_FUEL: usize = 2;
 const STEPS_BETWEEN_CHECKS: usize = 1 << 12;
 /// What a choice or a repetition counts for against the memory budget.
 const ENTRY_BYTES: usize = 40;
+const FIRST_TEST_DISTANCE_MAX: usize = 4;
 const UNBOUNDED: u32 = u32::MAX;
 
 pub struct Matcher<'a> {
@@ -21,9 +24,9 @@ pub struct Matcher<'a> {
     code: Code<'a>,
     subject: Subject<'a>,
     /// The start and end of each group.
-    pub marks: Vec<Option<usize>>,
+    marks: SmallVec<[Option<usize>; 8]>,
     pub last_group: Option<u32>,
-    choices: Vec<(Choice, State)>,
+    choices: SmallVec<[(Choice, State); 12]>,
     /// The positions in `choices` of the assertions and atomic groups that are open.
     barriers: Vec<usize>,
     repetitions: Vec<Repetition>,
@@ -72,8 +75,9 @@ enum Choice {
 }
 
 impl<'a> Matcher<'a> {
+    #[inline(always)]
     pub fn new(heap: &'a Heap, code: Code<'a>, subject: Subject<'a>, groups: usize) -> Matcher<'a> {
-        let (marks, last_group) = (vec![None; 2 * groups], None);
+        let (marks, last_group) = (smallvec![None; 2 * groups], None);
         let (choices, barriers, repetitions) = Default::default();
         Matcher { heap, code, subject, marks, last_group, choices, barriers, repetitions, steps: 0 }
     }
@@ -110,6 +114,30 @@ impl<'a> Matcher<'a> {
                     None => return Ok(None),
                 },
             };
+        }
+    }
+
+    /// An instruction that tests one position, and must pass wherever the code from `pc` on matches.
+    #[inline]
+    pub fn first_test(&self, mut pc: usize) -> Option<usize> {
+        for _ in 0..FIRST_TEST_DISTANCE_MAX {
+            pc = match self.code.word(pc) {
+                op::MARK => pc + 2,
+                op::REPEAT_ONE if self.code.word(pc + 2) > 0 => pc + 4,
+                op::AT | op::LITERAL | op::LITERAL_UNI_IGNORE | op::IN | op::IN_UNI_IGNORE => {
+                    return Some(pc);
+                }
+                _ => break,
+            };
+        }
+        None
+    }
+
+    #[inline]
+    pub fn passes(&mut self, test: usize, at: usize) -> bool {
+        match self.code.word(test) {
+            op::AT => self.is_at(self.code.word(test + 1), at),
+            _ => self.one(test, at).is_some(),
         }
     }
 
@@ -286,9 +314,14 @@ impl<'a> Matcher<'a> {
         let first = self.barriers.pop()?;
         let (Choice::Barrier(rounds), opened) = self.choices[first] else { return None };
         self.steps += self.choices.len() - first;
-        let is_choice =
-            |(choice, _): &mut (Choice, State)| !matches!(choice, Choice::Unmark { .. });
-        self.choices.extract_if(first.., is_choice).for_each(drop);
+        let mut kept = first;
+        for at in first..self.choices.len() {
+            if matches!(self.choices[at].0, Choice::Unmark { .. }) {
+                self.choices.swap(kept, at);
+                kept += 1;
+            }
+        }
+        self.choices.truncate(kept);
         let pc = opened.pc + 1 + self.code.word(opened.pc + 1) as usize;
         match self.code.word(opened.pc) {
             op::ASSERT => Some(State { pc, ..opened }),
@@ -336,30 +369,36 @@ impl<'a> Matcher<'a> {
     }
 
     /// Where the next character ends, if the instruction matches it.
-    #[inline]
+    #[inline(always)]
     fn one(&mut self, pc: usize, at: usize) -> Option<usize> {
-        let ((character, next), kind) = (self.subject.after(at)?, self.code.word(pc));
+        let (character, next) = self.subject.after(at)?;
+        let matches = match self.code.word(pc) {
+            op::LITERAL => character == self.code.word(pc + 1),
+            op::IN => in_set(self.code, pc + 2, character, &mut self.steps),
+            op::ANY => character != u32::from(b'\n'),
+            kind => self.matches_otherwise(kind, pc, character),
+        };
+        matches.then_some(next)
+    }
+
+    fn matches_otherwise(&mut self, kind: u32, pc: usize, character: u32) -> bool {
         let (case, operand) = (Case::of(kind), self.code.word(pc + 1));
         let is_literal = || {
             case.lower(character) == operand
                 || case == Case::Locale && case.upper(character) == operand
         };
         let mut has = |character| in_set(self.code, pc + 2, character, &mut self.steps);
-        let matches = match kind {
-            op::ANY => character != u32::from(b'\n'),
+        match kind {
             op::ANY_ALL => true,
-            op::LITERAL | op::LITERAL_IGNORE | op::LITERAL_LOC_IGNORE | op::LITERAL_UNI_IGNORE => {
-                is_literal()
-            }
+            op::LITERAL_IGNORE | op::LITERAL_LOC_IGNORE | op::LITERAL_UNI_IGNORE => is_literal(),
             op::NOT_LITERAL
             | op::NOT_LITERAL_IGNORE
             | op::NOT_LITERAL_LOC_IGNORE
             | op::NOT_LITERAL_UNI_IGNORE => !is_literal(),
-            op::IN | op::IN_IGNORE | op::IN_UNI_IGNORE => has(case.lower(character)),
+            op::IN_IGNORE | op::IN_UNI_IGNORE => has(case.lower(character)),
             op::IN_LOC_IGNORE => has(case.lower(character)) || has(case.upper(character)),
             _ => false,
-        };
-        matches.then_some(next)
+        }
     }
 
     /// The tests are numbered as `ATCODES` is in `re._constants`.

@@ -1,13 +1,17 @@
 //! The native part of `_sre`, the engine behind `re`. CPython's own `re` compiles the patterns.
 //!
-//! A native finds one match. Everything that loops over matches is in `sre.py`, so an agent can hop from
-//! inside the callback of `sub`.
+//! A native finds one match. What loops over matches is in `sre.py`, so an agent can hop from
+//! inside the callback of `sub`. `methods.rs` has shortcuts for the cases that call nothing.
 
 mod classes;
 mod matcher;
+mod methods;
+
+use smallvec::SmallVec;
 
 use self::classes::{Case, in_set};
 use self::matcher::Matcher;
+pub use self::methods::{FUNCTION_SHORTCUTS, SHORTCUTS};
 use crate::error::Result;
 use crate::heap::Heap;
 use crate::library::text::offset;
@@ -52,9 +56,13 @@ mod op {
 const HAS_PREFIX: u32 = 1;
 const HAS_SET: u32 = 4;
 
+/// Looking for one byte.
+const BYTES_PER_STEP: usize = 16;
+
 /// The modes of [`find`], which `sre.py` names too.
 const MATCH: usize = 0;
 const FULL_MATCH: usize = 1;
+const SEARCH: usize = 2;
 const SEARCH_PAST_EMPTY: usize = 3;
 const MATCH_PAST_EMPTY: usize = 4;
 
@@ -101,6 +109,7 @@ impl Subject<'_> {
     }
 
     /// How many characters `to` is after `from`.
+    #[inline]
     fn distance(self, heap: &Heap, from: usize, to: usize) -> Result<i64> {
         let Some(text) = self.wide else { return Ok(to as i64 - from as i64) };
         heap.charge_bytes(from.abs_diff(to))?;
@@ -118,7 +127,20 @@ fn number(args: Args<'_>, value: Value) -> Result<usize> {
 fn find(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [code, groups, string, start, end, mode] = args.exactly()?;
     let (groups, start, end) = (number(args, groups)?, number(args, start)?, number(args, end)?);
-    let (heap, string) = (&machine.heap, machine.heap.plain(string)?);
+    let operands = [code, machine.heap.plain(string)?];
+    let marks = marks(&machine.heap, operands, groups, start..end, number(args, mode)?)?;
+    marks.map_or(Ok(Value::NONE), |marks| machine.heap.new_tuple(&marks[..]))
+}
+
+type Marks = SmallVec<[Value; 11]>;
+
+fn marks(
+    heap: &Heap,
+    [code, string]: [Value; 2],
+    groups: usize,
+    std::ops::Range { start, end }: std::ops::Range<usize>,
+    mode: usize,
+) -> Result<Option<Marks>> {
     let (subject, first) = match heap.bytes_like(string)? {
         Some(bytes) => (Subject { bytes: &bytes[..end.min(bytes.len())], wide: None }, start),
         None => {
@@ -135,21 +157,20 @@ fn find(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     heap.reserve(groups.saturating_mul(64))?;
     let code = Code(heap.buffer(code)?.as_chunks().0);
     let mut matcher = Matcher::new(heap, code, subject, groups);
-    let found = search(&mut matcher, code, subject, first, number(args, mode)?);
+    let found = search(&mut matcher, code, subject, first, mode);
     matcher.pay()?;
-    let Some((from, to)) = found? else { return Ok(Value::NONE) };
+    let Some((from, to)) = found? else { return Ok(None) };
     let base = start as i64 + subject.distance(heap, first, from)?;
-    let mut numbers = Vec::with_capacity(2 * groups + 3);
-    for span in
-        std::iter::once(Some((from, to))).chain((0..groups as u32).map(|it| matcher.group(it)))
-    {
+    let mut numbers = Marks::new();
+    for group in 0..=groups as u32 {
+        let span = group.checked_sub(1).map_or(Some((from, to)), |group| matcher.group(group));
         for mark in [span.map(|it| it.0), span.map(|it| it.1)] {
             let distance = mark.map(|mark| subject.distance(heap, from, mark)).transpose()?;
             numbers.push(Value::int(distance.map_or(-1, |distance| base + distance)));
         }
     }
     numbers.push(matcher.last_group.map_or(Value::NONE, |group| Value::int(group.into())));
-    machine.heap.new_tuple(numbers)
+    Ok(Some(numbers))
 }
 
 fn search(
@@ -168,11 +189,23 @@ fn search(
         if code.word(0) == op::INFO { (code.word(2), 1 + code.word(1) as usize) } else { (0, 0) };
     let is_anchored = matches!(mode, MATCH | FULL_MATCH | MATCH_PAST_EMPTY)
         || code.word(body) == op::AT && matches!(code.word(body + 1), 0 | 2);
+    let first_test = matcher.first_test(body);
     let mut at = first;
     while at <= subject.bytes.len() {
+        if !is_anchored
+            && flags & HAS_PREFIX != 0
+            && let first @ ..128 = code.word(7)
+        {
+            let rest = &subject.bytes[at..];
+            let passed = memchr::memchr(first as u8, rest).unwrap_or(rest.len());
+            (at, matcher.steps) = (at + passed, matcher.steps + passed / BYTES_PER_STEP);
+        }
         let next = subject.after(at);
         let may_start = match next {
-            _ if is_anchored || flags & (HAS_PREFIX | HAS_SET) == 0 => true,
+            _ if is_anchored => true,
+            _ if flags & (HAS_PREFIX | HAS_SET) == 0 => {
+                first_test.is_none_or(|pc| matcher.passes(pc, at))
+            }
             None => false,
             Some((character, _)) if flags & HAS_PREFIX != 0 => character == code.word(7),
             Some((character, _)) => in_set(code, 5, character, &mut matcher.steps),

@@ -62,16 +62,10 @@ def _clamp(position, text):
     return min(max(range(position).stop, 0), len(text))
 
 
-def _finder(mode):
-    def find(self, string, pos=0, endpos=_END):
-        text = string if type(string) is self._kind else _text(self, string)
-        start = 0 if pos is 0 else _clamp(pos, text)
-        end = len(text) if endpos is _END else _clamp(endpos, text)
-        marks = _find(self._code, self._groups, text, start, end, mode)
-        return None if marks is None else _new_match((self, string, text, start, end), marks)
-
-    find.__name__ = ("match", "fullmatch", "search")[mode]
-    return find
+def _first_match(search, mode):
+    pattern, _, text, start, end = search
+    marks = _find(pattern._code, pattern._groups, text, start, end, mode)
+    return None if marks is None else _new_match(search, marks)
 
 
 def _search(self, string, pos, endpos):
@@ -134,9 +128,14 @@ class Pattern:
     groups = property(lambda self: self._groups)
     groupindex = property(lambda self: _MappingProxy(self._numbers) if self._numbers else {})
 
-    match = _finder(_MATCH)
-    fullmatch = _finder(_FULL_MATCH)
-    search = _finder(_SEARCH)
+    def match(self, string, pos=0, endpos=_END):
+        return _first_match(_search(self, string, pos, endpos), _MATCH)
+
+    def fullmatch(self, string, pos=0, endpos=_END):
+        return _first_match(_search(self, string, pos, endpos), _FULL_MATCH)
+
+    def search(self, string, pos=0, endpos=_END):
+        return _first_match(_search(self, string, pos, endpos), _SEARCH)
 
     def findall(self, string, pos=0, endpos=_END):
         search = _search(self, string, pos, endpos)

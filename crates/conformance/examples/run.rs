@@ -1,0 +1,34 @@
+//! Runs a file's top level, and then its `main` on a host in which nothing fails. It needs none of the
+//! server, so it builds quickly: `cargo run -p waypoint-conformance --example run -- FILE`.
+
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use waypoint_compiler::{BuildError, Sources, build};
+use waypoint_conformance::{Mode, World};
+use waypoint_machine::{Budget, Program};
+
+const FUEL: u64 = 3_000_000_000;
+
+fn main() -> ExitCode {
+    let file = std::env::args().nth(1).expect("a file is named");
+    match build(&Sources::at(file), Budget { fuel: FUEL, ..Budget::default() }) {
+        Ok(built) => {
+            print!("{}", built.output);
+            let program = Program::link(&built.modules).expect("a new build links");
+            if program.has_main() {
+                let world = World::run(Arc::new(program), Mode::Plain);
+                print!("{}", world.output);
+                world.failures.iter().for_each(|failure| println!("{}", failure.traceback));
+            }
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            if let BuildError::Failed { output, .. } = &error {
+                print!("{output}");
+            }
+            println!("{error}");
+            ExitCode::FAILURE
+        }
+    }
+}
