@@ -6,7 +6,6 @@ use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
 use super::cancel::still_unheard;
-use super::room::Lack;
 use crate::agent::cancellation::Cancellation::{Killed, Requested};
 use crate::agent::cancellation::Kill;
 use crate::command::{Command, LossRecoveryOrder, Once, Phase, Read, Rejection, Reply, Ticket};
@@ -24,9 +23,6 @@ const WATCHERS_MAX: usize = 4096;
 /// The limit on the answers to one write, because every replica stores the last answers of each
 /// session.
 const REMEMBERED_BYTES_MAX: usize = 1 << 20;
-
-const NO_ROOM: &str = "the place has no room for more rows, so nothing was written: delete some rows, \
-                       forget some batches, or use another place";
 
 /// A long poll: a command that waits for new output or outcomes. It is answered from the committed
 /// state, in which output and outcomes only grow, so the reply is correct even if this leader has been
@@ -345,13 +341,9 @@ impl Leader {
             );
         } else if let Some(error) = error {
             (answers, writes) = (vec![error], Vec::new());
-        } else if let Some((lack, _)) = self.lack_for_writes(context, &writes) {
+        } else if self.lack_for_writes(context, &writes).is_some() {
             // Space on a disk may come back by itself, so the client may go on trying.
-            if lack == Lack::Disk {
-                return Err(Rejection::ShortOfDisk);
-            }
-            let error = Answer::Error(waypoint_machine::Problem::ValueError, NO_ROOM.to_owned());
-            (answers, writes) = (vec![error], Vec::new());
+            return Err(Rejection::ShortOfDisk);
         }
         writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));
         if let Some(once) = once {

@@ -339,18 +339,14 @@ impl Leader {
     }
 
     /// The first table that has no room for these writes.
-    pub(super) fn lack_for_writes(
-        &self,
-        context: Context<'_>,
-        writes: &[Write],
-    ) -> Option<(Lack, Growth)> {
+    pub(super) fn lack_for_writes(&self, context: Context<'_>, writes: &[Write]) -> Option<Growth> {
         let tables = self.draft.tables();
         writes.chunk_by(|a, b| a.table == b.table).find_map(|writes| {
             let of_write =
                 |it: &Write| tables.growth_bytes(&it.table, &it.key, it.value.as_deref());
             let bytes = writes.iter().map(of_write).sum::<i64>().max(0) as u64;
             let growth = Growth::new(Holder::Table(writes[0].table.clone()), bytes);
-            Some((self.check_growth(context, &growth).err()?, growth))
+            self.check_growth(context, &growth).is_err().then_some(growth)
         })
     }
 
@@ -424,7 +420,7 @@ impl Leader {
         let growth = Growth { holder: Holder::Owner(launch.owner().into()), bytes, is_flood };
         let lacking = match self.check_step(context, launch, &growth) {
             Ok(()) if bytes <= SMALL_BYTES_MAX || !self.outruns_disk_accounts(context) => {
-                self.lack_for_writes(context, &effects.writes).map(|(_, growth)| growth)
+                self.lack_for_writes(context, &effects.writes)
             }
             _ => Some(growth.clone()),
         };
