@@ -94,9 +94,9 @@ pub fn assert_waits_harmlessly(world: &mut World) {
 }
 
 #[track_caller]
-fn assert_waits_in_little_memory(source: &str) {
+fn assert_waits_on_a_little_disk(source: &str) {
     let mut world = World::new();
-    world.room = little_memory;
+    world.room = little_disk;
     world.launch(Limits::default(), source);
     assert_waits_harmlessly(&mut world);
 }
@@ -198,7 +198,7 @@ def main():
 
 #[test]
 fn a_launch_that_keeps_adding_rows_waits() {
-    assert_waits_in_little_memory(
+    assert_waits_on_a_little_disk(
         "
 def main():
     for number in range(50):
@@ -210,7 +210,7 @@ def main():
 
 #[test]
 fn a_launch_that_keeps_adding_rows_from_another_place_waits() {
-    assert_waits_in_little_memory(
+    assert_waits_on_a_little_disk(
         "
 from waypoint import resource
 def main():
@@ -269,7 +269,7 @@ fn a_large_step_waits_while_the_nodes_are_busy_with_others() {
 #[test]
 fn a_full_place_refuses_new_rows_and_still_overwrites_and_deletes() {
     let mut world = World::new();
-    world.room = little_memory;
+    world.room = little_disk;
     let row = || Some("x".repeat(1 << 20));
     let is_done = |reply| matches!(reply, Reply::Answers(_));
     let held = (0..30).take_while(|key| is_done(write(&mut world, *key, row()))).count();
@@ -457,7 +457,11 @@ fn a_report_outlives_the_place_that_kept_its_state() {
 
 #[test]
 fn a_launch_that_is_spread_over_the_places_of_a_node_waits() {
-    for leave in ["spawn(hold, cargo)", "stock.put(str(number), cargo)"] {
+    let of_memory: fn(PlaceId, u64) -> Room = |at, bytes| little_memory(at, bytes + (2 << 20));
+    let of_disk: fn(PlaceId, u64) -> Room = |at, bytes| little_disk(at, bytes + (2 << 20));
+    for (leave, room) in
+        [("spawn(hold, cargo)", of_memory), ("stock.put(str(number), cargo)", of_disk)]
+    {
         let source = format!(
             "
 def hold(cargo):
@@ -472,7 +476,7 @@ def main():
 "
         );
         let mut world = World::new();
-        (world.room, world.shares_nodes) = (|at, bytes| little_memory(at, bytes + (2 << 20)), true);
+        (world.room, world.shares_nodes) = (room, true);
         world.launch(Limits::default(), &source);
         assert_waits_harmlessly(&mut world);
     }
@@ -583,8 +587,10 @@ fn a_state_that_a_cancel_has_not_written_again_outlives_its_leader_and_its_place
 #[test]
 fn a_large_traveller_waits_for_as_long_as_another_batch_fills_its_destination() {
     let holder = "def main():\n    cargo = bytes(12_000_000)\n    sleep(100)\n";
+    // An arrival may use the last mebibyte, which a step may not.
+    let room = |at, bytes| little_memory(at, bytes + (u64::from(at == A) << 20));
     let mut world = World::new();
-    (world.room, world.shares_nodes) = (little_memory, true);
+    (world.room, world.shares_nodes) = (room, true);
     assert_eq!(launch_as(&mut world, "@ann/batch", 0, holder), Reply::Done);
     world.launch(Limits::default(), LARGE_TRAVELLER);
     world.pass(20.0);
@@ -666,8 +672,9 @@ fn a_large_launch_waits_for_as_long_as_rows_or_results_fill_a_place_and_the_plac
         [LARGE_TRAVELLER, grower].into_iter().flat_map(|it| [(it, true), (it, false)])
     {
         let mut world = World::new();
-        (world.room, world.shares_nodes) = (little_memory, true);
-        for number in 0..12 {
+        (world.room, world.shares_nodes) =
+            (if are_rows { little_disk } else { little_memory }, true);
+        for number in 0..13 {
             match are_rows {
                 true => write(&mut world, number, Some("x".repeat(1_000_000))),
                 false => launch_as(&mut world, "other", number, "def main(): return 'x' * 10**6"),
@@ -682,7 +689,7 @@ fn a_large_launch_waits_for_as_long_as_rows_or_results_fill_a_place_and_the_plac
         assert!(
             matches!(reply, Reply::View(it) if matches!(*it, View::Waits { is_short_of_room: true, .. }))
         );
-        (0..12).for_each(|number| _ = write(&mut world, number, None));
+        (0..13).for_each(|number| _ = write(&mut world, number, None));
         assert_eq!(world.ask(A, Command::Forget("other".into())), Reply::Done);
         assert_eq!(result(&world.finish()), json!(null));
     }
