@@ -17,7 +17,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
 from disks import COURIER, MB, Mains, Site, SmallDisks, deletes, peak_mb, run, stock
-from harness import Background, main, random_route, require, require_all_done, seeded, wait_until
+from harness import Background, main, random_route, require, require_all_done, seeded, to_lines, wait_until
 from stage import run_cases
 
 Rows = dict[tuple[str, str], str]
@@ -146,7 +146,7 @@ def carry(site: Site, agents: int, size: int) -> None:
         {"id": f"a{it}", "place": start, "args": [f"a{it}", random_route(rng, site.places, start, 4), size, False]}
         for it, start in enumerate(starts)
     ]
-    site.launch(COURIER, "b", launches)
+    site.command("launch", COURIER, "--batch", "b", stdin=to_lines(launches), timeout_s=60 + agents)
     outcomes = site.results("b", timeout_s=60 + agents)
     require_all_done(outcomes, [it["id"] for it in launches])
     require(all(it["result"][1] for it in outcomes.values()), "a cargo has changed")

@@ -22,7 +22,10 @@ const CACHE_FRACTION: u64 = 8;
 const CACHE_BYTES_MIN: u64 = 16 << 20;
 /// A node flushes once its changes take this part of its memory. It may hold a few times as much meanwhile.
 const FLUSH_FRACTION: u64 = 24;
-const FLUSH_BYTES_MIN: usize = 16 << 20;
+/// The parts that it may use for entries that followers lack, and for writes that wait for a sync.
+const RETAINED_FRACTION: u64 = 6;
+const UNSYNCED_FRACTION: u64 = 16;
+const PART_BYTES_MIN: usize = 16 << 20;
 
 /// Returns the most memory that one agent may use on this host. The result is never less than the
 /// default budget, so a program that stays within that budget behaves the same on every host.
@@ -67,11 +70,14 @@ fn divide_bytes(host_bytes: u64, settings: Settings, nodes: u64, cache: Option<u
     // gibibytes however many there are.
     let node_bytes = (host_bytes / nodes).max(host_bytes.min(ASSUMED_HOST_BYTES));
     let extra_cache_bytes = cache_bytes.saturating_sub(usual_cache_bytes).min(node_bytes / 2);
-    let flush_bytes = (host_bytes / nodes / FLUSH_FRACTION) as usize;
+    let part =
+        |fraction, most| ((host_bytes / nodes / fraction) as usize).clamp(PART_BYTES_MIN, most);
     Settings {
         memory_bytes: Some(node_bytes - extra_cache_bytes),
         cache_bytes,
-        flush_bytes: flush_bytes.clamp(FLUSH_BYTES_MIN, settings.flush_bytes),
+        flush_bytes: part(FLUSH_FRACTION, settings.flush_bytes),
+        retained_bytes_max: part(RETAINED_FRACTION, settings.retained_bytes_max),
+        unsynced_bytes_max: part(UNSYNCED_FRACTION, settings.unsynced_bytes_max),
         ..settings
     }
 }
