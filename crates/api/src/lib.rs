@@ -55,8 +55,8 @@ pub use retire::{Retire, Retirement};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{Answer, Answers, Once, Operation, Row, RowPage, Session, Transaction};
 pub use token::{
-    DEFAULT_CEILINGS, Grant, ListedToken, RevokedToken, Spread, Tokens, full_batch_name,
-    owner_of_batch,
+    AuditEntry, AuditLog, DEFAULT_CEILINGS, Grant, ListedToken, RevokedToken, Role, Spread, Tokens,
+    full_batch_name, owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
 pub use waypoint_place::{Cause, Resource, Tracing};

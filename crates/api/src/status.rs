@@ -19,6 +19,9 @@ pub struct Status {
     /// The cluster was restored from a backup, and runs no agent until `waypoint cluster resume`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub paused: bool,
+    /// An operator's token that every node once held is still valid. `waypoint token rotate` replaces it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub token_exposed: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

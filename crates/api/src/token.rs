@@ -2,12 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+pub use waypoint_map::Role;
 
 use super::{Code, Limits, Problem, check_name};
 
 const OWNER_BYTES_MAX: usize = 32;
 /// Each hop of an owner's agents carries the names.
 const TABLES_MAX: usize = 32;
+const LABEL_BYTES_MAX: usize = 200;
 
 /// The default ceilings allow a step of some seconds, and an agent that fits in an ordinary host's
 /// memory.
@@ -18,7 +20,7 @@ pub const DEFAULT_CEILINGS: waypoint_place::Limits = waypoint_place::Limits {
     mailbox: 1_000_000,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Grant {
     #[schema(pattern = "^[A-Za-z0-9_-]{1,32}$")]
@@ -29,6 +31,13 @@ pub struct Grant {
     /// The largest budget that a launch made with this token may have. What is left out has its default.
     #[serde(default)]
     pub ceilings: Limits,
+    #[serde(default)]
+    #[schema(value_type = String, pattern = "^(owner|reader|metrics|operator)$")]
+    pub role: Role,
+    /// In seconds since 1970. Without it the token lasts until it is revoked.
+    pub expires_at: Option<u64>,
+    /// Says what it is for.
+    pub label: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -38,6 +47,32 @@ pub struct ListedToken {
     pub owner: String,
     pub tables: Option<Vec<String>>,
     pub ceilings: Limits,
+    #[schema(value_type = String, pattern = "^(owner|reader|metrics|operator)$")]
+    pub role: Role,
+    pub expires_at: Option<u64>,
+    pub label: Option<String>,
+}
+
+/// A request that changed something, or dumped a table.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AuditEntry {
+    /// As RFC 3339, by the node's clock.
+    pub time: String,
+    pub node: String,
+    /// The token's hash.
+    pub token: String,
+    pub owner: String,
+    #[schema(value_type = String, pattern = "^(owner|reader|metrics|operator)$")]
+    pub role: Role,
+    pub label: Option<String>,
+    pub request: String,
+    /// The HTTP status of the answer, if that was recorded.
+    pub status: Option<u16>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct AuditLog {
+    pub entries: Vec<AuditEntry>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -68,6 +103,15 @@ impl Grant {
         if !(1..=OWNER_BYTES_MAX).contains(&self.owner.len()) || !self.owner.bytes().all(is_plain) {
             let message =
                 format!("an owner's name is 1 to {OWNER_BYTES_MAX} letters, digits, `-` or `_`");
+            return Err(Problem::new(Code::Invalid, message));
+        }
+        if self.label.as_ref().is_some_and(|label| label.len() > LABEL_BYTES_MAX) {
+            let message = format!("a label may have {LABEL_BYTES_MAX} bytes at most");
+            return Err(Problem::new(Code::Invalid, message));
+        }
+        let is_limited = self.tables.is_some() || self.ceilings != Limits::default();
+        if is_limited && !self.role.has_batches() {
+            let message = "only the token of an owner or a reader can have tables or ceilings";
             return Err(Problem::new(Code::Invalid, message));
         }
         let tables = self.tables.as_deref().unwrap_or_default();

@@ -51,9 +51,7 @@ impl ClusterOption {
         &self,
         work: impl AsyncFnOnce(Client) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let unnamed = "no cluster is named: give --cluster DIR, or set WAYPOINT_CLUSTER. \
-                       `waypoint cluster up DIR` starts one";
-        let directory = self.directory().ok_or_else(|| Error::Input(unnamed.to_owned()))?;
+        let directory = self.required_directory()?;
         block_on(async {
             let client = connect_as(directory, self.token()?).await?;
             client.found_if_nodes_are_up().await?;
@@ -62,6 +60,12 @@ impl ClusterOption {
                 outcome = work(client.clone()) => outcome,
             }
         })
+    }
+
+    pub fn required_directory(&self) -> Result<&Path, Error> {
+        let unnamed = "no cluster is named: give --cluster DIR, or set WAYPOINT_CLUSTER. \
+                       `waypoint cluster up DIR` starts one";
+        self.directory().ok_or_else(|| Error::Input(unnamed.to_owned()))
     }
 }
 

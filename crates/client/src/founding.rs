@@ -10,7 +10,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::stream::{self, StreamExt};
 use hyper::Method;
 use tokio::time::{Instant, sleep, timeout};
-use waypoint_config::{Cluster, Ticket};
+use waypoint_config::{Cluster, Ticket, Token};
 use waypoint_map::{ClusterMap, METADATA_GROUP, NodeId};
 
 use crate::api::{Found, Founding};
@@ -80,17 +80,18 @@ impl Client {
     /// Returns whether the cluster has been founded.
     async fn try_founding(&self, cluster: &Cluster) -> Result<bool> {
         let late_at = Instant::now() + LATE_NODES_WAIT;
+        let signed = &cluster.sign(&self.token)?;
         loop {
             match cluster.ticket()? {
                 None => return Ok(true),
                 Some(Ticket::Used(map)) => {
-                    let answers = self.offer_first_map(Some(&map)).await;
+                    let answers = self.offer_first_map(signed, Some(&map)).await;
                     let has_it = |node| answers.get(&node).is_some_and(|it| it.founded);
                     return Ok(map.configuration(METADATA_GROUP).is_quorum(has_it));
                 }
                 Some(Ticket::Unused) => {}
             }
-            let answers = self.offer_first_map(None).await;
+            let answers = self.offer_first_map(signed, None).await;
             if answers.values().any(|answer| answer.founded) {
                 // Unless another command has just used the ticket, it has come back with an image of this machine.
                 if let Some(Ticket::Unused) = cluster.ticket()? {
@@ -100,7 +101,8 @@ impl Client {
             }
             let disks = answers.iter().filter_map(|(node, it)| Some((*node, it.disk?))).collect();
             match cluster.map().founded_on(&disks) {
-                Some(map) if disks.len() == map.nodes.len() || late_at <= Instant::now() => {
+                Some(mut map) if disks.len() == map.nodes.len() || late_at <= Instant::now() => {
+                    map.access.add_operator(self.token.hash());
                     cluster.use_ticket(map)?
                 }
                 None if disks.len() == answers.len() || late_at <= Instant::now() => {
@@ -112,9 +114,14 @@ impl Client {
     }
 
     /// Asks every node once, and returns the answers.
-    async fn offer_first_map(&self, map: Option<&ClusterMap>) -> BTreeMap<NodeId, Founding> {
+    async fn offer_first_map(
+        &self,
+        signed: &Token,
+        map: Option<&ClusterMap>,
+    ) -> BTreeMap<NodeId, Founding> {
         let map = map.map(|map| BASE64_STANDARD.encode(map.encode()));
-        let request = &Request::new(Method::POST, &["founding"]).with(&Found { map });
+        let request = Request::new(Method::POST, &["founding"]).with(&Found { map });
+        let request = &Request { token: Some(signed.clone()), ..request };
         let ask = |node| async move {
             let asking =
                 async { self.nodes.exchange(node, request, NODE_TIMEOUT).await?.whole().await };

@@ -7,97 +7,30 @@
 
 use std::time::Duration;
 
-use serde::de::IgnoredAny;
 use tokio::time::{Instant, sleep};
 use waypoint_map::{ClusterMap, Membership};
 
-use crate::api::{Code, NodeStatus, Status, name_some};
-use crate::{Client, Error, Result};
+use crate::api::{NodeStatus, Status, name_some};
+use crate::{Client, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// How long to wait for a node that may take a token which all the others refuse. It may be gone for good.
-const REFUSED_TIME_MAX: Duration = Duration::from_secs(60);
 /// The wait is reported only after this time, by which an ordinary restart has finished.
 const REPORT_AFTER: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Returns once any one node could be stopped, with the status that showed it.
     pub async fn wait_until_healthy(&self) -> Result<Status> {
-        let (started, mut refused_since) = (Instant::now(), None);
+        let started = Instant::now();
         loop {
-            let status = match self.status().await {
-                Err(error)
-                    if is_wrong_token(&error)
-                        && refused_since.get_or_insert_with(Instant::now).elapsed()
-                            < REFUSED_TIME_MAX
-                        && !self.do_all_nodes_refuse().await =>
-                {
-                    self.report_waiting(
-                        "a node that takes the token, which those that are up do not",
-                    );
-                    sleep(POLL_INTERVAL).await;
-                    continue;
-                }
-                status => status?,
-            };
-            refused_since = None;
+            let status = self.status().await?;
             match describe_problem(&status).or(unfinished_change(&self.map().await)) {
                 Some(_) if started.elapsed() < REPORT_AFTER => {}
                 Some(awaited) => self.report_waiting(&awaited),
-                None => match self.wait_for_service().await {
-                    // While the token is being replaced, only some nodes take it. If none does, the
-                    // next request for the status fails.
-                    Err(error) if is_wrong_token(&error) => {
-                        if self.is_ready_at_any_node().await {
-                            return Ok(status);
-                        }
-                    }
-                    served => return served.map(|()| status),
-                },
+                None => return self.wait_for_service().await.map(|()| status),
             }
             sleep(POLL_INTERVAL).await;
         }
     }
-
-    /// Like `wait_for_service`, but a token that is being replaced needs only one node that takes it.
-    pub async fn wait_for_service_at_any_node(&self) -> Result<()> {
-        loop {
-            match self.wait_for_service().await {
-                Err(error) if is_wrong_token(&error) => {
-                    if self.is_ready_at_any_node().await {
-                        return Ok(());
-                    }
-                    // This fails unless some node takes the token.
-                    self.status().await?;
-                }
-                served => return served,
-            }
-            sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    /// The first node to get a new token may still be starting.
-    async fn do_all_nodes_refuse(&self) -> bool {
-        for node in self.nodes.shuffled() {
-            if self.ask::<IgnoredAny>(node, "health").await.is_ok() {
-                return false;
-            }
-        }
-        true
-    }
-
-    async fn is_ready_at_any_node(&self) -> bool {
-        for node in self.nodes.shuffled() {
-            if let Ok(Some(IgnoredAny)) = self.ask(node, "ready").await {
-                return true;
-            }
-        }
-        false
-    }
-}
-
-fn is_wrong_token(error: &Error) -> bool {
-    error.code() == Some(Code::Unauthorized)
 }
 
 /// Describes what the cluster is waiting for, if anything. Causes are checked before their effects.

@@ -77,9 +77,10 @@ impl Client {
     pub async fn connect_as(cluster_dir: impl AsRef<Path>, token: Option<Token>) -> Result<Client> {
         let cluster = Cluster::open(cluster_dir.as_ref())?;
         let token = token.map_or_else(|| cluster.token(), Ok)?;
+        let is_directorys = cluster.token().is_ok_and(|it| it.hash() == token.hash());
         Ok(Client {
             nodes: Arc::new(Nodes::new(&cluster, &token)?),
-            ticket_holder: Arc::new(token.owner().is_none().then_some(cluster).into()),
+            ticket_holder: Arc::new(is_directorys.then_some(cluster).into()),
             on_loading: Arc::new(|_| ()),
             token: Arc::new(token),
             sessions: Arc::default(),

@@ -65,7 +65,7 @@ pub struct Nodes {
     /// The HTTP client. It connects directly, and ignores any proxies that the environment names.
     http: Http<HttpsConnector<HttpConnector>, Full<Bytes>>,
     cluster: String,
-    authorization: String,
+    token: Token,
     /// The names of the nodes that were removed before this client began, whatever its map says.
     removed: tokio::sync::OnceCell<BTreeSet<String>>,
     health: Mutex<HashMap<NodeId, Health>>,
@@ -102,7 +102,7 @@ impl Nodes {
         Ok(Nodes {
             http: connection_pool(cluster.http_client_tls()?),
             cluster: cluster.id().to_string(),
-            authorization: format!("Bearer {}", token.expose()),
+            token: token.clone(),
             removed: Default::default(),
             health: Mutex::default(),
             is_found: AtomicBool::new(false),
@@ -279,10 +279,11 @@ impl Nodes {
             return Err(RetryReason::Silent("it has been removed".to_owned()));
         }
         let origin = &self.map_cache().origins[node.0 as usize];
+        let token = request.token.as_ref().unwrap_or(&self.token);
         let request = hyper::Request::builder()
             .method(&request.method)
             .uri(format!("{origin}{}", request.path))
-            .header(AUTHORIZATION, &self.authorization)
+            .header(AUTHORIZATION, format!("Bearer {}", token.expose()))
             .header(CLUSTER_HEADER, &self.cluster)
             .header(NODES_HEADER, self.map_cache().origins.len())
             .header(PROTOCOL_HEADER, u16::from(PROTOCOL_VERSION))

@@ -21,6 +21,8 @@ pub struct Request {
     pub method: Method,
     pub path: String,
     pub body: Bytes,
+    /// In place of the client's own.
+    pub token: Option<waypoint_config::Token>,
 }
 
 /// Why one attempt failed.
@@ -47,7 +49,7 @@ impl Request {
             path.push('/');
             path.extend(utf8_percent_encode(segment, NON_ALPHANUMERIC));
         }
-        Request { method, path, body: Bytes::new() }
+        Request { method, path, body: Bytes::new(), token: None }
     }
 
     pub fn with(self, body: &impl Serialize) -> Request {

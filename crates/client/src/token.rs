@@ -1,30 +1,33 @@
-//! Granting and revoking owners' tokens. The secret is drawn here, and only its hash is sent, so a
+//! Granting and revoking tokens. The secret is drawn here, and only its hash is sent, so a
 //! grant can be repeated like any other request.
 
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use hyper::Method;
 use tokio::time::{Instant, sleep};
 use waypoint_config::Token;
 
-use crate::api::{Grant, Spread, Tokens};
-use crate::request::Request;
+use crate::api::{AuditEntry, AuditLog, Grant, Spread, Tokens};
+use crate::request::{Request, RetryReason};
 use crate::route::Route;
 use crate::{Client, Result};
 
 /// For so long a revocation is repeated, so that a node that is only slow does not count as down.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
+const AUDIT_REQUESTS_MAX: usize = 16;
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Client {
-    /// Generates an owner's token. The cluster does not accept it until it is granted.
+    /// Generates a token. The cluster does not accept it until it is granted.
     pub fn draw_token(&self, grant: &Grant) -> Result<Token> {
         grant.check()?;
-        Ok(self.token.issue(&grant.owner)?)
+        Ok(Token::draw(self.nodes.cluster(), grant.role.has_batches().then_some(&grant.owner))?)
     }
 
     pub async fn grant_token(&self, token: &Token, grant: &Grant) -> Result<Spread> {
-        let hash = blake3::Hash::from(token.hash().0).to_hex();
+        let hash = token.hash_text();
         let request = Request::new(Method::PUT, &["tokens", &hash]).with(grant);
         self.call(&mut Route::anywhere(), &request).await
     }
@@ -32,6 +35,28 @@ impl Client {
     /// Lists the tokens that are currently valid, and those that have been revoked.
     pub async fn tokens(&self) -> Result<Tokens> {
         self.call(&mut Route::anywhere(), &Request::new(Method::GET, &["tokens"])).await
+    }
+
+    /// Every node's audit log in the order of time, and the names of the nodes that did not give theirs.
+    pub async fn audit_log(&self) -> Result<(Vec<AuditEntry>, Vec<String>)> {
+        self.refresh_map().await;
+        let (map, request) = (self.nodes.map_cache(), Request::new(Method::GET, &["audit"]));
+        let removed = map.map.removed();
+        let fetch =
+            async |node| self.nodes.send(node, &request, AUDIT_TIMEOUT).await?.whole().await;
+        let nodes = stream::iter(map.map.node_ids().filter(|node| !removed.contains(node)));
+        let mut logs =
+            nodes.map(async |node| (node, fetch(node).await)).buffered(AUDIT_REQUESTS_MAX);
+        let (mut all, mut silent) = (Vec::new(), Vec::new());
+        while let Some((node, log)) = logs.next().await {
+            match log {
+                Ok(AuditLog { entries }) => all.extend(entries),
+                Err(RetryReason::Refused(it)) if !it.code.is_transient() => return Err(it.into()),
+                Err(_) => silent.push(node.to_string()),
+            }
+        }
+        all.sort_by(|a, b| a.time.cmp(&b.time));
+        Ok((all, silent))
     }
 
     /// Revokes the tokens, and returns once every node refuses them. If some nodes do not confirm

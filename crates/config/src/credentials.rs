@@ -1,5 +1,6 @@
 //! Makes a cluster's secrets: its certificate authority, a certificate for each node, and a token.
 
+use std::path::Path;
 use std::thread;
 
 use rcgen::{
@@ -22,19 +23,23 @@ pub(crate) fn random_bits() -> Result<u128, Error> {
 }
 
 pub(crate) fn write(layout: &Layout, id: ClusterId, map: &ClusterMap) -> Result<(), Error> {
-    Token::for_operator()?.write(&layout.token())?;
+    Token::draw(&id.to_string(), None)?.write(&layout.token())?;
     write_nodes(layout, &write_authority(layout, id)?, map)?;
     files::sync_directory(&layout.credentials())
 }
 
 /// Issues the certificate of a node that is added after `init`.
 pub(crate) fn issue(layout: &Layout, id: ClusterId, node: NodeId, host: &str) -> Result<(), Error> {
-    let key = KeyPair::from_pem(&String::from_utf8_lossy(&files::read(&layout.authority_key())?))?;
+    let key = read_key(&layout.authority_key())?;
     write_node(layout, &Issuer::new(authority_params(id)?, key), node, host)?;
     files::sync_directory(&layout.credentials())
 }
 
-fn authority_params(id: ClusterId) -> Result<CertificateParams, Error> {
+pub(crate) fn read_key(path: &Path) -> Result<KeyPair, Error> {
+    Ok(KeyPair::from_pem(&String::from_utf8_lossy(&files::read(path)?))?)
+}
+
+pub(crate) fn authority_params(id: ClusterId) -> Result<CertificateParams, Error> {
     let mut params = timeless_params(format!("Waypoint cluster {id}"), Vec::new())?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
@@ -65,14 +70,22 @@ fn write_nodes(
     })
 }
 
-/// Writes a node's certificate and key. Peers check the node's own name in the certificate. The
-/// host's name is there for outside clients, such as `curl`.
 fn write_node(
     layout: &Layout,
     authority: &Issuer<'_, KeyPair>,
     node: NodeId,
     host: &str,
 ) -> Result<(), Error> {
+    files::create(&layout.identity(node), SECRET, &new_identity(authority, node, host)?)
+}
+
+/// A node's certificate and key. Peers check the node's own name in the certificate. The host's name is
+/// there for outside clients, such as `curl`.
+pub(crate) fn new_identity(
+    authority: &Issuer<'_, KeyPair>,
+    node: NodeId,
+    host: &str,
+) -> Result<String, Error> {
     let mut names = vec![tls::node_name(node), host.to_owned()];
     names.extend(["localhost", "127.0.0.1"].into_iter().filter(|n| *n != host).map(String::from));
     let mut params = timeless_params(tls::node_name(node), names)?;
@@ -81,13 +94,12 @@ fn write_node(
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     params.use_authority_key_identifier_extension = true;
     let key = generate_key()?;
-    let pem = params.signed_by(&key, authority)?.pem() + &key.serialize_pem();
-    files::create(&layout.identity(node), SECRET, &pem)
+    Ok(params.signed_by(&key, authority)?.pem() + &key.serialize_pem())
 }
 
 /// Uses P-256, which browsers accept. The default, P-384, makes every handshake several times
 /// slower.
-fn generate_key() -> Result<KeyPair, Error> {
+pub(crate) fn generate_key() -> Result<KeyPair, Error> {
     Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
 

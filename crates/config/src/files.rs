@@ -35,6 +35,10 @@ impl Layout {
         self.credentials().join("ca.key")
     }
 
+    pub(crate) fn next_authority_key(&self) -> PathBuf {
+        self.credentials().join("next-ca.key")
+    }
+
     pub(crate) fn identity(&self, node: NodeId) -> PathBuf {
         self.credentials().join(format!("{node}.pem"))
     }

@@ -3,9 +3,9 @@
 //! ```text
 //! DIR/cluster.json                   the cluster's id, and a map to start from
 //! DIR/credentials/ca.pem             the certificate that nodes and clients trust
-//! DIR/credentials/ca.key             secret: signs the nodes' certificates
+//! DIR/credentials/ca.key             secret: signs the nodes' certificates, and can issue an operator's token
 //! DIR/credentials/n0.pem, n1.pem, …  secret: each node's certificate and key
-//! DIR/credentials/operator.token     secret: the bearer token of the HTTP API
+//! DIR/credentials/operator.token     secret: the operator's bearer token, which no node needs
 //! DIR/credentials/founding.ticket    lets the first command found the cluster, and is then deleted
 //! DIR/restore/                       a backup, until a restored cluster has loaded it
 //! DIR/waypoint.toml                  optional: the operator's settings, which the server reads
@@ -18,6 +18,7 @@
 //! its own, needs only `cluster.json` and `ca.pem`.
 
 mod address;
+mod authority;
 mod backup;
 mod cluster;
 mod credentials;
@@ -30,6 +31,7 @@ mod tls;
 mod token;
 
 pub use address::is_loopback;
+pub use authority::Authorities;
 pub use backup::{Backup, BackupFile, BackupWriter, FileWriter, Part};
 pub use cluster::{Cluster, ClusterId};
 pub use error::Error;

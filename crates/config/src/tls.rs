@@ -83,10 +83,10 @@ impl Cluster {
 
     fn roots(&self) -> Result<Arc<RootCertStore>, Error> {
         let path = self.layout.authority_certificate();
-        let certificate = CertificateDer::from_pem_slice(&files::read(&path)?)
-            .map_err(|error| Error::damaged(&path, error))?;
         let mut roots = RootCertStore::empty();
-        roots.add(certificate).map_err(|error| Error::damaged(&path, error))?;
+        for certificate in self.authorities()?.0 {
+            roots.add(certificate).map_err(|error| Error::damaged(&path, error))?;
+        }
         Ok(Arc::new(roots))
     }
 

@@ -1,16 +1,13 @@
-//! Bearer tokens: the operator's, and the ones that the operator issues to owners.
+//! Bearer tokens. The cluster stores only their hashes.
 //!
-//! An owner's token has the form `OWNER.SECRET.MARK`, and the cluster stores only its hash. The
-//! owner's name lets a client compute the full names of its batches, and so their registrars. The
-//! mark is a signature made with the hash of the operator's token.
-//! It grants nothing, but it lets a node with
-//! an old map recognise a new token, and tell the client to try another node instead of rejecting
-//! the token.
+//! An owner's token begins with `OWNER.`, which lets a client compute the full names of its batches, and so
+//! their registrars. Every token ends with a *mark*, which is a checksum of the rest and of the cluster's id.
+//! That grants nothing, but it lets a node with an old map recognise a new token, and tell the client to try
+//! another node instead of rejecting it.
 
 use std::fmt;
 use std::path::Path;
 
-use subtle::ConstantTimeEq;
 use waypoint_map::TokenHash;
 
 use crate::Error;
@@ -22,7 +19,7 @@ const JOINT: &str = "~then~";
 
 /// A bearer token. Its `Debug` output is hidden, so that it is not logged by accident.
 #[derive(Clone)]
-pub struct Token(String);
+pub struct Token(pub(crate) String);
 
 impl Token {
     /// Returns `None` unless the text is valid in an HTTP header.
@@ -32,16 +29,21 @@ impl Token {
         is_sound.then(|| Token(text.to_owned()))
     }
 
-    pub(crate) fn for_operator() -> Result<Token, Error> {
-        Ok(Token(format!("{:032x}{:032x}", random_bits()?, random_bits()?)))
+    /// A new token, which the cluster does not accept until it has been given the hash.
+    pub fn draw(cluster: &str, owner: Option<&str>) -> Result<Token, Error> {
+        let secret = match owner {
+            Some(owner) => format!("{owner}.{:032x}.", random_bits()?),
+            None => format!("{:032x}{:016x}", random_bits()?, random_bits()? as u64),
+        };
+        Ok(Token(format!("{secret}{}", mark(cluster, &secret))))
     }
 
     /// The operator's token joined with a new one, unless it is such a pair already. A node accepts a pair if it
     /// accepts either half, so a replacement that is interrupted locks nobody out.
-    pub fn with_successor(&self) -> Result<Token, Error> {
+    pub fn with_successor(&self, cluster: &str) -> Result<Token, Error> {
         match self.0.contains(JOINT) {
             true => Ok(self.clone()),
-            false => Ok(Token([&*self.0, JOINT, &Token::for_operator()?.0].concat())),
+            false => Ok(Token([&*self.0, JOINT, &Token::draw(cluster, None)?.0].concat())),
         }
     }
 
@@ -51,22 +53,17 @@ impl Token {
         (Token(old.to_owned()), Token(new.to_owned()))
     }
 
-    pub fn has_hash(&self, hash: TokenHash) -> bool {
-        let (old, new) = self.halves();
-        (old.hash().0.ct_eq(&hash.0) | new.hash().0.ct_eq(&hash.0)).into()
-    }
-
     pub fn expose(&self) -> &str {
         &self.0
     }
 
-    /// Compares in constant time, so that the timing does not reveal where the tokens differ.
-    pub fn matches(&self, offered: &str) -> bool {
-        self.0.as_bytes().ct_eq(offered.as_bytes()).into()
-    }
-
     pub fn hash(&self) -> TokenHash {
         TokenHash(blake3::hash(self.0.as_bytes()).into())
+    }
+
+    /// The hash as the API writes it.
+    pub fn hash_text(&self) -> String {
+        hex::encode(self.hash().0)
     }
 
     /// The owner that the token names, unverified, or `None` for the operator's token.
@@ -74,15 +71,9 @@ impl Token {
         self.0.split_once('.').map(|(owner, _)| owner)
     }
 
-    /// Makes a new owner's token, which the cluster does not accept until it has been given the
-    /// hash.
-    pub fn issue(&self, owner: &str) -> Result<Token, Error> {
-        let secret = format!("{owner}.{:032x}", random_bits()?);
-        Ok(Token(format!("{secret}.{}", mark(self.halves().1.hash(), &secret).0)))
-    }
-
-    pub fn is_issued_by(&self, operator: TokenHash) -> bool {
-        self.0.rsplit_once('.').is_some_and(|(secret, given)| mark(operator, secret).matches(given))
+    pub fn was_drawn_for(&self, cluster: &str) -> bool {
+        let (secret, given) = self.0.split_at(self.0.len().saturating_sub(MARK_DIGITS));
+        mark(cluster, secret) == given
     }
 
     /// Writes the token to a new file that only the current user can read.
@@ -91,8 +82,8 @@ impl Token {
     }
 }
 
-fn mark(operator: TokenHash, secret: &str) -> Token {
-    Token(blake3::keyed_hash(&operator.0, secret.as_bytes()).to_hex()[..MARK_DIGITS].to_owned())
+fn mark(cluster: &str, secret: &str) -> String {
+    blake3::hash([cluster, secret].concat().as_bytes()).to_hex()[..MARK_DIGITS].to_owned()
 }
 
 impl fmt::Debug for Token {

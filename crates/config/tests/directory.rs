@@ -56,7 +56,7 @@ fn secrets_are_private() {
         let metadata = fs::metadata(dir.path().join("credentials").join(name)).unwrap();
         assert_eq!(metadata.permissions().mode() & 0o777, 0o600, "{name}");
     }
-    assert!(token.matches(token.expose()) && !token.matches(""));
+    assert!(!token.was_drawn_for("another cluster"));
     assert!(!format!("{token:?}").contains(token.expose()));
 }
 

@@ -1,6 +1,6 @@
-//! Who may use the cluster, besides its operator.
+//! Who may use the cluster.
 //!
-//! The map lists the hash of every owner's token, so any node can check one without asking another.
+//! The map lists the hash of every token, so any node can check one without asking another.
 //! A revoked token stays listed: a late copy of the edit that granted it then finds nothing to do.
 
 use std::fmt;
@@ -11,6 +11,10 @@ use waypoint_place::{Limits, Name};
 /// The most tokens that can ever be granted, counting revoked ones. The limit bounds the size of the
 /// map, which every node receives in full at each change.
 const TOKENS_MAX: usize = 8192;
+/// The name in an operator's token, unless it is given another.
+pub const OPERATOR: &str = "operator";
+/// For a token that needs no seals.
+const NO_KEY: SealKey = SealKey([0; 32]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenHash(pub [u8; 32]);
@@ -27,20 +31,37 @@ pub struct Owner {
     pub tables: Option<Vec<Name>>,
     /// The largest budget that a launch made with this token may have.
     pub ceilings: Limits,
+    pub terms: TokenTerms,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenTerms {
+    pub role: Role,
+    /// In seconds since 1970, by the clock of the node that is asked.
+    pub expires_at: Option<u64>,
+    pub label: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Uses its own batches, and its tables.
+    #[default]
+    Owner,
+    /// Sees what its owner sees, and changes nothing.
+    Reader,
+    /// Reads the metrics.
+    Metrics,
+    /// May do anything.
+    Operator,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     pub grants: Vec<Grant>,
+    /// The operator's token from release 0.1.0, of which every node held a copy.
     #[serde(default)]
-    pub operator: Option<Succession>,
-}
-
-/// A node whose file has the operator's `old` token accepts the `new` one in its place.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Succession {
-    pub old: TokenHash,
-    pub new: TokenHash,
+    pub adopted: Option<TokenHash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +80,8 @@ pub enum AccessEdit {
     /// The key is used only if this is the owner's first token.
     Grant(TokenHash, Owner, SealKey),
     Revoke(TokenHash),
+    /// Makes this the operator's token, unless there is one.
+    Adopt(TokenHash),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,6 +96,8 @@ pub enum AccessError {
     OtherTables,
     #[error("the cluster has granted {TOKENS_MAX} tokens, which is the most that it can list")]
     TooMany,
+    #[error("this is the operator's last token, so create another first")]
+    LastOperator,
 }
 
 impl Access {
@@ -82,22 +107,58 @@ impl Access {
         self.grants.iter().find(|grant| grant.hash == hash)
     }
 
-    /// The operator's token, at a node whose file has this one.
-    pub fn operators(&self, in_file: TokenHash) -> TokenHash {
-        self.operator.filter(|it| it.old == in_file).map_or(in_file, |it| it.new)
+    /// Only a cluster that has just been upgraded lacks one.
+    pub fn has_an_operator(&self) -> bool {
+        self.operators().next().is_some()
     }
 
-    pub(super) fn replace_all(&mut self, succession: Succession) {
+    pub fn is_adopted_token_valid(&self) -> bool {
+        self.operators().any(|hash| Some(hash) == self.adopted)
+    }
+
+    /// As any of its valid tokens describes it.
+    pub fn owner_named(&self, name: &str) -> Option<&Owner> {
+        let mut owners = self.grants.iter().filter_map(|grant| grant.owner.as_ref());
+        owners.find(|owner| *owner.name == *name && owner.terms.role.has_batches())
+    }
+
+    /// Leaves only this token valid, as the operator's.
+    pub fn replace_all(&mut self, operator: TokenHash) -> Result<(), AccessError> {
+        self.find(operator).map_or(Ok(()), |_| Err(AccessError::Taken))?;
         self.grants.iter_mut().for_each(|grant| grant.owner = None);
-        self.operator = Some(succession);
+        self.add_operator(operator);
+        Ok(())
+    }
+
+    pub fn add_operator(&mut self, hash: TokenHash) {
+        let owner = Some(Owner::new(OPERATOR, Role::Operator));
+        self.grants.push(Grant { hash, owner, holder: OPERATOR.into(), seal_key: NO_KEY });
+    }
+
+    fn operators(&self) -> impl Iterator<Item = TokenHash> {
+        let is_operator = |it: &Owner| it.terms.role == Role::Operator;
+        self.grants
+            .iter()
+            .filter(move |it| it.owner.as_ref().is_some_and(is_operator))
+            .map(|it| it.hash)
     }
 
     pub(super) fn edit(&mut self, edit: &AccessEdit) -> Result<(), AccessError> {
         match edit {
             AccessEdit::Grant(hash, owner, key) => self.grant(*hash, owner, *key),
             AccessEdit::Revoke(hash) => {
+                if self.operators().eq([*hash]) {
+                    return Err(AccessError::LastOperator);
+                }
                 let grant = self.grants.iter_mut().find(|grant| grant.hash == *hash);
                 grant.ok_or(AccessError::UnknownToken)?.owner = None;
+                Ok(())
+            }
+            AccessEdit::Adopt(hash) => {
+                if !self.has_an_operator() {
+                    self.add_operator(*hash);
+                    self.adopted = Some(*hash);
+                }
                 Ok(())
             }
         }
@@ -107,22 +168,33 @@ impl Access {
         if let Some(grant) = self.find(hash) {
             return (grant.owner.as_ref() == Some(owner)).then_some(()).ok_or(AccessError::Taken);
         }
-        let mut owners = self.grants.iter().filter_map(|grant| grant.owner.as_ref());
-        if owners.any(|other| other.name == owner.name && other.tables != owner.tables) {
+        let other = self.owner_named(&owner.name).filter(|_| owner.terms.role.has_batches());
+        if other.is_some_and(|other| other.tables != owner.tables) {
             return Err(AccessError::OtherTables);
         }
-        if self.grants.len() >= TOKENS_MAX {
+        if self.grants.len() >= TOKENS_MAX && owner.terms.role != Role::Operator {
             return Err(AccessError::TooMany);
         }
         let holder = owner.name.clone();
-        let earlier = self.grants.iter().find(|grant| grant.holder == holder);
+        let earlier = self.grants.iter().find(|it| it.holder == holder && it.seal_key != NO_KEY);
         let seal_key = earlier.map_or(key, |grant| grant.seal_key);
         self.grants.push(Grant { hash, owner: Some(owner.clone()), holder, seal_key });
         Ok(())
     }
 }
 
+impl Role {
+    pub fn has_batches(self) -> bool {
+        matches!(self, Role::Owner | Role::Reader)
+    }
+}
+
 impl Owner {
+    pub fn new(name: &str, role: Role) -> Owner {
+        let terms = TokenTerms { role, ..TokenTerms::default() };
+        Owner { name: name.into(), tables: None, ceilings: Limits::default(), terms }
+    }
+
     pub fn may_use(&self, table: &str) -> bool {
         self.tables.as_ref().is_none_or(|tables| tables.iter().any(|name| **name == *table))
     }
@@ -141,7 +213,7 @@ mod tests {
     #[test]
     fn a_late_copy_of_a_grant_does_not_bring_a_revoked_token_back() {
         let (mut access, hash) = (Access::default(), TokenHash([1; 32]));
-        let owner = Owner { name: "ann".into(), tables: None, ceilings: Limits::default() };
+        let owner = Owner::new("ann", Role::Owner);
         let seal_key = SealKey([2; 32]);
         let grant = AccessEdit::Grant(hash, owner, seal_key);
         for edit in [&grant, &grant, &AccessEdit::Revoke(hash), &AccessEdit::Revoke(hash)] {
@@ -152,10 +224,24 @@ mod tests {
     }
 
     #[test]
+    fn an_old_file_is_adopted_once_and_the_last_operator_stays() {
+        let (mut access, [old, new]) = (Access::default(), [1, 2].map(|it| TokenHash([it; 32])));
+        access.edit(&AccessEdit::Adopt(old)).unwrap();
+        assert!(access.is_adopted_token_valid());
+        assert_eq!(access.edit(&AccessEdit::Revoke(old)), Err(AccessError::LastOperator));
+        let grant = AccessEdit::Grant(new, Owner::new(OPERATOR, Role::Operator), SealKey([3; 32]));
+        for edit in [grant, AccessEdit::Revoke(old), AccessEdit::Adopt(old)] {
+            access.edit(&edit).unwrap();
+        }
+        assert!(access.operators().eq([new]) && !access.is_adopted_token_valid());
+        assert_eq!(access.grants[1].seal_key, SealKey([3; 32]));
+    }
+
+    #[test]
     fn each_owner_keeps_the_seal_key_of_its_first_token() {
         let mut access = Access::default();
         for (number, name) in (1..).zip(["ann", "bob", "ann"]) {
-            let owner = Owner { name: name.into(), tables: None, ceilings: Limits::default() };
+            let owner = Owner::new(name, Role::Owner);
             let hash = TokenHash([number; 32]);
             access.edit(&AccessEdit::Grant(hash, owner, SealKey([number; 32]))).unwrap();
             access.edit(&AccessEdit::Revoke(hash)).unwrap();

@@ -67,7 +67,7 @@ pub enum Edit {
     Backup(super::BackupEdit),
     /// Like `AddNode`, and replaces every token if the node is the cluster's second. An image of the first
     /// from before then would serve alone, and must find no client that it accepts.
-    Grow(NodeEntry, super::Succession),
+    Grow(NodeEntry, super::TokenHash),
     BeginAudit(BTreeSet<PlaceId>),
     /// Ends the audit with this number.
     FinishAudit(u64),
@@ -159,10 +159,10 @@ impl ClusterMap {
             }
             Edit::DeclareLost(place) => next.declare_lost(place)?,
             Edit::AddNode(ref node) => next.add_node(node)?,
-            Edit::Grow(ref node, succession) => {
+            Edit::Grow(ref node, operator) => {
                 next.add_node(node)?;
                 if (self.nodes.len(), next.nodes.len()) == (1, 2) {
-                    next.access.replace_all(succession);
+                    next.access.replace_all(operator)?;
                 }
             }
             Edit::DrainNode(node) => next.drain_node(node)?,

@@ -5,9 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
-use waypoint_place::Name;
+use waypoint_place::{Limits, Name};
 
-use crate::{Grant, Handover, LossRecovery, NodeEntry, NodeId, PlaceEntry, SlotAssignment};
+use crate::{
+    Handover, LossRecovery, NodeEntry, NodeId, PlaceEntry, SealKey, SlotAssignment, TokenHash,
+};
 
 #[derive(Deserialize)]
 pub struct ClusterMap {
@@ -42,6 +44,33 @@ struct Access {
     grants: Vec<Grant>,
 }
 
+#[derive(Deserialize)]
+struct Grant {
+    hash: TokenHash,
+    owner: Option<Owner>,
+    holder: Name,
+    seal_key: SealKey,
+}
+
+#[derive(Deserialize)]
+struct Owner {
+    name: Name,
+    tables: Option<Vec<Name>>,
+    ceilings: Limits,
+}
+
+impl From<Grant> for crate::Grant {
+    fn from(Grant { hash, owner, holder, seal_key }: Grant) -> crate::Grant {
+        let owner = owner.map(|Owner { name, tables, ceilings }| crate::Owner {
+            name,
+            tables,
+            ceilings,
+            terms: Default::default(),
+        });
+        crate::Grant { hash, owner, holder, seal_key }
+    }
+}
+
 /// The version to which a cluster of the first release is converted as its nodes start.
 pub fn cluster_version() -> u8 {
     13
@@ -57,7 +86,10 @@ impl From<ClusterMap> for crate::ClusterMap {
             registrars: old.homes,
             initial_capacity: old.initial_capacity,
             initial_tables: old.initial_tables,
-            access: crate::Access { grants: old.access.grants, operator: None },
+            access: crate::Access {
+                grants: old.access.grants.into_iter().map(Into::into).collect(),
+                adopted: None,
+            },
             metadata_replicas: old.keepers,
             handover: old.handover,
             loss_recovery: old.census,

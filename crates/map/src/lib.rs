@@ -20,7 +20,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Restoration, Standing};
 
-pub use access::{Access, AccessEdit, AccessError, Grant, Owner, SealKey, Succession, TokenHash};
+pub use access::{
+    Access, AccessEdit, AccessError, Grant, OPERATOR, Owner, Role, SealKey, TokenHash, TokenTerms,
+};
 pub use arrange::{Barrier, Report, Survey};
 pub use backup::{Backup, BackupEdit};
 pub use configuration::{Arrival, Configuration, Stage};

@@ -41,7 +41,7 @@ impl Errands {
         workload: &Arc<Workload>,
         checker: &Arc<Checker>,
     ) -> Result<Arc<Errands>, Error> {
-        let grant = Grant { owner: OWNER.to_owned(), tables: None, ceilings: Limits::default() };
+        let grant = Grant { owner: OWNER.to_owned(), ..Grant::default() };
         let token = operator.draw_token(&grant)?;
         operator.grant_token(&token, &grant).await?;
         let client = Client::connect_as(directory, Some(token)).await?;

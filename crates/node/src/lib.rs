@@ -136,4 +136,4 @@ pub use waypoint_map::{
     Arrival, ClusterMap, Edit, EditError, Handover, LossRecovery, METADATA_GROUP, Membership,
     NodeEntry, NodeId, PlaceEntry, SlotAssignment, Stage,
 };
-pub use waypoint_map::{Backup, BackupEdit, Succession};
+pub use waypoint_map::{Backup, BackupEdit, Role as TokenRole, TokenTerms};

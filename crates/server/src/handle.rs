@@ -81,6 +81,10 @@ impl NodeHandle {
         *is_confirmed.borrow()
     }
 
+    pub fn data_path(&self) -> PathBuf {
+        self.shared.parts.data_path.clone()
+    }
+
     pub fn has_met_an_unlisted_peer(&self) -> bool {
         self.shared.parts.transport.has_met_an_unlisted_peer()
     }

@@ -45,6 +45,11 @@ pub enum Cluster {
     ///
     /// Whatever they did after the backup happens again.
     Resume,
+    /// Replace the certificate authority and every node's key, in three steps
+    RotateCertificates {
+        /// The next step
+        step: super::certificates::Step,
+    },
 }
 
 #[derive(clap::Args)]
@@ -85,6 +90,7 @@ impl Cluster {
             Cluster::Up(layout) => up(&layout.open_or_init()?),
             Cluster::Down { directory } => down(&waypoint_config::Cluster::open(&directory)?),
             Cluster::Restore { machines, from } => machines.restore(&from),
+            Cluster::RotateCertificates { step } => step.run(named),
             Cluster::Resume => named.with_client(async |client| Ok(client.resume().await?)),
         }
     }

@@ -1,8 +1,10 @@
 //! One file for each command.
 
+mod audit;
 mod backup;
 mod batches;
 mod cancel;
+mod certificates;
 mod check;
 mod close;
 mod cluster;
@@ -67,9 +69,11 @@ pub enum Command {
     /// Add or change a place
     #[command(subcommand)]
     Place(place::Place),
-    /// Create, list and revoke owners' tokens
+    /// Create, list and revoke tokens
     #[command(subcommand)]
     Token(token::Token),
+    /// Print who changed what, from every node's audit log
+    Audit,
     /// Run a batch of reconciliation agents, time it, and check every answer
     Night(night::Night),
     /// Print a script that completes these commands in a shell
@@ -100,6 +104,7 @@ impl Command {
             Command::Node(node) => node.run(named),
             Command::Place(place) => place.run(named),
             Command::Token(token) => token.run(named),
+            Command::Audit => audit::run(named),
             Command::Night(night) => night.run(named),
             Command::Completions(completions) => completions.run(),
             Command::Openapi => crate::output::write(waypoint_server::openapi_document()),

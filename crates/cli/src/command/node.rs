@@ -68,8 +68,8 @@ impl Node {
                     }
                     let (name, host, directory) = (node.name, node.host, cluster.dir().display());
                     note(&format!(
-                        "added {name}: copy to {host} only cluster.json, and credentials/ca.pem, {name}.pem \
-                         and operator.token, and there run `waypoint serve {directory} {name}`"
+                        "added {name}: copy to {host} only cluster.json, and credentials/ca.pem and \
+                         {name}.pem, and there run `waypoint serve {directory} {name}`"
                     ));
                     Ok(())
                 }
@@ -114,7 +114,7 @@ async fn add(
 
 /// Adds a cluster's second node, which replaces every token.
 async fn grow(cluster: &Cluster, node: &NodeEntry) -> Result<ClusterMap, Error> {
-    cluster.replace_token(&cluster.token()?.with_successor()?)?;
+    cluster.replace_token(&cluster.token()?.with_successor(&cluster.id().to_string())?)?;
     Ok(connection::connect(cluster.dir()).await?.add_node(node).await?)
 }
 

@@ -36,7 +36,7 @@ impl Status {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         named.with_client(async |client| {
             if self.wait {
-                client.wait_for_service_at_any_node().await?;
+                client.wait_for_service().await?;
             }
             let status = match self.wait_healthy {
                 true => client.wait_until_healthy().await?,
@@ -63,6 +63,9 @@ fn describe(mut status: api::Status, rows_max: usize) -> String {
     if status.paused {
         summary +=
             "PAUSED: the cluster was restored, and runs no agent until `waypoint cluster resume`\n";
+    }
+    if status.token_exposed {
+        summary += "WARNING: every node has held the operator's token. Replace it with `waypoint token rotate`\n";
     }
     let halts = status.places.iter().filter_map(|it| Some((it.name.as_str(), it.halt.as_ref()?)));
     let map_halt = status.map_halt.iter().map(|halt| ("the cluster map", halt));

@@ -1,21 +1,33 @@
-//! `waypoint token`: the operator's commands for letting owners in, and shutting them out.
+//! `waypoint token`: the operator's commands for letting users in, and shutting them out.
 
 use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
 
 use waypoint_client::Client;
-use waypoint_client::api::{Grant, Tokens};
+use waypoint_client::api::{Grant, Role, Tokens};
+use waypoint_config::Cluster;
 
 use crate::budget::Ceilings;
-use crate::connection::ClusterOption;
+use crate::connection::{self, ClusterOption};
 use crate::error::Error;
 use crate::output;
 
 #[derive(clap::Subcommand)]
 pub enum Token {
-    /// Make a token for an owner, and print it. It cannot be shown again
+    /// Make a token, and print it. It cannot be shown again
     Create {
-        /// The owner's name: letters, digits, `-` and `_`
-        owner: String,
+        /// The owner's name: letters, digits, `-` and `_`. The roles metrics and operator need none
+        owner: Option<String>,
+        /// What it may do. A reader sees its owner's batches and tables, and changes nothing
+        #[arg(long, value_name = "owner|reader|metrics|operator", default_value = "owner")]
+        #[arg(value_parser = |text: &str| serde_json::from_value::<Role>(text.into()))]
+        role: Role,
+        /// How long it lasts, such as 90d [default: until it is revoked]
+        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        expires: Option<Duration>,
+        /// What it is for, to be shown by `token list` and `audit`
+        #[arg(long, value_name = "TEXT")]
+        label: Option<String>,
         // This keeps an owner and its agents out of all other tables. Use it when owners must not
         // see each other's rows. The entry journal/decisions/28-owners-and-fuzzing.md covers owners but not
         // this limit, so no gain was measured, and no reason for its being off is recorded.
@@ -28,7 +40,17 @@ pub enum Token {
         #[command(flatten)]
         ceilings: Ceilings,
     },
-    /// Print the hash, owner, tables and ceilings of each token that is good
+    /// Put a new operator's token in the cluster's directory, and revoke the one that was there
+    ///
+    /// With ca.key in the directory, this works even if the token has been lost or revoked.
+    Rotate {
+        // It lets commands that are running go on. It is off because a token is often replaced for having
+        // leaked. Use it for a routine change during a night (journal/decisions/167-credentials.md).
+        /// Leave the old token valid, and say how to revoke it later
+        #[arg(long)]
+        keep_old: bool,
+    },
+    /// Print the hash, owner, role and limits of each token that is good
     List,
     /// Revoke tokens, and wait until every node refuses them. Exit 1 if some do not confirm it
     Revoke {
@@ -40,17 +62,64 @@ pub enum Token {
 
 impl Token {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
-        named.with_client(async |client| match self {
-            Token::Create { owner, tables, out, ceilings } => {
-                create(&client, Grant { owner, tables, ceilings: ceilings.limits() }, out).await
+        match self {
+            Token::Create { owner, role, expires, label, tables, out, ceilings } => {
+                let (owner, ceilings) = (name_for(role, owner)?, ceilings.limits());
+                let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+                let expires_at =
+                    expires.map(|it| now.saturating_add(it).as_secs_f64().ceil() as u64);
+                let grant = Grant { owner, tables, ceilings, role, expires_at, label };
+                named.with_client(async |client| create(&client, grant, out).await)
             }
-            Token::List => {
+            Token::Rotate { keep_old } => connection::block_on(rotate(named, keep_old)),
+            Token::List => named.with_client(async |client| {
                 let tokens = client.tokens().await?.tokens;
                 tokens.iter().try_for_each(|token| output::write(&output::json_line(token)?))
+            }),
+            Token::Revoke { which } => {
+                named.with_client(async |client| revoke(&client, which).await)
             }
-            Token::Revoke { which } => revoke(&client, which).await,
-        })
+        }
     }
+}
+
+fn name_for(role: Role, given: Option<String>) -> Result<String, Error> {
+    match (given, role) {
+        (Some(name), _) => Ok(name),
+        (None, Role::Operator) => Ok(waypoint_map::OPERATOR.to_owned()),
+        (None, Role::Metrics) => Ok("metrics".to_owned()),
+        (None, _) => Err(Error::Input("give the name of the token's owner".to_owned())),
+    }
+}
+
+/// Wherever this is interrupted, the directory has a token that is as good as before.
+async fn rotate(named: &ClusterOption, keeps_old: bool) -> Result<(), Error> {
+    let cluster = Cluster::open(named.required_directory()?)?;
+    let _turn = cluster.lock_credentials()?;
+    if cluster.ticket()?.is_some() {
+        connection::connect(cluster.dir()).await?.found().await?;
+    }
+    let old = cluster.token().ok().map(|token| token.halves().1.hash_text());
+    let new = waypoint_config::Token::draw(&cluster.id().to_string(), None)?;
+    let authority = match named.token()? {
+        None if cluster.has_authority_key() => Some(cluster.sign(&new)?),
+        given => given,
+    };
+    let role = Role::Operator;
+    let grant = Grant { owner: name_for(role, None)?, role, ..Grant::default() };
+    connection::connect_as(cluster.dir(), authority).await?.grant_token(&new, &grant).await?;
+    cluster.replace_token(&new)?;
+    output::note("the operator's new token is in credentials/operator.token");
+    let client = connection::connect(cluster.dir()).await?;
+    let valid = client.tokens().await?.tokens;
+    match old.filter(|old| valid.iter().any(|token| token.hash == *old)) {
+        Some(old) if keeps_old => output::note(&format!(
+            "once nothing uses the old one, run `waypoint token revoke {old}`"
+        )),
+        Some(old) => revoke(&client, old).await?,
+        None => {}
+    }
+    Ok(())
 }
 
 /// The file comes first, so that a bad path does not leave a token that nobody has.

@@ -15,7 +15,7 @@ const SOURCE: &str = "def main():\n    return 1\n";
 
 pub async fn admit(cluster: &Throwaway, operator: &Client, owner: &str, tables: &[&str]) -> Caller {
     let tables = Some(tables.iter().map(|table| table.to_string()).collect());
-    let grant = Grant { owner: owner.to_owned(), tables, ceilings: Default::default() };
+    let grant = Grant { owner: owner.to_owned(), tables, ..Grant::default() };
     let token = operator.draw_token(&grant).unwrap();
     operator.grant_token(&token, &grant).await.unwrap();
     Caller { token: token.expose().to_owned(), ..Caller::new(cluster.directory()) }
@@ -88,9 +88,8 @@ async fn revoking_a_token_ends_its_open_streams() {
 #[tokio::test]
 async fn a_token_that_a_node_has_not_heard_of_is_worth_another_try_only_if_it_is_genuine() {
     let (cluster, operator) = start(1, 1).await;
-    let token = operator
-        .draw_token(&Grant { owner: "ann".to_owned(), tables: None, ceilings: Default::default() })
-        .unwrap();
+    let token =
+        operator.draw_token(&Grant { owner: "ann".to_owned(), ..Grant::default() }).unwrap();
     let mut api = Caller { token: token.expose().to_owned(), ..Caller::new(cluster.directory()) };
     assert_eq!(api.refused("GET", "health", ""), "503 unavailable");
     api.token = api.token.replace("ann", "bob");

@@ -11,6 +11,7 @@ mod batches;
 mod conflicts;
 mod console;
 mod costs;
+mod credentials;
 mod disks;
 mod documents;
 mod doubt;

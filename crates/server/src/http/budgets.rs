@@ -74,7 +74,12 @@ mod tests {
     #[test]
     fn a_node_gives_an_owners_top_level_the_budget_that_the_command_gives_it() {
         let limits = api::Limits { fuel: Some(DEFAULT_CEILINGS.fuel), ..Default::default() };
-        let owner = Owner { name: "ann".into(), tables: None, ceilings: ceilings(limits) };
+        let owner = Owner {
+            name: "ann".into(),
+            tables: None,
+            ceilings: ceilings(limits),
+            terms: Default::default(),
+        };
         assert_eq!(of_build(limits, Some(&owner)).fuel, top_level_budget(limits).fuel);
         let unlimited = api::Limits { fuel: Some(u64::MAX), ..limits };
         assert_eq!(of_build(unlimited, Some(&owner)), Budget::default());

@@ -1,7 +1,7 @@
-//! Identifies the caller of a request, and keeps owners apart from each other.
+//! Decides what the caller of a request may do, and keeps owners apart from each other.
 //!
 //! The caller is either the *operator*, who may do anything, or an *owner*, who may use only its
-//! own batches. Places know nothing about owners, so the gateway enforces this through the names
+//! own batches, and only reads them if its token is a reader's. Places know nothing about owners, so the gateway enforces this through the names
 //! that a client can give:
 //!
 //! - A batch's name is prefixed with its owner's name.
@@ -13,14 +13,14 @@
 //! So no node has to store who owns a batch, a session or a program.
 
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
-use waypoint_api::{Code, Problem, check_name, full_batch_name};
-use waypoint_config::Token;
+use axum::http::Method;
+use waypoint_api::{Code, Problem, Role, check_name, full_batch_name};
 use waypoint_node::{ClusterMap, Owner, SealKey, TokenHash};
 use waypoint_place::{LaunchKey, Name, PlaceId, SessionId};
 
-use super::founding::WITHOUT_A_MAP;
-use super::gateway::{Call, Gateway};
+use super::gateway::Call;
 
 /// The routes that owners may use. All others are for the operator only, so a new route is closed
 /// by default.
@@ -57,88 +57,59 @@ const OWNERS_ROUTES: &[&str] = &[
 /// A seal has only as many bits as survive in a JSON reader that parses every number as a float.
 const SEAL_BITS: u32 = 53;
 
+/// Requests that are not `GET`, and that a reader may make all the same. A transaction's own operations decide.
+const READING_ROUTES: &[&str] = &[
+    "/v1/batches/{batch}/pages",
+    "/v1/batches/{batch}/settle",
+    "/v1/places/{place}/tables/{table}",
+];
+const METRICS_ROUTES: &[&str] = &["/metrics", "/v1/health"];
+
+/// The holder of a token that was valid in this `version` of the map.
 #[derive(Clone)]
-pub enum Caller {
-    Operator,
-    /// An owner, whose token was valid in this `version` of the map.
-    Owner {
-        owner: Arc<Owner>,
-        token: TokenHash,
-        seal_key: SealKey,
-        version: u64,
-    },
+pub struct Caller {
+    pub holder: Arc<Owner>,
+    pub token: TokenHash,
+    pub seal_key: SealKey,
+    pub version: u64,
 }
 
 impl Caller {
-    /// A node that has just started may have an old map, so it admits no owner until that is confirmed.
-    /// It admits the operator, who may have to repair the cluster first, once it has any real map.
-    pub async fn identify(
-        gateway: &Gateway,
-        offered: &str,
-        needs_a_map: bool,
-    ) -> Result<Caller, Problem> {
-        let node = &gateway.node;
-        let unconfirmed = || {
-            let message =
-                format!("{} waits for other nodes to confirm the cluster map", gateway.me);
-            Problem::new(Code::Unavailable, message)
-        };
-        let wrong = || Problem::new(Code::Unauthorized, "the token is wrong");
-        let token = Token::parse(offered).ok_or_else(wrong)?;
-        let is_operators = || token.has_hash(node.map().access.operators(gateway.token));
-        if is_operators() && needs_a_map && node.map().is_placeholder() {
-            node.is_map_confirmed().await;
-        }
-        if is_operators() {
-            let can_serve = !needs_a_map || !node.map().is_placeholder();
-            return can_serve.then_some(Caller::Operator).ok_or_else(|| lacks_a_map(gateway));
-        }
-        if !node.is_map_confirmed().await {
-            return Err(unconfirmed());
-        }
-        // The confirmed map may have brought a new operator's token.
-        if is_operators() {
-            return Ok(Caller::Operator);
-        }
-        let map = node.map();
-        match map.access.find(token.hash()) {
-            Some(grant) => {
-                let owner = Arc::new(grant.owner.clone().ok_or_else(revoked)?);
-                let (token, seal_key) = (grant.hash, grant.seal_key);
-                Ok(Caller::Owner { owner, token, seal_key, version: map.version })
-            }
-            None if token.is_issued_by(map.access.operators(gateway.token)) => {
-                let message = format!("{} has not heard of this token yet", gateway.me);
-                Err(Problem::new(Code::Unavailable, message))
-            }
-            None => Err(wrong()),
-        }
-    }
-
+    /// `None` for an operator.
     pub fn owner(&self) -> Option<&Owner> {
-        match self {
-            Caller::Operator => None,
-            Caller::Owner { owner, .. } => Some(owner),
-        }
+        (self.holder.terms.role != Role::Operator).then_some(&self.holder)
     }
 
-    /// Fails if the caller's token has been revoked. A stream can last for days, so this is checked
-    /// before each command and after its reply.
+    /// Fails if the caller's token has been revoked, or has expired. A stream can last for days, so this is
+    /// checked before each command and after its reply.
     pub fn check_not_revoked(&self, map: &ClusterMap) -> Result<(), Problem> {
-        match self {
-            Caller::Owner { token, version, .. } if map.version != *version => {
-                let owner = map.access.find(*token).and_then(|grant| grant.owner.as_ref());
-                owner.map(drop).ok_or_else(revoked)
-            }
-            _ => Ok(()),
+        let is_revoked = || map.access.find(self.token).is_some_and(|grant| grant.owner.is_none());
+        if map.version != self.version && is_revoked() {
+            return Err(revoked());
+        }
+        match has_expired(&self.holder) {
+            true => Err(Problem::new(Code::Unauthorized, "the token has expired")),
+            false => Ok(()),
         }
     }
 
-    pub fn check_route(&self, route: &str) -> Result<(), Problem> {
-        if self.owner().is_none() || is_for_owners(route) {
-            return Ok(());
+    pub fn check_route(&self, method: &Method, route: &str) -> Result<(), Problem> {
+        let refusal = match self.holder.terms.role {
+            Role::Operator => return Ok(()),
+            Role::Metrics if METRICS_ROUTES.contains(&route) => return Ok(()),
+            Role::Metrics => "this token may only read the metrics",
+            _ if !is_for_owners(route) => "only the operator may do this",
+            _ if only_reads(method, route) => return Ok(()),
+            _ => return self.check_may_change(),
+        };
+        Err(Problem::new(Code::Forbidden, refusal))
+    }
+
+    pub fn check_may_change(&self) -> Result<(), Problem> {
+        match self.holder.terms.role {
+            Role::Operator | Role::Owner => Ok(()),
+            _ => Err(Problem::new(Code::Forbidden, "a reader's token may change nothing")),
         }
-        Err(Problem::new(Code::Forbidden, "only the operator may do this"))
     }
 
     /// Checks that the caller may use a table. The answer does not reveal whether the table exists.
@@ -177,7 +148,7 @@ impl Call {
 
     /// Computes the caller's seal for a name. Returns `None` for the operator, who needs no seals.
     fn seal(&self, kind: &[u8], name: &[u8]) -> Option<u64> {
-        let Caller::Owner { seal_key, .. } = &self.caller else { return None };
+        let seal_key = self.caller.owner().map(|_| self.caller.seal_key)?;
         let signature = blake3::keyed_hash(&seal_key.0, &[kind, name].concat());
         let first = signature.as_bytes().first_chunk().expect("a hash is 32 bytes");
         Some(u64::from_le_bytes(*first) >> (u64::BITS - SEAL_BITS))
@@ -196,14 +167,17 @@ pub fn check_seal(what: &str, expected: Option<u64>, given: Option<u64>) -> Resu
     Err(Problem::new(Code::Forbidden, format!("the {what} was not given to this owner")))
 }
 
-fn revoked() -> Problem {
-    Problem::new(Code::Unauthorized, "the token has been revoked")
+pub fn only_reads(method: &Method, route: &str) -> bool {
+    method.is_safe() || method == Method::POST && READING_ROUTES.contains(&route)
 }
 
-fn lacks_a_map(gateway: &Gateway) -> Problem {
-    let message = format!(
-        "{} waits to be founded, or has an empty or old disk, and no other node has sent it the cluster map",
-        gateway.me
-    );
-    Problem { code: Code::Unavailable, message, remedy: WITHOUT_A_MAP.to_owned() }
+pub fn has_expired(holder: &Owner) -> bool {
+    holder
+        .terms
+        .expires_at
+        .is_some_and(|at| UNIX_EPOCH.elapsed().is_ok_and(|it| it.as_secs() >= at))
+}
+
+pub fn revoked() -> Problem {
+    Problem::new(Code::Unauthorized, "the token has been revoked")
 }

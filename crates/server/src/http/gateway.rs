@@ -14,16 +14,16 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_api::{Code, Problem, TIMEOUT_HEADER, name_some};
-use waypoint_config::{ClusterId, Token};
-use waypoint_node::{
-    ClusterMap, Edit, EditError, NodeId, NodeMetrics, Request, Response, TokenHash,
-};
+use waypoint_config::ClusterId;
+use waypoint_node::{ClusterMap, Edit, EditError, NodeId, NodeMetrics, Request, Response};
 use waypoint_place::{Command, Directory, PlaceId, Read, Rejection, Reply};
 
 use super::allowance::{Allowance, FREE_BYTES_MAX, Reservation};
+use super::audit::Audit;
 use super::batch_names::BatchNames;
 use super::caller::Caller;
 use super::guard::Refused;
+use super::identify::Trust;
 use super::overview::Overviews;
 use super::pauses::{Pauses, uptime};
 use super::recent::Recent;
@@ -42,8 +42,8 @@ const BUSY_PAUSE: Duration = Duration::from_millis(20);
 pub struct Gateway {
     pub cluster: String,
     pub me: NodeId,
-    /// Of the operator's token in this node's directory.
-    pub token: TokenHash,
+    pub trust: Trust,
+    pub audit: Audit,
     pub node: NodeHandle,
     /// The cached directory of places, with the version of the map that it was made from.
     directory: Mutex<(u64, Arc<Directory>)>,
@@ -71,12 +71,13 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub fn new(cluster: ClusterId, token: Token, node: NodeHandle) -> Gateway {
+    pub fn new(cluster: ClusterId, trust: Trust, node: NodeHandle) -> Gateway {
         let map = node.map();
         Gateway {
             cluster: cluster.to_string(),
             me: node.id(),
-            token: token.halves().0.hash(),
+            trust,
+            audit: Audit::new(node.id(), node.data_path()),
             directory: Mutex::new((map.version, Arc::new(map.directory()))),
             node,
             bodies: Allowance::new(),

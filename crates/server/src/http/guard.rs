@@ -61,15 +61,21 @@ pub async fn guard(
     Ok(response)
 }
 
-/// Checks that the caller may use the route. This runs after routing.
+/// Checks that the caller may use the route, and keeps the audit log. This runs after routing.
 pub async fn permit(
+    State(gateway): State<Arc<Gateway>>,
     Extension(caller): Extension<Caller>,
     route: MatchedPath,
     request: Request,
     next: Next,
 ) -> Answered {
-    caller.check_route(route.as_str())?;
-    Ok(next.run(request).await)
+    caller.check_route(request.method(), route.as_str())?;
+    let entry = gateway.audit.begin(&caller, &request, route.as_str());
+    let response = next.run(request).await;
+    if let Some(entry) = entry {
+        entry.end(response.status());
+    }
+    Ok(response)
 }
 
 /// Converts errors to the API's format for the routes that need no token, and so bypass [`guard`].
@@ -117,7 +123,7 @@ async fn admit(gateway: &Gateway, headers: &HeaderMap, path: &str) -> Result<Cal
         );
         return Err(Problem::new(Code::Unavailable, message));
     }
-    let caller = Caller::identify(gateway, token, path != super::founding::ROUTE).await?;
+    let caller = super::identify::identify(gateway, token, path).await?;
     // The version is checked after the token, so that an unauthenticated client does not learn it.
     if headers.get(PROTOCOL_HEADER).is_some_and(|theirs| *theirs != PROTOCOL_VERSION.to_string()) {
         // The error is one that clients retry, because this node may be the only one with another

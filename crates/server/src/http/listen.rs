@@ -18,12 +18,13 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
-use waypoint_config::{Cluster, ClusterId, Token};
+use waypoint_config::{Cluster, ClusterId};
 use waypoint_node::NodeId;
 
 use super::caller::Caller;
 use super::connection::{Connection, Watched};
 use super::gateway::Gateway;
+use super::identify::{Trust, adopt_old_token};
 use crate::ServeError;
 use crate::handle::NodeHandle;
 use crate::process::open_files_max;
@@ -50,7 +51,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub struct Api {
     listener: TcpListener,
     cluster: ClusterId,
-    token: Token,
+    trust: Trust,
     tls: Tls,
 }
 
@@ -77,12 +78,13 @@ impl Api {
         let address = cluster.http_listen_address(me)?;
         let listener =
             listen(address).map_err(|source| ServeError::HttpPort { address, source })?;
-        Ok(Api { listener, cluster: cluster.id(), token: cluster.token()?, tls })
+        Ok(Api { listener, cluster: cluster.id(), trust: Trust::read(cluster)?, tls })
     }
 
     /// Runs until it is dropped, which closes every connection.
     pub async fn serve(self, node: NodeHandle) {
-        let gateway = Arc::new(Gateway::new(self.cluster, self.token, node));
+        let gateway = Arc::new(Gateway::new(self.cluster, self.trust, node));
+        tokio::spawn(adopt_old_token(gateway.clone()));
         let router = super::router(gateway.clone());
         let (mut tasks, mut clients) = (JoinSet::new(), Clients::default());
         let (mut number, mut waiting) = (0, None);

@@ -14,7 +14,7 @@ use waypoint_api::{
 };
 use waypoint_node::{
     ClusterMap, Edit, EditError, Halt, METADATA_GROUP, Membership, NodeEntry, NodeId, Request,
-    Response, Status, Succession,
+    Response, Status,
 };
 use waypoint_place::{Command, PlaceId};
 
@@ -47,9 +47,8 @@ pub async fn add_node(
 ) -> Answered {
     let node = NodeEntry { name, ..body.parse().await? };
     waypoint_config::check_node(&node).map_err(|it| Problem::new(Code::Invalid, it.to_string()))?;
-    let old = call.gateway.token;
     let edit = match growth.token_hash.as_deref().map(parse_hash).transpose()? {
-        Some(new) if new != old => Edit::Grow(node, Succession { old, new }),
+        Some(new) => Edit::Grow(node, new),
         _ if call.gateway.node.map().nodes.len() > 1 => Edit::AddNode(node),
         _ => {
             let message = "a second node replaces every token, so `token_hash` must name a new one";

@@ -10,6 +10,7 @@
 //! stream of lines, so that a home that is down does not delay the others.
 
 mod allowance;
+mod audit;
 mod backups;
 mod batch_names;
 mod batches;
@@ -24,6 +25,7 @@ mod gateway;
 mod guard;
 mod halts;
 mod homes;
+mod identify;
 mod inspect;
 mod launchers;
 mod launches;
@@ -66,7 +68,8 @@ type Route = UtoipaMethodRouter<Arc<Gateway>>;
 /// not even learn which methods a path has.
 fn router(gateway: Arc<Gateway>) -> Router {
     let guard = middleware::from_fn_with_state(gateway.clone(), guard::guard);
-    let routes = Router::from(join(routes())).route_layer(middleware::from_fn(guard::permit));
+    let permit = middleware::from_fn_with_state(gateway.clone(), guard::permit);
+    let routes = Router::from(join(routes())).route_layer(permit);
     let api = Router::new().fallback_service(routes.with_state(gateway.clone())).layer(guard);
     let open = Router::from(join(probes())).with_state(gateway).merge(console::routes());
     open.layer(middleware::from_fn(guard::keep_shape)).fallback_service(api)
@@ -94,6 +97,7 @@ fn routes() -> Vec<Route> {
         routes!(status::set_capacity),
         routes!(overview::overview),
         routes!(metrics::metrics),
+        routes!(audit::read),
         routes!(tokens::list),
         routes!(tokens::grant),
         routes!(tokens::revoke),

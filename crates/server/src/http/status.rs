@@ -195,6 +195,7 @@ pub fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Stat
         map_halt: halt_of(METADATA_GROUP),
         totals: totals(views),
         paused: map.restoration.is_some(),
+        token_exposed: map.access.is_adopted_token_valid(),
         ..Status::list(
             map,
             |it| of_node(it).unwrap_or_default(),

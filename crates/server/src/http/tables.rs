@@ -110,6 +110,7 @@ pub async fn scan(call: Call, Path((place, table)): TablePath, range: Query<Rang
 pub async fn dump(call: Call, Path((place, table)): TablePath) -> Answered {
     let (place, name) = (call.place(&place).await?, Name::from(&*table));
     call.caller.check_table(&table)?;
+    call.gateway.audit.note(&call.caller, format!("dump the table {table}"));
     let (first, next) = read_page(&call, place, &name, None).await?;
     let rest = stream::unfold((call, name, next), move |(call, name, from)| async move {
         let failed =
@@ -220,6 +221,10 @@ async fn perform(
     check_count("operations", operations.len())?;
     check_scans(&operations)?;
     operations.iter().try_for_each(Operation::check)?;
+    if once.is_some() || operations.iter().any(Operation::is_write) {
+        call.caller.check_may_change()?;
+        call.gateway.audit.note(&call.caller, format!("write to the table {table}"));
+    }
     let is_lent = once.is_none();
     let once = match once {
         Some(api::Once { session, seal, number }) => {

@@ -1,18 +1,20 @@
-//! Granting, listing and revoking owners' tokens. Each change is an edit of the map, and is answered
+//! Granting, listing and revoking tokens. Each change is an edit of the map, and is answered
 //! once every node that can be reached has shown that it has the new version.
 
 use std::time::Duration;
 
 use axum::extract::Path;
 use tokio::time::{Instant, sleep};
-use waypoint_api::{Code, Grant, ListedToken, Problem, RevokedToken, Spread, Tokens};
+use waypoint_api::{Code, Grant, ListedToken, Problem, RevokedToken, Role, Spread, Tokens};
 use waypoint_node::{
     AccessEdit, ClusterMap, Edit, METADATA_GROUP, Membership, NodeId, Owner, SealKey, TokenHash,
+    TokenTerms,
 };
 use waypoint_place::Name;
 
 use super::body::{Payload, json};
 use super::budgets;
+use super::caller::has_expired;
 use super::gateway::Call;
 use super::guard::Answered;
 use super::status::views;
@@ -22,29 +24,40 @@ use super::status::views;
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// List the owners' tokens that are good now, and those that have been revoked.
+/// List the tokens that are good now, operators' last, and those that have been revoked or have expired.
 #[utoipa::path(get, path = "/v1/tokens", operation_id = "list_tokens",
     tag = "tokens", responses((status = OK, body = Tokens)))]
 pub async fn list(call: Call) -> Answered {
     let map = call.edit_map(Edit::Nothing).await?;
     let listed = map.access.grants.iter().filter_map(|grant| {
-        let Owner { name, tables, ceilings } = grant.owner.as_ref()?;
+        let Owner { name, tables, ceilings, terms } =
+            grant.owner.as_ref().filter(|it| !has_expired(it))?;
         Some(ListedToken {
             hash: blake3::Hash::from(grant.hash.0).to_string(),
             owner: name.to_string(),
-            ceilings: budgets::publish(*ceilings),
+            role: terms.role,
+            expires_at: terms.expires_at,
+            label: terms.label.clone(),
+            ceilings: if terms.role.has_batches() {
+                budgets::publish(*ceilings)
+            } else {
+                Default::default()
+            },
             tables: tables.as_ref().map(|tables| tables.iter().map(Name::to_string).collect()),
         })
     });
-    let revoked = map.access.grants.iter().filter(|grant| grant.owner.is_none());
+    let revoked =
+        map.access.grants.iter().filter(|grant| grant.owner.as_ref().is_none_or(has_expired));
     let revoked = revoked.map(|grant| RevokedToken {
         hash: blake3::Hash::from(grant.hash.0).to_string(),
         owner: grant.holder.to_string(),
     });
-    Ok(json(&Tokens { tokens: listed.collect(), revoked: revoked.collect() }))
+    let mut tokens: Vec<_> = listed.collect();
+    tokens.sort_by_key(|token| token.role == Role::Operator);
+    Ok(json(&Tokens { tokens, revoked: revoked.collect() }))
 }
 
-/// Grant to an owner the token that has this hash.
+/// Grant the token that has this hash.
 #[utoipa::path(put, path = "/v1/tokens/{hash}", operation_id = "grant_token",
     tag = "tokens", request_body = Grant, responses((status = OK, body = Spread)))]
 pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> Answered {
@@ -55,8 +68,13 @@ pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> A
         tables.dedup();
         tables.into_iter().map(Name::from).collect()
     });
-    let owner =
-        Owner { name: grant.owner.into(), tables, ceilings: budgets::ceilings(grant.ceilings) };
+    let owners_tables = || call.gateway.node.map().access.owner_named(&grant.owner)?.tables.clone();
+    let owner = Owner {
+        tables: tables.or_else(|| owners_tables().filter(|_| grant.role == Role::Reader)),
+        name: grant.owner.into(),
+        ceilings: budgets::ceilings(grant.ceilings),
+        terms: TokenTerms { role: grant.role, expires_at: grant.expires_at, label: grant.label },
+    };
     let mut key = SealKey([0; 32]);
     getrandom::fill(&mut key.0).map_err(|error| Problem::new(Code::Internal, error.to_string()))?;
     Ok(json(&spread(&call, AccessEdit::Grant(parse_hash(&hash)?, owner, key)).await?))

@@ -87,7 +87,12 @@ fn map_at(sim: &Sim, node: NodeId) -> Arc<ClusterMap> {
 }
 
 async fn grant_token(sim: &Sim) -> Result<Arc<ClusterMap>, String> {
-    let owner = Owner { name: "ann".into(), tables: None, ceilings: Limits::default() };
+    let owner = Owner {
+        name: "ann".into(),
+        tables: None,
+        ceilings: Limits::default(),
+        terms: Default::default(),
+    };
     edit(sim, Edit::Access(AccessEdit::Grant(TokenHash([1; 32]), owner, SealKey([1; 32])))).await
 }
 

@@ -6,8 +6,12 @@ use super::*;
 use crate::world::Stop;
 
 fn grant(number: u8) -> Edit {
-    let owner =
-        Owner { name: format!("owner-{number}").into(), tables: None, ceilings: Limits::default() };
+    let owner = Owner {
+        name: format!("owner-{number}").into(),
+        tables: None,
+        ceilings: Limits::default(),
+        terms: Default::default(),
+    };
     Edit::Access(AccessEdit::Grant(TokenHash([number; 32]), owner, SealKey([number; 32])))
 }
 

@@ -1,0 +1,114 @@
+//! Roles, expiry, the audit log, and replacing tokens and certificates.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::harness::{Cluster, launches, wait_until};
+use crate::tokens::Owner;
+
+const ROW: &str = r#"{"place": "depot-0", "key": "k", "value": 1}"#;
+
+fn words(line: &str) -> Vec<&str> {
+    line.split(' ').collect()
+}
+
+fn read(cluster: &Cluster, name: &str) -> String {
+    fs::read_to_string(cluster.directory().join("credentials").join(name)).unwrap()
+}
+
+fn remove(cluster: &Cluster, name: &str) {
+    fs::remove_file(cluster.directory().join("credentials").join(name)).unwrap();
+}
+
+#[test]
+fn a_reader_sees_its_owners_work_and_changes_nothing() {
+    let cluster = Cluster::start(1, 2);
+    let ann = Owner::admit(&cluster, &words("ann --tables inventory"));
+    let reader = Owner::admit(&cluster, &words("ann --role reader --label finance"));
+    cluster.write("job.py", "def main(n):\n    return n\n");
+    ann.run(&words("launch job.py --batch b"), &launches(3, "depot-0")).succeeds();
+    ann.run(&words("table load inventory"), ROW).succeeds();
+
+    assert_eq!(reader.run(&words("results b --wait"), "").succeeds().lines().len(), 3);
+    assert_eq!(reader.run(&words("table dump inventory"), "").succeeds().lines().len(), 1);
+    reader.run(&words("table dump manifests"), "").fails(2, "ann may not use");
+    reader.run(&words("table load inventory"), ROW).fails(2, "may change nothing");
+    for line in ["launch job.py --batch c", "cancel b", "forget b", "close b"] {
+        reader.run(&words(line), &launches(1, "depot-0")).fails(2, "may change nothing");
+    }
+    let metrics = Owner::admit(&cluster, &words("ann --role metrics"));
+    for line in ["status", "results b", "table dump inventory"] {
+        metrics.run(&words(line), "").fails(2, "only read the metrics");
+    }
+
+    let has = |owner: &str, request: &str| {
+        let is_it =
+            |it: &Value| it["owner"] == owner && it["request"].to_string().contains(request);
+        cluster.run(&["audit"], "").succeeds().lines().iter().any(is_it)
+    };
+    wait_until("the dump is recorded", || has("ann", "dump the table inventory"));
+    assert!(has("ann", "write to the table inventory") && has("ann", "/batches/b/launches"));
+    assert!(has("operator", "PUT /v1/tokens/") && !has("ann", "cancel"));
+    ann.run(&["audit"], "").fails(2, "only the operator");
+}
+
+#[test]
+fn a_token_expires_if_it_was_asked_to() {
+    let cluster = Cluster::start(1, 1);
+    let lasting = Owner::admit(&cluster, &words("ann --expires 90d"));
+    let brief = Owner::admit(&cluster, &words("--role operator --expires 1s"));
+    wait_until("it expires", || brief.run(&["status"], "").stderr.contains("has expired"));
+    lasting.run(&["batches"], "").succeeds();
+    assert_eq!(cluster.run(&words("token list"), "").succeeds().lines().len(), 2);
+}
+
+#[test]
+fn nodes_need_no_token_and_the_authoritys_key_can_always_issue_one() {
+    let mut cluster = Cluster::start(3, 2);
+    let old = read(&cluster, "operator.token");
+    cluster.run(&words("token revoke operator"), "").fails(2, "last token");
+    cluster.run(&words("token rotate"), "").succeeds();
+
+    // Nodes that start beside the old token do not take it again.
+    cluster.kill_nodes(0..3);
+    fs::write(cluster.directory().join("credentials/operator.token"), &old).unwrap();
+    cluster.start_nodes(0..3);
+    cluster.run(&words("status --wait"), "").fails(2, "revoked");
+
+    cluster.kill_nodes(0..3);
+    remove(&cluster, "operator.token");
+    cluster.start_nodes(0..3);
+    cluster.run(&words("token rotate"), "").succeeds();
+    let kept = read(&cluster, "operator.token");
+    let stranger = Cluster::stopped(1, 1);
+    fs::write(cluster.directory().join("credentials/ca.key"), read(&stranger, "ca.key")).unwrap();
+    cluster.run(&words("token rotate"), "").fails(2, "the token is wrong");
+    remove(&cluster, "ca.key");
+    cluster.run(&words("token rotate --keep-old"), "").succeeds();
+    assert_ne!(read(&cluster, "operator.token"), kept);
+    cluster.run(&["status", "--wait", "--token", kept.trim()], "").succeeds();
+    cluster.run(&["status", "--token", old.trim()], "").fails(2, "revoked");
+}
+
+#[test]
+fn certificates_are_replaced_while_agents_run() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.write("job.py", "import gates\ndef main(n):\n    gates.wait_at('k')\n    return n\n");
+    cluster.run(&words("launch job.py --batch b"), &launches(4, "depot-0")).succeeds();
+    let before = ["ca.pem", "ca.key", "n1.pem"].map(|name| (name, read(&cluster, name)));
+    for (step, early) in [("begin", "switch"), ("switch", "finish"), ("finish", "begin")] {
+        cluster.run(&["cluster", "rotate-certificates", early], "").fails(2, "must come first");
+        for _ in 0..2 {
+            cluster.run(&["cluster", "rotate-certificates", step], "").succeeds();
+        }
+        for node in 0..3 {
+            cluster.kill_nodes([node]);
+            cluster.start_nodes([node]);
+            cluster.run(&words("status --wait-healthy"), "").succeeds();
+        }
+    }
+    assert!(before.iter().all(|(name, old)| !read(&cluster, name).contains(old)));
+    cluster.run(&words("table load inventory"), ROW).succeeds();
+    assert_eq!(cluster.results("b"), [0, 1, 2, 3]);
+}
