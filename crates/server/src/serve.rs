@@ -28,9 +28,9 @@ use crate::logging::EventLog;
 use crate::pace::Pace;
 use crate::process::{self, StopSignals};
 use crate::recovery::recover;
+use crate::store::StoreThreads;
 use crate::transport::Transport;
 use crate::uptimes::{self, UptimeWriter};
-use crate::usage::Meters;
 use crate::watermark::WatermarkFile;
 
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
@@ -52,6 +52,7 @@ pub fn serve(
     cluster_directory: &Path,
     name: &str,
     data_path: &Path,
+    cache_bytes: Option<u64>,
     release: &str,
 ) -> Result<(), ServeError> {
     process::raise_open_file_limit();
@@ -65,8 +66,8 @@ pub fn serve(
 
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
-    let memory_bytes = Some(crate::memory_limit::node_bytes(nodes_on_host(cluster.map(), id)));
-    let settings = configuration.apply(Settings { memory_bytes, ..Settings::for_cores(cores) });
+    let (settings, nodes) = (Settings::for_cores(cores), nodes_on_host(cluster.map(), id));
+    let settings = configuration.apply(crate::memory_limit::divide(settings, nodes, cache_bytes));
     configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
     let outcome = runtime.block_on(run(&cluster, id, &data, &settings, cores, release));
@@ -139,7 +140,7 @@ fn assemble(
     release: &str,
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
-    let (log, node) = recover(
+    let (log, store, node) = recover(
         &Settings { uptimes: Some(uptimes::read(data.path(), id, &clock)), ..settings.clone() },
         &Arc::new(cluster.map().clone()),
         id,
@@ -155,7 +156,7 @@ fn assemble(
     let (confirmation, is_map_confirmed) = watch::channel(false);
 
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
-    let (inbox, meters) = (Arc::new(Inbox::default()), Arc::new(Meters::default()));
+    let (inbox, meters) = (Arc::new(Inbox::default()), Arc::clone(&store.meters));
     let sink = Arc::clone(&inbox);
     let transport =
         Arc::new(Transport::start(cluster, id, move |event| sink.push(Input::Transport(event)))?);
@@ -189,6 +190,7 @@ fn assemble(
         event_log: EventLog::new(clock.now().moment),
         uptimes: UptimeWriter::start(data.path(), clock),
         clock,
+        store: StoreThreads::start(store, cores)?,
         log: LogWriter::start(log, watermark, cores, Arc::clone(&inbox), meters)?,
         inbox,
         transport,
