@@ -80,6 +80,10 @@ impl Saved {
             self.cluster.run(&["place", "retire", place.as_str().unwrap()], "").succeeds();
         }
         self.check();
+        let warns = || self.cluster.run(&["status"], "").succeeds().stdout.contains("token rotate");
+        crate::harness::wait_until("the operator's token is adopted", warns);
+        self.cluster.run(&["token", "rotate"], "").succeeds();
+        assert!(!warns());
         self.cluster.cut_power();
         self.cluster.wait_until_serving();
         self.check();
@@ -101,10 +105,6 @@ impl Saved {
         let own = run(&["results", "own", "--token", self.fact("token")], "").succeeds();
         assert_eq!(own.lines().len(), 1);
         run(&["batches", "--token", self.fact("revoked_token")], "").fails(2, "token");
-        let warns = || run(&["status"], "").succeeds().stdout.contains("token rotate");
-        crate::harness::wait_until("the operator's token is adopted", warns);
-        run(&["token", "rotate"], "").succeeds();
-        assert!(!warns());
         let again = run(&["launch", "agents.py", "--batch", "forgotten"], self.fact("forgotten"));
         assert!(again.status != Some(0) && again.stderr.contains("forgotten"), "{again:?}");
     }
