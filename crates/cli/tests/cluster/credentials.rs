@@ -60,7 +60,7 @@ fn a_token_expires_if_it_was_asked_to() {
     let brief = Owner::admit(&cluster, &words("--role operator --expires 1s"));
     wait_until("it expires", || brief.run(&["status"], "").stderr.contains("has expired"));
     lasting.run(&["batches"], "").succeeds();
-    assert_eq!(cluster.run(&words("token list"), "").succeeds().lines().len(), 2);
+    assert_eq!(cluster.run(&words("token list"), "").succeeds().lines().len(), 1);
 }
 
 #[test]

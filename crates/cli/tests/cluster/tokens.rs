@@ -100,8 +100,7 @@ fn a_revocation_names_the_nodes_that_missed_it_and_outlasts_restarts() {
 
     cluster.cut_power();
     cluster.wait_until_serving();
-    let listed = cluster.run(&["token", "list"], "").succeeds().lines();
-    assert!(listed.iter().map(|token| &token["role"]).eq(["operator"]));
+    assert_eq!(cluster.run(&["token", "list"], "").succeeds().stdout, "");
     wait_until("the token is refused", || cluster.run(&dump, "").stderr.contains("revoked"));
 }
 
@@ -120,7 +119,7 @@ fn a_secret_is_in_no_file_or_message_but_its_own() {
     ann.run(&["results", "b", "--token", &format!("{} é", ann.token)], "").fails(2, "no token");
     let mistaken = cluster.run(&["token", "revoke", &ann.token], "").fails(2, "no token has");
     let listed = cluster.run(&["token", "list"], "").succeeds();
-    assert_eq!(listed.lines().len(), 3);
+    assert_eq!(listed.lines().len(), 2);
 
     let operators = fs::read_to_string(cluster.directory().join("credentials/operator.token"));
     let mut seen = mistaken.stderr + &listed.stdout;

@@ -24,7 +24,7 @@ use super::status::views;
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// List the tokens that are good now, operators' last, and those that have been revoked or have expired.
+/// List the tokens that are good now, except an operator's only one, and those that have been revoked or have expired.
 #[utoipa::path(get, path = "/v1/tokens", operation_id = "list_tokens",
     tag = "tokens", responses((status = OK, body = Tokens)))]
 pub async fn list(call: Call) -> Answered {
@@ -53,7 +53,9 @@ pub async fn list(call: Call) -> Answered {
         owner: grant.holder.to_string(),
     });
     let mut tokens: Vec<_> = listed.collect();
-    tokens.sort_by_key(|token| token.role == Role::Operator);
+    if tokens.iter().filter(|token| token.role == Role::Operator).count() == 1 {
+        tokens.retain(|token| token.role != Role::Operator);
+    }
     Ok(json(&Tokens { tokens, revoked: revoked.collect() }))
 }
 
