@@ -22,6 +22,7 @@ const PROMPT: RecoveryModel = RecoveryModel {
     histories: false,
     second_history: false,
     snapshots: false,
+    bookmarks: false,
     delayed: 0,
     epochs: 0,
     setbacks: false,
@@ -52,6 +53,7 @@ const WIDE: RecoveryModel = RecoveryModel {
     histories: false,
     second_history: false,
     snapshots: false,
+    bookmarks: false,
     delayed: 1,
     epochs: 9,
     setbacks: true,
@@ -273,5 +275,22 @@ fn a_read_that_heartbeats_confirm_is_current() {
     }
     for wide in [WIDE, EXCLUDING, RecoveryModel { replicas: 1, deaths: true, ..WIDE }] {
         require_sound(RecoveryModel { reads: 30, ..wide }.walk(0..300));
+    }
+}
+
+#[test]
+fn a_replica_whose_bookmark_shows_it_intact_may_do_without_any_answer() {
+    use recovery::Flaw::*;
+    let model = RecoveryModel { bookmarks: true, crashes: 1, ..PROMPT };
+    require_sound(check(model, 1));
+    for wide in [WIDE, EXCLUDING, RecoveryModel { replicas: 1, deaths: true, ..WIDE }] {
+        require_sound(RecoveryModel { bookmarks: true, crashes: 8, ..wide }.walk(0..300));
+    }
+    for (flaw, bounds) in [
+        (IntactBeforeRecovery, model),
+        (BookmarkOnDisk, RecoveryModel { rollbacks: true, crashes: 0, ..model }),
+    ] {
+        let found = broken(check(RecoveryModel { flaw: Some(flaw), ..bounds }, 1));
+        assert!(matches!(found, Some(ONE_LEADER | NOTHING_LOST)), "{flaw:?}: {found:?}");
     }
 }

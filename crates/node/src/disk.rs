@@ -11,6 +11,7 @@ use waypoint_map::{ClusterMap, NodeId, Position};
 use waypoint_place::{Place, PlaceId, VersionedState};
 
 pub use self::watermark::Watermark;
+use crate::bookmark::Bookmark;
 use crate::exclusion::Promises;
 use crate::provenance::Provenance;
 
@@ -93,6 +94,9 @@ pub enum BlobKey {
     /// See `node/founding.rs`.
     #[serde(rename = "DiskIds")]
     DiskId,
+    /// This and the next are explained in `bookmark.rs`.
+    Bookmark,
+    Intact,
 }
 
 /// How much more a node's disk can take.
@@ -116,6 +120,8 @@ pub struct Stored {
     pub blobs: BTreeMap<BlobKey, Bytes>,
     /// The host keeps this elsewhere, and adds it at a start. There is none at a node's first start.
     pub watermark: Option<Watermark>,
+    /// The last [`Output::Bookmark`](crate::Output::Bookmark), which the host adds too, if it still has it.
+    pub bookmark: Option<Bookmark>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use waypoint_machine::{Manifest, ProgramHash};
 use waypoint_map::{ClusterMap, DiskId, Edit, EditError, Incarnation, NodeId};
 use waypoint_place::{Command, PlaceId, Reply, State};
 
+use crate::bookmark::Bookmark;
 use crate::disk::{GroupId, Write, WriteNumber};
 use crate::job::Job;
 use crate::metrics::{NodeMetrics, Status};
@@ -60,6 +61,9 @@ pub enum Output {
     /// A neighbour has seen this node further on than it is, so its machine was restored from a snapshot that
     /// included its memory. The host must carry out no later output, and start the node again.
     Restored,
+    /// Keep this in the kernel's memory before carrying out any later output, and give it to the node at its
+    /// next start. A host that cannot do that, or is told [`Output::Restored`], must give it none.
+    Bookmark(Bookmark),
     /// The node has been removed from the cluster, and is to stop for good.
     Removed,
     /// A report for the operator, at most every few seconds, of peers that do not answer by the usual

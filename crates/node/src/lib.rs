@@ -46,6 +46,7 @@
 //! - `provenance.rs`, `halt.rs`, `disk/watermark.rs`, `node/losses.rs`, `node/founding.rs`: Telling an emptied disk
 //!   from a new one, and one history of a group from another. If a quorum of its disks have lost data, the group
 //!   *halts* in recovery.
+//! - `bookmark.rs`: How a process that has restarted can know that its disk has lost nothing.
 //! - `topology.rs`: The cluster map and the removals, as this node knows them.
 //! - `writer.rs`, `disk.rs`, `job.rs`: The batch of writes for all groups, and the messages that wait for its sync;
 //!   what is stored; work for other threads.
@@ -80,6 +81,7 @@
 mod account;
 mod audit;
 mod balance;
+mod bookmark;
 mod code;
 mod condense;
 mod coordinator;
@@ -112,6 +114,7 @@ mod topology;
 mod writer;
 
 pub use account::DiskSpace;
+pub use bookmark::Bookmark;
 pub use condense::Condenser;
 pub use disk::Watermark;
 pub use disk::{

@@ -9,6 +9,7 @@
 //!
 //! 1. **Asking.** The replica takes no part in Raft until every peer has reported its term and the
 //!    position of the end of its log. The exception is a peer that the others had excluded (`exclusion.rs`).
+//!    A replica that knows its disk to be whole may do without any peer (`bookmark.rs`).
 //! 2. **Catching up.** The replica adopts the highest term reported, as if it had already voted in that
 //!    term, and acknowledges appends. It does not campaign, and it does not vote for a candidate whose
 //!    log is behind the highest position reported.
@@ -79,8 +80,8 @@ impl Recovery {
         self.highest(|answer| answer.term)
     }
 
-    /// Does without the answer of a peer that this replica had excluded. See `exclusion.rs`.
-    pub(crate) fn skip(&mut self, peer: NodeId) {
+    /// Does without a peer's answer. The replica must have excluded that peer, or be intact.
+    pub fn skip(&mut self, peer: NodeId) {
         self.peers.remove(&peer);
     }
 

@@ -22,6 +22,7 @@ use parking_lot::{Mutex, MutexGuard};
 use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
+use crate::bookmark::IntactGroups;
 use crate::disk::{GroupId, WriteNumber};
 use crate::permits::Permits;
 use crate::replica::{Input, Output, Permit, Replica, RunSummary, Totals, View};
@@ -60,6 +61,7 @@ pub struct Scheduler {
     /// given batch of writes is synced, because a power cut would lose its new entries.
     recovering: BTreeMap<GroupId, Option<WriteNumber>>,
     readmitting: BTreeSet<GroupId>,
+    pub intact: IntactGroups,
 }
 
 struct InputQueue {
@@ -156,18 +158,21 @@ impl Scheduler {
             led: BTreeSet::new(),
             recovering: BTreeMap::new(),
             readmitting: BTreeSet::new(),
+            intact: IntactGroups::default(),
         }
     }
 
     pub fn insert(&mut self, id: GroupId, replica: Replica) {
         self.queues.resize_with(self.queues.len().max(id.slot() + 1), || None);
+        let is_intact = replica.is_intact();
+        self.intact.set(id, is_intact);
         let earlier = self.queues[id.slot()].replace(Box::new(InputQueue {
             replica: Arc::new(Mutex::new(replica)),
             inputs: Vec::new(),
             is_woken: false,
             is_running: false,
             restarted: Vec::new(),
-            summary: RunSummary::default(),
+            summary: RunSummary { is_intact, ..RunSummary::default() },
             is_in_retained: false,
             last_write: WriteNumber::default(),
         }));
@@ -196,6 +201,7 @@ impl Scheduler {
         self.led.remove(&id);
         self.recovering.remove(&id);
         self.readmitting.remove(&id);
+        self.intact.set(id, false);
         self.ready.retain(|ready| *ready != id);
         self.retained.retain(|retained| retained.group != id);
         writer.purge_persisted(id);
@@ -478,6 +484,9 @@ impl Scheduler {
             && writer.is_synced(*write.get_or_insert(queue.last_write))
         {
             self.recovering.remove(&id);
+        }
+        if before.is_intact != summary.is_intact {
+            self.intact.set(id, summary.is_intact);
         }
         match summary.is_readmitting {
             true => self.readmitting.insert(id),

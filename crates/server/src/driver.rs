@@ -19,6 +19,7 @@ use waypoint_node::{
 use waypoint_place::{Backstop, PlaceId, State};
 
 use crate::backstop::Supervisor;
+use crate::bookmark::BookmarkFile;
 use crate::clock::Clock;
 use crate::data_directory;
 use crate::inbox::{Inbox, Input};
@@ -103,12 +104,21 @@ fn hand_in(done: JobDone, inbox: Arc<Inbox>) {
     taken.into_iter().flatten().for_each(drop);
 }
 
+fn halt_if_stale(kept: std::io::Result<()>) {
+    if let Err(error) = kept {
+        process::halt_for_good(format_args!(
+            "its bookmark can be neither written nor emptied: {error}. Reboot the machine"
+        ));
+    }
+}
+
 pub struct Driver {
     pub node: Node,
     pub cluster: Cluster,
     pub data_path: PathBuf,
     pub clock: Clock,
     pub uptimes: UptimeWriter,
+    pub bookmark: BookmarkFile,
     pub inbox: Arc<Inbox>,
     pub log: LogWriter,
     pub transport: Arc<Transport>,
@@ -292,7 +302,9 @@ impl Driver {
                 Output::StartFrom(map) => self.start_from(&map),
                 Output::Forked(map) => self.start_afresh(&map),
                 Output::SetAside { place, state } => self.set_aside(place, state),
+                Output::Bookmark(bookmark) => halt_if_stale(self.bookmark.keep(bookmark)),
                 Output::Restored => {
+                    halt_if_stale(self.bookmark.discard());
                     tracing::error!(
                         event = "restored",
                         "this machine has been put back to an earlier state while the node was \

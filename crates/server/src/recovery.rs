@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use waypoint_node::{ClusterMap, Node, NodeId, Settings, StartError, Watermark};
+use waypoint_node::{Bookmark, ClusterMap, Node, NodeId, Settings, StartError, Watermark};
 
 use crate::clock::Clock;
 use crate::data_directory::DataDirectory;
@@ -23,12 +23,12 @@ pub fn recover(
     map: &Arc<ClusterMap>,
     id: NodeId,
     data: &DataDirectory,
-    watermark: &mut WatermarkFile,
+    (watermark, bookmark): (&mut WatermarkFile, Option<Bookmark>),
     clock: &Clock,
     release: &str,
 ) -> Result<(Log<Directory>, Node), ServeError> {
     let unless_upgraded = |reason: String| data.check_release(release, &reason).map(|()| reason);
-    let reason = match start_from_log(settings, map, id, data, watermark, clock, release) {
+    let reason = match start_from_log(settings, map, id, data, (watermark, bookmark), clock, release) {
         // A wrong checksum means that the disk is at fault, whichever release finds it.
         Err(ServeError::LogUnreadable { source: LogError::Damaged(reason), .. }) => reason,
         Err(ServeError::LogUnreadable { source: error @ LogError::Senseless, .. }) => {
@@ -40,7 +40,7 @@ pub fn recover(
         outcome => return outcome,
     };
     data.set_log_aside(&reason)?;
-    start_from_log(settings, map, id, data, watermark, clock, release)
+    start_from_log(settings, map, id, data, (watermark, bookmark), clock, release)
 }
 
 fn start_from_log(
@@ -48,7 +48,7 @@ fn start_from_log(
     map: &Arc<ClusterMap>,
     id: NodeId,
     data: &DataDirectory,
-    watermark: &mut WatermarkFile,
+    (watermark, bookmark): (&mut WatermarkFile, Option<Bookmark>),
     clock: &Clock,
     release: &str,
 ) -> Result<(Log<Directory>, Node), ServeError> {
@@ -68,6 +68,7 @@ fn start_from_log(
     }
     // A log that has been set aside shows that the node has run, as well as the watermark does.
     stored.watermark = watermark.read().or(data.has_set_a_log_aside().then(Watermark::default));
+    stored.bookmark = bookmark;
     // A node that has peers asks them whether its data is old.
     let has_peers = Watermark::of(&stored).has_peers;
     stored.watermark.iter_mut().for_each(|it| it.is_copy &= !has_peers);
@@ -136,7 +137,7 @@ mod tests {
                 &self.map,
                 NodeId(0),
                 &self.data,
-                &mut WatermarkFile::new(&self.cluster, "n0", self.data.path()),
+                (&mut WatermarkFile::new(&self.cluster, "n0", self.data.path()), None),
                 &Clock::start(),
                 release,
             )

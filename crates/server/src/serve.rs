@@ -13,6 +13,7 @@ use waypoint_config::{Cluster, is_loopback};
 use waypoint_node::{ClusterMap, NodeEntry, NodeId, PROTOCOL_VERSION, Settings, StartError};
 
 use crate::backstop::Supervisor;
+use crate::bookmark::{BookmarkFile, SHARED_MEMORY};
 use crate::clock::Clock;
 use crate::configuration::Configuration;
 use crate::data_directory::{self, Copies, DataDirectory, Identity};
@@ -139,12 +140,15 @@ fn assemble(
     release: &str,
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
+    let name = format!("{}.{id}", cluster.id());
+    let bookmark =
+        BookmarkFile::open(SHARED_MEMORY.as_ref(), &name, watermark.last_run(), watermark.run);
     let (log, node) = recover(
         &Settings { uptimes: Some(uptimes::read(data.path(), id, &clock)), ..settings.clone() },
         &Arc::new(cluster.map().clone()),
         id,
         data,
-        &mut watermark,
+        (&mut watermark, bookmark.found()),
         &clock,
         release,
     )?;
@@ -181,6 +185,7 @@ fn assemble(
     let driver = Driver {
         keepalive: Keepalive::new(settings.ping_interval, ping),
         removed: Arc::default(),
+        bookmark,
         maps,
         is_map_confirmed: confirmation,
         node,

@@ -13,6 +13,7 @@
 //! files back where they were. Files that are somewhere else have been moved, which loses nothing.
 
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -32,7 +33,12 @@ type Contents = (String, Option<String>, Option<SystemTime>, i64, Watermark);
 /// When the file `origin` was made, and its path.
 type Origin = (SystemTime, Vec<u8>);
 
+/// Names one process of a node. It follows the watermark's checksum, for `bookmark.rs`.
+#[derive(Clone, Copy)]
+pub struct RunId(pub u64);
+
 pub struct WatermarkFile {
+    pub run: RunId,
     origin_path: PathBuf,
     usual_path: PathBuf,
     spare_path: PathBuf,
@@ -50,6 +56,7 @@ impl WatermarkFile {
     pub fn new(cluster: &Cluster, node: &str, data: &Path) -> WatermarkFile {
         let data = std::path::absolute(data).unwrap_or_else(|_| data.to_owned());
         WatermarkFile {
+            run: RunId(RandomState::new().hash_one(node)),
             origin_path: data.join("origin"),
             usual_path: cluster.dir().join(format!("{node}.started")),
             spare_path: data.with_file_name(format!("{node}.{}.started", cluster.id())),
@@ -86,8 +93,16 @@ impl WatermarkFile {
         self.origin_path.exists() && (!is_of_this_boot || has_moved)
     }
 
+    /// The process that last wrote the file, if that was since the machine booted.
+    pub fn last_run(&self) -> Option<RunId> {
+        let bytes = fs::read(self.path()).ok()?;
+        let ((_, boot, ..), rest) = decode(&bytes)?;
+        let run = RunId(u64::from_le_bytes(*rest.first_chunk()?));
+        (boot.is_some() && boot == self.boot).then_some(run)
+    }
+
     fn contents(&self) -> Option<Contents> {
-        decode(&fs::read(self.path()).ok()?)
+        Some(decode(&fs::read(self.path()).ok()?)?.0)
     }
 
     fn is_as_the_node_left_it(&self) -> bool {
@@ -127,7 +142,7 @@ impl WatermarkFile {
             Err(error) if error.kind() == ErrorKind::NotFound => return None,
             read => read.unwrap_or_default(),
         };
-        let Some((cluster, boot, _, _, mut watermark)) = decode(&bytes) else {
+        let Some(((cluster, boot, _, _, mut watermark), _)) = decode(&bytes) else {
             return Some(Watermark::default());
         };
         watermark.is_exact &= boot.is_some() && boot == self.boot;
@@ -203,6 +218,7 @@ impl WatermarkFile {
         let contents = (&self.cluster, &self.boot, made_at, now, &self.watermark);
         let mut bytes = postcard::to_stdvec(&contents).expect("writing to a vector cannot fail");
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
+        bytes.extend(self.run.0.to_le_bytes());
         bytes
     }
 
@@ -242,11 +258,11 @@ fn sync_parent(path: &Path) -> io::Result<()> {
     std::path::absolute(path)?.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
 }
 
-/// The file is overwritten in place, so the end of a longer watermark may follow the checksum.
-fn decode(bytes: &[u8]) -> Option<Contents> {
+/// Also returns what follows the checksum. The file is overwritten in place, so that may be of any length.
+fn decode(bytes: &[u8]) -> Option<(Contents, &[u8])> {
     let (contents, rest) = postcard::take_from_bytes(bytes).ok()?;
     let checksum = XxHash3_64::oneshot(&bytes[..bytes.len() - rest.len()]);
-    rest.starts_with(&checksum.to_le_bytes()).then_some(contents)
+    Some((contents, rest.strip_prefix(&checksum.to_le_bytes())?))
 }
 
 #[cfg(test)]

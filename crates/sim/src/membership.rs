@@ -146,9 +146,7 @@ async fn force_out_n0(sim: &Sim, client: &mut Client<'_>) -> Checked {
     Ok(())
 }
 
-/// This shows the known issue K2, and is expected to fail.
 #[test]
-#[should_panic(expected = "it is stuck")]
 fn a_dead_metadata_group_is_removed_without_force_although_another_has_restarted() {
     run(4, async |sim, client| {
         sim.world().stop(N0, Stop::PowerLost)?;
@@ -163,11 +161,13 @@ fn a_dead_metadata_group_is_removed_without_force_although_another_has_restarted
 
 #[test]
 fn a_dead_node_of_the_metadata_group_is_removed_by_force_although_another_has_restarted() {
+    for how in [Stop::Killed, Stop::PowerLost] {
     run(4, async |sim, client| {
         sim.world().stop(N0, Stop::PowerLost)?;
-        restart(sim, N1, Stop::Killed, SECOND).await?;
+        restart(sim, N1, how, SECOND).await?;
         force_out_n0(sim, client).await
     });
+    }
 }
 
 #[test]

@@ -146,7 +146,7 @@ fn stalls(status: &api::Status, rows_max: usize) -> String {
         format!(
             "If this lasts, those places need {name}, which may have the only copy of a write, or \
              failed while another replica was away. Start it. If it is gone for good, run \
-             `waypoint node remove {name}`, which says whether that needs --force\n"
+             `waypoint node remove {name} --force`, which loses nothing if the other two disks are sound\n"
         )
     });
     leaderless().take(rows_max).map(stall).chain(advice.take(rows_max)).collect()

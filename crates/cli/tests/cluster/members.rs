@@ -118,9 +118,7 @@ fn removing_a_dead_node_by_force_frees_those_that_restarted_without_it_and_it_ca
     finish_touring(&cluster, &["n1", "n2", "n3"]);
 }
 
-/// This is the known issue K2, so it is expected to fail.
 #[test]
-#[should_panic = "it asks for force"]
 fn a_dead_node_is_removed_without_force_although_another_has_restarted_without_it() {
     let mut cluster = start_touring(4, 6);
     cluster.nodes.pause(1).unwrap();

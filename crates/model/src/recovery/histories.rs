@@ -16,6 +16,7 @@ const BOUNDS: RecoveryModel = RecoveryModel {
     histories: false,
     second_history: false,
     snapshots: false,
+    bookmarks: false,
     delayed: 0,
     epochs: 4,
     setbacks: false,

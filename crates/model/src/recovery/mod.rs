@@ -11,6 +11,7 @@
 //! | `--reads` | A leader confirms a read by a round of heartbeats. |
 //! | `--histories` | Replicas name and compare their histories. |
 //! | `--second-history` | All replicas start once without their disks or watermarks, and each real disk returns at any time. |
+//! | `--bookmarks` | A process may restart without its machine. If its replica had recovered, it then does without any answers that it likes. |
 //! | `--snapshots` | The bad disk may be a machine that is restored with its memory. It then finds a gap in its clock. |
 //!
 //! The model runs the real `find_halt` too. With one bad disk it must never halt the group, and with any
@@ -84,6 +85,8 @@ pub const SURVIVES_ONE: &str = "the group can go on without any one node";
 
 pub const TWO_SUFFICE: &str = "two replicas that have excluded the third can restart without it";
 
+pub const KILL_NEEDS_NO_THIRD: &str = "two intact replicas can restart without the third";
+
 const NODES_MAX: usize = 5;
 
 // The options are off because each multiplies the states, so a run can be large in only one or two
@@ -147,6 +150,11 @@ pub struct RecoveryModel {
     /// Whether a bad disk may come with the memory of a running replica.
     #[arg(long, conflicts_with = "epochs")]
     pub snapshots: bool,
+    // It covers the restart of a process beside a dead node (journal/decisions/190-bookmarks.md). It is off to
+    // keep the search small. Use it after any change to recovery.
+    /// Whether a crash may leave the node's bookmark in the kernel's memory.
+    #[arg(long)]
+    pub bookmarks: bool,
     /// How many messages may be delayed at once.
     #[arg(long, default_value_t = 1)]
     pub delayed: usize,
@@ -258,6 +266,10 @@ pub enum Flaw {
     EchoWhileAsking,
     /// The answer to an earlier round confirms a read.
     AnyRoundConfirms,
+    /// A replica counts as intact although it had yet to recover when its process was killed.
+    IntactBeforeRecovery,
+    /// The bookmark is kept on the disk, and so is rolled back with it.
+    BookmarkOnDisk,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -330,6 +342,10 @@ pub enum Action {
     /// Sends a proposal to exclude a node, or to be released.
     Negotiate(Packet, Fate),
     Crash(u8),
+    /// A crash of the process alone, which keeps its bookmark.
+    Kill(u8),
+    /// An intact replica does without this peer's answer.
+    Skip(u8, u8),
     BackUp(u8),
     Wipe(u8),
     RollBack(u8),
@@ -724,6 +740,29 @@ impl RecoveryModel {
         })
     }
 
+    /// The exception is a third replica that is the ally of an exclusion, which is the known issue K2c.
+    fn kill_needs_no_third(&self, state: &State) -> bool {
+        if !self.bookmarks || state.newest().arrival.is_some() || state.removed.is_some() {
+            return true;
+        }
+        let [x, y, z] = Vec::from_iter(members(state.newest()))[..] else { return true };
+        let is_ready = |me| {
+            state.known_to(me) == state.newest()
+                && state.at(me).is_intact(self.context(state.newest()))
+        };
+        [([x, y], z), ([y, z], x), ([z, x], y)].into_iter().all(|(pair, third)| {
+            if !pair.into_iter().all(is_ready) || state.needs_another_to_readmit(&pair) {
+                return true;
+            }
+            let mut after = state.clone();
+            for me in pair {
+                self.restart(&mut after, me, state.at(me).synced());
+                after.at_mut(me).skip(third, self.context(state.newest()));
+            }
+            self.can_go_on(&after, &pair)
+        })
+    }
+
     fn talk(&self, state: &mut State, from: u8, among: &[u8]) {
         for to in among {
             if let Some(packet) = state.next_packet(from, *to) {
@@ -872,6 +911,10 @@ impl RecoveryModel {
     fn faults(&self, state: &State, me: u8, actions: &mut Vec<Action>) {
         if state.crashes < self.crashes {
             actions.push(Action::Crash(me));
+            actions.extend(self.bookmarks.then_some(Action::Kill(me)));
+        }
+        if state.at(me).may_skip {
+            actions.extend(state.peers(me).into_iter().map(|peer| Action::Skip(me, peer)));
         }
         match &state.real_disks {
             Some((away, _)) if away[usize::from(me)].is_some() => {
@@ -1049,11 +1092,21 @@ impl Model for RecoveryModel {
                 disk.is_lost &= !self.has(Flaw::LossNotStored);
                 self.restart(&mut state, me, disk);
             }
+            Action::Kill(me) => {
+                let is_intact = before.at(me).is_intact(self.context(before.known_to(me)));
+                state.crashes += 1;
+                self.restart(&mut state, me, before.at(me).synced());
+                state.at_mut(me).may_skip = is_intact || self.has(Flaw::IntactBeforeRecovery);
+            }
+            Action::Skip(me, peer) => {
+                state.at_mut(me).skip(peer, self.context(before.known_to(me)))
+            }
             Action::BackUp(me) => state.backup = Some((me, before.at(me).synced())),
             Action::Wipe(me) => self.spoil(&mut state, me, self.emptied_disk()),
             Action::RollBack(me) => {
                 let (_, disk) = state.backup.take()?;
                 self.spoil(&mut state, me, disk);
+                state.at_mut(me).may_skip = self.has(Flaw::BookmarkOnDisk);
             }
             Action::TakeSnapshot(me) => state.snapshot = Some((me, before.at(me).clone())),
             Action::RestoreSnapshot(me) => {
@@ -1124,6 +1177,7 @@ impl Model for RecoveryModel {
             Property::always(CAN_RECOVER, RecoveryModel::can_recover),
             Property::always(SURVIVES_ONE, RecoveryModel::survives_one_failure),
             Property::always(TWO_SUFFICE, RecoveryModel::two_suffice),
+            Property::always(KILL_NEEDS_NO_THIRD, RecoveryModel::kill_needs_no_third),
         ]
     }
 }

@@ -102,6 +102,8 @@ pub struct Replica {
     unsynced: usize,
     pub role: Role,
     pub recovery: Recovery,
+    /// Whether it is recovering, and its bookmark shows that its disk has lost nothing.
+    pub may_skip: bool,
     pub exclusion: Exclusion,
     /// Which nodes have voted for this candidate.
     votes: [bool; NODES_MAX],
@@ -181,6 +183,7 @@ impl Replica {
             unsynced: 0,
             role,
             recovery,
+            may_skip: false,
             exclusion,
             votes,
             matched,
@@ -239,6 +242,17 @@ impl Replica {
     /// Goes on without the answer of a peer that is presumed dead.
     pub fn excuse(&mut self, dead: u8, context: Context<'_>) {
         self.recovery = context.new_recovery(self.me, Some(dead));
+    }
+
+    pub fn is_intact(&self, context: Context<'_>) -> bool {
+        let has_peers = context.recovery_peers(self.me, self.disk.removed).next().is_some();
+        let is_member = context.configuration.has_member(node(self.me));
+        self.may_skip || (self.recovery.is_done() && has_peers && is_member)
+    }
+
+    pub fn skip(&mut self, peer: u8, context: Context<'_>) {
+        self.recovery.skip(node(peer));
+        self.advance(context);
     }
 
     /// Votes and acknowledgements count only within one term and one epoch.
@@ -308,6 +322,7 @@ impl Replica {
     /// What a replica does on finding that it has been suspended for long.
     pub fn recover_again(&mut self, context: Context<'_>) {
         self.take_role(Role::Follower);
+        self.may_skip = false;
         self.recovery = context.new_recovery(self.me, self.disk.removed);
     }
 
@@ -399,11 +414,16 @@ impl Replica {
             }
             _ => Outcome::Nothing,
         };
+        self.advance(context);
+        outcome
+    }
+
+    fn advance(&mut self, context: Context<'_>) {
         self.recovery.handle_own_position(self.last());
         self.disk.is_lost &= !self.recovery.is_done();
+        self.may_skip &= !self.recovery.is_done();
         self.propose_barrier(context);
         self.advance_exclusion(context);
-        outcome
     }
 
     fn ignores(&self, peer: u8, Context { configuration, flaw, .. }: Context<'_>) -> bool {

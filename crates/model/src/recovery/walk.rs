@@ -80,7 +80,7 @@ impl Action {
         let usual = match self {
             Action::Send(..) | Action::Adopt(..) | Action::Move(_) | Action::Grow => 1.0,
             Action::Excuse(_) | Action::LearnRemoval(_) | Action::Refill(_) => 1.0,
-            Action::Negotiate(..) | Action::Read(_) => 0.3,
+            Action::Negotiate(..) | Action::Read(_) | Action::Skip(..) => 0.3,
             Action::Campaign(_) | Action::Deliver(..) | Action::Propose(_) => 0.1,
             _ => 0.01,
         };

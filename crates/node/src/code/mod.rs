@@ -82,7 +82,9 @@ impl Code {
             | BlobKey::Removed
             | BlobKey::Salvage(_)
             | BlobKey::Loss
-            | BlobKey::DiskId => {}
+            | BlobKey::DiskId
+            | BlobKey::Bookmark
+            | BlobKey::Intact => {}
             BlobKey::Module(hash) => {
                 let module = Module::from_bytes(data).ok().filter(|it| it.hash() == hash)?;
                 self.module_bytes += module.bytes().len() as u64;

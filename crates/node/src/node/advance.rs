@@ -39,6 +39,7 @@ impl Node {
         self.code.link_fetched(&mut self.outputs);
         self.replica_sender.forget(&self.topology.removed);
         self.replica_sender.advance(now, &self.settings, &mut self.peers);
+        self.bookmarks.mark(&mut self.writer, &mut self.scheduler.intact);
         let probe_at = self.health.disk.probe_at(&self.settings, &self.writer);
         if self.writer.has_open_batch() || probe_at.is_some_and(|due| due <= now) {
             let (number, writes) = self.writer.issue();

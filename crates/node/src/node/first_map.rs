@@ -73,6 +73,7 @@ impl Node {
         stored_map: Option<Arc<ClusterMap>>,
         stored_groups: BTreeMap<GroupId, StoredGroup>,
         stored_removals: BTreeSet<NodeId>,
+        intact: &BTreeSet<GroupId>,
     ) -> Result<(), StartError> {
         let map = self.topology.map.clone();
         if map.is_placeholder() {
@@ -86,7 +87,7 @@ impl Node {
             self.outputs.push(Output::StartFrom(map));
         }
         for (group, stored) in stored_groups {
-            self.recover_group(group, stored)?;
+            self.recover_group(group, stored, intact.contains(&group))?;
         }
         self.regroup();
         Ok(())
@@ -119,7 +120,7 @@ impl Node {
         self.adopt(awaited.stored_map.unwrap_or_else(nothing), awaited.stored_removals);
         for (group, stored) in awaited.stored_groups {
             // It is too late to refuse to start, so a damaged replica is filled again by its peers.
-            if self.recover_group(group, stored).is_err() {
+            if self.recover_group(group, stored, false).is_err() {
                 self.writer.write(Write::DropGroup { group });
             }
         }

@@ -10,8 +10,10 @@ use waypoint_map::{ClusterMap, Incarnation, NodeId};
 use waypoint_place::PlaceId;
 
 use super::Node;
+use crate::bookmark::Bookmarks;
 use crate::disk::{BlobKey, GroupId, Stored, Watermark, Write};
 use crate::halt::Halt;
+use crate::interface::Output;
 use crate::now::Now;
 use crate::replica::Input;
 use crate::writer::Writer;
@@ -62,6 +64,10 @@ impl Node {
             for id in self.scheduler.ids().collect::<Vec<_>>() {
                 self.scheduler.post(id, Input::Suspended);
             }
+            // The kernel's memory may be as old as the disk. No replica is intact once it has run.
+            self.drain_replicas();
+            self.bookmarks = Bookmarks::new(self.nonce);
+            self.outputs.push(Output::Bookmark(self.bookmarks.synced()));
         }
     }
 

@@ -44,6 +44,7 @@ use self::salvage::Salvage;
 use self::stop::Stopping;
 use crate::account::DiskSpace;
 use crate::balance::Balancer;
+use crate::bookmark::{Bookmarks, intact_groups};
 use crate::code::Code;
 use crate::coordinator::Coordinator;
 use crate::disk::{BlobKey, GroupId, Room, Stored, Watermark, WriteNumber};
@@ -103,6 +104,7 @@ pub struct Node {
     disk: OwnDisk,
     /// It changes whenever the disk may have become old, so that recovery takes no earlier answer.
     nonce: Incarnation,
+    bookmarks: Bookmarks,
 
     // The cluster.
     topology: Arc<Topology>,
@@ -164,6 +166,7 @@ impl Node {
         let (settings, mut random) = (Arc::new(settings), Random::new(seed));
         let incarnation = Incarnation(random.bytes());
         let disk = OwnDisk::recover(&stored, &mut random, &mut writer);
+        let intact = if loss.is_none() { intact_groups(&stored) } else { BTreeSet::new() };
         let mut node = Node {
             me,
             backstop: &(),
@@ -196,6 +199,7 @@ impl Node {
             loss,
             loss_forgotten: WriteNumber::default(),
             nonce: incarnation,
+            bookmarks: Bookmarks::new(incarnation),
             synced_map_version: topology.map.version,
             topology,
             awaited_map: None,
@@ -217,7 +221,7 @@ impl Node {
         };
         node.spread_topology();
         node.outputs.push(Output::Map(node.topology.map.clone()));
-        node.open_replicas(given, seen, stored.groups, removed)?;
+        node.open_replicas(given, seen, stored.groups, removed, &intact)?;
         Ok(node)
     }
 
@@ -293,6 +297,8 @@ impl Node {
     /// Reports that every batch up to and including this one is on disk.
     pub fn handle_synced(&mut self, now: Now, number: WriteNumber) {
         self.handle_disk_progress(now);
+        self.bookmarks.handle_synced(number);
+        self.outputs.push(Output::Bookmark(self.bookmarks.synced()));
         for held in self.writer.handle_synced(number) {
             match held {
                 Held::Send(to, item) => self.peers.send(to, *item),

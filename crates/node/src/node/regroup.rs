@@ -16,6 +16,7 @@ impl Node {
         &mut self,
         id: GroupId,
         stored: StoredGroup,
+        is_intact: bool,
     ) -> Result<(), StartError> {
         if !self.is_member_of(id) {
             let state = Replica::stored_state(&self.topology.map, id, &stored).ok();
@@ -26,7 +27,11 @@ impl Node {
         let state = Replica::stored_state(&self.topology.map, id, &stored).map_err(damaged)?;
         let lost = self.lost_by(id, &stored);
         let replica = Replica::open(&self.view(), id, &stored, state, lost, self.random.bytes());
-        self.scheduler.insert(id, replica.map_err(damaged)?);
+        let mut replica = replica.map_err(damaged)?;
+        if is_intact {
+            replica.trust_disk();
+        }
+        self.scheduler.insert(id, replica);
         self.scheduler.begin_recovery(id, &self.writer);
         self.ask_at = self.now.moment;
         Ok(())
@@ -53,7 +58,7 @@ impl Node {
         }
         for id in view.topology.map.groups_at(self.me).map(GroupId::from) {
             if !self.scheduler.contains(id) && view.topology.map.founding.is_born(id.place()) {
-                self.recover_group(id, StoredGroup::default()).expect("an empty replica is sound");
+                self.recover_group(id, StoredGroup::default(), false).expect("an empty replica is sound");
             }
         }
     }

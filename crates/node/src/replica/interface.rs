@@ -192,6 +192,8 @@ pub struct RunSummary {
     pub leading_term: Option<u64>,
     /// Whether recovery is over. The disk can be relied on once the writes so far are synced too.
     pub has_caught_up: bool,
+    /// See `bookmark.rs`.
+    pub is_intact: bool,
     /// Whether an exclusion is about to end.
     pub is_readmitting: bool,
     /// The index of the last entry in memory that [`Input::Trim`] could drop, if there is one.

@@ -18,6 +18,7 @@ mod backup;
 mod checkpoint;
 mod election;
 mod followers;
+mod intact;
 mod interface;
 mod lazy_follower;
 mod log;
@@ -86,6 +87,8 @@ pub struct Replica {
     record_term: u64,
 
     recovery: Recovery,
+    /// Whether the disk is known to have all that this replica has ever promised.
+    is_intact: bool,
     /// When to next ask the peers whose answers recovery still needs.
     ask_at: Moment,
     opened_at: Moment,
@@ -180,6 +183,7 @@ impl Replica {
             tenure: None,
             record_term: stored.base().term,
             recovery: Recovery::new([]),
+            is_intact: false,
             halt: None,
             other_histories: BTreeMap::new(),
             ask_at: view.now,
@@ -202,7 +206,7 @@ impl Replica {
 
     /// Does whatever is due. The view must be no older than any that the replica has seen.
     pub fn advance(&mut self, view: &View) -> RunSummary {
-        self.recovery.handle_own_position(self.raft.last_position());
+        self.advance_recovery(view);
         let recovery = self.ask_peers(view);
         self.give_up_if_stalled(view);
         self.advance_backup(view);
@@ -245,6 +249,7 @@ impl Replica {
             has_backlog: turn.is_some_and(|due| due <= view.now),
             leading_term: self.leading_term(),
             has_caught_up: self.recovery.is_done(),
+            is_intact: self.is_intact,
             is_readmitting: self.is_readmitting(view),
             retained_index: Some(self.trimmable_index())
                 .filter(|it| self.raft.log().base().index < *it),

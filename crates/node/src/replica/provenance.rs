@@ -100,6 +100,7 @@ impl Replica {
             self.set_provenance(Provenance { lost: own.lost(&answers), ..self.outputs.provenance });
         }
         let Some(halt) = self.halt else { return true };
+        self.is_intact = false;
         let peers = &self.slots.recovery_peers;
         // A lone replica waits for an answer from itself, which never comes.
         self.recovery =
@@ -120,6 +121,7 @@ impl Replica {
             return;
         }
         self.other_histories.insert(from, history);
+        self.is_intact = false;
         if self.recovery.may_acknowledge() {
             self.raft.step_down();
             self.begin_recovery(view);
@@ -128,6 +130,7 @@ impl Replica {
 
     /// The node has been suspended for long, perhaps as a snapshot, so the disk may be old.
     pub(super) fn handle_suspended(&mut self, view: &View) {
+        self.is_intact = false;
         if !self.slots.recovery_peers.is_empty() {
             self.raft.step_down();
             self.begin_recovery(view);

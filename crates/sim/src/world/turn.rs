@@ -144,8 +144,10 @@ impl World {
                     (Some(map), Stored::default());
                 self.start(node)?;
             }
+            Output::Bookmark(bookmark) => self.host(node).disk.bookmark = Some(bookmark),
             // A late packet from an earlier incarnation can cause this too.
             Output::Restored => {
+                self.host(node).disk.bookmark = None;
                 self.log.count("node: took itself to be restored", 1);
                 self.stop(node, Stop::Killed)?;
                 self.start(node)?;

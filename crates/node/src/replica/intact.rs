@@ -1,0 +1,43 @@
+//! The recovery of a replica whose disk is known to have lost nothing. See the crate's module `bookmark`.
+//!
+//! Such a replica could take part in Raft at once. It asks its peers all the same, because their answers also show
+//! a second history or two lost disks. It relies on its own disk only to do without a peer that is dead.
+
+use super::Replica;
+use super::view::View;
+
+impl Replica {
+    /// Call this just after [`Replica::open`], if the bookmark shows that the replica is intact.
+    pub fn trust_disk(&mut self) {
+        self.is_intact = self.outputs.provenance.lost.is_none();
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.is_intact
+    }
+
+    pub(super) fn advance_recovery(&mut self, view: &View) {
+        if self.is_intact && !self.recovery.is_done() {
+            self.skip_dead_peers(view);
+        }
+        self.recovery.handle_own_position(self.raft.last_position());
+        if self.recovery.is_done() {
+            // A replica that had nobody to ask may have an old disk, and an old map with it.
+            self.is_intact = !self.slots.recovery_peers.is_empty();
+        }
+    }
+
+    fn skip_dead_peers(&mut self, view: &View) {
+        let is_connecting = view.now.since(self.opened_at) < view.settings.dead_after;
+        if is_connecting || !self.slots.has_quorum(|node| view.is_alive(node)) {
+            return;
+        }
+        let had_its_answers = self.recovery.may_acknowledge();
+        for peer in self.slots.recovery_peers.iter().filter(|peer| !view.is_alive(**peer)) {
+            self.recovery.skip(*peer);
+        }
+        if !had_its_answers && self.recovery.may_acknowledge() {
+            self.examine_answers(view);
+        }
+    }
+}

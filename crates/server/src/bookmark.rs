@@ -1,0 +1,153 @@
+//! Keeps a node's [`Bookmark`] in the kernel's memory, as the file `/dev/shm/waypoint-UID/CLUSTER.NODE`.
+//!
+//! A node that has no bookmark only recovers as after a reboot, so no failure here stops it. The danger is an
+//! *old* bookmark beside an old disk: the node may since have run where it could not reach the file, as another user,
+//! in a container or on another machine. So a bookmark counts only if
+//!
+//! - the process that wrote it is also the last that wrote the watermark, and
+//! - that process ran a moment ago. An idle node renews its bookmark every second.
+
+use std::fs::{self, DirBuilder, File, Metadata};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use twox_hash::XxHash3_64;
+use waypoint_node::Bookmark;
+
+use crate::watermark::RunId;
+
+/// Unlike `/run`, every user may write here.
+pub const SHARED_MEMORY: &str = "/dev/shm";
+/// Long enough to restart a process, and short for moving a node to another machine and back.
+const AGE_MAX: Duration = Duration::from_secs(120);
+const PRIVATE: u32 = 0o700;
+
+pub struct BookmarkFile {
+    /// `None` if the bookmark cannot be kept.
+    file: Option<(PathBuf, File)>,
+    run: RunId,
+    found: Option<Bookmark>,
+}
+
+impl BookmarkFile {
+    /// `last_run` is the process that last wrote the watermark, if that was since the machine booted.
+    pub fn open(root: &Path, name: &str, last_run: Option<RunId>, run: RunId) -> BookmarkFile {
+        let open = || {
+            let path = private_directory(root)?.join(name);
+            let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+            Ok((path, file))
+        };
+        let file = open().inspect_err(|error| warn(root, error)).ok();
+        let found = file.as_ref().and_then(|(path, _)| decode(&fs::read(path).ok()?, last_run?));
+        BookmarkFile { file, run, found }
+    }
+
+    /// What the last process left, if it can be trusted.
+    pub fn found(&self) -> Option<Bookmark> {
+        self.found
+    }
+
+    /// After a failure the file may be behind. The error says that it could not be removed either.
+    pub fn keep(&mut self, bookmark: Bookmark) -> io::Result<()> {
+        let Some((path, file)) = &self.file else { return Ok(()) };
+        let mut bytes = postcard::to_stdvec(&bookmark).expect("writing to a vector cannot fail");
+        bytes.extend(checksum(&bytes, self.run));
+        let Err(error) = file.write_all_at(&bytes, 0) else { return Ok(()) };
+        warn(path, &error);
+        self.discard()
+    }
+
+    pub fn discard(&mut self) -> io::Result<()> {
+        self.file.take().map_or(Ok(()), |(_, file)| file.set_len(0))
+    }
+}
+
+/// Makes this user's directory, and deletes the bookmarks in it that have expired, whichever cluster left them.
+fn private_directory(root: &Path) -> io::Result<PathBuf> {
+    let user = rustix::process::geteuid().as_raw();
+    let path = root.join(format!("waypoint-{user}"));
+    let created = DirBuilder::new().mode(PRIVATE).create(&path);
+    let found = fs::symlink_metadata(&path).map_err(|error| created.err().unwrap_or(error))?;
+    if !found.is_dir() || found.uid() != user || found.mode() & 0o777 != PRIVATE {
+        return Err(io::Error::other(format!("{} is not this user's alone", path.display())));
+    }
+    for entry in fs::read_dir(&path)?.flatten() {
+        if entry.metadata().is_ok_and(|it| has_expired(&it)) {
+            match fs::remove_file(entry.path()) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+    }
+    Ok(path)
+}
+
+fn has_expired(file: &Metadata) -> bool {
+    let age = file.modified().map(|at| at.elapsed().unwrap_or_else(|ahead| ahead.duration()));
+    !age.is_ok_and(|age| age <= AGE_MAX)
+}
+
+fn checksum(bytes: &[u8], run: RunId) -> [u8; 8] {
+    XxHash3_64::oneshot_with_seed(run.0, bytes).to_le_bytes()
+}
+
+/// The file is overwritten in place, so the end of a longer bookmark may follow the checksum.
+fn decode(bytes: &[u8], run: RunId) -> Option<Bookmark> {
+    let (bookmark, rest) = postcard::take_from_bytes(bytes).ok()?;
+    rest.starts_with(&checksum(&bytes[..bytes.len() - rest.len()], run)).then_some(bookmark)
+}
+
+fn warn(path: &Path, error: &io::Error) {
+    tracing::warn!(
+        event = "bookmark_unwritten",
+        "cannot write in {}: {error}. If this node restarts just as a neighbour dies, the places \
+         that they share will wait for that neighbour. Let it write there",
+        path.display()
+    );
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+    use std::time::SystemTime;
+
+    use super::*;
+
+    /// Run 1 of the node "a" has left a bookmark at the path.
+    fn machine() -> (tempfile::TempDir, PathBuf) {
+        let root = tempfile::tempdir().unwrap();
+        let mut file = BookmarkFile::open(root.path(), "a", None, RunId(1));
+        file.keep(postcard::from_bytes(&[7; 32]).unwrap()).unwrap();
+        assert!(is_found(root.path(), "a", Some(1)));
+        (root, file.file.unwrap().0)
+    }
+
+    fn is_found(root: &Path, name: &str, last_run: Option<u64>) -> bool {
+        BookmarkFile::open(root, name, last_run.map(RunId), RunId(9)).found().is_some()
+    }
+
+    #[test]
+    fn a_bookmark_counts_only_for_its_own_node_and_if_that_has_not_run_since() {
+        let (root, _) = machine();
+        assert!(!is_found(root.path(), "b", Some(1)));
+        assert!(!is_found(root.path(), "a", Some(2)));
+        assert!(!is_found(root.path(), "a", None));
+    }
+
+    #[test]
+    fn a_bookmark_expires() {
+        let (root, path) = machine();
+        File::open(path).unwrap().set_modified(SystemTime::now() - 2 * AGE_MAX).unwrap();
+        assert!(!is_found(root.path(), "a", Some(1)));
+    }
+
+    #[test]
+    fn a_directory_that_is_missing_or_open_to_others_is_done_without() {
+        let (root, path) = machine();
+        fs::set_permissions(path.parent().unwrap(), fs::Permissions::from_mode(0o777)).unwrap();
+        assert!(!is_found(root.path(), "a", Some(1)));
+        assert!(!is_found(&root.path().join("missing"), "a", Some(1)));
+    }
+}
