@@ -324,6 +324,16 @@ mod tests {
     }
 
     #[test]
+    fn an_emptied_disk_that_gets_no_replica_shows_its_loss_only_once() {
+        let mut machine = Machine::new();
+        machine.run(entry_of(1), true);
+        machine.stored.groups.clear();
+        assert!(machine.finds_a_loss());
+        machine.run(Write::PutBlob { key: BlobKey::DiskId, data: "new".into() }, true);
+        assert!(!machine.finds_a_loss());
+    }
+
+    #[test]
     fn the_only_node_notices_the_loss_of_its_very_last_write() {
         let mut machine = Machine::new();
         let mut file = machine.start();

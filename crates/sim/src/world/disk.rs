@@ -76,7 +76,8 @@ impl Disk {
         self.is_syncing = false;
         let batches = self.unsynced.partition_point(|(number, _)| *number <= covered);
         let writes = self.unsynced.range(..batches).flat_map(|(_, writes)| writes);
-        if writes.fold(false, |has_changed, write| self.next_watermark.note(write) | has_changed) {
+        // As on a real host, a run's first write replaces the watermark that it found, even if it moves no log.
+        if writes.inspect(|write| _ = self.next_watermark.note(write)).count() > 0 {
             self.watermark = Some(self.next_watermark.clone());
         }
         self.keep(batches, log)
