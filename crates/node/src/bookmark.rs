@@ -10,19 +10,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use waypoint_map::Incarnation;
 
-use crate::disk::{BlobKey, GroupId, Stored, Write, WriteNumber};
+use crate::disk::{BlobKey, Bookmark, GroupId, Stored, Write, WriteNumber};
 use crate::writer::Writer;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bookmark {
-    /// Two copies of a disk may each go on, so numbers compare only within one run.
-    run: Incarnation,
-    batch: u64,
-}
 
 /// The groups whose stored replicas are intact.
 pub fn intact_groups(stored: &Stored) -> BTreeSet<GroupId> {

@@ -11,7 +11,6 @@ use waypoint_map::{ClusterMap, NodeId, Position};
 use waypoint_place::{Place, PlaceId, VersionedState};
 
 pub use self::watermark::Watermark;
-use crate::bookmark::Bookmark;
 use crate::exclusion::Promises;
 use crate::provenance::Provenance;
 
@@ -24,6 +23,14 @@ pub struct GroupId(pub u32);
 /// Counts a node's batches of writes, from 1 at each start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteNumber(pub u64);
+
+/// How far a disk has got. See `bookmark.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// Two copies of a disk may each go on, so numbers compare only within one run.
+    pub(crate) run: waypoint_map::Incarnation,
+    pub(crate) batch: u64,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Write {

@@ -9,8 +9,7 @@ use waypoint_machine::{Manifest, ProgramHash};
 use waypoint_map::{ClusterMap, DiskId, Edit, EditError, Incarnation, NodeId};
 use waypoint_place::{Command, PlaceId, Reply, State};
 
-use crate::bookmark::Bookmark;
-use crate::disk::{GroupId, Write, WriteNumber};
+use crate::disk::{Bookmark, GroupId, Write, WriteNumber};
 use crate::job::Job;
 use crate::metrics::{NodeMetrics, Status};
 use crate::packet::{Lane, Packet};

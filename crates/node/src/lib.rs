@@ -114,12 +114,11 @@ mod topology;
 mod writer;
 
 pub use account::DiskSpace;
-pub use bookmark::Bookmark;
 pub use condense::Condenser;
-pub use disk::Watermark;
 pub use disk::{
     BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
 };
+pub use disk::{Bookmark, Watermark};
 pub use encoded::Encoded;
 pub use halt::Halt;
 pub use interface::{Output, Request, Response, StartError};

@@ -28,17 +28,18 @@ pub fn recover(
     release: &str,
 ) -> Result<(Log<Directory>, Node), ServeError> {
     let unless_upgraded = |reason: String| data.check_release(release, &reason).map(|()| reason);
-    let reason = match start_from_log(settings, map, id, data, (watermark, bookmark), clock, release) {
-        // A wrong checksum means that the disk is at fault, whichever release finds it.
-        Err(ServeError::LogUnreadable { source: LogError::Damaged(reason), .. }) => reason,
-        Err(ServeError::LogUnreadable { source: error @ LogError::Senseless, .. }) => {
-            unless_upgraded(error.to_string())?
-        }
-        Err(ServeError::Node(error @ StartError::DamagedGroup { .. })) => {
-            unless_upgraded(error.to_string())?
-        }
-        outcome => return outcome,
-    };
+    let reason =
+        match start_from_log(settings, map, id, data, (watermark, bookmark), clock, release) {
+            // A wrong checksum means that the disk is at fault, whichever release finds it.
+            Err(ServeError::LogUnreadable { source: LogError::Damaged(reason), .. }) => reason,
+            Err(ServeError::LogUnreadable { source: error @ LogError::Senseless, .. }) => {
+                unless_upgraded(error.to_string())?
+            }
+            Err(ServeError::Node(error @ StartError::DamagedGroup { .. })) => {
+                unless_upgraded(error.to_string())?
+            }
+            outcome => return outcome,
+        };
     data.set_log_aside(&reason)?;
     start_from_log(settings, map, id, data, (watermark, bookmark), clock, release)
 }

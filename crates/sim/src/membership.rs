@@ -162,11 +162,11 @@ fn a_dead_metadata_group_is_removed_without_force_although_another_has_restarted
 #[test]
 fn a_dead_node_of_the_metadata_group_is_removed_by_force_although_another_has_restarted() {
     for how in [Stop::Killed, Stop::PowerLost] {
-    run(4, async |sim, client| {
-        sim.world().stop(N0, Stop::PowerLost)?;
-        restart(sim, N1, how, SECOND).await?;
-        force_out_n0(sim, client).await
-    });
+        run(4, async |sim, client| {
+            sim.world().stop(N0, Stop::PowerLost)?;
+            restart(sim, N1, how, SECOND).await?;
+            force_out_n0(sim, client).await
+        });
     }
 }
 

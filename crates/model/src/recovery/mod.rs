@@ -85,7 +85,7 @@ pub const SURVIVES_ONE: &str = "the group can go on without any one node";
 
 pub const TWO_SUFFICE: &str = "two replicas that have excluded the third can restart without it";
 
-pub const KILL_NEEDS_NO_THIRD: &str = "two intact replicas can restart without the third";
+pub const KILL_NEEDS_NO_THIRD: &str = "two recovered replicas that are killed need no third";
 
 const NODES_MAX: usize = 5;
 
@@ -746,10 +746,7 @@ impl RecoveryModel {
             return true;
         }
         let [x, y, z] = Vec::from_iter(members(state.newest()))[..] else { return true };
-        let is_ready = |me| {
-            state.known_to(me) == state.newest()
-                && state.at(me).is_intact(self.context(state.newest()))
-        };
+        let is_ready = |me| state.known_to(me) == state.newest() && state.at(me).recovery.is_done();
         [([x, y], z), ([y, z], x), ([z, x], y)].into_iter().all(|(pair, third)| {
             if !pair.into_iter().all(is_ready) || state.needs_another_to_readmit(&pair) {
                 return true;

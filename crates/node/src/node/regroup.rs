@@ -58,7 +58,8 @@ impl Node {
         }
         for id in view.topology.map.groups_at(self.me).map(GroupId::from) {
             if !self.scheduler.contains(id) && view.topology.map.founding.is_born(id.place()) {
-                self.recover_group(id, StoredGroup::default(), false).expect("an empty replica is sound");
+                self.recover_group(id, StoredGroup::default(), false)
+                    .expect("an empty replica is sound");
             }
         }
     }
