@@ -15,7 +15,9 @@ pub fn is_loopback(host: &str) -> bool {
 
 /// Validates a host, and returns the spelling that the map and the certificates use.
 pub(crate) fn normalise_host(given: &str) -> Result<String, Error> {
-    let host = given.trim().trim_start_matches('[').trim_end_matches(']').to_ascii_lowercase();
+    // A certificate cannot hold a name's final dot.
+    let host =
+        given.trim().trim_start_matches('[').trim_end_matches([']', '.']).to_ascii_lowercase();
     let is_wildcard = host.parse::<IpAddr>().is_ok_and(|ip| ip.is_unspecified());
     let is_reserved = host.ends_with(crate::tls::NODE_NAME_SUFFIX);
     if is_wildcard || is_reserved || ServerName::try_from(host.as_str()).is_err() {

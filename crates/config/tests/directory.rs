@@ -31,7 +31,7 @@ fn a_large_cluster_can_be_moved_and_opened() {
 #[test]
 fn only_loopback_hosts_keep_to_loopback_and_go_without_tls() {
     let dir = TempDir::new().unwrap();
-    let hosts = ["Depot-A", "10.0.0.2", "localhost", "[::1]", "fd00::5"];
+    let hosts = ["Depot-A.", "10.0.0.2", "localhost", "[::1]", "fd00::5"];
     let cluster = Cluster::init(dir.path(), &on_hosts(6, &hosts)).unwrap();
     let expected = [
         ("depot-a:7400", "0.0.0.0:7400", true),

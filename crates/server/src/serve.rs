@@ -161,8 +161,9 @@ fn assemble(
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
     let (inbox, meters) = (Arc::new(Inbox::default()), Arc::new(Meters::default()));
     let sink = Arc::clone(&inbox);
-    let transport =
-        Arc::new(Transport::start(cluster, id, move |event| sink.push(Input::Transport(event)))?);
+    let transport = Arc::new(Transport::start(cluster, id, settings.dead_after, move |event| {
+        sink.push(Input::Transport(event))
+    })?);
     let api = Api::bind(cluster, id)?;
     let handle = NodeHandle::new(Parts {
         id,

@@ -53,6 +53,23 @@ pub(super) struct Limits {
     pub in_use_for: Duration,
 }
 
+impl Limits {
+    /// A connection that gives up marks its peer as dead, so none may do that before the failure timeout.
+    pub fn outlasting(failure_timeout: Duration) -> Limits {
+        let mut limits = Limits::default();
+        for timeout in [
+            &mut limits.handshake_timeout,
+            &mut limits.connect_timeout,
+            &mut limits.delivery_timeout,
+            &mut limits.control_delivery_timeout,
+            &mut limits.write_timeout,
+        ] {
+            *timeout = failure_timeout.max(*timeout);
+        }
+        limits
+    }
+}
+
 impl Default for Limits {
     fn default() -> Limits {
         Limits {

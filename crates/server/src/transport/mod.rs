@@ -20,6 +20,7 @@ mod frame;
 mod greeting;
 mod inbound;
 mod limits;
+mod names;
 mod outbound;
 mod outbox;
 mod peers;
@@ -33,7 +34,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
@@ -158,9 +159,10 @@ impl<P: Payload> Transport<P> {
     pub fn start(
         cluster: &Cluster,
         me: NodeId,
+        failure_timeout: Duration,
         sink: impl Fn(Event<P>) + Send + Sync + 'static,
     ) -> Result<Transport<P>, TransportError> {
-        Transport::start_with_limits(cluster, me, Limits::default(), sink)
+        Transport::start_with_limits(cluster, me, Limits::outlasting(failure_timeout), sink)
     }
 
     fn start_with_limits(

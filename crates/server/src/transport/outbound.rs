@@ -103,7 +103,9 @@ impl<P: Payload> Link<P> {
         let limits = &self.shared.limits;
         let interval = if self.is_urgent { limits.redial_interval } else { limits.connect_timeout };
         let try_again = || timeout(interval, self.peer.returned.notified());
-        let tcp = socket::connect(&self.peer.address, limits, try_again).await?;
+        let addresses = self.peer.addresses.of(&self.peer.address);
+        let addresses = timeout(limits.handshake_timeout, addresses).await?;
+        let tcp = socket::connect(addresses, limits, try_again).await?;
         let delivery_timeout = match self.lane {
             Lane::Control => limits.control_delivery_timeout,
             Lane::Normal | Lane::Bulk => limits.delivery_timeout,

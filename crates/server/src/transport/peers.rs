@@ -7,6 +7,7 @@ use tokio::sync::{Notify, SetOnce};
 use waypoint_node::{Lane, NodeId};
 
 use super::inbound::InboundLane;
+use super::names::Addresses;
 use super::outbox::Outbox;
 
 pub(super) struct Peers<P> {
@@ -16,6 +17,7 @@ pub(super) struct Peers<P> {
 pub(super) struct Peer<P> {
     pub id: NodeId,
     pub address: String,
+    pub addresses: Addresses,
     /// Set when the peer is removed from the list, which ends its connections' tasks.
     pub removed: SetOnce<()>,
     /// Signalled when the peer dials this node. That shows that the peer is back, so it can be
@@ -70,6 +72,7 @@ impl<P> Peer<P> {
         Arc::new(Peer {
             id,
             address,
+            addresses: Addresses::default(),
             removed: SetOnce::new(),
             returned: Notify::new(),
             outboxes: Default::default(),

@@ -1,36 +1,41 @@
 //! TCP sockets, with the options that peers need.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use tokio::time::timeout;
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{Instant, timeout};
 
 use super::limits::Limits;
 
 /// Every lane of every peer may dial at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
+/// On a shorter link every congestion control recovers from a loss at once, so the host's choice stands.
+const FAR_ROUND_TRIP_MIN: Duration = Duration::from_millis(2);
 
+/// `0.0.0.0` stands for every interface, by IPv6 too if the host has that.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = open(address)?;
+    let both = SocketAddr::from((Ipv6Addr::UNSPECIFIED, address.port()));
+    let (socket, address) = match address.ip().is_unspecified().then(|| open(both)) {
+        Some(Ok(socket)) => {
+            SockRef::from(&socket).set_only_v6(false)?;
+            (socket, both)
+        }
+        _ => (open(address)?, address),
+    };
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// A name is looked up afresh each time, so a peer can come back at another address.
-///
 /// The kernel repeats a lost SYN only after a second. So each time that `try_again` completes, a fresh
 /// attempt begins beside the first one, which goes on in case the link is only slow.
 pub(super) async fn connect<Waiting: Future>(
-    address: &str,
+    candidates: Vec<SocketAddr>,
     limits: &Limits,
     try_again: impl Fn() -> Waiting,
 ) -> io::Result<TcpStream> {
-    let found = within(limits.handshake_timeout, lookup_host(address)).await?;
-    let mut candidates: Vec<SocketAddr> = found.collect();
-    // A node whose host is a name listens on IPv4.
-    candidates.sort_by_key(SocketAddr::is_ipv6);
     let mut outcome = Err(io::Error::other("its name has no address"));
     for candidate in candidates {
         let later_attempts = async {
@@ -56,15 +61,35 @@ pub(super) async fn connect<Waiting: Future>(
 }
 
 async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+    let began = Instant::now();
     let stream = open(address)?.connect(address).await?;
     stream.set_nodelay(true)?;
+    if began.elapsed() >= FAR_ROUND_TRIP_MIN && !address.ip().is_loopback() {
+        prefer_bbr(&stream);
+    }
     Ok(stream)
+}
+
+/// CUBIC takes every lost packet for congestion, so it uses only a small part of a long link that loses a few.
+fn prefer_bbr(_stream: &TcpStream) {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = SockRef::from(_stream).set_tcp_congestion(b"bbr") {
+        static WARNING: std::sync::Once = std::sync::Once::new();
+        WARNING.call_once(|| {
+            tracing::warn!(
+                event = "no_bbr",
+                "this node may not use BBR: {error}. Large agents will be slow on long links that \
+                 lose packets. Run `modprobe tcp_bbr`, and see that \
+                 net.ipv4.tcp_allowed_congestion_control lists it"
+            );
+        });
+    }
 }
 
 /// If the kernel lacks this option, the write timeout does the same job more slowly.
 pub(super) fn limit_delivery(_stream: &TcpStream, _timeout: Duration) {
     #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(_stream).set_tcp_user_timeout(Some(_timeout));
+    let _ = SockRef::from(_stream).set_tcp_user_timeout(Some(_timeout));
 }
 
 /// Sets `SO_REUSEADDR`, so that a restarted node can bind its port at once. The port may still be

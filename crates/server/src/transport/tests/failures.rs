@@ -11,7 +11,7 @@ use crate::transport::{TransportError, socket};
 async fn a_taken_port_is_a_clear_error() {
     let rig = Rig::new();
     let _first = rig.start(N0);
-    let error = Transport::<Bytes>::start(&rig.cluster, N0, drop).err().unwrap();
+    let error = Transport::<Bytes>::start(&rig.cluster, N0, Duration::ZERO, drop).err().unwrap();
     assert!(matches!(error, TransportError::PortTaken(_)));
     assert!(error.to_string().contains(&rig.address(N0)));
 }
@@ -147,4 +147,13 @@ async fn a_dial_does_not_wait_for_the_kernel_to_repeat_a_lost_syn() {
         tokio::join!(dial, mend).0.is_ok()
     };
     timeout(TIMEOUT, async { while !round().await {} }).await.expect("a connection in time");
+}
+
+#[tokio::test]
+async fn a_node_that_listens_everywhere_is_reached_by_ipv6_too() {
+    let listener = socket::listen("0.0.0.0:0".parse().unwrap()).unwrap();
+    let port = listener.local_addr().unwrap().port();
+    TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+    let has_ipv6 = TcpListener::bind("[::1]:0").await.is_ok();
+    assert_eq!(TcpStream::connect(("::1", port)).await.is_ok(), has_ipv6);
 }
