@@ -21,7 +21,7 @@ pub struct Usage {
     pub memory_bytes: u64,
     /// The most memory that was ever resident. It is 0 on systems other than Linux.
     pub peak_memory_bytes: u64,
-    /// Bytes written to the log, with padding and what is copied out of old segments.
+    /// Bytes written to the log and the store, with padding and whatever is copied.
     pub disk_bytes: u64,
     /// Syncs of the log.
     pub syncs: u64,
@@ -31,11 +31,13 @@ pub struct Usage {
     pub packets: u64,
 }
 
-/// What the log has cost so far.
+/// What the log and the store have cost so far.
 #[derive(Default)]
 pub struct Meters {
     disk_bytes: AtomicU64,
     syncs: AtomicU64,
+    store_bytes: AtomicU64,
+    store_written_bytes: AtomicU64,
     pub sync_times: Mutex<Histogram>,
 }
 
@@ -45,13 +47,22 @@ impl Meters {
         self.syncs.fetch_add(1, Relaxed);
     }
 
+    pub fn store_bytes(&self) -> u64 {
+        self.store_bytes.load(Relaxed)
+    }
+
+    pub fn measure_store(&self, bytes: u64, written_bytes: u64) {
+        self.store_written_bytes.fetch_max(written_bytes, Relaxed);
+        self.store_bytes.store(bytes, Relaxed);
+    }
+
     pub fn usage(&self, traffic: Traffic) -> Usage {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         Usage {
             cpu_micros: cpu.as_micros() as u64,
             memory_bytes: process_status_bytes("VmRSS:").unwrap_or(0),
             peak_memory_bytes: process_status_bytes("VmHWM:").unwrap_or(0),
-            disk_bytes: self.disk_bytes.load(Relaxed),
+            disk_bytes: self.disk_bytes.load(Relaxed) + self.store_written_bytes.load(Relaxed),
             syncs: self.syncs.load(Relaxed),
             wire_bytes: traffic.bytes_sent,
             packets: traffic.packets_sent,

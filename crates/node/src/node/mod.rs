@@ -7,6 +7,7 @@
 mod advance;
 mod early;
 mod first_map;
+mod flushes;
 mod founding;
 mod gossip;
 mod losses;
@@ -48,6 +49,7 @@ use crate::bookmark::{Bookmarks, intact_groups};
 use crate::code::Code;
 use crate::coordinator::Coordinator;
 use crate::disk::{BlobKey, GroupId, Room, Stored, Watermark, WriteNumber};
+use crate::flush::Flusher;
 use crate::freshness::Freshness;
 use crate::health::Health;
 use crate::interface::{Output, Request, Response, StartError};
@@ -95,6 +97,8 @@ pub struct Node {
 
     // The disk.
     writer: Writer,
+    flusher: Flusher,
+    demand_flushes_at: Moment,
     room: Room,
     disk_space: Option<DiskSpace>,
     /// Present if the disk has lost data. See `losses.rs`.
@@ -141,7 +145,7 @@ impl Node {
         settings: Settings,
         me: NodeId,
         map: impl Into<Arc<ClusterMap>>,
-        stored: Stored,
+        mut stored: Stored,
         seed: [u8; 32],
         now: Now,
     ) -> Result<Node, StartError> {
@@ -166,6 +170,7 @@ impl Node {
         let (settings, mut random) = (Arc::new(settings), Random::new(seed));
         let incarnation = Incarnation(random.bytes());
         let disk = OwnDisk::recover(&stored, &mut random, &mut writer);
+        stored.finish_checkpoints().into_iter().for_each(|write| _ = writer.write(write));
         let intact = if loss.is_none() { intact_groups(&stored) } else { BTreeSet::new() };
         let mut node = Node {
             me,
@@ -178,6 +183,8 @@ impl Node {
             stopping: None,
             scheduler: Scheduler::new(settings.clone()),
             disk,
+            flusher: Flusher::recover(&stored, now.moment),
+            demand_flushes_at: now.moment,
             salvage: Salvage::recover(&stored.blobs),
             code: Code::recover(settings.clone(), stored.blobs, now.moment, &mut writer),
             hints: Hints::default(),
@@ -304,6 +311,7 @@ impl Node {
                 Held::Send(to, item) => self.peers.send(to, *item),
                 Held::StartFrom(map) => self.outputs.push(Output::StartFrom(map)),
                 Held::MapVersion(version) => self.synced_map_version = version,
+                Held::Forget(space) => self.flusher.forget(now.moment, space),
                 Held::Persisted { group, ready } => {
                     self.scheduler.post(group, Input::Synced(ready))
                 }

@@ -27,7 +27,8 @@ impl Node {
         let state = Replica::stored_state(&self.topology.map, id, &stored).map_err(damaged)?;
         let lost = self.lost_by(id, &stored);
         let replica = Replica::open(&self.view(), id, &stored, state, lost, self.random.bytes());
-        let mut replica = replica.map_err(damaged)?;
+        let mut replica =
+            replica.map_err(damaged)?.after_generation(self.flusher.last_generation(id));
         if is_intact {
             replica.trust_disk();
         }
