@@ -98,6 +98,8 @@ fn removing_a_dead_node_by_force_frees_those_that_restarted_without_it_and_it_ca
     // However long the kills take, n1 has no time to exclude n0.
     cluster.nodes.pause(1).unwrap();
     cluster.kill_nodes([0, 1]);
+    // The bookmark does not count without the watermark, so to n1 this is a reboot.
+    std::fs::remove_file(directory.join("n1.started")).unwrap();
     cluster.start_nodes([1]);
     let began = Instant::now();
     let unforced = Running::start(&mut cluster.command(&["node", "remove", "n0"]));
