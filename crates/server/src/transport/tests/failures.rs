@@ -139,7 +139,9 @@ async fn a_dial_does_not_wait_for_the_kernel_to_repeat_a_lost_syn() {
         let listener = socket.listen(0).unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let _filler = TcpStream::connect(&address).await.unwrap();
-        let dial = socket::connect(&address, &limits, || sleep(limits.redial_interval));
+        let dial = socket::connect(vec![address.parse().unwrap()], &limits, || {
+            sleep(limits.redial_interval)
+        });
         let mend = async {
             sleep(Duration::from_millis(50)).await;
             listener.accept().await.unwrap()
