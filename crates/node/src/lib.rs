@@ -49,6 +49,7 @@
 //! - `provenance.rs`, `halt.rs`, `disk/watermark.rs`, `node/losses.rs`, `node/founding.rs`: Telling an emptied disk
 //!   from a new one, and one history of a group from another. If a quorum of its disks have lost data, the group
 //!   *halts* in recovery.
+//! - `bookmark.rs`: How a process that has restarted can know that its disk has lost nothing.
 //! - `topology.rs`: The cluster map and the removals, as this node knows them.
 //! - `writer.rs`, `disk.rs`, `job.rs`: The batch of writes for all groups, and the messages that wait for its sync;
 //!   what is stored; work for other threads.
@@ -83,6 +84,7 @@
 mod account;
 mod audit;
 mod balance;
+mod bookmark;
 mod code;
 mod coordinator;
 mod disk;
@@ -115,10 +117,10 @@ mod topology;
 mod writer;
 
 pub use account::DiskSpace;
-pub use disk::Watermark;
 pub use disk::{
     BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
 };
+pub use disk::{Bookmark, Watermark};
 pub use encoded::Encoded;
 pub use flush::{
     Content, DiskFull, Flush, FlushDone, Generation, MemoryStore, Outcome, Space, SpaceSetter,

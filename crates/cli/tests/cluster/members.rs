@@ -98,6 +98,8 @@ fn removing_a_dead_node_by_force_frees_those_that_restarted_without_it_and_it_ca
     // However long the kills take, n1 has no time to exclude n0.
     cluster.nodes.pause(1).unwrap();
     cluster.kill_nodes([0, 1]);
+    // The bookmark does not count without the watermark, so to n1 this is a reboot.
+    std::fs::remove_file(directory.join("n1.started")).unwrap();
     cluster.start_nodes([1]);
     let began = Instant::now();
     let unforced = Running::start(&mut cluster.command(&["node", "remove", "n0"]));
@@ -118,9 +120,7 @@ fn removing_a_dead_node_by_force_frees_those_that_restarted_without_it_and_it_ca
     finish_touring(&cluster, &["n1", "n2", "n3"]);
 }
 
-/// This is the known issue K2, so it is expected to fail.
 #[test]
-#[should_panic = "it asks for force"]
 fn a_dead_node_is_removed_without_force_although_another_has_restarted_without_it() {
     let mut cluster = start_touring(4, 6);
     cluster.nodes.pause(1).unwrap();
