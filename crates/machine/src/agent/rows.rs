@@ -81,7 +81,10 @@ pub(super) fn size(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         bytes += object.size_bytes();
         machine.heap.charge_bytes(object.size_bytes())?;
         machine.heap.reserve(pending.len() * crate::heap::VALUE_BYTES)?;
-        object.for_each_part(|part| pending.extend(part.as_object().map(Value::object)));
+        // A decimal's class is not its own.
+        if !matches!(object, crate::heap::Object::Instance(_)) {
+            object.for_each_part(|part| pending.extend(part.as_object().map(Value::object)));
+        }
     }
     Ok(Value::count(bytes))
 }

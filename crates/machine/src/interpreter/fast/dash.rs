@@ -52,7 +52,9 @@ impl Sprint<'_> {
 impl Dash<'_> {
     #[inline(always)]
     fn run(mut self, code: &[Instruction], heap: &mut Heap, constants: &[Value]) -> (usize, i64) {
-        while code.get(self.at).and_then(|it| self.instruction(it, heap, constants)).is_some() {}
+        while let Some(instruction) = code.get(self.at)
+            && self.instruction(instruction, heap, constants).is_some()
+        {}
         (self.at, self.credit)
     }
 
