@@ -232,7 +232,10 @@ impl Draft {
         self.apply(change);
     }
 
-    fn apply(&mut self, change: Change) {
+    fn apply(&mut self, mut change: Change) {
+        if let Change::Write(write) = &mut change {
+            self.state.tables.measure(write);
+        }
         for program in change.programs() {
             if let Err(at) = self.open.programs.binary_search(&program) {
                 self.open.programs.insert(at, program);

@@ -319,8 +319,7 @@ impl Leader {
     ) -> Option<(Lack, Growth)> {
         let tables = self.draft.tables();
         writes.chunk_by(|a, b| a.table == b.table).find_map(|writes| {
-            let of_write =
-                |it: &Write| tables.growth_bytes(&it.table, &it.key, it.value.as_deref());
+            let of_write = |it: &Write| tables.growth_by(it);
             let bytes = writes.iter().map(of_write).sum::<i64>().max(0) as u64;
             let growth = Growth::new(Holder::Table(writes[0].table.clone()), bytes);
             Some((self.check_growth(context, &growth).err()?, growth))

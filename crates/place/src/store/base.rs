@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
+pub const SMALL_TABLES_BYTES_MAX: u64 = 256 << 10;
+
 /// Is given each key and its value.
 pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 /// Is given each key that has changed, with `None` if it has been deleted.
@@ -17,6 +19,11 @@ pub trait Base: Send + Sync {
 
     /// Visits in order the keys that begin with `prefix`, and are not less than `from`.
     fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>);
+
+    /// Tables of this size in all stay in memory after a flush.
+    fn small_tables_bytes(&self) -> u64 {
+        SMALL_TABLES_BYTES_MAX
+    }
 }
 
 /// A base for hosts that have no disk. A copy is cheap, and does not see later changes.
@@ -34,6 +41,11 @@ impl MemoryBase {
 }
 
 impl Base for MemoryBase {
+    /// So few that the tables of tests and simulations are of both kinds.
+    fn small_tables_bytes(&self) -> u64 {
+        256
+    }
+
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.0.get(key).map(|value| value.to_vec())
     }

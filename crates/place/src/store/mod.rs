@@ -5,6 +5,7 @@
 //! where a row is.
 
 pub mod base;
+mod beneath;
 pub mod clauses;
 pub mod footprint;
 pub mod header;

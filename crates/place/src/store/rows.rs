@@ -1,8 +1,8 @@
 //! The rows that a table has in memory: an ordered map from text to text that is cheap to copy.
 //!
 //! Most rows are a few dozen bytes, and an entry in a tree would take several times that. So
-//! neighbouring rows are packed end to end into a *page*, and pages are listed in *volumes* of some
-//! thousands of rows. Copies of the map share their volumes and pages. A copy costs one pointer per
+//! neighbouring rows are packed end to end into a *page*, and pages are listed in *volumes* of one or
+//! two thousand rows. Copies of the map share their volumes and pages. A copy costs one pointer per
 //! volume, and a write to a copy duplicates one page and one volume's list. Large rows are stored
 //! separately, so that a write to a neighbouring row never has to move them.
 //!
@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 
 use crate::ids::Name;
 
-const VOLUME_PAGES_MAX: usize = if cfg!(test) { 4 } else { 256 };
+const VOLUME_PAGES_MAX: usize = if cfg!(test) { 4 } else { 64 };
 const PAGE_ROWS_MAX: usize = 32;
 const PAGED_ROW_BYTES_MAX: usize = 256;
 const _: () = assert!(PAGE_ROWS_MAX * PAGED_ROW_BYTES_MAX <= u16::MAX as usize);
@@ -52,12 +52,6 @@ impl Rows {
         self.bytes
     }
 
-    /// How much larger the rows would be after this call of [`Rows::set`].
-    fn growth_bytes(&self, key: &str, value: Option<&str>) -> i64 {
-        let size = |value: Option<&str>| value.map_or(0, |value| row_bytes(key, value) as i64);
-        size(value) - size(self.get(key))
-    }
-
     pub fn get(&self, key: &str) -> Option<&str> {
         let paged = self.pages_from(key).next();
         let paged = paged.and_then(|page| Some(page.row(page.search(key).ok()?).1));
@@ -84,20 +78,46 @@ impl Rows {
         })
     }
 
-    /// With `None` it deletes the row.
-    pub fn set(&mut self, key: Name, value: Option<Name>) {
-        self.bytes = self.bytes.saturating_add_signed(self.growth_bytes(&key, value.as_deref()));
-        if self.large.contains_key(&key) {
+    /// In order, each key whose row differs from that in `earlier`, with its value now.
+    pub fn changes_since<'a>(
+        &'a self,
+        earlier: &'a Rows,
+    ) -> impl Iterator<Item = (&'a str, Option<&'a str>)> {
+        let (mut now, mut then) =
+            (self.starting_at("").peekable(), earlier.starting_at("").peekable());
+        std::iter::from_fn(move || {
+            loop {
+                let next = now.peek().map(|(key, _)| *key);
+                if let Some((gone, _)) =
+                    then.next_if(|(key, _)| next.is_none_or(|next| *key < next))
+                {
+                    return Some((gone, None));
+                }
+                let (key, value) = now.next()?;
+                if then.next_if(|old| old.0 == key).is_none_or(|old| old.1 != value) {
+                    return Some((key, Some(value)));
+                }
+            }
+        })
+    }
+
+    /// With `None` it deletes the row. Returns the [`row_bytes`] of the row that was there, or zero.
+    pub fn set(&mut self, key: Name, value: Option<Name>) -> u64 {
+        let large_bytes = self.large.get(&key).map_or(0, |old| row_bytes(&key, old));
+        if large_bytes > 0 {
             self.large.remove(&key);
         }
-        match value {
+        self.bytes += value.as_ref().map_or(0, |value| row_bytes(&key, value));
+        let paged_bytes = match value {
             Some(value) if is_paged(&key, &value) => self.put(key, &value),
-            Some(value) => {
-                self.remove_paged(&key);
-                self.large.insert(key, value);
+            large => {
+                let paged_bytes = self.remove_paged(&key);
+                self.large.extend(large.map(|value| (key, value)));
+                paged_bytes
             }
-            None => self.remove_paged(&key),
-        }
+        };
+        self.bytes -= large_bytes + paged_bytes;
+        large_bytes + paged_bytes
     }
 
     /// A copy that shares no page with this map, and has no unused capacity.
@@ -111,7 +131,7 @@ impl Rows {
         Rows { volumes, large: self.large.clone(), ..*self }
     }
 
-    fn put(&mut self, key: Name, value: &str) {
+    fn put(&mut self, key: Name, value: &str) -> u64 {
         if self.volumes.is_empty() {
             self.volumes.push((key.clone(), Arc::new(vec![(key.clone(), Arc::default())])));
         }
@@ -120,10 +140,15 @@ impl Rows {
         let in_volume = find(volume, &key);
         let page = Arc::make_mut(&mut volume[in_volume].1);
         match page.search(&key) {
-            Ok(at) => page.replace(at, value),
+            Ok(at) => {
+                let old_bytes = row_bytes(&key, page.row(at).1);
+                page.replace(at, value);
+                old_bytes
+            }
             Err(at) if page.starts.len() < PAGE_ROWS_MAX => {
                 page.insert(at, &key, value);
                 self.paged_count += 1;
+                0
             }
             Err(at) => {
                 // When appending, start an empty page, so that rows which arrive in order leave full
@@ -136,17 +161,18 @@ impl Rows {
                     let upper = volume.split_off(VOLUME_PAGES_MAX / 2);
                     self.volumes.insert(in_rows + 1, (upper[0].0.clone(), Arc::new(upper)));
                 }
-                self.put(key, value);
+                self.put(key, value)
             }
         }
     }
 
-    fn remove_paged(&mut self, key: &str) {
+    fn remove_paged(&mut self, key: &str) -> u64 {
         let in_rows = find(&self.volumes, key);
-        let Some((_, volume)) = self.volumes.get_mut(in_rows) else { return };
+        let Some((_, volume)) = self.volumes.get_mut(in_rows) else { return 0 };
         let in_volume = find(volume, key);
         let page = &volume[in_volume].1;
-        let Ok(at) = page.search(key) else { return };
+        let Ok(at) = page.search(key) else { return 0 };
+        let old_bytes = row_bytes(key, page.row(at).1);
         self.paged_count -= 1;
         if page.starts.len() > 1 {
             Arc::make_mut(&mut Arc::make_mut(volume)[in_volume].1).remove(at);
@@ -155,6 +181,7 @@ impl Rows {
         } else {
             self.volumes.remove(in_rows);
         }
+        old_bytes
     }
 }
 

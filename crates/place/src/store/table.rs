@@ -1,7 +1,7 @@
-//! One table: an *overlay* of the rows that have changed since the last flush, above the base.
+//! One table. A small one is all in memory, so that using it never reads the base. A large one has only an
+//! *overlay* in memory: the rows that have been written since the last flush.
 
 use std::borrow::Cow;
-use std::fmt;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -9,26 +9,29 @@ use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::base::{Base, Setter};
+use super::beneath::Beneath;
 use super::keys;
 use super::rows::{Rows, row_bytes};
 use crate::ids::Name;
 
-/// In the overlay, this hides a row of the base. No JSON is empty.
-const TOMBSTONE: &str = "";
-
 #[derive(Clone, Debug, Default)]
 pub struct Table {
-    overlay: Rows,
-    /// Without it, the overlay is the whole table, and has no tombstones.
-    beneath: Option<Beneath>,
+    rows: Rows,
+    rest: Rest,
 }
 
-#[derive(Clone)]
-struct Beneath {
-    base: Arc<dyn Base>,
-    prefix: Arc<[u8]>,
-    /// Of the whole table, overlay included.
-    totals: Totals,
+#[derive(Clone, Debug)]
+enum Rest {
+    /// Every row is in memory. The base has these, which share most of their pages.
+    Nothing { flushed: Rows },
+    /// The totals are those of the whole table.
+    Beneath(Beneath, Totals),
+}
+
+impl Default for Rest {
+    fn default() -> Rest {
+        Rest::Nothing { flushed: Rows::default() }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,46 +41,66 @@ pub struct Totals {
 }
 
 impl Table {
-    /// A table all of whose rows are in the base.
-    pub fn flushed(name: &str, totals: Totals, base: &Arc<dyn Base>) -> Table {
-        let beneath = || Beneath { base: base.clone(), prefix: keys::rows_of(name).into(), totals };
-        Table { overlay: Rows::default(), beneath: (totals.rows > 0).then(beneath) }
+    /// A table all of whose rows are in the base. It reads them if they fit in `room_bytes`, and takes that room.
+    pub fn flushed(
+        name: &str,
+        totals: Totals,
+        base: &Arc<dyn Base>,
+        room_bytes: &mut u64,
+    ) -> Table {
+        let (beneath, mut rows) = (Beneath::new(name, base), Rows::default());
+        let Some(left_bytes) = room_bytes.checked_sub(totals.bytes) else {
+            return Table { rows, rest: Rest::Beneath(beneath, totals) };
+        };
+        *room_bytes = left_bytes;
+        let _ = beneath.scan("", |key, value| {
+            rows.set(key.into(), Some(value.into()));
+            ControlFlow::<()>::Continue(())
+        });
+        Table { rest: Rest::Nothing { flushed: rows.clone() }, rows }
     }
 
     pub fn totals(&self) -> Totals {
-        let own = || Totals { rows: self.overlay.len() as u64, bytes: self.overlay.size_bytes() };
-        self.beneath.as_ref().map_or_else(own, |it| it.totals)
-    }
-
-    /// How much larger the table would be after this call of [`Table::set`].
-    pub fn growth_bytes(&self, key: &str, value: Option<&str>) -> i64 {
-        size(key, value) as i64 - size(key, self.get(key).as_deref()) as i64
-    }
-
-    pub fn overlay_bytes(&self) -> u64 {
-        self.overlay.size_bytes()
-    }
-
-    pub fn get(&self, key: &str) -> Option<Cow<'_, str>> {
-        match (self.overlay.get(key), &self.beneath) {
-            (Some(TOMBSTONE), Some(_)) => None,
-            (None, Some(beneath)) => beneath.get(key).map(Cow::Owned),
-            (changed, _) => changed.map(Cow::Borrowed),
+        match self.rest {
+            Rest::Nothing { .. } => {
+                Totals { rows: self.rows.len() as u64, bytes: self.rows.size_bytes() }
+            }
+            Rest::Beneath(_, totals) => totals,
         }
     }
 
-    /// With `None` it deletes the row.
-    pub fn set(&mut self, key: Name, value: Option<Name>) {
-        let Some(beneath) = &self.beneath else { return self.overlay.set(key, value) };
-        let (old, Totals { rows, bytes }) = (self.get(&key), beneath.totals);
-        let totals = Totals {
-            rows: rows + u64::from(value.is_some()) - u64::from(old.is_some()),
-            bytes: bytes + size(&key, value.as_deref()) - size(&key, old.as_deref()),
+    pub fn is_all_in_memory(&self) -> bool {
+        matches!(self.rest, Rest::Nothing { .. })
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.rows.size_bytes() + self.beneath().map_or(0, |it| it.deleted.size_bytes())
+    }
+
+    fn beneath(&self) -> Option<&Beneath> {
+        if let Rest::Beneath(beneath, _) = &self.rest { Some(beneath) } else { None }
+    }
+
+    pub fn get(&self, key: &str) -> Option<Cow<'_, str>> {
+        self.rows.get(key).map(Cow::Borrowed).or_else(|| self.beneath()?.get(key).map(Cow::Owned))
+    }
+
+    /// With `None` it deletes the row. If the caller knows the [`size`] of the row that is there, the base is not read.
+    pub fn set(&mut self, key: Name, value: Option<Name>, old_bytes: Option<u64>) {
+        debug_assert!(old_bytes.is_none_or(|it| it == size(&key, self.get(&key).as_deref())));
+        let new_bytes = size(&key, value.as_deref());
+        let overlaid_bytes = self.rows.set(key.clone(), value);
+        let Rest::Beneath(beneath, totals) = &mut self.rest else { return };
+        let old_bytes = match overlaid_bytes {
+            0 => old_bytes.unwrap_or_else(|| size(&key, beneath.get(&key).as_deref())),
+            bytes => bytes,
         };
+        totals.rows = totals.rows + u64::from(new_bytes > 0) - u64::from(old_bytes > 0);
+        totals.bytes = totals.bytes + new_bytes - old_bytes;
         // A row that comes and goes between two flushes leaves nothing behind.
-        let value = value.or_else(|| beneath.get(&key).map(|_| TOMBSTONE.into()));
-        self.overlay.set(key, value);
-        self.beneath.iter_mut().for_each(|it| it.totals = totals);
+        if new_bytes == 0 && old_bytes > 0 && (overlaid_bytes == 0 || beneath.get(&key).is_some()) {
+            beneath.delete(key);
+        }
     }
 
     /// Visits the rows in order, from this key on.
@@ -86,87 +109,75 @@ impl Table {
         from: &str,
         mut visit: impl FnMut(&str, &str) -> ControlFlow<Stop>,
     ) -> ControlFlow<Stop> {
-        let mut changed = self.overlay.starting_at(from);
-        let Some(beneath) = &self.beneath else {
-            return changed.try_for_each(|(key, value)| visit(key, value));
-        };
-        let (mut changed, mut flow) = (changed.peekable(), ControlFlow::Continue(()));
-        let mut visit = |(key, value): (&str, &str)| match value {
-            TOMBSTONE => ControlFlow::Continue(()),
-            _ => visit(key, value),
-        };
-        let mut merge = |key: &str, value: &str| {
-            while let Some(earlier) = changed.next_if(|(it, _)| *it < key) {
-                visit(earlier)?;
-            }
-            visit(changed.next_if(|(it, _)| *it == key).unwrap_or((key, value)))
-        };
-        beneath.base.scan(&beneath.prefix, &beneath.key(from), &mut |key, value| {
-            flow = merge(text(&key[beneath.prefix.len()..]), text(value));
-            if flow.is_break() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        });
-        flow?;
-        changed.try_for_each(visit)
+        let mut overlay = self.rows.starting_at(from).peekable();
+        if let Some(beneath) = self.beneath() {
+            beneath.scan(from, |key, value| {
+                while let Some((newer_key, newer_value)) = overlay.next_if(|(it, _)| *it <= key) {
+                    visit(newer_key, newer_value)?;
+                    if newer_key == key {
+                        return ControlFlow::Continue(());
+                    }
+                }
+                visit(key, value)
+            })?;
+        }
+        overlay.try_for_each(|(key, value)| visit(key, value))
     }
 
     /// Gives the changes that make the base equal to this table.
     pub fn flush(&self, name: &str, set: &mut Setter<'_>) {
         let mut stored = keys::rows_of(name);
         let prefix_bytes = stored.len();
-        for (key, value) in self.overlay.starting_at("") {
+        // No JSON is empty, as the values of deleted keys are.
+        let (Rest::Nothing { flushed: old } | Rest::Beneath(Beneath { deleted: old, .. }, _)) =
+            &self.rest;
+        for (key, value) in self.rows.changes_since(old) {
             stored.truncate(prefix_bytes);
             stored.extend(key.as_bytes());
-            set(&stored, (value != TOMBSTONE).then_some(value.as_bytes()));
+            set(&stored, value.map(str::as_bytes));
         }
     }
 
-    /// Moves onto the base that the flush of `copy` has made, and keeps only what differs from that.
-    pub fn rebase(&mut self, name: &str, copy: &Table, base: &Arc<dyn Base>) {
-        let is_flushed = |(key, value): &(&str, &str)| copy.overlay.get(key) == Some(value);
-        let newer = self.overlay.starting_at("").filter(|row| !is_flushed(row));
-        // These were deleted during the flush, when the base did not have them yet.
-        let gone = copy.overlay.starting_at("").filter(|(key, _)| self.overlay.get(key).is_none());
-        let mut overlay = Rows::default();
-        for (key, value) in newer.chain(gone.map(|(key, _)| (key, TOMBSTONE))) {
-            overlay.set(key.into(), Some(value.into()));
+    /// Moves onto the base that the flush of `copy` has made. It stays all in memory if it fits in `room_bytes`, and
+    /// takes that room. Otherwise it keeps only what differs from the base.
+    pub fn rebase(&mut self, name: &str, copy: &Table, base: &Arc<dyn Base>, room_bytes: &mut u64) {
+        let (totals, mut rows) = (self.totals(), Rows::default());
+        if self.is_all_in_memory()
+            && let Some(left_bytes) = room_bytes.checked_sub(totals.bytes.max(copy.memory_bytes()))
+        {
+            (*room_bytes, self.rest) = (left_bytes, Rest::Nothing { flushed: copy.rows.clone() });
+            return;
         }
-        let (prefix, totals) = (keys::rows_of(name).into(), self.totals());
-        *self = Table { overlay, beneath: Some(Beneath { base: base.clone(), prefix, totals }) };
+        let mut beneath = Beneath::new(name, base);
+        for (key, value) in self.rows.changes_since(&copy.rows) {
+            match value {
+                Some(value) => _ = rows.set(key.into(), Some(value.into())),
+                None => beneath.delete(key.into()),
+            }
+        }
+        if let (Some(own), Some(copied)) = (self.beneath(), copy.beneath()) {
+            let deleted = own.deleted.changes_since(&copied.deleted).map(|(key, _)| key);
+            deleted
+                .filter(|key| copy.rows.get(key).is_none())
+                .for_each(|it| beneath.delete(it.into()));
+        }
+        *self = Table { rows, rest: Rest::Beneath(beneath, totals) };
     }
 
-    /// A copy that shares no page of its overlay with this table.
+    /// A copy that shares no page of its rows with this table.
     pub fn repacked(&self) -> Table {
-        Table { overlay: self.overlay.repacked(), beneath: self.beneath.clone() }
+        Table { rows: self.rows.repacked(), rest: self.rest.clone() }
     }
 }
 
-impl Beneath {
-    fn key(&self, key: &str) -> Vec<u8> {
-        [&self.prefix, key.as_bytes()].concat()
-    }
-
-    fn get(&self, key: &str) -> Option<String> {
-        Some(String::from_utf8(self.base.get(&self.key(key))?).expect("only text was flushed"))
-    }
-}
-
-fn text(bytes: &[u8]) -> &str {
-    std::str::from_utf8(bytes).expect("only text was flushed")
-}
-
-fn size(key: &str, value: Option<&str>) -> u64 {
+/// What a row adds to a table's totals. It is zero only if there is no such row.
+pub fn size(key: &str, value: Option<&str>) -> u64 {
     value.map_or(0, |value| row_bytes(key, value))
 }
 
-impl fmt::Debug for Beneath {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.totals.fmt(formatter)
-    }
-}
-
 impl From<Rows> for Table {
-    fn from(overlay: Rows) -> Table {
-        Table { overlay, beneath: None }
+    fn from(rows: Rows) -> Table {
+        Table { rows, rest: Rest::default() }
     }
 }
 
@@ -201,7 +212,8 @@ impl<'de> Deserialize<'de> for Table {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::base::MemoryBase;
+    use crate::store::base::{MemoryBase, Visitor};
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     fn rows(table: &Table, from: &str) -> Vec<(String, String)> {
         let mut rows = Vec::new();
@@ -218,23 +230,33 @@ mod tests {
         let (mut table, mut unflushed) = (Table::default(), Table::default());
         let mut memory = MemoryBase::default();
         memory.set(&[keys::rows_of("u"), b"0".to_vec()].concat(), Some(b"another table's"));
-        for round in 0..200 {
+        for round in 0..1000 {
             let (copy, deletes_percent) = (table.clone(), random.u8(..=100));
             for _ in 0..random.usize(..80) {
                 let key = Name::from(random.u8(..40).to_string());
                 let value = Name::from("7".repeat(random.choice([1, 2, 300]).unwrap()));
                 let value = (random.u8(..100) >= deletes_percent).then_some(value);
                 assert_eq!(table.get(&key), unflushed.get(&key));
-                table.set(key.clone(), value.clone());
-                unflushed.set(key.clone(), value);
-                assert_eq!(rows(&table, &key), rows(&unflushed, &key));
+                let old_bytes = random.bool().then(|| size(&key, unflushed.get(&key).as_deref()));
+                table.set(key.clone(), value.clone(), old_bytes);
+                unflushed.set(key.clone(), value, None);
+                for from in ["", &key] {
+                    assert_eq!(rows(&table, from), rows(&unflushed, from));
+                }
             }
             // Every third flush fails.
             if round % 3 > 0 {
                 copy.flush("t", &mut |key, value| memory.set(key, value));
                 let base: Arc<dyn Base> = Arc::new(memory.clone());
-                table.rebase("t", &copy, &base);
-                assert_eq!(Table::flushed("t", copy.totals(), &base), copy);
+                let room_bytes = random.choice([0, 2000, u64::MAX]).unwrap();
+                table.rebase("t", &copy, &base, &mut { room_bytes });
+                let opened = Table::flushed("t", copy.totals(), &base, &mut { room_bytes });
+                assert_eq!(opened, copy);
+                // A restart loses what came after the flush.
+                if round % 5 == 0 {
+                    unflushed = postcard::from_bytes(&postcard::to_stdvec(&copy).unwrap()).unwrap();
+                    table = opened;
+                }
             }
             assert_eq!(table.totals(), unflushed.totals());
             assert_eq!(postcard::to_stdvec(&table), postcard::to_stdvec(&unflushed));
@@ -244,14 +266,75 @@ mod tests {
     #[test]
     fn a_flush_costs_only_what_has_changed_and_lasted() {
         let (mut table, mut memory) = (Table::default(), MemoryBase::default());
-        (0..1000).for_each(|key| table.set(key.to_string().into(), Some("1".into())));
+        (0..1000).for_each(|key| table.set(key.to_string().into(), Some("1".into()), None));
         table.flush("t", &mut |key, value| memory.set(key, value));
-        table.rebase("t", &table.clone(), &(Arc::new(memory) as Arc<dyn Base>));
+        table.rebase("t", &table.clone(), &(Arc::new(memory) as Arc<dyn Base>), &mut 0);
         for (key, value) in [("5", Some("2")), ("6", None), ("brief", Some("3")), ("brief", None)] {
-            table.set(key.into(), value.map(Name::from));
+            table.set(key.into(), value.map(Name::from), None);
         }
         let mut changes = Vec::new();
         table.flush("t", &mut |key, value| changes.push((key.to_vec(), value.is_some())));
         assert_eq!(changes, [(b"\x01\x01t5".to_vec(), true), (b"\x01\x01t6".to_vec(), false)]);
+    }
+
+    /// It counts what its reads pass. An empty value is a tombstone, which it passes and does not show.
+    #[derive(Default)]
+    struct CountingBase {
+        memory: MemoryBase,
+        passed: AtomicUsize,
+    }
+
+    impl Base for CountingBase {
+        fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+            self.passed.fetch_add(1, Relaxed);
+            self.memory.get(key).filter(|value| !value.is_empty())
+        }
+
+        fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {
+            self.memory.scan(prefix, from, &mut |key, value| {
+                self.passed.fetch_add(1, Relaxed);
+                if value.is_empty() { ControlFlow::Continue(()) } else { visit(key, value) }
+            });
+        }
+    }
+
+    fn flush(table: &mut Table, earlier: &CountingBase, mut room_bytes: u64) -> Arc<CountingBase> {
+        let mut memory = earlier.memory.clone();
+        table.flush("t", &mut |key, value| memory.set(key, value.or(Some(b""))));
+        let base = Arc::new(CountingBase { memory, passed: earlier.passed.load(Relaxed).into() });
+        table.rebase("t", &table.clone(), &(base.clone() as Arc<dyn Base>), &mut room_bytes);
+        base
+    }
+
+    fn numbered(rows: usize) -> Table {
+        let mut table = Table::default();
+        (0..rows).for_each(|row| table.set(format!("job{row:05}").into(), Some("1".into()), None));
+        table
+    }
+
+    #[test]
+    fn emptying_a_queue_passes_each_deleted_row_only_a_few_times() {
+        const JOBS: usize = 4000;
+        let mut table = numbered(JOBS);
+        let mut base = flush(&mut table, &CountingBase::default(), 0);
+        for job in 0..JOBS {
+            let first = table.scan("job", |key, _| ControlFlow::Break(Name::from(key)));
+            assert_eq!(first, ControlFlow::Break(format!("job{job:05}").into()));
+            table.set(first.break_value().unwrap(), None, None);
+            if job % 1000 == 999 {
+                base = flush(&mut table, &base, 0);
+            }
+        }
+        assert_eq!(rows(&table, "job"), []);
+        assert!(base.passed.load(Relaxed) < 15 * JOBS, "{:?}", base.passed);
+    }
+
+    #[test]
+    fn a_small_table_never_reads_the_base() {
+        let mut table = numbered(100);
+        let base = flush(&mut table, &CountingBase::default(), 10_000);
+        table.set("job00007".into(), None, None);
+        assert_eq!((table.get("job00008").as_deref(), rows(&table, "").len()), (Some("1"), 20));
+        assert_eq!(base.passed.load(Relaxed), 0);
     }
 }

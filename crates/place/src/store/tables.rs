@@ -12,9 +12,9 @@ use waypoint_machine::{Answer, Clause, Problem, Rows, TableOperation, add_json};
 
 use crate::common::sizes;
 use crate::ids::Name;
-use crate::store::base::{Base, Setter};
+use crate::store::base::{Base, SMALL_TABLES_BYTES_MAX, Setter};
 use crate::store::clauses;
-use crate::store::table::{Table, Totals};
+use crate::store::table::{Table, Totals, size};
 
 /// The most that one scan may return.
 const SCAN_BYTES_MAX: usize = 512 << 20;
@@ -23,6 +23,8 @@ pub const QUICK_SCAN_BYTES_MAX: usize = 128 << 10;
 /// A scan begins with room for so many rows of this size.
 const EXPECTED_ROWS: usize = 64;
 const EXPECTED_ROW_BYTES: usize = 128;
+/// What a write counts for, besides its key and value.
+const WRITE_BYTES: usize = 72;
 /// No table has a longer name.
 pub const TABLE_NAME_BYTES_MAX: usize = 256;
 /// A client's transaction may not go on once its answers have passed this.
@@ -54,6 +56,9 @@ pub struct Write {
     pub table: Name,
     pub key: Name,
     pub value: Option<Name>,
+    /// The size of the row that it replaces, or zero if there is none. It spares each replica a read of its disk.
+    /// A step knows it if it has read the row, and commits only if that is unchanged. Otherwise the leader adds it.
+    pub old_bytes: Option<u64>,
 }
 
 impl Tables {
@@ -94,11 +99,15 @@ impl Tables {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.tables.values().map(Table::overlay_bytes).sum()
+        self.tables.values().map(Table::memory_bytes).sum()
     }
 
+    /// The memory that a flush would free.
     pub fn unflushed_bytes(&self) -> u64 {
-        self.memory_bytes()
+        let whole = self.tables.values().filter(|table| table.is_all_in_memory());
+        let keep =
+            |room: u64, table: &Table| room.checked_sub(table.memory_bytes()).unwrap_or(room);
+        self.memory_bytes() - (SMALL_TABLES_BYTES_MAX - whole.fold(SMALL_TABLES_BYTES_MAX, keep))
     }
 
     pub fn size_bytes_of(&self, table: &str) -> u64 {
@@ -107,7 +116,23 @@ impl Tables {
 
     /// How much larger the table would be if this row were set.
     pub fn growth_bytes(&self, table: &str, key: &str, value: Option<&str>) -> i64 {
-        self.tables.get(table).map_or(0, |rows| rows.growth_bytes(key, value))
+        self.row_bytes(table, key).map_or(0, |old_bytes| size(key, value) as i64 - old_bytes as i64)
+    }
+
+    pub fn growth_by(&self, Write { table, key, value, old_bytes }: &Write) -> i64 {
+        match old_bytes {
+            Some(old_bytes) => size(key, value.as_deref()) as i64 - *old_bytes as i64,
+            None => self.growth_bytes(table, key, value.as_deref()),
+        }
+    }
+
+    /// Fills in [`Write::old_bytes`].
+    pub fn measure(&self, write: &mut Write) {
+        write.old_bytes = write.old_bytes.or_else(|| self.row_bytes(&write.table, &write.key));
+    }
+
+    fn row_bytes(&self, table: &str, key: &str) -> Option<u64> {
+        Some(size(key, self.tables.get(table)?.get(key).as_deref()))
     }
 
     pub fn try_for_each_row<E>(
@@ -144,7 +169,9 @@ impl Tables {
 
     /// Tables all of whose rows are in the base.
     pub fn flushed(totals: Vec<(Name, Totals)>, base: &Arc<dyn Base>) -> Tables {
-        let table = |(name, totals): (Name, _)| (name.clone(), Table::flushed(&name, totals, base));
+        let room = &mut base.small_tables_bytes();
+        let table =
+            |(name, totals): (Name, _)| (name.clone(), Table::flushed(&name, totals, base, room));
         Tables { tables: totals.into_iter().map(table).collect(), ..Tables::default() }
     }
 
@@ -157,8 +184,9 @@ impl Tables {
     }
 
     pub fn rebase(&mut self, copy: &Tables, base: &Arc<dyn Base>) {
+        let room = &mut base.small_tables_bytes();
         for (name, copy) in &copy.tables {
-            self.tables.get_mut(name).expect("no table is dropped").rebase(name, copy, base);
+            self.tables.get_mut(name).expect("no table is dropped").rebase(name, copy, base, room);
         }
     }
 
@@ -173,9 +201,9 @@ impl Tables {
         self.tables = other.tables.clone();
     }
 
-    pub fn write(&mut self, Write { table, key, value }: Write) {
+    pub fn write(&mut self, Write { table, key, value, old_bytes }: Write) {
         let Some(rows) = self.tables.get_mut(&table) else { return };
-        rows.set(key, value);
+        rows.set(key, value, old_bytes);
         self.version += 1;
         self.changed_at.insert(table, self.version);
     }
@@ -184,8 +212,11 @@ impl Tables {
 /// A series of operations whose writes are buffered, so that the underlying tables do not change.
 pub struct Transaction<'a> {
     tables: &'a Tables,
-    /// By table and key.
-    changed: BTreeMap<(Name, Name), Option<Name>>,
+    /// Each new value and its [`Write::old_bytes`], by table and key.
+    changed: BTreeMap<(Name, Name), (Option<Name>, Option<u64>)>,
+    /// The table, key and size of the last row that was read. A row that is written has usually just been read.
+    last_row: Option<(Name, Name, u64)>,
+    last_scan: Option<(Name, Arc<Rows>)>,
     /// A copy of each changed table that has been scanned, with the changes applied. Merging the
     /// changes with the table during a scan would instead pass over every deleted row on every scan,
     /// and no fuel pays for that.
@@ -200,6 +231,8 @@ impl<'a> Transaction<'a> {
         Transaction {
             tables,
             changed: BTreeMap::new(),
+            last_row: None,
+            last_scan: None,
             scanned: BTreeMap::new(),
             written_bytes: 0,
             examined_bytes: 0,
@@ -266,9 +299,11 @@ impl<'a> Transaction<'a> {
         };
         Some(match operation {
             TableOperation::Check => Answer::Done,
-            TableOperation::Get { key } => self
-                .get(name, rows, key)
-                .map_or(Answer::Missing, |value| Answer::Json(value.into_owned())),
+            TableOperation::Get { key } => {
+                let row = self.get(name, rows, key).map(Cow::into_owned);
+                self.last_row = Some((name.clone(), key.into(), size(key, row.as_deref())));
+                row.map_or(Answer::Missing, Answer::Json)
+            }
             TableOperation::Put { key, value } => self.set(name, key, Some(value)),
             TableOperation::Delete { key } => self.set(name, key, None),
             TableOperation::Add { key, amount } => {
@@ -290,30 +325,40 @@ impl<'a> Transaction<'a> {
             TableOperation::Scan { prefix, after, limit } => {
                 let rows = self.current_rows(name, rows);
                 let limit = limit.map_or(usize::MAX, |limit| limit as usize);
-                scan(rows, prefix, after.as_deref(), limit, scan_bytes_max)?
+                let found = scan(rows, prefix, after.as_deref(), limit, scan_bytes_max)?;
+                self.last_scan = Some((name.clone(), found.clone()));
+                Answer::Rows(found)
             }
         })
     }
 
     pub fn into_writes(self) -> Vec<Write> {
-        self.changed.into_iter().map(|((table, key), value)| Write { table, key, value }).collect()
+        let write = |((table, key), (value, old_bytes))| Write { table, key, value, old_bytes };
+        self.changed.into_iter().map(write).collect()
     }
 
     fn get<'s>(&'s self, name: &Name, rows: &'s Table, key: &str) -> Option<Cow<'s, str>> {
         match self.changed.get(&(name.clone(), key.into())) {
-            Some(value) => value.as_deref().map(Cow::Borrowed),
+            Some((value, _)) => value.as_deref().map(Cow::Borrowed),
             None => rows.get(key),
         }
     }
 
     fn set(&mut self, name: &Name, key: &str, value: Option<&str>) -> Answer {
-        let size = |value: Option<&str>| size_of::<Write>() + key.len() + value.map_or(0, str::len);
+        let got = self.last_row.as_ref().filter(|it| it.0 == *name && it.1 == key).map(|it| it.2);
+        let scanned = || self.last_scan.as_ref().filter(|it| it.0 == *name)?.1.find(key);
+        let old_bytes = got.or_else(|| Some(size(key, Some(scanned()?))));
+        let (value_bytes, value) = (value.map_or(0, str::len), value.map(Name::from));
         if let Some(rows) = self.scanned.get_mut(name) {
-            rows.set(key.into(), value.map(Name::from));
+            rows.set(key.into(), value.clone(), None);
         }
-        let earlier = self.changed.insert((name.clone(), key.into()), value.map(Name::from));
-        self.written_bytes += size(value);
-        self.written_bytes -= earlier.map_or(0, |earlier| size(earlier.as_deref()));
+        self.written_bytes += value_bytes;
+        // Only the first write of a row replaces the one that is stored.
+        let (latest, _) = self.changed.entry((name.clone(), key.into())).or_insert_with(|| {
+            self.written_bytes += WRITE_BYTES + key.len();
+            (None, old_bytes)
+        });
+        self.written_bytes -= std::mem::replace(latest, value).map_or(0, |earlier| earlier.len());
         Answer::Done
     }
 
@@ -325,7 +370,9 @@ impl<'a> Transaction<'a> {
         }
         self.scanned.entry(name.clone()).or_insert_with(|| {
             let mut rows = stored.clone();
-            changed.for_each(|((_, key), value)| rows.set(key.clone(), value.clone()));
+            changed.for_each(|((_, key), (value, old_bytes))| {
+                rows.set(key.clone(), value.clone(), *old_bytes)
+            });
             rows
         })
     }
@@ -337,7 +384,7 @@ fn scan(
     after: Option<&str>,
     limit: usize,
     bytes_max: usize,
-) -> Option<Answer> {
+) -> Option<Arc<Rows>> {
     let expected = limit.min(EXPECTED_ROWS);
     let mut rows = Rows::with_capacity(expected, expected * EXPECTED_ROW_BYTES);
     let fits = table.scan(after.unwrap_or(prefix).max(prefix), |key, value| {
@@ -352,7 +399,7 @@ fn scan(
         }
         if rows.len() == limit { Break(true) } else { Continue(()) }
     });
-    (fits != Break(false)).then(|| Answer::Rows(rows.into()))
+    (fits != Break(false)).then(|| rows.into())
 }
 
 /// A client gets a scan's rows as JSON.

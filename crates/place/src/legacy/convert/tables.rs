@@ -19,6 +19,7 @@ impl Convert for v10::tables::Tables {
                     table: table.clone(),
                     key: key.into(),
                     value: Some(value.into()),
+                    old_bytes: None,
                 });
             }
         }
