@@ -10,6 +10,7 @@ use waypoint_machine::{Module, ModuleError, Program, ProgramHash};
 use waypoint_map::NodeId;
 use waypoint_place::{Fault, LaunchKey, Step, Stepped, VersionedState};
 
+use crate::code::Linker;
 use crate::disk::GroupId;
 use crate::packet::{Incarnation, Snapshot};
 use crate::recovery::Position;
@@ -23,7 +24,7 @@ pub enum Work {
     Step(GroupId, Box<Step>),
     Encode { group: GroupId, purpose: Purpose, position: Position, state: Box<VersionedState> },
     Decode { group: GroupId, origin: Origin, snapshot: Snapshot },
-    Link { hash: ProgramHash, modules: Vec<Module>, request: Option<RequestId> },
+    Link { linker: Linker, hash: ProgramHash, modules: Vec<Module>, request: Option<RequestId> },
 }
 
 pub enum Done {
@@ -79,8 +80,8 @@ impl Job {
                 });
                 Done::Decoded { group, origin, decoded }
             }
-            Work::Link { hash, modules, request } => {
-                let program = Program::link(&modules).map(Arc::new);
+            Work::Link { linker, hash, modules, request } => {
+                let program = linker.link(&modules);
                 Done::Linked(Linked { hash, modules, request, program })
             }
         })

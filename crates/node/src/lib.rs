@@ -112,6 +112,7 @@ mod topology;
 mod writer;
 
 pub use account::DiskSpace;
+pub use code::Linker;
 pub use condense::Condenser;
 pub use disk::Watermark;
 pub use disk::{

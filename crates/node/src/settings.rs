@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use waypoint_place::Uptimes;
 
+use crate::code::Linker;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// A neighbour that has been sent nothing for this long gets a ping.
@@ -102,6 +104,7 @@ pub struct Settings {
 
     /// How long a program that no replica refers to is kept after its last use.
     pub code_kept_for: Duration,
+    pub linker: Linker,
     /// The most bytes of items that may wait for code. Further items are dropped, and their senders
     /// retry.
     pub parked_bytes_max: usize,
@@ -234,6 +237,7 @@ impl Default for Settings {
             checkpoints_max: 2,
             checkpoint_delay: Duration::from_millis(400),
             code_kept_for: Duration::from_secs(60),
+            linker: Linker::default(),
             parked_bytes_max: 64 << 20,
             agents_under_way_max: 2000,
             wide_area_transit: Duration::from_millis(150),

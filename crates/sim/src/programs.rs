@@ -1,11 +1,12 @@
-//! The test agents' programs. A *release* is one version of a program, and is compiled once per
-//! process.
+//! The test agents' programs. A *release* is one version of a program, and is compiled and linked
+//! once per process.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use waypoint_compiler::Sources;
-use waypoint_machine::{Budget, Manifest, Module, Program};
+use waypoint_machine::{Budget, Manifest, Module, ModuleHash, Program};
+use waypoint_node::Linker;
 
 const TRAIL: &str = include_str!("../agents/trail.py");
 const ROAMING: &str = include_str!("../agents/roaming.py");
@@ -40,6 +41,16 @@ pub fn release(source: Source, version: u64) -> Arc<Release> {
     built.entry((source.name, version)).or_insert_with(|| Arc::new(build(source, version))).clone()
 }
 
+static LINKED: Mutex<BTreeMap<Vec<ModuleHash>, Arc<Program>>> = Mutex::new(BTreeMap::new());
+
+/// Linking each release at every start of every node would take half of a survey's time. Any other
+/// modules, such as forged ones, are linked afresh.
+pub const SHARED_LINKER: Linker = Linker(|modules| {
+    let hashes = Vec::from_iter(modules.iter().map(Module::hash));
+    let known = LINKED.lock().unwrap_or_else(PoisonError::into_inner).get(&hashes).cloned();
+    known.map_or_else(|| Linker::default().link(modules), Ok)
+});
+
 fn build(source: Source, version: u64) -> Release {
     let main = format!("{}.py", source.name);
     let files = [
@@ -50,6 +61,8 @@ fn build(source: Source, version: u64) -> Release {
     ];
     let built = waypoint_compiler::build(&Sources::in_memory(&main, files), Budget::default());
     let modules = built.unwrap_or_else(|error| panic!("{main} does not build: {error}")).modules;
-    let manifest = Program::link(&modules).expect("what was built links").manifest().clone();
+    let program = Linker::default().link(&modules).expect("what was built links");
+    let manifest = program.manifest().clone();
+    LINKED.lock().unwrap_or_else(PoisonError::into_inner).insert(manifest.modules.clone(), program);
     Release { manifest, modules }
 }

@@ -178,7 +178,8 @@ impl Code {
             let modules = manifest.modules.iter().map(|hash| self.modules.get(hash).cloned());
             if let Some(modules) = modules.collect() {
                 fetch.is_linking = true;
-                outputs.start_job(Work::Link { hash, modules, request: None });
+                let linker = self.settings.linker;
+                outputs.start_job(Work::Link { linker, hash, modules, request: None });
             }
         }
     }

@@ -6,6 +6,7 @@
 //! reason, a program is deleted only after the checkpoint that stopped referring to it.
 
 mod fetch;
+mod linker;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use waypoint_place::Moment;
 
 use self::fetch::Fetches;
 pub use self::fetch::Parked;
+pub use self::linker::Linker;
 use crate::disk::{BlobKey, Write};
 use crate::interface::Response;
 use crate::job::{Linked, Work};
@@ -90,8 +92,8 @@ impl Code {
             }
             BlobKey::Manifest(hash) => {
                 let modules = self.modules_of(&postcard::from_bytes(&data).ok()?)?;
-                let program = Program::link(&modules).ok().filter(|it| it.hash() == hash)?;
-                self.insert(Arc::new(program));
+                let program = self.settings.linker.link(&modules).ok();
+                self.insert(program.filter(|it| it.hash() == hash)?);
                 self.used_at.insert(hash, now);
             }
         }
@@ -152,7 +154,10 @@ impl Code {
             return outputs.respond(id, Response::ProgramStored { program: hash, has_main });
         }
         match self.gather(&manifest, given) {
-            Ok(modules) => outputs.start_job(Work::Link { hash, modules, request: Some(id) }),
+            Ok(modules) => {
+                let linker = self.settings.linker;
+                outputs.start_job(Work::Link { linker, hash, modules, request: Some(id) })
+            }
             Err(reason) => outputs.respond(id, Response::InvalidProgram(reason)),
         }
     }
