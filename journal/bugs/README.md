@@ -375,4 +375,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [Y25h](Y25h-keyword-defaults-in-place.md) | A change in place to the `__kwdefaults__` of a dataclass's `__init__` had no effect. |
 | [Y25k](Y25k-annotations-and-lines.md) | A postponed annotation lost brackets that mattered, and a running frame's line stood still. |
 | [Y25m](Y25m-annotations-of-several-lines.md) | A `ClassVar` whose postponed annotation spanned lines became a field of its dataclass. |
-| [K14c](K14c-an-added-place-never-starts.md) | A place that is added while its nodes keep crashing may never serve (open). |
+| [K14c](K14c-an-added-place-never-starts.md) | An added place never served, because the simulator kept a watermark that a real host replaces. |

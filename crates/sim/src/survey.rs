@@ -103,9 +103,7 @@ impl Survey {
     fn add(&mut self, seed: u64, run: Run, expected: Option<&str>) {
         self.seeds += 1;
         match (run.violation, expected) {
-            (Some(violation), Some(reason))
-                if without_time(&violation).lines().next() == Some(reason) =>
-            {
+            (Some(violation), Some(reason)) if without_time(&violation) == reason => {
                 self.expected_failures.insert(seed, violation)
             }
             (Some(violation), _) => self.violations.insert(seed, violation),
@@ -136,6 +134,5 @@ mod tests {
         assert!(!is_accepted(Some("at 1 s, a write was lost"), Some("K2: a stall")));
         assert!(!is_accepted(Some("at 1 s, K2: a stall; K4d: a delay"), Some("K4d: a delay")));
         assert!(!is_accepted(None, Some("K2: a stall")));
-        assert!(is_accepted(Some("at 1 s, a stall\n  its details"), Some("a stall")));
     }
 }

@@ -74,9 +74,9 @@ impl Disk {
         self.is_syncing = false;
         let batches = self.unsynced.partition_point(|(number, _)| *number <= covered);
         let writes = self.unsynced.range(..batches).flat_map(|(_, writes)| writes);
-        if writes.fold(false, |has_changed, write| self.next_watermark.note(write) | has_changed) {
-            self.watermark = Some(self.next_watermark.clone());
-        }
+        writes.for_each(|write| _ = self.next_watermark.note(write));
+        // As on a real host, the first sync replaces the watermark that the node started with.
+        self.watermark = Some(self.next_watermark.clone());
         self.keep(batches, log)
     }
 
