@@ -120,6 +120,8 @@ def main() -> int:
         chosen = stages_for_crate(options.crate, stages)
     else:
         chosen = with_needs(options.names or list(stages), stages)
+        # Its caches take gigabytes, and nothing is built twice.
+        os.environ.setdefault("CARGO_INCREMENTAL", "0")
     os.environ.update(BUILT=str(TARGET), WORK=str(WORK), LOGS=str(LOGS))
     os.environ["WAYPOINT_BINARY"] = f"{TARGET}/debug/waypoint"
     os.environ["PATH"] += f":{WORK}/tools/bin"
