@@ -213,6 +213,22 @@ fn a_silent_launcher_is_known_at_two_places_after_a_retirement_or_a_loss() {
     }
 }
 
+/// A frozen place takes no launch, for any home that it answers for.
+#[test]
+fn a_place_does_not_freeze_while_it_owes_a_launcher_to_one_that_is_down() {
+    let mut world = World::new();
+    world.ask(HOME, report("batch", "dead", Sending));
+    world.unreachable = Some(B);
+    world.retire(HOME, A);
+    world.pass(5.0);
+    let freeze = Command::Freeze { attempt: 1, successor: B, drops_tables: true };
+    assert_eq!(world.ask(A, freeze), Reply::Rejected(Rejection::Busy));
+    assert_eq!(world.ask(A, Command::CreateTable("more".into())), Reply::Done);
+    world.unreachable = None;
+    world.pass(30.0);
+    world.retire(A, B);
+}
+
 #[test]
 fn a_successor_knows_what_either_place_knew_of_each_launcher() {
     let mut world = World::new();
