@@ -55,6 +55,9 @@ def finish_restored(nodes, backup, events):
         dump("still")
         time.sleep(1)
     run("operate", "cluster", "resume", parse=str.splitlines)
+    for side in events["side batch"]:  # Their agents may wait for clients that are gone.
+        if side["t"] < backup["ended"]:
+            run("close", "cancel", side["batch"], "--kill", parse=str.splitlines)
     for wave in events["wave"] + events["errand"] + events["flood"]:
         batch, fate = wave["batch"], wave.get("fate") or wave.get("kind")
         if wave["t"] < backup["ended"] and fate != "run":

@@ -37,6 +37,7 @@ class Clerks:
     def __init__(self, nodes, places, waves):
         self.nodes, self.places, self.waves, self.settings = nodes, places, waves, nodes.settings
         self.tokens = []
+        self.last_looks = []  # What `loads` want done once every node has been killed and started again.
 
     def rng(self, tag):
         return random.Random(f"{self.settings['seed']}/clerk/{tag}")

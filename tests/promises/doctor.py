@@ -1,8 +1,10 @@
 """Shows that the judge can fail: tells one falsehood for each promise, and requires that promise to be found broken."""
 
 import contextlib
+import functools
 
 import judge
+import loads
 from verdict import PROMISES
 
 
@@ -279,6 +281,7 @@ def falsify(events):
         falsehoods.about_refusals,
         falsehoods.about_restores,
         falsehoods.about_the_cluster,
+        *[functools.partial(load.falsehoods, events) for load in loads.ALL],
     ):
         for promise, changes in group():
             with changed(changes):

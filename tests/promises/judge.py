@@ -10,6 +10,7 @@ import backups
 import bidders
 import judge_cluster
 import judge_errands
+import loads
 from judge_launches import Launches
 from judge_tickets import Tickets
 from verdict import Verdict
@@ -130,6 +131,8 @@ def judge_clients(events):
 def judge(events):
     verdict = judge_clients(events)
     judge_cluster.judge(events, verdict, Timeline(events))
+    for load in (loads.batches, *loads.ALL):
+        load.judge(events, verdict.check, Timeline(events))
     backups.judge(events, verdict.check, judge_clients)
     verdict.totals["runs"] = 1
     verdict.totals["faults and changes"] = len(events["fault"])

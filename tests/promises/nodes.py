@@ -121,6 +121,10 @@ class Nodes(Fleet):
             "HANG_SEEN": "seen",
         }
         self.environment[node] = {key: str(self.folder / name) for key, name in files.items()}
+        self.environment[node]["WAYPOINT_CACHE"] = rng.choice(["1MiB", "64MiB"])
+
+    def release_disks(self):
+        """Called before the folder is deleted."""
 
     def reachable(self):
         """The nodes that a client may try. An old `cluster.json` also names those that have been removed."""

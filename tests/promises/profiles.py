@@ -32,6 +32,7 @@ BASE = {
     "tolerated_share": 0.15,  # Of episodes, those of `lasting.py`.
     "killed_share": 0.3,  # Of the operator's commands, those that are killed within 0.3 s, and given again.
     "wrong_clocks": False,
+    "power_cuts": False,
     "known_limits": [],  # Episodes of `limits.py`, in place of random ones.
     # The load.
     "lasting_places": 2 / 3,
@@ -129,6 +130,9 @@ PROFILES = {
         "replace_after_s": 600,
         "waves_max": 5,
     },
+    # Power cuts of one node, several or all, among everything else.
+    "power": {"power_cuts": True, "nodes": 4, "places": 9, "tolerated_share": 0}
+    | {"outages_s": [0, 0, 0.2, 0.8, 1.5], "fault_gap_s": 1.2, "waves_max": 6},
     # A full place in every episode, and short faults that lose its refusals.
     "full": BRISK | {"places": 9, "always": ["squeeze"], "acts": DISKS, "fault_gap_s": 0.4},
     # Nodes come and go in every episode.

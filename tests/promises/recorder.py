@@ -12,6 +12,7 @@ from pathlib import Path
 import backups
 import crew
 import errands
+import loads
 import upgrade
 from clerks import Clerks
 from episodes import CALM_S, Episodes, Stalled, json_line
@@ -20,6 +21,7 @@ from limits import KnownLimits
 from network import Network
 from nodes import Nodes
 from places import Places
+from power import PoweredNodes
 from storm import Storm
 from waves import Waves
 
@@ -35,6 +37,8 @@ def audit(nodes, places, waves, clerks, episodes):
         waves.reopen(episodes.rng)
     waves.release()
     clerks.dump()
+    for look in clerks.last_looks:
+        look()
     for table in episodes.tables:
         nodes.run("extra table", "table", "dump", table)
     for _ in range(60):
@@ -76,7 +80,9 @@ def drive(nodes, history, network, new_binary):
         episodes.heal()
         clients += [crew.start(waves.read, batch) for batch in batches]
     launcher = crew.start(waves.keep_launching, stop)
-    clients += [crew.start(errands.keep_running, waves, stop)] if settings["tellers"] else []
+    if settings["tellers"]:
+        clients += [crew.start(errands.keep_running, waves, stop)]
+        clients += [crew.start(load.keep_running, clerks, stop) for load in loads.ALL]
     clients += clerks.start(stop)
     try:
         time.sleep(2)
@@ -104,7 +110,7 @@ def audit_unless_stalled(*args):
 def watched_nodes(settings, history, logs):
     """Yields a cluster that has yet to be created. Afterwards only its logs are left."""
     folder, is_over = Path(tempfile.mkdtemp(prefix="waypoint-check-")), threading.Event()
-    nodes = Nodes(settings, folder, history)
+    nodes = (PoweredNodes if settings["power_cuts"] else Nodes)(settings, folder, history)
 
     def watch():
         while not is_over.wait(0.5):
@@ -121,6 +127,7 @@ def watched_nodes(settings, history, logs):
         logs.mkdir(parents=True, exist_ok=True)
         for file in [*folder.glob("*.log"), *folder.glob("cluster/cluster.json")]:
             shutil.copy(file, logs)
+        nodes.release_disks()
         shutil.rmtree(folder, ignore_errors=True)
 
 

@@ -30,6 +30,7 @@ KINDS = {
     "split": 2,
     "cut_clients": 3,
 }
+POWER_CUTS = {"cut_power": 15, "cut_groups_power": 8, "cut_all_power": 8}
 
 
 class Storm:
@@ -46,6 +47,7 @@ class Storm:
             if kind in self.nodes.settings.get("faults", KINDS)
         }
         kinds |= {"set_clock": 15} if self.nodes.settings["wrong_clocks"] else {}
+        kinds |= POWER_CUTS if self.nodes.settings["power_cuts"] else {}
         strikes, end = [], time.monotonic() + seconds
         while kinds and not crew.aborted.wait(
             self.rng.expovariate(1 / self.nodes.settings["fault_gap_s"])
@@ -103,6 +105,19 @@ class Storm:
             self.nodes.kill(*free)
             yield
             self.nodes.restart(*free)
+
+    @contextlib.contextmanager
+    def cut_power(self, *nodes):
+        with self._claiming(nodes) as free:
+            self.nodes.cut_power(*free)
+            yield
+            self.nodes.restart(*free)
+
+    def cut_groups_power(self, node):
+        return self.cut_power(*self._group(node))
+
+    def cut_all_power(self, _node):
+        return self.cut_power(*self.nodes.nodes)
 
     @contextlib.contextmanager
     def SIGTERM(self, node):

@@ -41,6 +41,7 @@ PROMISES = {
     "owners": (36, "An owner keeps to its own batches and tables, and a valid token works"),
     "revoked": (37, "A node that has confirmed a revocation refuses the token"),
     "old disk": (38, "A node with an old or empty disk catches up before it answers"),
+    "power": (45, "What was confirmed survives a loss of power"),
     "unwinding": (96, "Cancelling runs each finally block once, and --kill runs none"),
     "dropped step": (97, "Unsupported drops its whole step"),
     "senders wait": (98, "A full mailbox delays its senders, and fails nobody"),
@@ -52,6 +53,9 @@ PROMISES = {
     "founding": (104, "Nodes with empty disks never begin a cluster by themselves"),
     "backup": (105, "A restored backup has all that was confirmed, and keeps every promise"),
     "upgrade": (106, "The agents and the data of the release go on in the new binary"),
+    "store": (107, "A table larger than the cache keeps its rows, and deleted ones stay deleted"),
+    "rebuilt": (108, "A replica that is rebuilt gets every row, and no deleted one"),
+    "isolation": (109, "Steps that scan and write at once fit one serial order"),
 }
 
 

@@ -1,0 +1,43 @@
+"""What the loads that launch agents share. Their agents keep to the lasting places."""
+
+import crew
+import refusals
+from harness import to_lines
+from waves import AGENTS
+
+
+class Batch:
+    def __init__(self, nodes, name, agent, launches, *flags):
+        """Launches it. `ids` are those that were acknowledged: a lost registrar refuses its share."""
+        self.nodes, self.name = nodes, name
+        self._command = ["launch", AGENTS / agent, "--batch", name, *flags]
+        self._lines = to_lines(launches)
+        nodes.history.write("side batch", batch=name)
+        self.ids = [line["id"] for line in self._send()["out"]]
+
+    def _send(self):
+        while True:
+            done = self.nodes.run("side launch", *self._command, stdin=self._lines)
+            if not refusals.has_given_up(done) or crew.aborted.wait(1):
+                return done
+
+    def read(self, role, **about):
+        while True:
+            done = self.nodes.run(role, "results", self.name, "--wait", ids=self.ids, **about)
+            if not refusals.has_given_up(done) or crew.aborted.wait(1):
+                return done
+            self._send()
+
+
+def outcomes(reading, check):
+    """Yields the id and the outcome of each acknowledged launch, all of which must be in the reading."""
+    found = {line["id"]: line for line in reading["out"]}
+    for name in reading["ids"]:
+        if check("never lost", name in found, f"{name} has no outcome: {reading['err'][-200:]}"):
+            yield name, found[name]
+
+
+def judge(events, check, timeline):
+    for done in events["side launch"]:
+        is_excused = timeline.losses_during(0, done["ended"])
+        check("commands", done["status"] == 0 or is_excused, f"{done['args']}: {done['err']}")

@@ -1,0 +1,90 @@
+"""Nodes whose power can be cut. Each has its data on a loop file system of its own."""
+
+import contextlib
+import ctypes
+import fcntl
+import os
+import shutil
+import signal
+import struct
+import subprocess
+
+import harness
+from harness import execute, succeeded
+from nodes import Nodes
+
+FS_IOC_SHUTDOWN = 0x8004587D
+WITHOUT_FLUSHING_THE_JOURNAL = struct.pack("I", 2)
+WRITE_AND_WAIT = 7  # The flags of sync_file_range.
+libc = ctypes.CDLL(None)
+
+
+class PoweredNodes(Nodes):
+    def volume(self, node):
+        volume = self.folder / f"{node}.volume"
+        with self._lock:
+            if volume.name not in os.listdir(self.folder):
+                volume.mkdir()
+                succeeded(execute(["mkfs.ext4", "-q", volume.with_suffix(".image"), "4G"]))
+                self._mount(volume)
+        return volume
+
+    def _mount(self, volume):
+        image = volume.with_suffix(".image")
+        succeeded(execute(["mount", "-o", "loop,discard,commit=600", image, volume]))
+
+    def _data(self, node):
+        return self.volume(node) / "data"
+
+    def roll_back(self, node):
+        self.wipe(node)
+        shutil.move(self.folder / f"{node}.old", self._data(node))
+        self._sync(node)
+
+    def wipe(self, node):
+        super().wipe(node)
+        self._data(node).mkdir()
+        self._sync(node)
+
+    def _sync(self, node):
+        succeeded(execute(["sync", "--file-system", self.volume(node)]))
+
+    def cut_power(self, *nodes):
+        """Kills the nodes, and loses what they have not synced: all of it, or some of its blocks."""
+        with self._lock:
+            for node in nodes:
+                self.note("power cut", node)
+                self.signal(signal.SIGKILL, node)
+            for volume in map(self.volume, nodes):
+                if self._rng.random() < 0.5:
+                    self._write_back_some(volume)
+                root = os.open(volume, os.O_RDONLY)
+                fcntl.ioctl(root, FS_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL)
+                os.close(root)
+            self.kill(*nodes)
+            for volume in map(self.volume, nodes):
+                self._unmount(volume)
+                self._mount(volume)
+
+    def _unmount(self, volume):
+        """A child of the node may hold the file system for a moment."""
+        harness.wait_until(lambda: not execute(["umount", volume]).returncode, "it is unmounted")
+
+    def _write_back_some(self, volume):
+        """As the kernel may have, at any time. So may it have committed the file system's journal."""
+        for path in volume.rglob("*"):
+            with contextlib.suppress(OSError), open(path, "rb") as file:
+                offset, size = 0, path.stat().st_size
+                while offset < size:
+                    length = 4096 << self._rng.randrange(8)
+                    if self._rng.random() < 0.7:
+                        span = ctypes.c_int64(offset), ctypes.c_int64(length)
+                        libc.sync_file_range(file.fileno(), *span, WRITE_AND_WAIT)
+                    offset += length
+        if self._rng.random() < 0.5:
+            with open(volume / "other", "w") as other:
+                os.fsync(other.fileno())
+
+    def release_disks(self):
+        for volume in self.folder.glob("*.volume"):
+            subprocess.run(["umount", "--lazy", volume], capture_output=True, check=False)
