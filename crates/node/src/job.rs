@@ -10,8 +10,8 @@ use waypoint_machine::{Module, ModuleError, Program, ProgramHash};
 use waypoint_map::NodeId;
 use waypoint_place::{Fault, LaunchKey, Step, Stepped, VersionedState};
 
-use crate::code::Linker;
 use crate::disk::GroupId;
+use crate::linker::Linker;
 use crate::packet::{Incarnation, Snapshot};
 use crate::recovery::Position;
 use crate::request_id::RequestId;
@@ -36,7 +36,6 @@ pub enum Done {
 
 #[derive(Clone, Copy)]
 pub enum Purpose {
-    Checkpoint,
     Snapshot { to: NodeId },
     Backup { encoding: u64 },
 }

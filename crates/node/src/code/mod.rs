@@ -6,7 +6,6 @@
 //! reason, a program is deleted only after the checkpoint that stopped referring to it.
 
 mod fetch;
-mod linker;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +18,6 @@ use waypoint_place::Moment;
 
 use self::fetch::Fetches;
 pub use self::fetch::Parked;
-pub use self::linker::Linker;
 use crate::disk::{BlobKey, Write};
 use crate::interface::Response;
 use crate::job::{Linked, Work};
