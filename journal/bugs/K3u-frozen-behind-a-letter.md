@@ -1,6 +1,6 @@
 # K3u. A retiring place that owes a letter to a place that is down holds up other work
 
-**This bug is open.**
+**The first form is fixed, and the other two are open.** A place no longer freezes while any letter of its outbox is overdue. That also restores K3t's fix, which had gone with the leases, together with its test.
 
 **How it showed.** An agent ended at a place while its home was down, and that place was then retired. A `launch` of another batch, at a healthy place, waited until the home was back. So it did when the retiring place owed a cancellation.
 
@@ -10,4 +10,4 @@ A tester who read [K3t's fix](K3t-frozen-behind-a-lease.md) found it, with two m
 
 **What was tried.** No fix was built. A place that froze only with an empty outbox would still hold the map's turn, and a busy one might never freeze. It should report old letters in its `Occupancy`, so that the coordinator does not count it as ready. K3t's fix stays, because without it launches wait in place of retirements.
 
-**Test.** `a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down`, in `crates/place/tests/transcripts/retirement.rs`, is expected to fail.
+**Test.** `a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down`, in `crates/place/tests/transcripts/retirement.rs`, passes now.

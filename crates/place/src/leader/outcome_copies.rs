@@ -288,14 +288,6 @@ impl Leader {
         })
     }
 
-    /// Whether any letter about outcomes waits for a place that is silent.
-    pub(super) fn has_overdue_copies(&self, context: Context<'_>) -> bool {
-        self.draft.state().outbox.iter().any(|(to, _, item)| {
-            let is_letter = matches!(item, Item::Letter(it) if matches!(**it, Letter::Outcomes(_)));
-            (is_letter || matches!(item, Item::Outcomes(_))) && !self.answers(context, to)
-        })
-    }
-
     /// The verdict on a letter for the home `at`. The letter may be made smaller.
     pub(super) fn admit_copy_letter(
         &mut self,

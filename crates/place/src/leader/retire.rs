@@ -99,7 +99,8 @@ impl Leader {
                     return Ok(self.close(context, attempt));
                 }
                 // It would stay frozen for as long as one of those places is down.
-                if !self.has_overdue_copies(context) {
+                // A frozen place takes no launch, and hands over only once its outbox is empty.
+                if self.draft.state().outbox.iter().all(|(to, ..)| self.answers(context, to)) {
                     self.draft.change(Change::Retire(Lifecycle::Frozen { successor, attempt }));
                 }
                 Err(Rejection::Busy)

@@ -173,7 +173,6 @@ fn a_successor_knows_which_batches_an_earlier_loss_has_put_in_doubt() {
 }
 
 #[test]
-#[should_panic = "K3u"]
 fn a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down() {
     let mut world = World::new();
     launch(&mut world, A, "launch", "def main(_):\n    travel('b')\n    sleep(2)\n");
@@ -183,5 +182,5 @@ fn a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down() 
     let freeze = Command::Freeze { attempt: 1, successor: HOME, drops_tables: true };
     assert_eq!(world.ask(B, freeze), Reply::Rejected(Rejection::Busy));
     world.pass(30.0);
-    assert_eq!(world.ask(B, Command::CreateTable("more".into())), Reply::Done, "K3u");
+    assert_eq!(world.ask(B, Command::CreateTable("more".into())), Reply::Done);
 }
