@@ -22,13 +22,11 @@ use crate::agent::report::Outcome;
 use crate::command::Salvaged;
 use crate::command::view::{Cause, Example, WaitGroup, Waited};
 use crate::common::directory::Directory;
-use crate::handoff::letter::Letter;
 use crate::handoff::outcome_copies::{Consignment, CopyChange, CopyLetter, Purpose, Urgency};
 use crate::home::{ListId, Verdict};
 use crate::host::Context;
 use crate::ids::{Era, LaunchKey, Moment, Name, PlaceId, owner_of};
 use crate::record::Change;
-use crate::state::Item;
 
 /// So many lists are repaired or returned at once. Outcomes that wait to be shown never wait for those.
 const BACKLOG_LISTS_MAX: usize = 8;
