@@ -56,6 +56,7 @@ PROMISES = {
     "store": (107, "A table larger than the cache keeps its rows, and deleted ones stay deleted"),
     "rebuilt": (108, "A replica that is rebuilt gets every row, and no deleted one"),
     "isolation": (109, "Steps that scan and write at once fit one serial order"),
+    "roles": (110, "A token may do what its role allows and no more, until it expires"),
 }
 
 

@@ -4,8 +4,8 @@ Each module has `keep_running(clerks, stop)`, which applies the load, `judge(eve
 its part of the history, and `falsehoods(events)`, which the judge must catch (see `doctor.py`).
 """
 
-from . import archive, batches, ledger
+from . import archive, batches, ledger, roles
 
 __all__ = ["ALL", "batches"]
 
-ALL = [archive, ledger]
+ALL = [archive, ledger, roles]
