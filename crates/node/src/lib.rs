@@ -96,6 +96,7 @@ pub mod halt;
 mod health;
 mod interface;
 mod job;
+mod linker;
 mod metrics;
 mod net;
 mod node;
@@ -129,6 +130,7 @@ pub use flush::{
 pub use halt::Halt;
 pub use interface::{Output, Request, Response, StartError};
 pub use job::{Job, JobDone};
+pub use linker::Linker;
 pub use metrics::{
     Counters, Histogram, HistoryPage, LedPlace, NodeMetrics, PlaceMetrics, STEP, STEPS_KEPT,
     Status, Tally, Unreachable,
