@@ -49,6 +49,7 @@
 //! - `provenance.rs`, `halt.rs`, `disk/watermark.rs`, `node/losses.rs`, `node/founding.rs`: Telling an emptied disk
 //!   from a new one, and one history of a group from another. If a quorum of its disks have lost data, the group
 //!   *halts* in recovery.
+//! - `bookmark.rs`: How a process that has restarted can know that its disk has lost nothing.
 //! - `topology.rs`: The cluster map and the removals, as this node knows them.
 //! - `writer.rs`, `disk.rs`, `job.rs`: The batch of writes for all groups, and the messages that wait for its sync;
 //!   what is stored; work for other threads.
@@ -83,6 +84,7 @@
 mod account;
 mod audit;
 mod balance;
+mod bookmark;
 mod code;
 mod coordinator;
 mod disk;
@@ -94,6 +96,7 @@ pub mod halt;
 mod health;
 mod interface;
 mod job;
+mod linker;
 mod metrics;
 mod net;
 mod node;
@@ -115,10 +118,10 @@ mod topology;
 mod writer;
 
 pub use account::DiskSpace;
-pub use disk::Watermark;
 pub use disk::{
     BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
 };
+pub use disk::{Bookmark, Watermark};
 pub use encoded::Encoded;
 pub use flush::{
     Content, DiskFull, Flush, FlushDone, Generation, MemoryStore, Outcome, Space, SpaceSetter,
@@ -127,6 +130,7 @@ pub use flush::{
 pub use halt::Halt;
 pub use interface::{Output, Request, Response, StartError};
 pub use job::{Job, JobDone};
+pub use linker::Linker;
 pub use metrics::{
     Counters, Histogram, HistoryPage, LedPlace, NodeMetrics, PlaceMetrics, STEP, STEPS_KEPT,
     Status, Tally, Unreachable,
@@ -142,4 +146,4 @@ pub use waypoint_map::{
     Arrival, ClusterMap, Edit, EditError, Handover, LossRecovery, METADATA_GROUP, Membership,
     NodeEntry, NodeId, PlaceEntry, SlotAssignment, Stage,
 };
-pub use waypoint_map::{Backup, BackupEdit, Succession};
+pub use waypoint_map::{Backup, BackupEdit, Role as TokenRole, TokenTerms};
