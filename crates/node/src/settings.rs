@@ -98,7 +98,7 @@ pub struct Settings {
     pub quiet_after: Duration,
     /// A quiet group with a smaller log waits several times as long before it checkpoints.
     pub quiet_log_bytes_min: usize,
-    /// Once the replicas together have applied this much since their checkpoints, they flush at once.
+    /// Once the replicas together have this much of changes in memory, they flush at once.
     pub flush_bytes: usize,
     /// How much of its store the host keeps in memory.
     pub cache_bytes: u64,
@@ -242,7 +242,7 @@ impl Default for Settings {
             checkpoint_log_bytes_min: 2 << 20,
             quiet_after: Duration::from_secs(5),
             quiet_log_bytes_min: 16 << 10,
-            flush_bytes: 256 << 20,
+            flush_bytes: 96 << 20,
             cache_bytes: 64 << 20,
             checkpoint_delay: Duration::from_millis(400),
             code_kept_for: Duration::from_secs(60),

@@ -20,6 +20,8 @@ const ASSUMED_HOST_BYTES: u64 = 8 << 30;
 /// A node's cache is this part of its memory, once the host has set aside what one step may take.
 const CACHE_FRACTION: u64 = 8;
 const CACHE_BYTES_MIN: u64 = 16 << 20;
+/// Beyond this, the page cache does nearly as well, and gives way to other programs.
+const CACHE_BYTES_MAX: u64 = 512 << 20;
 /// A node flushes once its changes take this part of its memory. It may hold a few times as much meanwhile.
 const FLUSH_FRACTION: u64 = 24;
 /// The parts that it may use for entries that followers lack, and for writes that wait for a sync.
@@ -63,8 +65,8 @@ pub fn divide(settings: Settings, nodes: usize, cache_bytes: Option<u64>) -> Set
 
 fn divide_bytes(host_bytes: u64, settings: Settings, nodes: u64, cache: Option<u64>) -> Settings {
     let step_bytes = HOST_BYTES_PER_BUDGET_BYTE * Budget::default().memory_bytes;
-    let usual_cache_bytes =
-        (host_bytes.saturating_sub(step_bytes) / nodes / CACHE_FRACTION).max(CACHE_BYTES_MIN);
+    let usual_cache_bytes = (host_bytes.saturating_sub(step_bytes) / nodes / CACHE_FRACTION)
+        .clamp(CACHE_BYTES_MIN, CACHE_BYTES_MAX);
     let cache_bytes = cache.unwrap_or(usual_cache_bytes);
     // Apart from their caches, nodes that share a host seldom fill up together. So each may count on a few
     // gibibytes however many there are.

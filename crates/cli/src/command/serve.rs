@@ -18,7 +18,7 @@ pub struct Serve {
     /// Where all of its state is kept [default: DIR/NODE]
     #[arg(long, value_name = "PATH")]
     data: Option<PathBuf>,
-    /// How much memory it uses to cache what is on its disk, such as 512MiB [default: about an eighth of its memory]
+    /// How much memory it uses to cache what is on its disk, such as 2GiB [default: about an eighth of its memory, up to 512MiB]
     #[arg(long, value_name = "SIZE", env = "WAYPOINT_CACHE")]
     cache: Option<bytesize::ByteSize>,
     /// How it logs, on standard error

@@ -28,6 +28,8 @@ const LOG_PER_HEADER: usize = 4;
 /// A group whose log is too small to be worth a checkpoint must be quiet this many times as long. One that is
 /// never quiet waits as long at most.
 const PATIENCE: u32 = 6;
+/// A change takes this many times its size in memory until it is flushed. An entry takes its size, at a start.
+const COPIES_PER_CHANGE: usize = 3;
 /// While the disk is short of room, a checkpoint is taken as soon as it would free this much.
 const FREED_BYTES_MIN: usize = 256 << 10;
 
@@ -49,8 +51,9 @@ pub struct Checkpoints {
     log_bytes: usize,
     /// What the state had in memory, when it was last seen, that a flush would free.
     changed_bytes: usize,
-    /// The greater of those two when the checkpoint that is under way began.
-    flushing_bytes: usize,
+    /// Those two, when the checkpoint that is under way began.
+    flushing_log_bytes: usize,
+    flushing_changed_bytes: usize,
     applied_at: Moment,
     /// Since when there has been something to flush, and since when that has been worth doing.
     changed_since: Option<Moment>,
@@ -148,16 +151,19 @@ impl Checkpoints {
         self.programs.iter().chain(self.logged.keys()).copied()
     }
 
-    /// What another checkpoint would free: changes in memory, or entries that a start would have to read, beyond the
-    /// header that it would write.
+    /// What a checkpoint frees: changes in memory, or entries that a start would have to hold besides the header.
+    fn burden(&self, log_bytes: usize, changed_bytes: usize) -> usize {
+        changed_bytes.max(log_bytes.saturating_sub(self.header_bytes) / COPIES_PER_CHANGE)
+    }
+
+    /// What another checkpoint would free.
     pub fn unflushed_bytes(&self) -> usize {
-        let of_state = self.changed_bytes.saturating_sub(self.flushing_bytes);
-        self.log_bytes.max(of_state).saturating_sub(self.header_bytes)
+        self.burden(self.log_bytes, self.changed_bytes.saturating_sub(self.flushing_changed_bytes))
     }
 
     /// The same for the checkpoint that is under way.
     pub fn flushing_bytes(&self) -> usize {
-        self.flushing_bytes.saturating_sub(self.header_bytes)
+        self.burden(self.flushing_log_bytes, self.flushing_changed_bytes)
     }
 
     pub fn handle_wanted(&mut self) {
@@ -197,7 +203,9 @@ impl Checkpoints {
             if self.generation == Generation::default() {
                 self.generation = self.new_generation();
             }
-            let changed_bytes = self.header_bytes + self.whole_bytes + self.flushing_bytes;
+            let changed_bytes = self.header_bytes
+                + self.whole_bytes
+                + self.flushing_log_bytes.max(self.flushing_changed_bytes);
             let size_bytes = changed_bytes.min(state.size_bytes() as usize);
             let content = Content::State { position, state, size_bytes };
             outputs.push(Output::Flush(Part { generation: self.generation, content }));
@@ -212,7 +220,8 @@ impl Checkpoints {
             || (self.is_urgent && place.state().usage().agent_bytes == 0);
         let flush_at = view.now + view.settings.checkpoint_delay * u32::from(!is_hurried);
         self.stage = Stage::Copied { position, state: Box::new(place.state().clone()), flush_at };
-        self.flushing_bytes = std::mem::take(&mut self.log_bytes).max(self.changed_bytes);
+        self.flushing_log_bytes = std::mem::take(&mut self.log_bytes);
+        self.flushing_changed_bytes = self.changed_bytes;
         self.peak_bytes = place.state().size_bytes() as usize;
         (self.changed_since, self.due_since, self.is_wanted, self.is_urgent) = Default::default();
     }
@@ -246,7 +255,8 @@ impl Checkpoints {
     }
 
     fn handle_disk_full(&mut self, now: Moment) {
-        self.log_bytes += std::mem::take(&mut self.flushing_bytes);
+        self.log_bytes += std::mem::take(&mut self.flushing_log_bytes);
+        self.flushing_changed_bytes = 0;
         (self.stage, self.is_wanted, self.retry_at) = (Stage::Idle, true, now + RETRY_INTERVAL);
     }
 
@@ -257,7 +267,8 @@ impl Checkpoints {
             let space = Space { group: outputs.group, generation: self.generation };
             outputs.push(Output::WriteInBackground(Write::checkpoint(space, copy.position, false)));
         }
-        (self.stage, self.whole_bytes, self.flushing_bytes) = (Stage::Idle, 0, 0);
+        (self.stage, self.whole_bytes) = (Stage::Idle, 0);
+        (self.flushing_log_bytes, self.flushing_changed_bytes) = (0, 0);
         (self.index, self.header_bytes) = (copy.position.index, copy.header_bytes);
         self.programs = copy.programs;
         outputs.note(Event::Checkpointed);

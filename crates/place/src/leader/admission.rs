@@ -58,6 +58,10 @@ impl Admission {
         }
     }
 
+    pub fn has_refused_agents(&self, now: Moment) -> bool {
+        now < self.refused_until
+    }
+
     /// Returns whether a launch may start now, and if so counts it as started.
     pub fn admit(&mut self, state: &State, context: Context<'_>) -> bool {
         let now = context.now;

@@ -82,6 +82,9 @@ pub enum Priority {
     Flood = 3,
     Large = 2,
     Small = 0,
+    /// An arrival at a place whose own agents are being refused. The places may be waiting for each other, and the
+    /// hop frees as much at its source, so it may overdraw.
+    Exchange = -8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -227,7 +230,7 @@ pub fn check(
             Lack::Disk => Some(held.total_bytes),
         };
         let left =
-            bound.free_bytes - (bound.whole_bytes / 32 * priority as u64 + more_bytes) as i64;
+            bound.free_bytes - bound.whole_bytes as i64 / 32 * priority as i64 - more_bytes as i64;
         let allowed = left.saturating_mul(HELD_PER_FREE_BYTE).max(context.room.share_bytes as i64);
         held_bytes.is_some_and(|held_bytes| (held_bytes + more_bytes) as i64 > allowed)
     });
@@ -362,10 +365,13 @@ impl Leader {
     ) -> bool {
         let addition =
             if traveller.boundary.hops == 0 { Addition::Births } else { Addition::Child };
-        // An arrival frees as much at its source, so it may use the room that starts and large steps have to leave.
-        let state = self.draft.state();
-        let held = state.usage_of(traveller.terms.launch.owner()).into();
-        check(state, context, Priority::Small, held, bytes as u64).is_ok()
+        let (state, owner) = (self.draft.state(), traveller.terms.launch.owner());
+        let may_exchange = || {
+            let held = state.usage_of(owner).into();
+            self.admission.has_refused_agents(context.now)
+                && check(state, context, Priority::Exchange, held, bytes as u64).is_ok()
+        };
+        (self.lack_for(context, owner, bytes).is_none() || may_exchange())
             && (traveller.boundary.agent == AgentId::FIRST
                 || self.is_within_share(context, (None, &traveller.terms), addition, 0))
     }

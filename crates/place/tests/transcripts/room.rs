@@ -587,10 +587,8 @@ fn a_state_that_a_cancel_has_not_written_again_outlives_its_leader_and_its_place
 #[test]
 fn a_large_traveller_waits_for_as_long_as_another_batch_fills_its_destination() {
     let holder = "def main():\n    cargo = bytes(12_000_000)\n    sleep(100)\n";
-    // An arrival may use the last mebibyte, which a step may not.
-    let room = |at, bytes| little_memory(at, bytes + (u64::from(at == A) << 20));
     let mut world = World::new();
-    (world.room, world.shares_nodes) = (room, true);
+    (world.room, world.shares_nodes) = (little_memory, true);
     assert_eq!(launch_as(&mut world, "@ann/batch", 0, holder), Reply::Done);
     world.launch(Limits::default(), LARGE_TRAVELLER);
     world.pass(20.0);
@@ -674,7 +672,7 @@ fn a_large_launch_waits_for_as_long_as_rows_or_results_fill_a_place_and_the_plac
         let mut world = World::new();
         (world.room, world.shares_nodes) =
             (if are_rows { little_disk } else { little_memory }, true);
-        for number in 0..13 {
+        for number in 0..12 {
             match are_rows {
                 true => write(&mut world, number, Some("x".repeat(1_000_000))),
                 false => launch_as(&mut world, "other", number, "def main(): return 'x' * 10**6"),
@@ -689,7 +687,7 @@ fn a_large_launch_waits_for_as_long_as_rows_or_results_fill_a_place_and_the_plac
         assert!(
             matches!(reply, Reply::View(it) if matches!(*it, View::Waits { is_short_of_room: true, .. }))
         );
-        (0..13).for_each(|number| _ = write(&mut world, number, None));
+        (0..12).for_each(|number| _ = write(&mut world, number, None));
         assert_eq!(world.ask(A, Command::Forget("other".into())), Reply::Done);
         assert_eq!(result(&world.finish()), json!(null));
     }
