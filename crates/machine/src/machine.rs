@@ -50,7 +50,7 @@ pub enum Output {
 /// Why [`Machine::run`] returned.
 #[derive(Debug)]
 pub enum Stop {
-    /// [`Machine::step`] has run its one instruction.
+    /// [`Machine::step`] has run its one instruction, or the fuel is down to the mark of [`Machine::set_fuel`].
     Paused,
     /// The top level has run to its end.
     Built,

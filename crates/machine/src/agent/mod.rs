@@ -100,6 +100,17 @@ impl Machine {
         self.heap.forget_paths();
     }
 
+    /// Changes the fuel that is left within a step. [`Machine::run`] returns [`Stop::Paused`] once no more than
+    /// `pause_at` is left, and goes on after another call of this. A pause changes nothing that a program sees.
+    pub fn set_fuel(&mut self, left: u64, pause_at: u64) {
+        self.heap.fuel.set(left, pause_at);
+    }
+
+    /// The size of the heap, with its garbage.
+    pub fn heap_bytes(&self) -> usize {
+        self.heap.used_bytes
+    }
+
     /// Makes the machine run out of fuel soon after this flag is set. Call it after [`Machine::refuel`].
     pub fn stop_when(&mut self, flag: Arc<AtomicBool>) {
         self.heap.fuel.stop = Some(flag);

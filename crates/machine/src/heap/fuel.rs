@@ -41,6 +41,8 @@ pub struct Fuel {
     pub slice: Cell<u64>,
     /// What is left besides that.
     pub rest: Cell<u64>,
+    /// The machine pauses, between two instructions, once no more than this is left. A slice ends there.
+    pause_at: Cell<u64>,
     /// Once the host sets this, from any thread, the fuel ends with the current slice.
     pub stop: Option<Arc<AtomicBool>>,
 }
@@ -48,7 +50,19 @@ pub struct Fuel {
 impl Fuel {
     pub fn new(fuel: u64) -> Fuel {
         let (slice, rest) = (Cell::new(fuel.min(SLICE)), Cell::new(fuel.saturating_sub(SLICE)));
-        Fuel { slice, rest, stop: None }
+        Fuel { slice, rest, ..Fuel::default() }
+    }
+
+    pub fn set(&self, left: u64, pause_at: u64) {
+        self.pause_at.set(pause_at);
+        self.slice.set(left.saturating_sub(pause_at).min(SLICE));
+        self.rest.set(left - self.slice.get());
+    }
+
+    /// A machine that has run out does not pause, because it may owe more than it had.
+    #[inline]
+    pub fn is_pause_due(&self) -> bool {
+        (1..=self.pause_at.get()).contains(&self.left())
     }
 
     pub fn left(&self) -> u64 {
@@ -70,7 +84,7 @@ impl Fuel {
     /// The fast tier declines to run on the last of a slice, so the next one begins early.
     #[inline]
     pub fn top_up(&self) {
-        if self.rest.get() > 0 && self.slice.get() < SLICE / 2 {
+        if self.rest.get() > self.pause_at.get() && self.slice.get() < SLICE / 2 {
             self.spend_and_begin_slice(0);
         }
     }
@@ -79,7 +93,7 @@ impl Fuel {
     fn spend_and_begin_slice(&self, fuel: u64) -> bool {
         let (left, rest) = (self.left().checked_sub(fuel), self.rest.get());
         let left = left.filter(|_| !self.stop.as_ref().is_some_and(|stop| stop.load(Relaxed)));
-        self.swap(&Fuel::new(left.unwrap_or(0)));
+        self.set(left.unwrap_or(0), self.pause_at.get());
         if left.is_some() {
             count_as_spent(rest - self.rest.get());
         }
@@ -89,6 +103,7 @@ impl Fuel {
     pub fn swap(&self, other: &Fuel) {
         self.slice.swap(&other.slice);
         self.rest.swap(&other.rest);
+        self.pause_at.swap(&other.pause_at);
     }
 }
 

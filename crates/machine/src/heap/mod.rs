@@ -130,7 +130,7 @@ pub struct Heap {
     reach: Option<Box<reach::Reach>>,
     exports: exports::Exports,
     /// Live bytes at the last collection, plus all that was allocated since.
-    used_bytes: usize,
+    pub(crate) used_bytes: usize,
     /// How much may be in use before the next collection.
     threshold_bytes: usize,
     pub(crate) limit_bytes: usize,

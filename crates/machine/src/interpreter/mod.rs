@@ -85,6 +85,9 @@ impl Machine {
         self.read_recursion_limit();
         let program = Arc::clone(self.heap.program());
         loop {
+            if self.heap.fuel.is_pause_due() {
+                return Stop::Paused;
+            }
             self.heap.fuel.top_up();
             let outcome =
                 self.watch_built_generators().and_then(|()| self.run_fast(&program)).and_then(
