@@ -99,6 +99,16 @@ impl Job {
         }
     }
 
+    /// See [`Step::is_short`].
+    pub fn is_short_step(&self) -> bool {
+        matches!(&self.0, Work::Step(_, step) if step.is_short())
+    }
+
+    /// See [`Step::holds_lock`].
+    pub fn holds_lock(&self) -> bool {
+        matches!(&self.0, Work::Step(_, step) if step.holds_lock())
+    }
+
     /// Whether the job runs an agent, and so may last as long as the agent's fuel. A host should not
     /// let such jobs occupy all of its workers.
     pub fn is_step(&self) -> bool {

@@ -118,10 +118,15 @@ impl ReplicaBatch {
         let Work { view, waiting, done } = &mut *self.work.lock();
         done.outputs
             .reserve(waiting.iter().map(|(.., inputs)| OUTPUTS_PER_INPUT * inputs.len()).sum());
+        let mut fuel = 0;
         for (id, replica, inputs) in take(waiting) {
+            if fuel >= view.settings.batch_fuel_max {
+                Arc::make_mut(view).pressure.is_thread_busy = true;
+            }
             let mut replica = replica.lock();
             inputs.into_iter().for_each(|input| replica.handle(view, input));
             let (summary, before) = (replica.advance(view), done.outputs.len());
+            fuel += summary.fuel;
             done.outputs.extend(std::iter::from_fn(|| replica.poll_output()));
             done.replicas.push((id, done.outputs.len() - before, summary));
         }

@@ -132,11 +132,17 @@ pub struct Settings {
     // turns the threads on from three cores up.
     /// How many threads may run replicas at once. With one, the node's own thread runs them all.
     pub replica_threads: usize,
+    /// How many cores the host's workers may use for steps.
+    pub step_cores: usize,
     /// A smaller batch of replicas is not worth giving to another thread. Each replica and each of its
     /// inputs counts as one.
     pub batch_cost_min: usize,
     /// Bounds how long one batch takes, unless it has only one replica.
     pub batch_cost_max: usize,
+    /// Once the steps in a batch have spent this much, its other places leave their scans to workers.
+    pub batch_fuel_max: u64,
+    /// The most memory that steps may hold while they wait to go on at a worker. Further ones begin again there.
+    pub paused_bytes_max: usize,
     /// The most inputs that may wait in the replicas' queues at the end of a round.
     pub waiting_inputs_max: usize,
     /// How many turns a place with a backlog gets each time that its replica runs. A turn is a few dozen
@@ -242,8 +248,11 @@ impl Default for Settings {
             memory_bytes: None,
             uptimes: None,
             replica_threads: 1,
+            step_cores: 1,
             batch_cost_min: 32,
             batch_cost_max: 512,
+            batch_fuel_max: 150_000,
+            paused_bytes_max: 32 << 20,
             waiting_inputs_max: 1 << 15,
             turns_per_run_max: 1,
         }

@@ -97,6 +97,16 @@ impl Place {
         self.leader.as_ref().map_or(0, |leader| leader.uncommitted_bytes())
     }
 
+    /// The size of the machines whose steps have been paused, and have not come back from their workers.
+    pub fn paused_bytes(&self) -> usize {
+        self.leader.as_ref().map_or(0, |leader| leader.paused_bytes())
+    }
+
+    /// How much fuel steps have spent in this leader's turns.
+    pub fn inline_fuel(&self) -> u64 {
+        self.leader.as_ref().map_or(0, |leader| leader.inline_fuel())
+    }
+
     /// Whether this replica leads, and began to while its cluster was loading a backup.
     pub fn is_loading(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.is_loading())

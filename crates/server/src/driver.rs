@@ -26,7 +26,7 @@ use crate::keepalive::{self, Keepalive};
 use crate::log::LogWriter;
 use crate::logging::{self, EventLog};
 use crate::pace::Pace;
-use crate::pool::Pool;
+use crate::pool::{Order, Pool};
 use crate::process;
 use crate::set_aside::set_aside;
 use crate::transport::{Event, Transport};
@@ -42,32 +42,48 @@ const CHECKPOINT_THREADS_MAX: usize = 2;
 
 /// The thread pools that run the node's jobs.
 ///
-/// Replicas, long steps and checkpoints have separate pools, so that agents in endless loops can
+/// Replicas, short steps, long steps and checkpoints have separate pools, so that agents in endless loops can
 /// neither delay commits nor keep the log from being trimmed. Isolated steps (see `backstop`) have their own thread, because each one may
 /// hang for some seconds.
 pub struct Workers {
     supervisor: &'static Supervisor,
     replicas: Pool,
+    short_steps: Pool,
     steps: Pool,
     isolated_steps: Pool,
     checkpoints: Pool,
     lost_replicas: Pool,
 }
 
+/// How many threads of each kind may run steps.
+pub struct StepThreads {
+    short: usize,
+    long: usize,
+    spare: usize,
+}
+
+impl StepThreads {
+    pub fn new(cores: usize, node_bytes: u64) -> StepThreads {
+        let (long, spare) = crate::memory_limit::steps_max(node_bytes);
+        // A short step holds little, but may take its whole budget for a moment before it is stopped.
+        StepThreads { short: (3 * long - 2).min(cores), long: long.min(cores), spare }
+    }
+}
+
 impl Workers {
     pub fn new(
         replica_threads: usize,
-        (step_threads_max, spare_step_threads): (usize, usize),
+        step_threads: StepThreads,
         supervisor: &'static Supervisor,
     ) -> Workers {
-        let checkpoint_threads_max = step_threads_max.min(CHECKPOINT_THREADS_MAX);
+        let checkpoint_threads_max = step_threads.long.min(CHECKPOINT_THREADS_MAX);
         Workers {
             supervisor,
             replicas: Pool::new("replicas", replica_threads, 0),
+            short_steps: Pool::new("short step", step_threads.short, 0),
             steps: Pool::with_spare_threads(
                 "step",
-                step_threads_max,
-                spare_step_threads,
+step_threads.long, step_threads.spare,
                 STEP_NICENESS,
             ),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
@@ -90,8 +106,10 @@ impl Workers {
             return self.isolated_steps.run(run);
         }
         let pool = if job.is_step() { &self.steps } else { &self.checkpoints };
-        let tenant = job.owners_work().map_or("", |(launch, _)| launch.tenant()).to_owned();
-        pool.run_for(tenant, move || hand_in(supervisor.run_watched(job), inbox));
+        let pool = if job.is_short_step() { &self.short_steps } else { pool };
+        let tenant = job.owners_work().map_or("", |(launch, _)| launch.tenant()).into();
+        let order = if job.is_short_step() && job.holds_lock() { Order::Urgent } else { Order::Usual };
+        pool.run_for(tenant, order, move || hand_in(supervisor.run_watched(job), inbox));
     }
 }
 

@@ -4,18 +4,20 @@
 //! been idle for a while. So hundreds of quiet nodes on one host have no pool threads at all. The
 //! queue has no bound, because the node limits its outstanding jobs.
 //!
-//! Each task belongs to a *tenant*. The next to start is the oldest of those whose tenants have the
-//! fewest running, and a tenant's tasks go to the back when one of them ends. A pool may have a few spare threads for tenants that have none running, so that
-//! one tenant's long tasks do not make the others wait.
+//! Each task belongs to a *tenant*. The next to start is that of the tenant with the fewest running, and among those,
+//! of the one that has lately had the least time. So tenants share the threads equally, however long their tasks are. A pool
+//! may have a few spare threads for tenants that have none running, so that one tenant's long tasks do not make the
+//! others wait.
 //!
 //! The thread that became idle last is woken first. Its core's caches are the most likely to be still
 //! warm, and the threads that are not needed can end.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use waypoint_place::Name;
 
 use crate::process;
 
@@ -23,6 +25,13 @@ use crate::process;
 const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 
 type Task = Box<dyn FnOnce() + Send>;
+
+/// A tenant's urgent tasks and its others take turns, so a few urgent ones pass a long queue.
+#[derive(Clone, Copy)]
+pub enum Order {
+    Urgent,
+    Usual,
+}
 
 pub struct Pool {
     shared: Arc<Shared>,
@@ -38,12 +47,34 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    tasks: VecDeque<(String, Task)>,
-    /// How many tasks each tenant has running, if any.
-    running: BTreeMap<String, usize>,
+    /// Those that have a task, waiting or running.
+    tenants: BTreeMap<Name, Tenant>,
+    running: usize,
     threads: usize,
     /// How to wake each idle thread, in the order in which they became idle.
     idle: Vec<Arc<Condvar>>,
+}
+
+#[derive(Default)]
+struct Tenant {
+    /// By [`Order`].
+    waiting: [VecDeque<Task>; 2],
+    was_last_urgent: bool,
+    running: usize,
+    /// How long its tasks have run. A newcomer begins with the least that another has had.
+    served: Duration,
+}
+
+impl Tenant {
+    fn is_waiting(&self) -> bool {
+        self.waiting.iter().any(|tasks| !tasks.is_empty())
+    }
+
+    fn pop(&mut self) -> Option<Task> {
+        let [urgent, usual] = &mut self.waiting;
+        self.was_last_urgent = !urgent.is_empty() && (!self.was_last_urgent || usual.is_empty());
+        if self.was_last_urgent { urgent.pop_front() } else { usual.pop_front() }
+    }
 }
 
 impl Pool {
@@ -62,12 +93,14 @@ impl Pool {
     }
 
     pub fn run(&self, task: impl FnOnce() + Send + 'static) {
-        self.run_for(String::new(), task);
+        self.run_for(Name::default(), Order::Usual, task);
     }
 
-    pub fn run_for(&self, tenant: String, task: impl FnOnce() + Send + 'static) {
+    pub fn run_for(&self, tenant: Name, order: Order, task: impl FnOnce() + Send + 'static) {
         let mut state = self.shared.state.lock();
-        state.tasks.push_back((tenant, Box::new(task)));
+        let served = state.tenants.values().map(|it| it.served).min().unwrap_or_default();
+        let tenant = state.tenants.entry(tenant).or_insert(Tenant { served, ..Tenant::default() });
+        tenant.waiting[order as usize].push_back(Box::new(task));
         if self.shared.next_to_start(&state).is_none() {
             return;
         }
@@ -98,32 +131,36 @@ impl Shared {
         let woken = Arc::new(Condvar::new());
         let mut finished = None;
         while let Some((tenant, task)) = self.next_task(&woken, finished) {
+            let began = Instant::now();
             task();
-            finished = Some(tenant);
+            finished = Some((tenant, began.elapsed()));
         }
     }
 
-    /// The position of the task that may start now, if there is one.
-    fn next_to_start(&self, state: &State) -> Option<usize> {
-        let counts = state.tasks.iter().map(|(tenant, _)| state.running.get(tenant));
-        let (position, count) = counts.enumerate().min_by_key(|(_, count)| *count)?;
-        let has_room = state.running.values().sum::<usize>() < self.max_threads;
-        (has_room || count.is_none()).then_some(position)
+    /// The tenant whose task may start now, if there is one.
+    fn next_to_start(&self, state: &State) -> Option<Name> {
+        let waiting = state.tenants.iter().filter(|(_, it)| it.is_waiting());
+        let (name, tenant) = waiting.min_by_key(|(_, it)| (it.running, it.served))?;
+        (state.running < self.max_threads || tenant.running == 0).then(|| name.clone())
     }
 
-    fn next_task(&self, woken: &Arc<Condvar>, finished: Option<String>) -> Option<(String, Task)> {
+    fn next_task(&self, woken: &Arc<Condvar>, finished: Option<(Name, Duration)>) -> Option<(Name, Task)> {
         let mut state = self.state.lock();
-        if let Some(tenant) = finished {
-            state.tasks.make_contiguous().sort_by_key(|(it, _)| *it == tenant);
-            state.running.entry(tenant).and_modify(|count| *count -= 1);
-            state.running.retain(|_, count| *count > 0);
+        if let Some((name, taken)) = finished {
+            state.running -= 1;
+            let tenant = state.tenants.get_mut(&name).expect("it had a task running");
+            (tenant.running, tenant.served) = (tenant.running - 1, tenant.served + taken);
+            if tenant.running == 0 && !tenant.is_waiting() {
+                state.tenants.remove(&name);
+            }
         }
         let mut has_timed_out = false;
         loop {
-            if let Some(position) = self.next_to_start(&state) {
-                let (tenant, task) = state.tasks.remove(position)?;
-                *state.running.entry(tenant.clone()).or_default() += 1;
-                return Some((tenant, task));
+            if let Some(name) = self.next_to_start(&state) {
+                state.running += 1;
+                let tenant = state.tenants.get_mut(&name)?;
+                tenant.running += 1;
+                return Some((name, tenant.pop()?));
             }
             if has_timed_out {
                 state.threads -= 1;
@@ -149,10 +186,10 @@ mod tests {
         let _closed = gate.lock();
         for _ in 0..10 {
             let gate = Arc::clone(&gate);
-            pool.run_for("greedy".to_owned(), move || drop(gate.lock()));
+            pool.run_for("greedy".into(), Order::Usual, move || drop(gate.lock()));
         }
         let (done, finished) = mpsc::channel();
-        pool.run_for("modest".to_owned(), move || done.send(()).unwrap());
+        pool.run_for("modest".into(), Order::Usual, move || done.send(()).unwrap());
         finished.recv_timeout(Duration::from_secs(60)).unwrap();
     }
 
@@ -162,7 +199,7 @@ mod tests {
         let (closed, (done, finished)) = (gate.lock(), mpsc::channel());
         for tenant in ["greedy", "greedy", "greedy", "modest"] {
             let (gate, done) = (Arc::clone(&gate), done.clone());
-            pool.run_for(tenant.to_owned(), move || {
+            pool.run_for(tenant.into(), Order::Usual, move || {
                 drop(gate.lock());
                 done.send(tenant).unwrap();
             });

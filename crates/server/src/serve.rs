@@ -16,7 +16,7 @@ use crate::backstop::Supervisor;
 use crate::clock::Clock;
 use crate::configuration::Configuration;
 use crate::data_directory::{self, Copies, DataDirectory, Identity};
-use crate::driver::{Driver, Workers};
+use crate::driver::{Driver, StepThreads, Workers};
 use crate::error::ServeError;
 use crate::handle::{NodeHandle, Parts};
 use crate::http::Api;
@@ -35,7 +35,6 @@ use crate::watermark::WatermarkFile;
 
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
-const STEP_THREADS_MAX: usize = 8;
 /// After a reboot or a move, a cluster's only node keeps its clients waiting for this long. Its
 /// files may date from before the cluster grew, and the other nodes call within that time if they can reach it.
 const WAIT_FOR_UNKNOWN_PEERS: Duration = Duration::from_secs(3);
@@ -66,7 +65,9 @@ pub fn serve(
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
     let memory_bytes = Some(crate::memory_limit::node_bytes(nodes_on_host(cluster.map(), id)));
-    let settings = configuration.apply(Settings { memory_bytes, ..Settings::for_cores(cores) });
+    // Nodes that share a machine are not equally busy, so any of them may run steps on the cores that are free.
+    let step_cores = configuration.cores.map_or_else(machine_cores, |_| cores);
+    let settings = configuration.apply(Settings { memory_bytes, step_cores, ..Settings::for_cores(cores) });
     configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
     let outcome = runtime.block_on(run(&cluster, id, &data, &settings, cores, release));
@@ -171,9 +172,7 @@ fn assemble(
         release: release.to_owned(),
         cores,
     });
-    let (steps_max, spare_steps) =
-        crate::memory_limit::steps_max(settings.memory_bytes.unwrap_or(u64::MAX));
-    let step_threads = (steps_max.min(cores).min(STEP_THREADS_MAX), spare_steps);
+    let step_threads = StepThreads::new(settings.step_cores, settings.memory_bytes.unwrap_or(u64::MAX));
     let pinger = Arc::clone(&transport);
     let ping = move |to, packet| {
         pinger.send(to, waypoint_node::Lane::Control, waypoint_node::Encoded::of(packet))
@@ -199,10 +198,13 @@ fn assemble(
     Ok((driver, handle, api))
 }
 
+fn machine_cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
 /// This machine's cores, divided among the cluster's nodes that run on it.
 fn share_of_cores(map: &ClusterMap, id: NodeId) -> usize {
-    let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    (cores / nodes_on_host(map, id)).max(1)
+    (machine_cores() / nodes_on_host(map, id)).max(1)
 }
 
 fn nodes_on_host(map: &ClusterMap, id: NodeId) -> usize {

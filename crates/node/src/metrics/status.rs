@@ -59,6 +59,7 @@ pub struct Counters {
     pub refusals: u64,
     pub steps: u64,
     pub long_steps: u64,
+    pub conflicts: u64,
     pub letters: u64,
     pub launches_ended: u64,
     pub launches_failed: u64,
@@ -87,6 +88,7 @@ impl Counters {
         self.hops += place.hops;
         self.refusals += place.refusals;
         self.steps += place.steps;
+        self.conflicts += place.conflicts;
         self.long_steps += place.long_steps;
         self.letters += place.letters;
         self.launches_ended += place.launches_ended;

@@ -188,6 +188,8 @@ pub struct RunSummary {
     pub may_defer_sync: bool,
     /// Whether the place has used all its turns, and still has work to do.
     pub has_backlog: bool,
+    /// What the place's inline steps have spent in this run.
+    pub fuel: u64,
     /// The term in which the place acts as leader.
     pub leading_term: Option<u64>,
     /// Whether recovery is over. The disk can be relied on once the writes so far are synced too.
@@ -203,6 +205,7 @@ pub struct RunSummary {
 #[derive(Clone, Copy, Default)]
 pub struct Totals {
     pub agents_under_way: usize,
+    pub paused_bytes: usize,
     pub agent_bytes: usize,
     /// `agent_bytes`, and the size of the waiting launches and the failed agents' states.
     pub load_bytes: usize,
@@ -217,6 +220,7 @@ impl Totals {
     /// Updates a total when one of its terms changes.
     pub fn replace(&mut self, old: Totals, new: Totals) {
         self.agents_under_way = self.agents_under_way + new.agents_under_way - old.agents_under_way;
+        self.paused_bytes = self.paused_bytes + new.paused_bytes - old.paused_bytes;
         self.agent_bytes = self.agent_bytes + new.agent_bytes - old.agent_bytes;
         self.load_bytes = self.load_bytes + new.load_bytes - old.load_bytes;
         self.uncommitted_bytes =

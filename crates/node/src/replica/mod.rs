@@ -216,7 +216,9 @@ impl Replica {
         // Commits are applied first, because they can give the place more to do in its turn.
         self.handle_ready(view);
         self.propose_barrier();
+        let fuel_before = self.place.inline_fuel();
         self.take_turn(view);
+        let fuel = self.place.inline_fuel() - fuel_before;
         let tick = self.advance_lazy_follower(view);
         self.handle_ready(view);
         self.advance_provenance();
@@ -243,6 +245,7 @@ impl Replica {
             deadline: deadlines.into_iter().flatten().chain(exclusion).chain(progress).min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),
             has_backlog: turn.is_some_and(|due| due <= view.now),
+            fuel,
             leading_term: self.leading_term(),
             has_caught_up: self.recovery.is_done(),
             is_readmitting: self.is_readmitting(view),
@@ -250,6 +253,7 @@ impl Replica {
                 .filter(|it| self.raft.log().base().index < *it),
             load: Totals {
                 agents_under_way: self.place.agents_under_way(),
+                paused_bytes: self.place.paused_bytes(),
                 agent_bytes: usage.agent_bytes as usize,
                 load_bytes: usage.load_bytes() as usize,
                 uncommitted_bytes: self.place.uncommitted_bytes(),

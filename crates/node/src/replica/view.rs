@@ -53,6 +53,8 @@ pub struct Pressure {
     pub load_percent: usize,
     pub is_short_of_room: bool,
     pub holds_starts: bool,
+    pub is_thread_busy: bool,
+    pub is_full_of_paused_steps: bool,
     pub share_bytes: u64,
     pub replicas: usize,
     /// What the log could write now, if that is known.
@@ -170,6 +172,8 @@ impl View {
             backstop: self.backstop,
             hints: &self.hints,
             load_percent: self.pressure.load_percent,
+            is_thread_busy: self.pressure.is_thread_busy,
+            has_room_for_paused_steps: !self.pressure.is_full_of_paused_steps,
             is_short_of_room: self.pressure.is_short_of_room,
             holds_starts: self.pressure.holds_starts,
             is_short_of_disk: self.pressure.disk != Room::Plenty,

@@ -1,5 +1,5 @@
-//! Work that takes too long to do in the place's turn, and that the host runs on a worker thread: an
-//! agent's long step, a read of many rows, or an inspect query on large agents. Each piece of work has
+//! Work that takes too long to do in the place's turn, and that the host runs on a worker thread: a
+//! series of agents' steps, a read of many rows, or an inspect query on large agents. Each piece of work has
 //! its own copy of the data that it reads, so it sees a consistent view however long it takes.
 
 use std::time::Duration;
@@ -13,7 +13,7 @@ use crate::common::backstop::Fault;
 use crate::handoff::message::Message;
 use crate::ids::{LaunchKey, Name};
 use crate::inspect::PendingDump;
-use crate::step::{AgentStep, AgentStepped};
+use crate::step::{Effects, Series, SeriesDone, Tier};
 use crate::store::tables::{Tables, Transaction, too_large};
 
 /// The answer to a scan from another place is stored in a record, and travels as one letter.
@@ -36,7 +36,7 @@ pub struct Stepped {
 }
 
 pub enum Work {
-    Agent(Box<AgentStep>),
+    Agents(Series),
     /// An outside client's transaction, which writes nothing.
     Read {
         ticket: Ticket,
@@ -56,7 +56,7 @@ pub enum Work {
 }
 
 pub enum Done {
-    Agent(Box<AgentStepped>),
+    Agents(SeriesDone),
     Read { ticket: Ticket, answers: Option<Vec<Answer>>, bytes_max: usize },
     RemoteScan { call: Box<RemoteScan>, answer: Answer },
     Dump { ticket: Ticket, view: Box<View> },
@@ -74,23 +74,38 @@ pub struct RemoteScan {
 impl Stepped {
     /// Whether recording it may take a good part of a second, or more.
     pub fn is_large(&self) -> bool {
-        let Done::Agent(stepped) = &self.done else { return false };
-        let Some((effects, _)) = &stepped.result else { return false };
+        matches!(&self.done, Done::Agents(done) if done.effects().any(is_large))
+    }
+}
+
+fn is_large(effects: &Effects) -> bool {
         let values = effects.writes.iter().filter_map(|write| write.value.as_deref());
         let posts = effects.posts.iter().map(|post| post.size_bytes());
         let residents = effects.spawned.iter().chain([&effects.resident]).map(|it| it.size_bytes());
         effects.writes.len() + effects.posts.len() >= LARGE_STEP_ITEMS_MIN
             || values.map(str::len).chain(posts).chain(residents).sum::<usize>()
                 >= LARGE_STEP_BYTES_MIN
-    }
 }
 
 impl Step {
+    /// Whether it ends within some milliseconds, and takes little memory.
+    pub fn is_short(&self) -> bool {
+        matches!(&self.work, Work::Agents(series) if series.tier == Tier::Short)
+    }
+
+    /// Whether other steps or clients may be waiting for it.
+    pub fn holds_lock(&self) -> bool {
+        matches!(&self.work, Work::Agents(series) if series.gives_way.is_some())
+    }
+
     /// The arguments for [`Backstop::watch`](crate::Backstop::watch), if the work runs or decodes an
     /// owner's code.
     pub fn owners_work(&self) -> Option<(&LaunchKey, Duration)> {
         match &self.work {
-            Work::Agent(step) => Some((&step.resident.terms.launch, step.unmetered_time())),
+            Work::Agents(Series { steps, .. }) => {
+                let unmetered = steps.iter().map(|step| step.unmetered_time()).max()?;
+                Some((&steps[0].resident.terms.launch, unmetered))
+            }
             Work::Dump { pending_dump, .. } => pending_dump.owners_work(),
             Work::Read { .. } | Work::RemoteScan { .. } => None,
         }
@@ -98,10 +113,12 @@ impl Step {
 
     /// Removes the work that hung or crashed in isolation: an agent's step will fail its agent, and an
     /// inspect query will show no frames. The remaining work may fail in isolation too, but after a
-    /// second call none of it needs isolating.
+    /// third call none of it needs isolating.
     pub fn blame(&mut self, fault: Fault) {
         match &mut self.work {
-            Work::Agent(step) => step.blame(fault),
+            // Any of them may be at fault. The others are sent again, and so each comes to be the first.
+            Work::Agents(series) if series.steps.len() > 1 => series.steps.truncate(1),
+            Work::Agents(series) => series.steps[0].blame(fault),
             Work::Dump { pending_dump, .. } => pending_dump.drop_images(),
             Work::Read { .. } | Work::RemoteScan { .. } => {}
         }
@@ -109,7 +126,7 @@ impl Step {
 
     pub fn run(self) -> Stepped {
         let done = match self.work {
-            Work::Agent(step) => Done::Agent(Box::new(step.run())),
+            Work::Agents(series) => Done::Agents(series.run()),
             Work::Read { ticket, tables, name, operations, bytes_max } => {
                 let answers = Transaction::new(&tables).read_all(&name, &operations, bytes_max);
                 Done::Read { ticket, answers, bytes_max }

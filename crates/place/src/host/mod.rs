@@ -61,6 +61,11 @@ pub struct Context<'a> {
     pub transit: Duration,
     /// How many times longer than usual to wait for answers, because the node is short of CPU.
     pub slowdown: u32,
+    /// Whether other replicas wait for the thread that runs this one. If so, steps leave their scans to workers.
+    pub is_thread_busy: bool,
+    /// Whether the node has memory for more of [`Place::paused_bytes`](crate::Place::paused_bytes). If not, a step that
+    /// moves to a worker begins again there.
+    pub has_room_for_paused_steps: bool,
     pub backstop: &'a dyn Backstop,
 }
 
@@ -179,8 +184,10 @@ pub struct Counters {
     /// Agents refused here.
     pub refusals: u64,
     pub steps: u64,
-    /// Steps that were too long to run inline.
+    /// Steps that ended on a worker thread.
     pub long_steps: u64,
+    /// Attempts on a worker thread that were discarded, because somebody else wanted the same rows.
+    pub conflicts: u64,
     pub letters: u64,
     /// Launches that have ended with this place as their home.
     pub launches_ended: u64,
@@ -194,6 +201,7 @@ impl std::ops::AddAssign for Counters {
         self.refusals += other.refusals;
         self.steps += other.steps;
         self.long_steps += other.long_steps;
+        self.conflicts += other.conflicts;
         self.letters += other.letters;
         self.launches_ended += other.launches_ended;
         self.launches_failed += other.launches_failed;

@@ -1,6 +1,8 @@
 //! The destination's end of a handoff: deciding one verdict for each offer, and committing the verdict
 //! before sending it.
 
+use std::time::Duration;
+
 use waypoint_machine::RefusalReason;
 
 use super::admission::is_crowded;
@@ -14,6 +16,9 @@ use crate::host::{Context, Output};
 use crate::ids::{Era, Sequence};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
+
+/// How long an arrival's record waits for the step that a worker is finishing, so that the hop takes only one commit.
+const STEP_PATIENCE: Duration = Duration::from_millis(8);
 
 /// What this place remembers about the offer with the message's sequence number.
 pub(super) fn known(state: &State, message: &Message) -> Option<Known> {
@@ -184,12 +189,14 @@ impl Leader {
             let Some(admitted) = admitted else { return };
             verdict = admitted;
         }
+        let due = self.draft.due();
         self.record_verdict(&message, floor, counted_as, verdict);
         match message.body {
             // A letter that is refused is read all the same, without its bulk.
             _ if verdict != Verdict::Accepted && kind != CargoKind::Letter => {}
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
-                self.receive_agent(context, traveller.arrive(message.from));
+                if self.receive_agent(context, traveller.arrive(message.from)) {
+ self.draft.put_off(due, context.now + STEP_PATIENCE); }
             }
             Body::Offer { cargo: Cargo::Launch(claimed), .. } => {
                 self.draft.change(Change::Clock(self.clock.now()));

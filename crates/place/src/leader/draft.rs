@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use waypoint_machine::ProgramHash;
 
 use super::fair::Tenant;
+use super::recent_writes::RecentWrites;
 use super::rest::Rests;
 use crate::command::{Reply, Ticket};
 use crate::handoff::message::Message;
@@ -99,6 +100,7 @@ pub struct Draft {
     /// See [`Draft::can_answer`].
     pub roomy_bytes_max: u64,
     pub rests: Rests,
+    pub recent_writes: RecentWrites,
 }
 
 impl Draft {
@@ -117,6 +119,7 @@ impl Draft {
             step_bytes_max: usize::MAX,
             roomy_bytes_max: u64::MAX,
             rests: Rests::default(),
+            recent_writes: RecentWrites::default(),
         }
     }
 
@@ -219,6 +222,16 @@ impl Draft {
         self.apply(change);
     }
 
+    /// When the open record must be proposed, if it has anything in it.
+    pub fn due(&self) -> Option<Moment> {
+        self.due
+    }
+
+    /// Lets what was added since the record was due at `earlier` wait until `latest`, for more to share the record.
+    pub fn put_off(&mut self, earlier: Option<Moment>, latest: Moment) {
+        self.due = Some(earlier.map_or(latest, |due| due.min(latest)));
+    }
+
     /// Switches the place to the cluster's version, unless it has that already.
     pub fn raise_version(&mut self, version: u8) {
         if self.state.version < version {
@@ -247,12 +260,14 @@ impl Draft {
             self.open.deltas.insert(self.open.changes.len(), put_delta);
         }
         self.open.bytes += change.size_bytes();
+        let (row, version) = (self.recent_writes.row_of(&change), self.tables().version());
         match &change {
             // This is the one state whose tables are read, so it has no backlog.
             Change::Write(write) => self.state.tables.catch_up().write(write.clone()),
             &Change::Backup(BackupChange::Reach(number, stage)) => self.state.reach(number, stage),
             change => self.state.apply(change.clone(), &mut self.events),
         }
+        self.recent_writes.note(row, version, self.tables().version());
         if self.open.changes.is_empty() {
             self.open.changes.reserve(USUAL_CHANGES);
         }

@@ -10,6 +10,9 @@ use crate::ids::{LaunchKey, ResidentId};
 pub struct Tenant(u64);
 
 impl Tenant {
+    /// Stands for all outside clients, whose commands must not wait behind a crowd of agents.
+    pub const CLIENTS: Tenant = Tenant(1);
+
     pub fn of(launch: &LaunchKey) -> Tenant {
         Tenant::of_owner(launch.owner()).unwrap_or_else(|| Tenant::hashing((false, &launch.batch)))
     }

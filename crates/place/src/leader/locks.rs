@@ -1,238 +1,223 @@
-//! Read locks, which let a long step commit although others keep writing what it reads.
+//! Read locks, which let a step on a worker commit although others keep writing what it reads.
 //!
-//! A long step first runs with no lock. If what it read has changed when it ends, it runs again with a
-//! lock on those rows. If it then reads other rows and they change too, it locks their whole tables. A
-//! step, a command or a letter that would write to a locked row waits, and all other work goes on.
+//! A series that comes from a lane (`schedule/lanes.rs`) locks the lane's rows, and whatever its steps read when they
+//! last met a conflict. A step, a command or a letter that would write to a locked row waits. Reads never wait.
 //!
-//! A step that holds a lock gives way only to older locks, so the oldest always commits. When a lock is
-//! released, whatever waited has its turn before another lock is taken. No lock is taken on a row
-//! that a short write waits for, or two tenants could hold it in turn for ever. A tenant holds one lock at a
-//! time, since its steps are likely to conflict with each other.
+//! A series that holds a lock gives way only to the locks of older steps, so the oldest always commits. No lock is
+//! taken on a row that a writer waits for, and the series in its way end early, so writers get their turn too.
 //!
 //! A lock *lapses* after a few seconds: from then on it holds back only its own tenant's writes, so that no owner
-//! can make another wait for long. A step that is overtaken in that way, and writes no row, commits
-//! as if it had run all at once when it began. One that does write, and has been overtaken twice, gets a *firm*
-//! lock, which does not lapse, or it might never commit.
+//! can make another wait for long. A step that has twice been overtaken in that way gets a lock that does not lapse,
+//! or it might never commit.
 //!
-//! Locks only ensure progress. Every long step that writes is still checked before it commits.
+//! Locks only ensure progress. The gate checks every step, whether it has held a lock or not.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use waypoint_machine::TableOperation;
 
 use super::Input;
 use super::fair::Tenant;
-use super::schedule::BlockedSteps;
 use crate::command::Command;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Body, Cargo, Message};
-use crate::ids::{LaunchKey, Moment, Name, ResidentId};
+use crate::ids::{LaunchKey, Moment, ResidentId};
+use crate::step::SeriesId;
 use crate::store::footprint::Footprint;
 use crate::store::tables::{Write, written_key};
 
 /// Beyond this, an input that should wait goes ahead, and the step that it disturbs runs again.
 const WAITING_INPUT_BYTES_MAX: usize = 64 << 20;
-const LAPSE_TIME: Duration = Duration::from_secs(3);
-const OVERTAKINGS_MAX: u8 = 2;
+pub const LAPSE_TIME: Duration = Duration::from_secs(3);
 
-#[derive(Clone)]
 pub struct Lock {
-    id: ResidentId,
-    tenant: Tenant,
-    rows: Footprint,
-    lapses_at: Option<Moment>,
-    has_lapsed: bool,
+    pub series: SeriesId,
+    pub claimant: Claimant,
+    /// The rows of the series' lane, which are among `rows`.
+    pub contested: Footprint,
+    pub rows: Footprint,
+    pub lapses_at: Option<Moment>,
+    pub has_lapsed: bool,
+    pub gives_way: Arc<AtomicBool>,
 }
 
-/// A step that would write to a locked row.
-#[derive(Clone)]
-pub enum LockWait {
-    /// With the row that stopped it.
-    Inline { table: Name, key: Name },
-    /// With the lock under which it is to run again.
-    Long(Lock),
+/// Who holds a lock, or asks for one.
+#[derive(Clone, Copy)]
+pub struct Claimant {
+    pub tenant: Tenant,
+    /// The number of the series' first step. Older steps have lower ones.
+    pub rank: u64,
+    /// Whether it is expected to write the rows, and not only to read them.
+    pub is_exclusive: bool,
 }
 
 impl Lock {
-    pub fn new(id: ResidentId, tenant: Tenant, rows: Footprint) -> Lock {
-        Lock { id, tenant, rows, lapses_at: None, has_lapsed: false }
-    }
-
     /// A client has no tenant.
-    fn forbids(&self, writer: Option<Tenant>, table: &str, key: &str) -> bool {
-        (!self.has_lapsed || writer == Some(self.tenant)) && self.rows.has(table, key)
+    fn binds(&self, writer: Option<Tenant>) -> bool {
+        !self.has_lapsed || writer == Some(self.claimant.tenant)
     }
+}
+
+/// A write that is made in the place's turn, and waits for locks.
+struct Waiter {
+    tenant: Option<Tenant>,
+    rows: Footprint,
+    writer: Writer,
+}
+
+enum Writer {
+    Step(ResidentId),
+    Input(Input),
 }
 
 #[derive(Default)]
 pub struct Locks {
-    /// Those of running steps, oldest first.
     held: Vec<Lock>,
-    /// Those of steps that have met a conflict, and have yet to run again.
-    wanted: VecDeque<Lock>,
-    /// How often each step has met a conflict after its lock had lapsed.
-    overtaken: BTreeMap<ResidentId, u8>,
-    /// The inputs that wait for a lock to be released. The steps that do are among the blocked ones.
-    waiting_inputs: Vec<Input>,
+    waiters: Vec<Waiter>,
     waiting_input_bytes: usize,
-    /// For each inline step and input that waits, the table and the key that stopped it.
-    awaited_rows: BTreeSet<(Name, Name)>,
-    /// What has waited, and is to be tried again.
-    released_inline: VecDeque<ResidentId>,
+    /// What has waited, and is to be tried again before another lock is taken.
+    released_steps: VecDeque<ResidentId>,
     released_inputs: VecDeque<Input>,
 }
 
 impl Locks {
     /// How many steps are ready to run again.
     pub fn len(&self) -> usize {
-        self.wanted.len() + self.released_inline.len()
+        self.released_steps.len()
     }
 
-    pub fn has_work(&self) -> bool {
-        self.has_released() || self.next_wanted().is_some()
+    pub fn has_released(&self) -> bool {
+        !self.released_steps.is_empty() || !self.released_inputs.is_empty()
     }
 
-    fn has_released(&self) -> bool {
-        !self.released_inline.is_empty() || !self.released_inputs.is_empty()
-    }
-
-    fn next_wanted(&self) -> Option<usize> {
-        self.wanted.iter().position(|lock| {
-            self.held.iter().all(|it| it.tenant != lock.tenant)
-                && !self.awaited_rows.iter().any(|(table, key)| lock.rows.has(table, key))
+    /// Whether a series that is running would make it useless to start another for these rows.
+    pub fn excludes(&self, claimant: Claimant, rows: &Footprint) -> bool {
+        self.held.iter().any(|lock @ Lock { claimant: holder, .. }| {
+            (holder.is_exclusive || claimant.is_exclusive)
+                && (holder.tenant == claimant.tenant || holder.rank < claimant.rank)
+                && lock.binds(Some(claimant.tenant))
+                && lock.rows.overlaps(rows)
         })
     }
 
-    /// Takes the next lock that can be taken. Its step must now be started.
-    pub fn take(&mut self, now: Moment) -> Option<ResidentId> {
-        let next = self.next_wanted().filter(|_| !self.has_released())?;
-        let lock = self.wanted.remove(next)?;
-        let lapses_at = (!self.is_firm(lock.id)).then_some(now + LAPSE_TIME);
-        self.held.push(Lock { lapses_at, ..lock });
-        self.held.last().map(|lock| lock.id)
+    pub fn is_awaited(&self, rows: &Footprint) -> bool {
+        self.waiters.iter().any(|waiter| waiter.rows.overlaps(rows))
     }
 
-    /// Whether the locks that this step gets do not lapse.
-    fn is_firm(&self, id: ResidentId) -> bool {
-        self.overtaken.get(&id).is_some_and(|count| *count >= OVERTAKINGS_MAX)
+    pub fn take(&mut self, lock: Lock) {
+        self.held.push(lock);
     }
 
-    pub fn has_lapsed(&self, id: ResidentId) -> bool {
-        self.held.iter().any(|lock| lock.id == id && lock.has_lapsed)
+    pub fn of(&self, series: Option<SeriesId>) -> Option<&Lock> {
+        self.held.iter().find(|lock| Some(lock.series) == series)
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
         self.held.iter().filter_map(|lock| lock.lapses_at).min()
     }
 
-    pub fn advance(&mut self, now: Moment, blocked: &mut BlockedSteps) {
-        if self.next_deadline().is_some_and(|due| due <= now) {
+    /// Returns whether any lock has lapsed.
+    pub fn advance(&mut self, now: Moment) -> bool {
+        let is_due = self.next_deadline().is_some_and(|due| due <= now);
+        if is_due {
             for lock in &mut self.held {
                 lock.has_lapsed |= lock.lapses_at.take_if(|due| *due <= now).is_some();
             }
-            self.retry_waiting(blocked);
+            self.release_waiters();
         }
+        is_due
     }
 
-    /// Handles a step whose reads have changed. Returns whether it keeps a lock, and must now be started again.
-    pub fn handle_conflict(&mut self, mut wanted: Lock, blocked: &mut BlockedSteps) -> bool {
-        match self.held.iter_mut().find(|lock| lock.id == wanted.id) {
-            Some(lock) if !lock.has_lapsed => {
-                lock.rows.add_tables_of(&wanted.rows);
-                return true;
-            }
-            Some(lock) => {
-                std::mem::swap(&mut wanted.rows, &mut lock.rows);
-                wanted.rows.add_tables_of(&lock.rows);
-                let count = self.overtaken.entry(wanted.id).or_default();
-                *count = count.saturating_add(1);
-                self.release(wanted.id, blocked);
-            }
-            None => {}
-        }
-        self.wanted.push_back(wanted);
-        false
+    /// Returns whether the series held a lock.
+    pub fn release(&mut self, series: SeriesId) -> bool {
+        let Some(at) = self.held.iter().position(|lock| lock.series == series) else { return false };
+        self.held.remove(at);
+        self.release_waiters();
+        true
     }
 
-    /// Notes that the resident's step has been recorded.
-    pub fn note_step(&mut self, id: ResidentId, blocked: &mut BlockedSteps) {
-        self.overtaken.remove(&id);
-        self.release(id, blocked);
-    }
-
-    /// Releases the resident's lock, if it holds one.
-    pub fn release(&mut self, id: ResidentId, blocked: &mut BlockedSteps) {
-        let Some(position) = self.held.iter().position(|lock| lock.id == id) else { return };
-        self.held.remove(position);
-        self.retry_waiting(blocked);
-    }
-
-    fn retry_waiting(&mut self, blocked: &mut BlockedSteps) {
-        let later = std::mem::take(&mut self.wanted);
-        for (id, wait) in blocked.take_locked() {
-            match wait {
-                LockWait::Long(lock) => self.wanted.push_back(lock),
-                LockWait::Inline { .. } => self.released_inline.push_back(id),
+    fn release_waiters(&mut self) {
+        let is_free = |it: &mut Waiter| in_the_way(&self.held, it.tenant, &it.rows).next().is_none();
+        for waiter in self.waiters.extract_if(.., is_free) {
+            match waiter.writer {
+                Writer::Step(id) => self.released_steps.push_back(id),
+                Writer::Input(input) => {
+                    self.waiting_input_bytes -= input.size_bytes();
+                    self.released_inputs.push_back(input);
+                }
             }
         }
-        self.wanted.extend(later);
-        self.released_inputs.extend(self.waiting_inputs.drain(..));
-        self.waiting_input_bytes = 0;
-        self.awaited_rows.clear();
     }
 
-    /// The first of these writes for which the resident must wait.
+    /// The first of these writes for which a step of this launch must wait.
     pub fn first_forbidden<'a>(
         &self,
-        id: ResidentId,
+        series: Option<SeriesId>,
         launch: &LaunchKey,
         writes: &'a [Write],
     ) -> Option<&'a Write> {
-        self.held.iter().take_while(|lock| lock.id != id).find_map(|older| {
-            let writer = Some(Tenant::of(launch));
-            writes.iter().find(|it| older.forbids(writer, &it.table, &it.key))
-        })
+        let rank = self.of(series).map_or(u64::MAX, |own| own.claimant.rank);
+        let mut older = self.held.iter().filter(|lock| lock.claimant.rank < rank).peekable();
+        let writer = older.peek().map(|_| Tenant::of(launch));
+        older
+            .filter(|lock| lock.binds(writer))
+            .find_map(|lock| writes.iter().find(|it| lock.rows.has(&it.table, &it.key)))
     }
 
-    pub fn note_wait(&mut self, wait: &LockWait) {
-        if let LockWait::Inline { table, key } = wait {
-            self.awaited_rows.insert((table.clone(), key.clone()));
-        }
+    /// Makes an inline step wait until it may write these rows.
+    pub fn hold_back(&mut self, id: ResidentId, tenant: Tenant, rows: Footprint) {
+        self.add_waiter(Waiter { tenant: Some(tenant), rows, writer: Writer::Step(id) });
     }
 
-    fn is_locked(&self, writer: Option<Tenant>, table: &str, key: &str) -> bool {
-        self.held.iter().any(|lock| lock.forbids(writer, table, key))
+    fn add_waiter(&mut self, waiter: Waiter) {
+        let locks = in_the_way(&self.held, waiter.tenant, &waiter.rows);
+        let count = locks.inspect(|lock| lock.gives_way.store(true, Relaxed)).count();
+        assert!(count > 0, "a writer waits for no lock");
+        self.waiters.push(waiter);
     }
 
     /// Gives the input back, unless it must wait.
     pub fn admit(&mut self, input: Input) -> Option<Input> {
-        let (launch, table, operations) = table_operations(&input);
-        let mut keys = operations.iter().filter_map(written_key);
         if self.held.is_empty() || self.waiting_input_bytes > WAITING_INPUT_BYTES_MAX {
             return Some(input);
         }
-        let writer = launch.map(Tenant::of);
-        let Some(key) = keys.find(|key| self.is_locked(writer, table, key)) else {
+        let ((launch, table, operations), mut rows) =
+            (table_operations(&input), Footprint::default());
+        operations.iter().filter_map(written_key).for_each(|key| rows.add_key(table, key));
+        let tenant = launch.map(Tenant::of);
+        if rows.is_empty() || in_the_way(&self.held, tenant, &rows).next().is_none() {
             return Some(input);
-        };
-        self.awaited_rows.insert((table.into(), key.as_str().into()));
+        }
         self.waiting_input_bytes += input.size_bytes();
-        self.waiting_inputs.push(input);
+        self.add_waiter(Waiter { tenant, rows, writer: Writer::Input(input) });
         None
     }
 
-    pub fn pop_released_inline(&mut self) -> Option<ResidentId> {
-        self.released_inline.pop_front()
+    pub fn pop_released_step(&mut self) -> Option<ResidentId> {
+        self.released_steps.pop_front()
     }
 
     pub fn pop_released_input(&mut self) -> Option<Input> {
         self.released_inputs.pop_front()
     }
 
+    /// For a place that has halted.
     pub fn drain_inputs(&mut self) -> impl Iterator<Item = Input> {
-        self.released_inputs.drain(..).chain(self.waiting_inputs.drain(..))
+        self.held.clear();
+        self.release_waiters();
+        self.released_inputs.drain(..)
     }
+}
+
+fn in_the_way<'a>(
+    held: &'a [Lock],
+    writer: Option<Tenant>,
+    rows: &'a Footprint,
+) -> impl Iterator<Item = &'a Lock> {
+    held.iter().filter(move |lock| lock.binds(writer) && lock.rows.overlaps(rows))
 }
 
 /// The launch that an input is from, the table that it uses, and what it does there.

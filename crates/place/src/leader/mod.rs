@@ -23,6 +23,7 @@ mod launch;
 mod launchers;
 mod locks;
 mod outcome_copies;
+mod recent_writes;
 mod rest;
 mod restore;
 mod retire;
@@ -68,12 +69,13 @@ use crate::host::{Context, Counters, Output, Proposal};
 use crate::ids::{Moment, Name, PlaceId, Sequence};
 use crate::record::Change;
 use crate::state::{Event, State};
-use crate::step::AgentStepped;
 use crate::store::base::Base;
 
 /// One call of `advance` does at most this many things, so that a busy place cannot starve the
 /// others of its node.
 const WORK_PER_TURN_MAX: usize = 64;
+/// It also stops once its steps have spent this much, which takes about a millisecond.
+const FUEL_PER_TURN_MAX: u64 = 300_000;
 /// Inputs beyond this are dropped or rejected, and their senders try again.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
 
@@ -81,7 +83,7 @@ pub struct Leader {
     draft: Draft,
     clock: Clock,
     doubted_offers: transit::DoubtedOffers,
-    /// Owners take turns. The clients' commands, and the operator's agents, together have one turn.
+    /// Owners take turns. The clients' commands together have one, and so have the operator's agents.
     inputs: FairQueue<Input>,
     input_bytes: usize,
     /// The offers among the inputs, each by its destination, source and number.
@@ -107,9 +109,8 @@ pub struct Leader {
     last_starter: Option<Name>,
     scheduler: Scheduler,
     locks: Locks,
-    /// The long steps whose readings of `now()` have outrun real time, and when it will have caught up. They
-    /// count as running until then.
-    early_steps: Vec<(Moment, AgentStepped)>,
+    /// The scheduler's count of fuel when this turn began.
+    fuel_before_turn: u64,
     blocked: BlockedSteps,
     waiting_clients: WaitingClients,
     pulses: launchers::Pulses,
@@ -130,15 +131,16 @@ enum Input {
 }
 
 impl Input {
-    fn owner(&self) -> &str {
-        match self {
+    fn tenant(&self) -> Tenant {
+        let owner = match self {
             Input::Offer(Message { body: Body::Offer { cargo, .. }, .. }) => match cargo {
                 Cargo::Agent(traveller) => traveller.terms.launch.owner(),
                 Cargo::Launch(claimed) => claimed.launch.terms.launch.owner(),
                 Cargo::Letter(letter) => letter.owner(),
             },
-            _ => "",
-        }
+            _ => return Tenant::CLIENTS,
+        };
+        Tenant::of_owner(owner).unwrap_or_default()
     }
 
     fn size_bytes(&self) -> usize {
@@ -187,7 +189,7 @@ impl Leader {
             last_starter: None,
             scheduler: Scheduler::new(committed, seed),
             locks: Locks::default(),
-            early_steps: Vec::new(),
+            fuel_before_turn: 0,
             blocked: BlockedSteps::default(),
             waiting_clients: WaitingClients::default(),
             pulses: launchers::Pulses::default(),
@@ -223,7 +225,7 @@ impl Leader {
     pub fn repack(&mut self, committed: &State) {
         self.draft.repack(committed);
         self.queued_offers = self.queued_offers.clone();
-        self.scheduler = self.scheduler.clone();
+        self.scheduler.repack();
         self.blocked = self.blocked.clone();
         self.waiting_clients = self.waiting_clients.clone();
         self.transmitter = self.transmitter.clone();
@@ -323,7 +325,7 @@ impl Leader {
         let has_room = self.input_bytes < QUEUED_BYTES_MAX;
         if has_room {
             self.input_bytes += input.size_bytes();
-            self.inputs.push(Tenant::of_owner(input.owner()).unwrap_or_default(), input);
+            self.inputs.push(input.tenant(), input);
         }
         has_room
     }
@@ -370,13 +372,14 @@ impl Leader {
         }
         self.take_events();
         self.review_blocked(context);
-        self.review_long_steps(context);
+        self.review_workers(context);
         self.draft.rests.expire(context.now);
         self.draft.step_bytes_max = room::bulk_bytes_max(context);
         self.draft.roomy_bytes_max = room::roomy_bytes_max(context);
+        self.fuel_before_turn = self.scheduler.inline_fuel();
         for _ in 0..WORK_PER_TURN_MAX / 2 {
             // This is asked once for all four, or one kind of work could fill every record.
-            if !self.can_work() {
+            if !self.can_work() || self.turn_fuel() >= FUEL_PER_TURN_MAX {
                 break;
             }
             let did_input = self.take_input(committed, context);
@@ -387,6 +390,9 @@ impl Leader {
             if !did_input && !did_step && !did_start && !did_answer {
                 break;
             }
+        }
+        if self.can_work() && self.may_run_agents() {
+            self.start_workers(context);
         }
         self.survey_stalls(context);
         self.review_credits(context);
@@ -404,6 +410,18 @@ impl Leader {
         self.announcer.advance(&mut self.draft, context, &mut self.outputs);
         self.transmitter.retry(committed, context, self.clock.steady(), &mut self.outputs);
         self.answer_watchers(committed, context.now, false);
+    }
+
+    fn turn_fuel(&self) -> u64 {
+        self.scheduler.inline_fuel() - self.fuel_before_turn
+    }
+
+    pub fn inline_fuel(&self) -> u64 {
+        self.scheduler.inline_fuel()
+    }
+
+    pub fn paused_bytes(&self) -> usize {
+        self.scheduler.paused_bytes()
     }
 
     fn can_work(&self) -> bool {
@@ -507,13 +525,12 @@ impl Leader {
             return self.deadline_of_inputs(now);
         }
         let has_work = self.inputs.len() > 0
-            || self.locks.has_work()
+            || self.locks.has_released()
             || (self.may_run_agents() && self.has_step_to_run())
             || self.has_answer_to_give();
         let alarm = self.draft.state().next_alarm().map(|due| self.clock.next_deadline(due));
         let work = if has_work { Some(now) } else { alarm };
-        let early_steps = self.early_steps.iter().map(|(due, _)| *due);
-        let watchers = self.watchers.iter().map(|watcher| watcher.due).chain(early_steps);
+        let watchers = self.watchers.iter().map(|watcher| watcher.due).chain(self.next_early_end());
         let watcher = watchers.chain(self.waiting_clients.next_deadline()).min();
         let start = self.draft.state().queue.oldest().map(|_| self.admission.next_try(now));
         if self.is_halted() {

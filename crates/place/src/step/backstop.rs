@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use waypoint_machine::BUDGET_EXCEEDED;
 
-use super::{AgentStep, Effects, Reads};
+use super::{AgentStep, Effects, Tier};
 use crate::agent::report::Report;
 use crate::agent::resident::Wait;
 use crate::common::backstop::{Backstop, Fault, unmetered_time};
@@ -17,16 +17,18 @@ const HEAP_DIVISOR: u64 = 256;
 impl AgentStep {
     /// [`AgentStep::attempt`] inline, or `None` if the step must not run inline.
     pub(crate) fn watched_attempt(
-        &self,
+        &mut self,
         backstop: &dyn Backstop,
-        fuel: u64,
-    ) -> Option<(Effects, Reads)> {
-        let launch = &self.resident.terms.launch;
+        tier: Tier,
+        fuel_spent: &mut u64,
+    ) -> Option<Effects> {
+        let terms = self.resident.terms.clone();
+        let launch = &terms.launch;
         if backstop.is_isolated(launch) {
             return None;
         }
         let (unmetered, mut attempt) = (unmetered_time(self.input_bytes()), None);
-        backstop.watch_inline(launch, unmetered, &mut || attempt = self.attempt(fuel));
+        backstop.watch_inline(launch, unmetered, &mut || attempt = self.attempt(tier, fuel_spent));
         attempt
     }
 

@@ -1,24 +1,29 @@
 //! One step of one machine: from the answer that ends a wait to the request that begins the next.
 //!
 //! A step is a pure function of what it is given, and changes nothing: it returns what should
-//! change. So it can be dropped, run again, or run on another thread while its place carries on.
+//! change. So it can be dropped, run again, or paused and taken to another thread while its place carries on.
 
 mod backstop;
 mod cancel;
 mod clock;
 mod failure;
 mod notes;
+mod pause;
 mod run;
+mod series;
 mod size;
+mod tier;
 
-use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use waypoint_machine::{Answer, Program, TableOperation};
+use waypoint_machine::{Program, TableOperation};
 
 use self::cancel::ends_unrun;
+use self::pause::Paused;
+pub use self::series::{Attempt, Series, SeriesDone, SeriesId};
+pub use self::tier::Tier;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::post::Post;
 use crate::agent::resident::{Resident, Wait, Wakeup};
@@ -27,7 +32,7 @@ use crate::common::directory::Directory;
 use crate::handoff::letter::Letter;
 use crate::ids::{AgentId, PlaceId, ResidentId, Timestamp};
 use crate::store::footprint::Footprint;
-use crate::store::tables::{Tables, Transaction, Write, answer_bytes};
+use crate::store::tables::{Tables, Write};
 
 /// If steps start further ahead of the host's clock than this, the clock was put back, and they follow it.
 pub(crate) const STEPS_LEAD_MAX_MICROS: u64 = 100_000;
@@ -55,13 +60,9 @@ pub struct AgentStep {
     pub(crate) is_undecodable: bool,
     /// Only for a long step. The leader sets it when the agent is cancelled, and the step gives up.
     pub(crate) stop: Option<Arc<AtomicBool>>,
-}
-
-/// What an [`AgentStep`] did.
-pub struct AgentStepped {
-    pub(crate) id: ResidentId,
-    /// `None` if it was stopped.
-    pub(crate) result: Option<(Effects, Reads)>,
+    pub(crate) reads: Reads,
+    /// How far an earlier attempt has got, if the next can go on from there.
+    pub(crate) paused: Option<Box<Paused>>,
 }
 
 /// What a step wants committed.
@@ -109,40 +110,18 @@ pub struct TableCall {
 /// What a step learned from the tables, for checking that it would still learn the same.
 #[derive(Default)]
 pub struct Reads {
-    version: u64,
-    /// `None` if there were too many to keep.
-    calls: Option<Vec<(String, TableOperation, Answer)>>,
-    /// The tables on whose contents, or absence, any of the answers depended.
-    tables: BTreeSet<String>,
-}
-
-impl Reads {
-    pub fn footprint(&self) -> Footprint {
-        let mut footprint = Footprint::default();
-        match &self.calls {
-            Some(calls) => calls.iter().for_each(|(table, call, _)| footprint.add(table, call)),
-            None => self.tables.iter().for_each(|table| footprint.add_table(table)),
-        }
-        footprint
-    }
-
-    /// Whether the step would do just the same if it ran now, and so can commit as if it had.
-    pub fn still_hold(&self, tables: &Tables) -> bool {
-        let mut transaction = Transaction::new(tables);
-        let repeats = |(name, operation, answer): &(String, TableOperation, Answer)| {
-            // A scan whose result has grown is already known to differ, so it need not be finished.
-            let bytes_max = answer_bytes(answer);
-            transaction.perform_within(name, operation, bytes_max).as_ref() == Some(answer)
-        };
-        !self.tables.iter().any(|table| tables.has_changed_since(table, self.version))
-            || self.calls.as_ref().is_some_and(|calls| calls.iter().all(repeats))
-    }
+    pub rows: Footprint,
+    /// The version of the place's tables that the step's copy was made from.
+    pub version: u64,
+    /// Set if the copy also has the writes of this series' earlier steps.
+    pub series: Option<SeriesId>,
 }
 
 /// Why a step has no effects of its own.
 enum Dropped {
-    /// The step used up the fuel of an inline attempt, but not its budget. Or it was told to stop.
+    /// The step needs more than its tier allows, and cannot pause here. Or it was told to stop.
     Unfinished,
+    Paused(Box<Paused>),
     /// The agent's image is within its budget, but this host cannot restore it.
     TooLargeForHost,
     /// `Cancelled` ended the agent with no other effect. It is killed instead, because that needs no room.
@@ -151,53 +130,50 @@ enum Dropped {
 }
 
 impl AgentStep {
-    /// Runs the step with all the fuel of its budget.
-    pub fn run(self) -> AgentStepped {
-        AgentStepped { id: self.id, result: self.attempt(u64::MAX) }
-    }
-
     fn is_stopped(&self) -> bool {
         self.stop.as_ref().is_some_and(|stop| stop.load(Relaxed))
     }
 
-    /// Runs the step with at most this much fuel, or returns `None` if that is too little.
-    pub(crate) fn attempt(&self, fuel: u64) -> Option<(Effects, Reads)> {
-        let (mut effects, reads) = self.run_or_stop(fuel)?;
+    /// Runs the step, or goes on with it, and adds to `fuel_spent`. Returns `None` if it does not end in this tier.
+    pub(crate) fn attempt(&mut self, tier: Tier, fuel_spent: &mut u64) -> Option<Effects> {
+        let mut effects = self.run_or_stop(tier, fuel_spent)?;
         self.tell_home_of_cancellation(&mut effects);
-        Some((effects, reads))
+        Some(effects)
     }
 
-    fn run_or_stop(&self, fuel: u64) -> Option<(Effects, Reads)> {
-        let unread = Reads::default();
+    fn run_or_stop(&mut self, tier: Tier, fuel_spent: &mut u64) -> Option<Effects> {
         if self.resident.wait == Wait::Over(Wakeup::Stranded) {
-            return Some((Effects { only_stops: true, ..self.stranded() }, unread));
+            return Some(Effects { only_stops: true, ..self.stranded() });
         }
         if let Some(cancellation) = self.cancellation
             && ends_unrun(cancellation, &self.resident, &self.program)
         {
-            return Some((self.cancelled(cancellation), unread));
+            return Some(self.cancelled(cancellation));
         }
         if let Some(fault) = self.fault {
-            return Some((self.blamed(fault), unread));
+            return Some(self.blamed(fault));
         }
         if self.resident.is_out_of_credit() {
             let mut resident = self.resident.clone();
             let posts = resident.ask_for_credit();
-            return Some((Effects { resident, posts, ..self.no_effects() }, unread));
+            return Some(Effects { resident, posts, ..self.no_effects() });
         }
+        let (paused, mut rows) = (self.paused.take(), std::mem::take(&mut self.reads.rows));
         // Catch panics, so that a bug in the interpreter cannot crash each new leader in turn.
-        let ran = catch_unwind(AssertUnwindSafe(|| run::run(self, fuel)));
+        let ran = catch_unwind(AssertUnwindSafe(|| run::run(self, paused, tier, &mut rows, fuel_spent)));
+        self.reads.rows = rows;
         match ran.unwrap_or_else(|_| Err(failure::dropped("MachineFault", "the machine panicked")))
         {
             Ok(done) => Some(done),
             Err(Dropped::Unfinished) => None,
-            Err(Dropped::NothingToUndo(reason)) => Some((self.cancelled(reason), unread)),
-            Err(Dropped::TooLargeForHost) => Some((self.too_large_for_host(), unread)),
-            // A discarded step writes nothing and counts as having failed when it began, so its reads
-            // need no check.
+            Err(Dropped::Paused(paused)) => {
+ self.paused = Some(paused);
+ None }
+            Err(Dropped::NothingToUndo(reason)) => Some(self.cancelled(reason)),
+            Err(Dropped::TooLargeForHost) => Some(self.too_large_for_host()),
             Err(Dropped::Failed(failure)) => {
                 let needs_larger_host = failure.is_out_of_memory() && self.is_host_small();
-                Some((Effects { needs_larger_host, ..self.dropped(*failure) }, unread))
+                Some(Effects { needs_larger_host, ..self.dropped(*failure) })
             }
         }
     }

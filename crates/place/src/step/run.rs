@@ -9,15 +9,17 @@ use waypoint_machine::{
 use super::cancel::raise_in;
 use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
-use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall};
+use super::pause::{Paused, Pending};
+use super::{AgentStep, Dropped, Effects, MapUse, TableCall, Tier};
 use crate::agent::post::{Awaited, End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::common::directory::Standing;
 use crate::common::version::Options;
 use crate::ids::{AgentId, Timestamp};
+use crate::store::footprint::{ABSENT_TABLES, Footprint};
 use crate::store::tables::{
-    QUICK_SCAN_BYTES_MAX, TABLE_NAME_BYTES_MAX, Transaction, answer_bytes, no_such_table,
+    TABLE_NAME_BYTES_MAX, Transaction, answer_bytes, no_such_table,
     operation_bytes,
 };
 
@@ -25,30 +27,36 @@ use crate::store::tables::{
 pub(super) const HOP_BYTES_MAX: usize = 16 << 20;
 /// What one step may ask its place to store, whatever its budget.
 const EFFECT_BYTES_MAX: u64 = 256 << 20;
-const READS_KEPT_BYTES_MAX: usize = 8 << 20;
 /// An inline attempt that has saved this many bytes of failed agents' states gives up at the next
 /// failure, and the step runs on a worker thread instead.
 const INLINE_SAVED_BYTES_MAX: usize = 64 << 10;
 /// What a request costs, in instructions, besides its bytes.
 const REQUEST_FUEL: u64 = 100;
 const BYTES_PER_FUEL: usize = 8;
+/// A scan with such a limit costs less than a trip to a worker.
+const NARROW_SCAN_ROWS_MAX: u64 = 16;
 
 pub(super) struct Run<'a> {
     pub step: &'a AgentStep,
+    pub tier: Tier,
     pub machine: Machine,
-    fuel: u64,
-    clock: AgentClock,
-    /// Whether this is an inline attempt, and not a long step on a worker thread.
-    pub is_inline: bool,
     pub effects: Effects,
-    transaction: Transaction<'a>,
-    reads: Reads,
-    read_bytes: usize,
-    posted_bytes: usize,
-    /// The whole states of the agents that have failed in this step.
-    saved_bytes: usize,
+    pub transaction: Transaction<'a>,
+    read_rows: &'a mut Footprint,
     /// How many boundaries there were when the step began.
     pub first_depth: usize,
+    pub meters: Meters,
+}
+
+/// What a step has used so far.
+pub(super) struct Meters {
+    /// All the fuel that the machine has been given, and the part of the budget that it has not.
+    pub fuel_given: u64,
+    pub fuel_withheld: u64,
+    clock: AgentClock,
+    pub posted_bytes: usize,
+    /// The whole states of the agents that have failed in this step.
+    saved_bytes: usize,
     random: Option<blake3::OutputReader>,
 }
 
@@ -57,6 +65,8 @@ pub(super) enum Next {
     Wait(Wait),
     /// The machine's last agent has ended.
     Finish,
+    /// The scan is too large for this tier.
+    Pause(Pending),
 }
 
 impl AgentStep {
@@ -65,39 +75,47 @@ impl AgentStep {
     }
 }
 
-pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), Dropped> {
-    let fuel = allowance.min(step.resident.terms.limits.fuel);
-    let mut effects = step.no_effects();
-    let machine = start(step, &mut effects.resident, step.budget(fuel))?;
-    let is_inline = allowance < u64::MAX;
-    let mut run = Run {
-        step,
-        machine,
-        fuel,
-        clock: AgentClock::new(step.starts_at, step.resident.last_reading),
-        is_inline,
-        first_depth: effects.resident.boundaries.len(),
-        effects,
-        transaction: Transaction::new(&step.tables),
-        // Nothing comes between an inline attempt and its commit, so its reads need not be kept.
-        reads: Reads {
-            version: step.tables.version(),
-            calls: (!is_inline).then(Vec::new),
-            ..Reads::default()
-        },
-        read_bytes: 0,
-        posted_bytes: 0,
-        saved_bytes: 0,
-        random: None,
+pub(super) fn run(
+    step: &AgentStep,
+    paused: Option<Box<Paused>>,
+    tier: Tier,
+    read_rows: &mut Footprint,
+    fuel_spent: &mut u64,
+) -> Result<Effects, Dropped> {
+    let Paused { machine, effects, writes, meters, pending, .. } = match paused {
+        Some(paused) => *paused,
+        None => begin(step)?,
     };
-    match run.until_wait() {
-        Ok(()) => Ok((Effects { writes: run.transaction.into_writes(), ..run.effects }, run.reads)),
+    let transaction = Transaction::with_writes(&step.tables, writes);
+    let first_depth = step.resident.boundaries.len();
+    let mut run = Run { step, tier, machine, effects, transaction, read_rows, first_depth, meters };
+    let spent_before = run.fuel_spent();
+    let outcome = run.until_wait(pending);
+    *fuel_spent += run.fuel_spent().saturating_sub(spent_before);
+    match outcome {
+        Ok(None) => Ok(Effects { writes: run.transaction.into_writes(), ..run.effects }),
+        Ok(Some(pending)) => Err(run.pause(pending)),
         Err(_) if step.is_stopped() => Err(Dropped::Unfinished),
-        Err(_) if run.machine.fuel_left() == 0 && fuel < step.resident.terms.limits.fuel => {
+        Err(_) if run.machine.fuel_left() == 0 && run.meters.fuel_withheld > 0 => {
             Err(Dropped::Unfinished)
         }
         Err(dropped) => Err(dropped),
     }
+}
+
+/// The step before its first instruction.
+fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
+    let mut effects = step.no_effects();
+    let machine = start(step, &mut effects.resident, step.budget(0))?;
+    let meters = Meters {
+        fuel_given: 0,
+        fuel_withheld: step.resident.terms.limits.fuel,
+        clock: AgentClock::new(step.starts_at, step.resident.last_reading),
+        posted_bytes: 0,
+        saved_bytes: 0,
+        random: None,
+    };
+    Ok(Paused { machine, effects, writes: Vec::new(), meters, pending: Pending::Nothing, bytes: 0 })
 }
 
 fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Machine, Dropped> {
@@ -115,7 +133,6 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
             .map_err(|error| step.unrestorable(error))?,
     };
     machine.refuel(budget.fuel);
-    step.stop.iter().for_each(|stop| machine.stop_when(stop.clone()));
     match std::mem::replace(&mut resident.wait, Wait::Over(Wakeup::Start)) {
         Wait::Over(Wakeup::Answer(answer)) => machine.resume(answer),
         Wait::Over(Wakeup::Stayed) => machine.resume(Answer::Arrived),
@@ -136,12 +153,34 @@ pub(super) fn unusable(error: ImageError) -> Dropped {
     dropped(kind, &error.to_string())
 }
 
+fn is_wide_scan(operation: &TableOperation) -> bool {
+    matches!(operation, TableOperation::Scan { limit, .. } if limit.is_none_or(|it| it > NARROW_SCAN_ROWS_MAX))
+}
+
 impl Run<'_> {
-    fn until_wait(&mut self) -> Result<(), Dropped> {
+    /// Returns what is left to do, if the step must go on in a later tier.
+    fn until_wait(&mut self, pending: Pending) -> Result<Option<Pending>, Dropped> {
+        let spent_before = self.fuel_spent();
+        self.give_fuel();
+        let mut unhandled = match pending {
+            Pending::Nothing => None,
+            Pending::Stop(stop) => Some(stop),
+            Pending::Scan(name, operation) => match self.table(name, operation) {
+                Next::Pause(pending) => return Ok(Some(pending)),
+                _ => None,
+            },
+        };
         loop {
-            let stop = self.machine.run();
+            let stop = unhandled.take().unwrap_or_else(|| self.machine.run());
             if self.step.is_stopped() {
                 return Err(Dropped::Unfinished);
+            }
+            if self.has_outgrown_tier(&stop, spent_before) {
+                return Ok(Some(Pending::Stop(stop)));
+            }
+            if let Stop::Paused = stop {
+                self.give_fuel();
+                continue;
             }
             self.post_output();
             let depth = self.effects.resident.boundaries.len();
@@ -157,13 +196,14 @@ impl Run<'_> {
                 }
             };
             let limit_bytes = self.step.resident.terms.limits.memory_bytes.min(EFFECT_BYTES_MAX);
-            if (self.posted_bytes + self.transaction.written_bytes()) as u64 > limit_bytes {
+            if (self.meters.posted_bytes + self.transaction.written_bytes()) as u64 > limit_bytes {
                 return Err(
                     self.over_budget("this step writes, sends and prints more than --max-memory")
                 );
             }
             match next {
                 Next::Continue => {}
+                Next::Pause(pending) => return Ok(Some(pending)),
                 // The machine's library comes from the owner, so it may have left out or made up a
                 // boundary. A hop would then move another agent than the one that the place expects.
                 _ if self.machine.depth() != depth => {
@@ -171,8 +211,8 @@ impl Run<'_> {
                     let failure = self.machine.failure("MachineFault", message);
                     return Err(Dropped::Failed(Box::new(failure)));
                 }
-                Next::Wait(wait) => return self.suspend(wait),
-                Next::Finish => return Ok(()),
+                Next::Wait(wait) => return self.suspend(wait).map(|()| None),
+                Next::Finish => return Ok(None),
             }
         }
     }
@@ -195,7 +235,7 @@ impl Run<'_> {
     }
 
     fn post(&mut self, post: Post) {
-        self.posted_bytes += post.size_bytes();
+        self.meters.posted_bytes += post.size_bytes();
         self.effects.resident.spend_on(&post);
         self.effects.posts.push(post);
     }
@@ -225,14 +265,14 @@ impl Run<'_> {
             return Err(Dropped::Failed(Box::new(failure)));
         }
         let mut failure = self.as_cancelled(failure)?;
-        if self.is_inline && self.saved_bytes > INLINE_SAVED_BYTES_MAX {
+        if self.is_inline && self.meters.saved_bytes > INLINE_SAVED_BYTES_MAX {
             return Err(Dropped::Unfinished);
         }
-        if self.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
+        if self.meters.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
             failure.saved = self.save_failed_agent(&failure).map(Box::new);
         }
         let report = Report::new(failure, self.step.place, self.innermost()?);
-        self.saved_bytes += report.saved_bytes();
+        self.meters.saved_bytes += report.saved_bytes();
         self.end(End::Failed(Box::new(report)))
     }
 
@@ -246,7 +286,7 @@ impl Run<'_> {
         match self.machine.save_frames() {
             Some(saved) if saved.bytes.len() as u64 <= EFFECT_BYTES_MAX => return Some(saved),
             // The attempt has been as much work as a large state.
-            _ => self.saved_bytes += EFFECT_BYTES_MAX as usize,
+            _ => self.meters.saved_bytes += EFFECT_BYTES_MAX as usize,
         }
         let was_made_in_this_step = self.effects.resident.boundaries.len() > self.first_depth;
         if was_made_in_this_step {
@@ -262,7 +302,7 @@ impl Run<'_> {
         let bulk_bytes = post.bulk_bytes();
         self.post(post);
         // Keeping a failed agent's state must not exhaust its caller's budget.
-        self.posted_bytes -= bulk_bytes;
+        self.meters.posted_bytes -= bulk_bytes;
         self.effects.resident.boundaries.pop();
         Ok(match self.effects.resident.boundaries.len() {
             0 => Next::Finish,
@@ -297,7 +337,7 @@ impl Run<'_> {
                 Answer::Number((of_place + self.step.resident.steady_lead_micros as f64) / 1e6)
             }
             Request::Random { bytes } => Answer::Bytes(self.random(bytes)),
-            Request::Table { name, operation } => self.table(name, operation)?,
+            Request::Table { name, operation } => return Ok(self.table(name, operation)),
             Request::NewHandle => {
                 let child = self.new_child(false)?;
                 self.effects.resident.boundaries.push(Boundary::new(child, false));
@@ -365,10 +405,10 @@ impl Run<'_> {
 
     /// Gives back the fuel that the step has used.
     pub(super) fn refuel(&mut self) {
-        let used = self.fuel - self.machine.fuel_left();
-        self.machine.refuel(self.fuel);
-        self.step.stop.iter().for_each(|stop| self.machine.stop_when(stop.clone()));
-        self.fuel = self.fuel.saturating_add(used);
+        self.meters.fuel_given = self.fuel_spent();
+        self.meters.fuel_withheld = self.step.resident.terms.limits.fuel;
+        self.machine.refuel(0);
+        self.give_fuel();
     }
 
     fn charge(&mut self, fuel: u64) {
@@ -376,14 +416,14 @@ impl Run<'_> {
     }
 
     fn now(&mut self) -> Timestamp {
-        let reading = self.clock.read(self.fuel - self.machine.fuel_left());
-        self.effects.earliest_end.0 = self.step.clock.0 + self.clock.duration_min_micros();
+        let reading = self.meters.clock.read(self.fuel_spent());
+        self.effects.earliest_end.0 = self.step.clock.0 + self.meters.clock.duration_min_micros();
         *self.effects.resident.last_reading.insert(reading)
     }
 
     fn random(&mut self, count: usize) -> Bytes {
         let stream = self
-            .random
+            .meters.random
             .get_or_insert_with(|| blake3::Hasher::new_keyed(&self.step.seed).finalize_xof());
         let mut bytes = vec![0; count];
         stream.fill(&mut bytes);
@@ -397,30 +437,29 @@ impl Run<'_> {
             && allowed.is_none_or(|allowed| allowed.iter().any(|name| **name == *table))
     }
 
-    fn table(&mut self, name: String, operation: TableOperation) -> Result<Answer, Dropped> {
+    fn table(&mut self, name: String, operation: TableOperation) -> Next {
         if !self.may_use(&name) {
-            return Ok(no_such_table(&name));
+            self.machine.resume(no_such_table(&name));
+            return Next::Continue;
         }
-        let answer = match self.is_inline {
-            true => self
-                .transaction
-                .perform_within(&name, &operation, QUICK_SCAN_BYTES_MAX)
-                .ok_or(Dropped::Unfinished)?,
-            false => self.transaction.perform(&name, &operation),
+        let answer = match self.tier.allowance() {
+            // Even finding a scan's first row may take a read from the disk.
+            _ if self.tier == Tier::Preview && is_wide_scan(&operation) => None,
+            Some(it) => self.transaction.perform_within(&name, &operation, it.scan_bytes),
+            None => Some(self.transaction.perform(&name, &operation)),
         };
+        let Some(answer) = answer else { return Next::Pause(Pending::Scan(name, operation)) };
         let bytes = operation_bytes(&operation) + answer_bytes(&answer);
         self.charge((bytes / BYTES_PER_FUEL) as u64);
-        self.read_bytes += bytes;
-        if !self.is_inline && answer != Answer::Done && !self.reads.tables.contains(&name) {
-            self.reads.tables.insert(name.clone());
-        }
-        match &mut self.reads.calls {
-            Some(calls) if self.read_bytes <= READS_KEPT_BYTES_MAX => {
-                calls.push((name, operation, answer.clone()))
+        match answer {
+            Answer::Error(Problem::NoSuchResource, _) => self.read_rows.add_table(ABSENT_TABLES),
+            _ => {
+                let last_key = self.transaction.take_scan_end();
+                self.read_rows.add_read(&name, &operation, last_key.as_deref());
             }
-            calls => *calls = None,
         }
-        Ok(answer)
+        self.machine.resume(answer);
+        Next::Continue
     }
 
     fn remote_table(&mut self, place: &str, table: String, operation: TableOperation) -> Next {
@@ -444,14 +483,14 @@ impl Run<'_> {
         }
         self.post(Post::Born { agent, is_server });
         let reading = &mut self.effects.resident.last_reading;
-        *reading = reading.map(|reading| self.clock.tick(reading));
+        *reading = reading.map(|reading| self.meters.clock.tick(reading));
         Ok(agent)
     }
 
     fn spawn(&mut self, task: Bytes, is_server: bool) -> Result<AgentId, Dropped> {
         let agent = self.new_child(is_server)?;
         self.post(Post::Parted { agent });
-        self.posted_bytes += task.len();
+        self.meters.posted_bytes += task.len();
         let (boundary, wakeup) = self.birth_of(Boundary::new(agent, is_server));
         self.effects.spawned.push(Resident {
             terms: self.step.resident.terms.clone(),

@@ -54,9 +54,9 @@ impl Run<'_> {
         machine: &Machine,
         extent: Extent,
     ) -> Result<Box<MemoryReport>, Dropped> {
-        let work_max = if self.is_inline { INLINE_WORK_MAX } else { WORK_MAX };
+        let work_max = if self.tier.is_inline() { INLINE_WORK_MAX } else { WORK_MAX };
         let report = machine.memory_report(extent, work_max);
-        if self.is_inline && !report.is_complete {
+        if self.tier.is_inline() && !report.is_complete {
             return Err(Dropped::Unfinished);
         }
         Ok(Box::new(report))

@@ -186,6 +186,7 @@ pub struct Transaction<'a> {
     written_bytes: usize,
     /// The size of the row that the last clause has read.
     examined_bytes: usize,
+    scan_end: Option<String>,
 }
 
 impl<'a> Transaction<'a> {
@@ -196,7 +197,22 @@ impl<'a> Transaction<'a> {
             scanned: BTreeMap::new(),
             written_bytes: 0,
             examined_bytes: 0,
+            scan_end: None,
         }
+    }
+
+    /// Takes up a transaction from [`Transaction::into_writes`].
+    pub fn with_writes(tables: &'a Tables, writes: Vec<Write>) -> Transaction<'a> {
+        let mut transaction = Transaction::new(tables);
+        for Write { table, key, value } in writes {
+            transaction.set(&table, &key, value.as_deref());
+        }
+        transaction
+    }
+
+    /// The last key of the latest scan, if that stopped for its limit.
+    pub fn take_scan_end(&mut self) -> Option<String> {
+        self.scan_end.take()
     }
 
     pub fn written_bytes(&self) -> usize {
@@ -283,7 +299,9 @@ impl<'a> Transaction<'a> {
             TableOperation::Scan { prefix, after, limit } => {
                 let rows = self.current_rows(name, rows);
                 let limit = limit.map_or(usize::MAX, |limit| limit as usize);
-                scan_as_json(rows, prefix, after.as_deref(), limit, scan_bytes_max)?
+                let answer;
+ (answer, self.scan_end) = scan_as_json(rows, prefix, after.as_deref(), limit, scan_bytes_max)?;
+ answer
             }
         })
     }
@@ -330,8 +348,8 @@ fn scan_as_json(
     after: Option<&str>,
     mut limit: usize,
     bytes_max: usize,
-) -> Option<Answer> {
-    let mut json = String::from("[");
+) -> Option<(Answer, Option<String>)> {
+    let (mut json, mut end) = (String::from("["), None);
     let fits = rows.scan(after.unwrap_or(prefix).max(prefix), |key, value| {
         if limit == 0 || !key.starts_with(prefix) {
             return Break(true);
@@ -342,10 +360,11 @@ fn scan_as_json(
             }
             push_row(&mut json, key, value);
             limit -= 1;
+            end = (limit == 0).then(|| key.to_owned());
         }
         Continue(())
     });
-    (fits != Break(false)).then(|| Answer::Json(json + "]"))
+    (fits != Break(false)).then(|| (Answer::Json(json + "]"), end))
 }
 
 fn push_row(json: &mut String, key: &str, value: &str) {

@@ -114,6 +114,8 @@ impl Surroundings {
             hints: &self.hints,
             load_percent: self.load_percent,
             is_impaired: false,
+is_thread_busy: false,
+has_room_for_paused_steps: true,
             transit: Duration::ZERO,
             slowdown: self.slowdown,
             backstop: self.backstop,

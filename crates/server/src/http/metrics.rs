@@ -66,6 +66,8 @@ impl Page {
             ("hops", "Agents accepted by the places led here.", of.hops),
             ("refusals", "Agents refused by the places led here.", of.refusals),
             ("steps", "Steps taken by agents here.", of.steps),
+            ("worker_steps", "Those that ended on a worker thread.", of.long_steps),
+            ("step_conflicts", "Steps run again because of a conflict over rows.", of.conflicts),
             ("letters", "Messages, calls, replies and results between places.", of.letters),
             ("launches_ended", "Launches ended at the homes led here.", of.launches_ended),
             ("launches_failed", "Those whose main failed or was cancelled.", of.launches_failed),

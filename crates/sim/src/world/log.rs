@@ -52,6 +52,7 @@ impl Log {
         self.count("place: hop accepted", counters.hops);
         self.count("place: hop refused", counters.refusals);
         self.count("place: long step", counters.long_steps);
+        self.count("place: conflict", counters.conflicts);
         self.count("place: letter read", counters.letters);
         self.count("node: module fetched", counters.code_fetches);
         self.count("node: election won", counters.elections);

@@ -1,6 +1,4 @@
-//! Running a step, inline or on a worker thread, and taking it to the gate.
-
-use std::sync::atomic::Ordering::Relaxed;
+//! Beginning a step in the place's turn, and taking it to the gate if it ends there.
 
 use super::gate::{Discarded, Finished};
 use crate::agent::cancellation::Cancellation;
@@ -9,20 +7,22 @@ use crate::host::long::{Done, Step, Stepped, Work};
 use crate::host::{Context, Output};
 use crate::ids::ResidentId;
 use crate::leader::Leader;
+use crate::leader::fair::Tenant;
 use crate::record::Change;
-use crate::step::{AgentStep, AgentStepped};
+use crate::step::{AgentStep, Reads, Tier};
 
-/// The fuel for an inline attempt, which lasts about a third of a millisecond.
-const INLINE_FUEL: u64 = 100_000;
+/// Once a turn's steps have spent this much, the others leave their scans to the workers.
+const QUIET_TURN_FUEL: u64 = 50_000;
 /// Merely restoring and saving a larger image takes too long to do inline.
 const INLINE_BYTES_MAX: usize = 6 << 20;
 
 impl Leader {
     /// Runs the first step of an agent that has arrived. If the step finishes inline, only the state
-    /// after it is stored. Otherwise the agent is stored as it arrived, and its step runs later.
-    pub(in crate::leader) fn receive_agent(&mut self, context: Context<'_>, resident: Resident) {
+    /// after it is stored. Otherwise the agent is stored as it arrived, and its step runs later. Returns whether
+    /// the step is on its way to a worker, and may well be back in a moment.
+    pub(in crate::leader) fn receive_agent(&mut self, context: Context<'_>, resident: Resident) -> bool {
         let id = self.draft.state().residents.next_id();
-        let Some((why, resident)) = self.try_step(context, id, resident) else { return };
+        let Some((why, resident)) = self.try_step(context, id, resident) else { return false };
         // Update the clock, so that the resident records when it began to run.
         self.draft.change(Change::Clock(self.clock.now()));
         self.take_events();
@@ -30,7 +30,9 @@ impl Leader {
         // The only event says that the agent is runnable. Discard it, because the inline attempt has
         // been made.
         self.draft.drain_events().for_each(drop);
+        let is_paused = matches!(&why, Discarded::Unfinished(step) if step.is_paused());
         self.put_off(context, id, why);
+        is_paused
     }
 
     pub(super) fn run_inline(&mut self, context: Context<'_>, id: ResidentId) {
@@ -48,26 +50,41 @@ impl Leader {
         id: ResidentId,
         resident: Resident,
     ) -> Option<(Discarded, Resident)> {
-        if resident.size_bytes() > INLINE_BYTES_MAX {
-            return Some((Discarded::TooLong, resident));
-        }
-        let step = self.prepare(context, id, resident);
-        let attempt = step.watched_attempt(context.backstop, INLINE_FUEL);
-        // Drop the step's copy of the tables first, so that its writes need not copy any pages.
-        let AgentStep { tables, resident, seed, cancellation, .. } = step;
-        drop(tables);
-        let why = match attempt {
-            Some((effects, _)) => {
-                let step = Finished { id, before: &resident, effects, reads: None };
-                self.try_commit(context, step).err()?
+        let tier = self.inline_tier(context, id, &resident);
+        let mut step = self.prepare(context, id, resident);
+        let (seed, cancellation, fuel) = (step.seed, step.cancellation, &mut self.scheduler.inline_fuel);
+        let discarded = match tier.and_then(|it| step.watched_attempt(context.backstop, it, fuel)) {
+            Some(effects) => {
+                // Drop the step's copy of the tables first, so that its writes need not copy any pages.
+                let AgentStep { tables, resident, .. } = step;
+                drop(tables);
+                let step = Finished { id, before: &resident, effects, copy: None };
+                (self.try_commit(context, step).err()?, resident)
             }
-            None => Discarded::TooLong,
+            None => {
+                self.draft.recent_writes.watch(&step.tables);
+                let resident = step.resident.clone();
+                (Discarded::Unfinished(Box::new(step)), resident)
+            }
         };
         self.scheduler.note_attempt(id, seed, cancellation);
-        Some((why, resident))
+        Some(discarded)
     }
 
-    fn prepare(
+    /// How far the step may get in this turn, if it may begin at all.
+    fn inline_tier(&self, context: Context<'_>, id: ResidentId, resident: &Resident) -> Option<Tier> {
+        let is_busy = context.is_thread_busy
+            || self.turn_fuel() > QUIET_TURN_FUEL
+            || self.scheduler.workers.runs_short_steps_of(|| Tenant::of(&resident.terms.launch));
+        // A step that has waited for a lock has its chance only now, and a full outbox would keep it from a worker.
+        let prefers_worker = is_busy
+            && !self.scheduler.retries.contains_key(&id)
+            && self.check_outbox(context, resident, true).is_ok();
+        let tier = if prefers_worker { Tier::Preview } else { Tier::Inline };
+        (resident.size_bytes() <= INLINE_BYTES_MAX).then_some(tier)
+    }
+
+    pub(super) fn prepare(
         &mut self,
         context: Context<'_>,
         id: ResidentId,
@@ -95,15 +112,9 @@ impl Leader {
             fault: None,
             is_undecodable: false,
             stop: None,
+            reads: Reads { version: self.draft.tables().version(), ..Reads::default() },
+            paused: None,
         }
-    }
-
-    pub(super) fn start_long(&mut self, context: Context<'_>, id: ResidentId, is_isolated: bool) {
-        let counted_for = (!is_isolated).then(|| self.tenant_of(id));
-        let mut step = self.prepare(context, id, self.runnable(id).clone());
-        step.stop = Some(self.scheduler.start_running(id, counted_for));
-        self.scheduler.note_attempt(id, step.seed, step.cancellation);
-        self.run_elsewhere(Work::Agent(Box::new(step)));
     }
 
     pub(in crate::leader) fn run_elsewhere(&mut self, work: Work) {
@@ -113,7 +124,7 @@ impl Leader {
     pub fn handle_stepped(&mut self, context: Context<'_>, stepped: Stepped) {
         match stepped.done {
             _ if stepped.tenure != self.scheduler.tenure => {}
-            Done::Agent(stepped) => self.finish_long(context, *stepped),
+            Done::Agents(done) => self.finish_series(context, done),
             Done::Read { ticket, answers, bytes_max } => {
                 self.finish_read(ticket, answers, bytes_max)
             }
@@ -133,43 +144,5 @@ impl Leader {
     ) -> bool {
         let known = self.scheduler.retries.get(&id).and_then(|retry| retry.cancellation);
         self.cancellation_of(context, self.runnable(id)).is_some_and(|it| it.outranks(known))
-    }
-
-    /// Stops the long steps that must begin again, and finishes those that have waited for the time.
-    pub(in crate::leader) fn review_long_steps(&mut self, context: Context<'_>) {
-        for (id, running) in &self.scheduler.running {
-            if self.has_missed_cancellation(context, *id) {
-                running.stop.store(true, Relaxed);
-            }
-        }
-        for (due, stepped) in std::mem::take(&mut self.early_steps) {
-            match context.now >= due || self.has_missed_cancellation(context, stepped.id) {
-                true => self.finish_long(context, stepped),
-                false => self.early_steps.push((due, stepped)),
-            }
-        }
-    }
-
-    fn finish_long(&mut self, context: Context<'_>, mut stepped: AgentStepped) {
-        self.clock.observe(context);
-        stepped.result.take_if(|_| self.has_missed_cancellation(context, stepped.id));
-        if let Some((effects, _)) = &stepped.result
-            && effects.earliest_end > self.clock.now()
-        {
-            let due = context.now + effects.earliest_end.since(self.clock.now());
-            return self.early_steps.push((due, stepped));
-        }
-        let id = stepped.id;
-        self.scheduler.stop_running(id);
-        let Some((effects, reads)) = stepped.result else {
-            self.locks.release(id, &mut self.blocked);
-            return self.scheduler.wake(id);
-        };
-        let (tenant, earlier_bytes) = (self.tenant_of(id), self.draft.open_bytes());
-        let before = &self.runnable(id).clone();
-        match self.try_commit(context, Finished { id, before, effects, reads: Some(reads) }) {
-            Ok(()) => self.draft.count_step(tenant, earlier_bytes),
-            Err(why) => self.put_off(context, id, why),
-        }
     }
 }

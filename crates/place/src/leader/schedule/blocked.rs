@@ -14,7 +14,6 @@ use super::confirm::MapWait;
 use crate::host::Context;
 use crate::ids::{Moment, Name, PlaceId, ResidentId};
 use crate::leader::Leader;
-use crate::leader::locks::LockWait;
 use crate::leader::room::Obstacle;
 use crate::state::State;
 
@@ -24,8 +23,6 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 /// What a blocked step waits for.
 #[derive(Clone)]
 pub enum Blocked {
-    /// A long step has locked a row that it writes.
-    Locked(LockWait),
     /// The outbox holds too many of this owner's letters for this home.
     Outbox(PlaceId, Name),
     Room(Obstacle),
@@ -39,7 +36,6 @@ pub enum Blocked {
 /// The steps that one event may unblock.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Queue {
-    Locked,
     Room,
     /// Those that the passing of time, or a confirmation of the map, may unblock.
     Timed,
@@ -49,7 +45,6 @@ enum Queue {
 impl Blocked {
     fn queue(&self) -> Queue {
         match self {
-            Blocked::Locked(_) => Queue::Locked,
             Blocked::Outbox(home, owner) => Queue::Outbox(*home, owner.clone()),
             Blocked::Room(_) => Queue::Room,
             Blocked::LargerHost { .. } | Blocked::Map(_) => Queue::Timed,
@@ -125,16 +120,6 @@ impl BlockedSteps {
         })
     }
 
-    /// Removes the steps that wait for locks.
-    pub fn take_locked(&mut self) -> Vec<(ResidentId, LockWait)> {
-        let ids = self.ids_in(&Queue::Locked).into_iter();
-        ids.map(|id| match self.remove(id) {
-            Some(Blocked::Locked(wait)) => (id, wait),
-            _ => unreachable!("a step is in the queue of its reason"),
-        })
-        .collect()
-    }
-
     /// The step that has waited longest for an outbox which has drained. Only one at a time should be
     /// unblocked, because it may fill the outbox again.
     pub(super) fn next_drained(&self, state: &State) -> Option<ResidentId> {
@@ -152,7 +137,6 @@ impl Leader {
     pub(in crate::leader) fn review_blocked(&mut self, context: Context<'_>) {
         self.review_timed(context);
         self.review_held_steps(context);
-        self.locks.advance(context.now, &mut self.blocked);
     }
 
     fn review_timed(&mut self, context: Context<'_>) {

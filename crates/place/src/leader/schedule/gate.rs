@@ -1,13 +1,13 @@
 //! The gate: the one way in which a finished step gets into a record.
 //!
 //! A step changes nothing by itself, so the gate may discard it, and the step then runs again later. The
-//! checks are the same for inline and long steps, and come in this order:
+//! checks are the same wherever the step has run, and come in this order:
 //!
 //! | the step | what happens to it |
 //! |---|---|
 //! | is heavy, and its owner is resting | It is the first to run after the rest (`rest.rs`). |
-//! | writes a locked row | It is blocked until a lock is released (`locks.rs`). |
-//! | has read rows that have changed since | It runs again with a lock on them. |
+//! | writes a locked row | It runs again once the lock is released (`locks.rs`). |
+//! | has read rows that have changed since | It runs again with a lock on them (`lanes.rs`). |
 //! | fails its agent because this host is small | It is blocked, while a larger host may take over. |
 //! | adds to an outbox that is backed up | It is blocked until that drains. |
 //! | does not fit | It is blocked until there is room (`room.rs`). |
@@ -22,9 +22,9 @@ use crate::host::{Context, Output};
 use crate::ids::ResidentId;
 use crate::leader::Leader;
 use crate::leader::fair::Tenant;
-use crate::leader::locks::{Lock, LockWait};
 use crate::leader::rest::HEAVY_ITEMS_MIN;
-use crate::step::{Effects, MapUse, Reads};
+use crate::step::{AgentStep, Effects, MapUse, Reads, SeriesId, Tier};
+use crate::store::footprint::Footprint;
 
 /// A leader that finds itself too small for an agent's step waits this long for a larger one to take
 /// over, before it fails the agent.
@@ -35,19 +35,32 @@ pub struct Finished<'a> {
     pub id: ResidentId,
     pub before: &'a Resident,
     pub effects: Effects,
-    /// What a long step has read from its copy of the tables. Nothing can change under an inline step.
-    pub reads: Option<Reads>,
+    /// For a step on a worker: its series, and what it has read from its copy of the tables. Nothing can change under
+    /// an inline step.
+    pub copy: Option<(SeriesId, Reads)>,
 }
 
 /// Why an attempt at a step was not recorded.
 pub enum Discarded {
     /// It did not finish inline.
-    TooLong,
+    Unfinished(Box<AgentStep>),
     /// It is heavy, and its owner is resting.
     Postponed,
-    /// The rows that it has read, and now wants to lock, have changed.
-    Conflict(Lock),
+    /// It ran inline, and a lock forbids some of these writes.
+    Locked(Footprint),
+    Conflict(Box<Conflict>),
     Blocked(Blocked),
+}
+
+/// A step on a worker and some other writer have wanted the same rows.
+pub struct Conflict {
+    contested: Footprint,
+    /// Whether the step writes any of those.
+    is_exclusive: bool,
+    read: Footprint,
+    /// Whether what it read has changed. Otherwise it has given way to a lock.
+    is_stale: bool,
+    has_lapsed: bool,
 }
 
 impl From<Blocked> for Discarded {
@@ -57,13 +70,13 @@ impl From<Blocked> for Discarded {
 }
 
 impl Finished<'_> {
-    fn is_long(&self) -> bool {
-        self.reads.is_some()
+    fn is_from_worker(&self) -> bool {
+        self.copy.is_some()
     }
 
     fn is_heavy(&self) -> bool {
         let Effects { writes, posts, spawned, .. } = &self.effects;
-        self.is_long() && writes.len() + posts.len() + spawned.len() >= HEAVY_ITEMS_MIN
+        self.is_from_worker() && writes.len() + posts.len() + spawned.len() >= HEAVY_ITEMS_MIN
     }
 
     fn tenant(&self) -> Tenant {
@@ -79,14 +92,15 @@ impl Leader {
         step: Finished<'_>,
     ) -> Result<(), Discarded> {
         self.check(context, &step)?;
-        self.draft.counters().long_steps += u64::from(step.is_long());
+        self.draft.counters().long_steps += u64::from(step.is_from_worker());
         if step.is_heavy() {
             self.draft.count_heavy(context.now, step.before.terms.launch.owner());
         }
         self.scheduler.note_step(step.id);
-        self.locks.note_step(step.id, &mut self.blocked);
         self.shortage.note_step(step.id);
+        self.draft.recent_writes.writer = step.copy.map(|(series, _)| series);
         self.record_step(context, step.id, step.effects);
+        self.draft.recent_writes.writer = None;
         Ok(())
     }
 
@@ -95,7 +109,7 @@ impl Leader {
         let retry = self.scheduler.retries.get(&id);
         if step.is_heavy()
             && self.draft.rests.contains(step.tenant())
-            && !self.scheduler.postponed.contains_key(&id)
+            && !self.scheduler.workers.postponed.contains_key(&id)
         {
             return Err(Discarded::Postponed);
         }
@@ -107,8 +121,8 @@ impl Leader {
                 return Err(Blocked::LargerHost { until }.into());
             }
         }
-        // A long step was asked this before it began, because it is too dear to discard for so little.
-        if !effects.posts.is_empty() && !step.is_long() {
+        // Any other step was asked this before it left for its worker.
+        if !effects.posts.is_empty() && !step.is_from_worker() {
             let may_send = effects.posts.iter().any(|post| post.receiver().is_some());
             self.check_outbox(context, before, may_send)?;
         }
@@ -126,21 +140,40 @@ impl Leader {
     }
 
     fn check_rows(&self, step: &Finished<'_>) -> Result<(), Discarded> {
-        let (id, writes) = (step.id, &step.effects.writes);
-        let lock_on = |reads: &Reads| Lock::new(id, step.tenant(), reads.footprint());
-        if let Some(write) = self.locks.first_forbidden(id, &step.before.terms.launch, writes) {
-            let wait = match &step.reads {
-                Some(reads) => LockWait::Long(lock_on(reads)),
-                None => LockWait::Inline { table: write.table.clone(), key: write.key.clone() },
-            };
-            return Err(Blocked::Locked(wait).into());
+        let Effects { writes, posts, .. } = &step.effects;
+        let series = step.copy.as_ref().map(|(series, _)| *series);
+        let forbidden = self.locks.first_forbidden(series, &step.before.terms.launch, writes);
+        let Some((_, reads)) = &step.copy else {
+            return forbidden.map_or(Ok(()), |_| Err(Discarded::Locked(Footprint::of_writes(writes))));
+        };
+        let lock = self.locks.of(series);
+        let has_lapsed = lock.is_some_and(|lock| lock.has_lapsed);
+        // A step that writes no row counts as having run when its copy was made. If it sends a message, that then
+        // arrives after those of later steps, which is better avoided.
+        let precedes_writers = writes.is_empty()
+            && reads.series.is_none()
+            && (has_lapsed || posts.iter().all(|post| post.receiver().is_none()));
+        let changed = match precedes_writers {
+            true => None,
+            false => self.draft.recent_writes.first_changed(reads, self.draft.tables()),
+        };
+        let mut contested = Footprint::default();
+        match (changed, forbidden) {
+            (Some(span), _) => contested.add(span),
+            (None, Some(write)) => match reads.rows.span_around(&write.table, &write.key) {
+                Some(span) => contested.add(span),
+                None => contested.add_key(&write.table, &write.key),
+            },
+            (None, None) => return Ok(()),
         }
-        let Some(reads) = &step.reads else { return Ok(()) };
-        let precedes_writers = writes.is_empty() && self.locks.has_lapsed(id);
-        if !precedes_writers && !reads.still_hold(self.draft.tables()) {
-            return Err(Discarded::Conflict(lock_on(reads)));
-        }
-        Ok(())
+        lock.inspect(|lock| contested.add_all(&lock.contested));
+        Err(Discarded::Conflict(Box::new(Conflict {
+            is_exclusive: writes.iter().any(|it| contested.has(&it.table, &it.key)),
+            contested,
+            read: reads.rows.clone(),
+            is_stale: changed.is_some(),
+            has_lapsed,
+        })))
     }
 
     pub(super) fn check_outbox(
@@ -166,26 +199,31 @@ impl Leader {
 
     /// Arranges for a discarded step to run again.
     pub(super) fn put_off(&mut self, context: Context<'_>, id: ResidentId, why: Discarded) {
-        if !matches!(why, Discarded::Conflict(_)) {
-            self.locks.release(id, &mut self.blocked);
-        }
         let tenant = self.tenant_of(id);
         match why {
-            Discarded::TooLong => self.scheduler.long.push(tenant, id),
+            Discarded::Unfinished(step) => self.move_on(context, step, Tier::Inline),
             Discarded::Postponed => {
-                self.scheduler.postponed.insert(id, tenant);
-                self.scheduler.long.push_front(tenant, id);
+                self.scheduler.workers.postponed.insert(id, tenant);
+                self.scheduler.queue_of(id).push_front(tenant, id);
             }
-            Discarded::Conflict(lock) => {
-                if self.locks.handle_conflict(lock, &mut self.blocked) {
-                    self.start_long(context, id, false);
+            Discarded::Locked(rows) => self.locks.hold_back(id, tenant, rows),
+            Discarded::Conflict(conflict) => {
+                self.draft.counters().conflicts += 1;
+                let retry = self.scheduler.retries.get_mut(&id).expect("it has been attempted");
+                // It reads other rows each time, so a lock on those of its last try would not help.
+                match conflict.is_stale && !retry.read.is_empty() {
+                    true => retry.read.add_tables_of(&conflict.read),
+                    false => retry.read.add_all(&conflict.read),
                 }
+                retry.overtaken = retry.overtaken.saturating_add(conflict.has_lapsed.into());
+                retry.contested.add_all(&conflict.contested);
+                let lane = self.scheduler.lanes.open(context.now, tenant, &retry.contested);
+                lane.is_exclusive |= conflict.is_exclusive;
+                lane.steps.push_back(id);
             }
             Discarded::Blocked(reason) => {
-                match &reason {
-                    Blocked::Locked(wait) => self.locks.note_wait(wait),
-                    Blocked::Map(_) => self.outputs.push_back(Output::ConfirmMap),
-                    _ => {}
+                if let Blocked::Map(_) = reason {
+                    self.outputs.push_back(Output::ConfirmMap);
                 }
                 self.blocked.insert(context.now, id, reason);
             }

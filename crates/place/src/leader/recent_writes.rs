@@ -1,0 +1,101 @@
+//! The keys that have been written while steps were at work on copies of the tables.
+//!
+//! The gate looks up each span that such a step has read. So checking a step reads no row, and costs about as much as
+//! the step has spans.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Included, Unbounded};
+
+use crate::handoff::letter::Letter;
+use crate::ids::Name;
+use crate::record::Change;
+use crate::step::{Reads, SeriesId};
+use crate::store::footprint::{ABSENT_TABLES, Span};
+use crate::store::tables::{Tables, written_key};
+
+/// Beyond this all keys are forgotten, and a step conflicts with any write to a table that it has read.
+const BYTES_MAX: usize = 32 << 20;
+const ENTRY_BYTES: usize = 64;
+const UNTRIMMED_BYTES_MIN: usize = 32 << 10;
+
+#[derive(Default)]
+pub struct RecentWrites {
+    /// Every write after this version of the tables is listed. With `None`, nobody needs to know.
+    since: Option<u64>,
+    /// By table and key: the version that the last write made, and the series that it came from.
+    tables: BTreeMap<Name, BTreeMap<Name, (u64, Option<SeriesId>)>>,
+    /// The version after the last change that may have made a table.
+    last_creation: u64,
+    bytes: usize,
+    bytes_after_trim: usize,
+    /// The series whose step is being recorded.
+    pub writer: Option<SeriesId>,
+}
+
+impl RecentWrites {
+    /// Call this when a copy of the tables is kept beyond the next change.
+    pub fn watch(&mut self, tables: &Tables) {
+        self.since.get_or_insert(tables.version());
+    }
+
+    /// The row that a change may write, if that is of interest.
+    pub fn row_of(&self, change: &Change) -> Option<(Name, Name, Option<SeriesId>)> {
+        self.since?;
+        match change {
+            Change::Write(write) => Some((write.table.clone(), write.key.clone(), self.writer)),
+            Change::Read { letter, .. } | Change::Mail { letter, .. } => match &**letter {
+                Letter::TableCall { table, operation, .. } => {
+                    Some((table.into(), written_key(operation)?.into(), None))
+                }
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// Notes that a change has taken the tables from one version to another. Any change that `row_of` does not
+    /// explain counts as a write to every row of the tables that it has touched.
+    pub fn note(&mut self, row: Option<(Name, Name, Option<SeriesId>)>, before: u64, after: u64) {
+        if self.since.is_none() || after == before {
+            return;
+        }
+        let row = row.filter(|_| after == before + 1);
+        if row.is_none() || self.bytes >= BYTES_MAX {
+            self.trim(after);
+        }
+        let Some((table, key, writer)) = row else { return self.last_creation = after };
+        let bytes = ENTRY_BYTES + key.len();
+        let earlier = self.tables.entry(table).or_default().insert(key, (after, writer));
+        self.bytes += if earlier.is_none() { bytes } else { 0 };
+    }
+
+    pub fn wants_trim(&self) -> bool {
+        self.bytes > UNTRIMMED_BYTES_MIN + 2 * self.bytes_after_trim
+    }
+
+    /// Forgets the writes that the oldest copy has.
+    pub fn trim(&mut self, oldest: u64) {
+        self.since = self.since.max(Some(oldest));
+        self.tables.values_mut().for_each(|keys| keys.retain(|_, (version, _)| *version > oldest));
+        let keys = self.tables.values().flat_map(BTreeMap::keys);
+        self.bytes = keys.map(|key| ENTRY_BYTES + key.len()).sum();
+        self.bytes_after_trim = self.bytes;
+    }
+
+    /// A span in which the step would now read something else.
+    pub fn first_changed<'a>(&self, reads: &'a Reads, tables: &Tables) -> Option<Span<'a>> {
+        let is_unseen = |(version, series): (u64, Option<SeriesId>)| {
+            version > reads.version && (series.is_none() || series != reads.series)
+        };
+        let is_listed = |span: &Span<'_>| {
+            self.tables.get(span.table).is_some_and(|keys| {
+                let later = keys.range::<str, _>((Included(span.first), Unbounded));
+                later.take_while(|(key, _)| span.reaches(key)).any(|(_, write)| is_unseen(*write))
+            })
+        };
+        let is_forgotten = self.since.is_none_or(|since| reads.version < since);
+        reads.rows.spans().find(|span| {
+            (span.table == ABSENT_TABLES && self.last_creation > reads.version) || (tables.has_changed_since(span.table, reads.version) && (is_forgotten || is_listed(span)))
+        })
+    }
+}

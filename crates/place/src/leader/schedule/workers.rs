@@ -1,0 +1,344 @@
+//! Sending steps to worker threads, and taking them to the gate when they come back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use super::gate::Finished;
+use crate::agent::cancellation::Cancellation;
+use crate::host::Context;
+use crate::host::long::Work;
+use crate::ids::{Moment, ResidentId};
+use crate::leader::Leader;
+use crate::leader::draft::Draft;
+use crate::leader::fair::Tenant;
+use crate::leader::locks::{Claimant, LAPSE_TIME, Lock};
+use crate::step::{AgentStep, Attempt, Series, SeriesDone, SeriesId, Tier};
+use crate::store::footprint::Footprint;
+
+/// How many series each tenant may have under way. The host decides how many of them really run at once.
+/// A short one spends most of its time on the way to its worker and back.
+const SHORT_SERIES_MAX: usize = 64;
+const LONG_SERIES_MAX: usize = 8;
+const SERIES_STEPS_MAX: usize = 64;
+/// The images of a series' steps, besides the last.
+const SERIES_BYTES_MAX: usize = 1 << 20;
+/// A step that has been overtaken this often gets a lock that does not lapse.
+const OVERTAKINGS_MAX: u8 = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pool {
+    Short,
+    Long,
+    Isolated,
+}
+
+#[derive(Default)]
+pub struct Workers {
+    running: BTreeMap<SeriesId, Running>,
+    /// How many of those each pool has, by tenant. None is zero.
+    counts: BTreeMap<(Pool, Tenant), usize>,
+    steps: usize,
+    /// The steps that wait for a worker, and will go on from where they are.
+    paused: BTreeMap<ResidentId, Box<AgentStep>>,
+    /// Their machines, and those that have been sent off in a series that is not back yet.
+    paused_bytes: usize,
+    /// The series whose readings of `now()` have outrun real time, and when it will have caught up. They
+    /// count as running until then.
+    early: Vec<(Moment, SeriesDone)>,
+    /// The residents whose heavy steps were discarded because their owner was resting. See `rest.rs`.
+    pub postponed: BTreeMap<ResidentId, Tenant>,
+}
+
+struct Running {
+    pool: Pool,
+    tenant: Tenant,
+    steps: Vec<ResidentId>,
+    /// The version of its oldest copy of the tables.
+    version: u64,
+    paused_bytes: usize,
+    /// A long step gives up when this is set.
+    stop: Option<Arc<AtomicBool>>,
+}
+
+impl Workers {
+    pub fn steps(&self) -> usize {
+        self.steps
+    }
+
+    pub fn paused_bytes(&self) -> usize {
+        self.paused_bytes
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty() && self.paused.is_empty()
+    }
+
+    pub fn runs_short_steps_of(&self, tenant: impl FnOnce() -> Tenant) -> bool {
+        !self.counts.is_empty() && self.counts.contains_key(&(Pool::Short, tenant()))
+    }
+
+    pub fn runs_isolated(&self) -> bool {
+        self.counts.last_key_value().is_some_and(|((pool, _), _)| *pool == Pool::Isolated)
+    }
+
+    pub fn has_room(&self, draft: &Draft, pool: Pool, tenant: Tenant, id: ResidentId) -> bool {
+        let state = draft.state();
+        let cancellation = || state.cancellation_of(state.residents.get(id)?);
+        let at_once_max = match pool {
+            _ if self.postponed.values().any(|it| *it == tenant) => 1,
+            Pool::Short => SHORT_SERIES_MAX,
+            _ => LONG_SERIES_MAX,
+        };
+        self.counts.get(&(pool, tenant)).is_none_or(|count| *count < at_once_max)
+            && draft.has_room_for(tenant)
+            && (!draft.rests.contains(tenant) || cancellation().is_some_and(Cancellation::kills))
+    }
+
+    fn take_paused(&mut self, id: ResidentId) -> Option<Box<AgentStep>> {
+        self.paused.remove(&id).inspect(|step| self.paused_bytes -= step.paused_bytes())
+    }
+
+    fn add(&mut self, id: SeriesId, running: Running) {
+        *self.counts.entry((running.pool, running.tenant)).or_default() += 1;
+        self.steps += running.steps.len();
+        self.paused_bytes += running.paused_bytes;
+        self.running.insert(id, running);
+    }
+
+    fn remove(&mut self, id: SeriesId) -> Running {
+        let running = self.running.remove(&id).expect("a series comes back once");
+        self.counts.entry((running.pool, running.tenant)).and_modify(|count| *count -= 1);
+        self.counts.retain(|_, count| *count > 0);
+        self.steps -= running.steps.len();
+        self.paused_bytes -= running.paused_bytes;
+        running
+    }
+
+    fn oldest_version(&self) -> Option<u64> {
+        let of_paused = self.paused.values().map(|step| step.reads.version);
+        self.running.values().map(|it| it.version).chain(of_paused).min()
+    }
+}
+
+impl Leader {
+    /// Queues a step that has got as far as it may in this tier.
+    pub(super) fn move_on(&mut self, context: Context<'_>, step: Box<AgentStep>, tier: Tier) {
+        let (id, tenant) = (step.id, Tenant::of(&step.resident.terms.launch));
+        let retry = self.scheduler.retries.get_mut(&id).expect("it has been attempted");
+        retry.is_long |= !tier.is_inline() || !step.is_paused();
+        let mut is_kept = step.is_paused() && context.has_room_for_paused_steps;
+        if !retry.contested.is_empty() {
+            let lane = self.scheduler.lanes.open(context.now, tenant, &retry.contested);
+            lane.steps.push_front(id);
+        // A long step would hold up a whole lane, so it joins one only after a conflict of its own.
+        } else if !retry.is_long
+            && let Some(lane) = self.scheduler.lanes.find(context.now, tenant, &step.wanted_rows())
+        {
+            let claimant = Claimant { tenant, rank: retry.rank, is_exclusive: lane.is_exclusive };
+            // The steps before it are going to change what it has read.
+            is_kept &= !lane.is_exclusive
+                || (lane.steps.is_empty() && !self.locks.excludes(claimant, &lane.rows));
+            lane.steps.push_back(id);
+        } else {
+            self.scheduler.queue_of(id).push(tenant, id);
+        }
+        if is_kept {
+            self.scheduler.workers.paused_bytes += step.paused_bytes();
+            self.scheduler.workers.paused.insert(id, step);
+        }
+    }
+
+    /// Sends off all the steps that there is room for. This ends a turn, so that a lane's steps leave together.
+    pub(in crate::leader) fn start_workers(&mut self, context: Context<'_>) {
+        while !self.locks.has_released()
+            && let Some(position) = self.scheduler.next_lane(&self.draft)
+        {
+            self.start_lane(context, position);
+        }
+        while let Some((id, pool)) = self.scheduler.next_for_worker(&self.draft, |id| {
+            let resident = self.draft.state().residents.get(id);
+            resident.is_some_and(|it| context.backstop.is_isolated(&it.terms.launch))
+        }) {
+            if self.may_leave_for_worker(context, id) {
+                self.start_series(context, pool, vec![id], None);
+            }
+        }
+    }
+
+    /// A step on a worker is too dear to discard for a full outbox, so that is checked before it leaves.
+    fn may_leave_for_worker(&mut self, context: Context<'_>, id: ResidentId) -> bool {
+        let Err(reason) = self.check_outbox(context, self.runnable(id), true) else { return true };
+        self.scheduler.workers.take_paused(id);
+        self.put_off(context, id, reason.into());
+        false
+    }
+
+    /// Starts a series with the lane's first steps, or finds that the lane must wait.
+    fn start_lane(&mut self, context: Context<'_>, position: usize) {
+        let (lanes, retries) = (&self.scheduler.lanes, &self.scheduler.retries);
+        let lane = lanes.get(position);
+        let (first, pool) = (&retries[&lane.steps[0]], self.scheduler.pool_of(lane.steps[0]));
+        let claimant =
+            Claimant { tenant: lane.tenant, rank: first.rank, is_exclusive: lane.is_exclusive };
+        if self.locks.excludes(claimant, &lane.rows) || lanes.is_behind_another(position) {
+            return self.scheduler.lanes.get_mut(position).is_stalled = true;
+        }
+        let count_max = if lane.is_exclusive && !first.is_long { SERIES_STEPS_MAX } else { 1 };
+        let (mut rows, mut count, mut bytes) = (lane.rows.clone(), 0, 0);
+        for id in lane.steps.iter().take(count_max) {
+            if bytes > SERIES_BYTES_MAX || retries[id].is_long != first.is_long {
+                break;
+            }
+            rows.add_all(&retries[id].read);
+            (count, bytes) = (count + 1, bytes + self.runnable(*id).size_bytes());
+        }
+        let lane = self.scheduler.lanes.get_mut(position);
+        if self.locks.is_awaited(&rows) {
+            return lane.is_stalled = true;
+        }
+        let rows = [lane.rows.clone(), rows];
+        let mut ids: Vec<_> = lane.steps.drain(..count).collect();
+        self.scheduler.lanes.move_to_back(position);
+        ids.retain(|id| self.may_leave_for_worker(context, *id));
+        match ids.is_empty() {
+            true => self.scheduler.lanes.unstall(),
+            false => self.start_series(context, pool, ids, Some((claimant, rows))),
+        }
+    }
+
+    fn start_series(
+        &mut self,
+        context: Context<'_>,
+        pool: Pool,
+        ids: Vec<ResidentId>,
+        lock: Option<(Claimant, [Footprint; 2])>,
+    ) {
+        let stop = (pool != Pool::Short).then(Arc::default);
+        let mut steps = Vec::with_capacity(ids.len());
+        for &id in &ids {
+            let paused = self.scheduler.workers.take_paused(id).filter(|step| {
+                // One that has only just begun is cheaper to begin again than to finish in vain.
+                let is_cheap_to_repeat = pool == Pool::Short || lock.is_some();
+                steps.is_empty()
+                    && !self.has_missed_cancellation(context, id)
+                    && !(is_cheap_to_repeat && self.is_out_of_date(step))
+            });
+            let step = match paused {
+                Some(step) => *step,
+                None => self.prepare(context, id, self.runnable(id).clone()),
+            };
+            self.scheduler.note_attempt(id, step.seed, step.cancellation);
+            steps.push(AgentStep { stop: stop.clone(), ..step });
+        }
+        self.scheduler.steps += 1;
+        let (id, tables) = (SeriesId(self.scheduler.steps), self.draft.tables().clone());
+        self.draft.recent_writes.watch(&tables);
+        let gives_way = lock.map(|(claimant, [contested, rows])| {
+            let lapses = self.scheduler.retries[&ids[0]].overtaken < OVERTAKINGS_MAX;
+            let (lapses_at, flag) = (lapses.then_some(context.now + LAPSE_TIME), Arc::default());
+            let (has_lapsed, gives_way) = (false, Arc::clone(&flag));
+            self.locks.take(Lock { series: id, claimant, contested, rows, lapses_at, has_lapsed, gives_way });
+            flag
+        });
+        let (version, paused_bytes) = (steps[0].reads.version, steps[0].paused_bytes());
+        let tenant = self.tenant_of(ids[0]);
+        let running = Running { pool, tenant, steps: ids, version, paused_bytes, stop };
+        self.scheduler.workers.add(id, running);
+        let tier = if pool == Pool::Short { Tier::Short } else { Tier::Long };
+        self.run_elsewhere(Work::Agents(Series { id, tier, steps, tables, gives_way }));
+    }
+
+    fn is_out_of_date(&self, step: &AgentStep) -> bool {
+        let tables = self.draft.tables();
+        tables.version() != step.reads.version && {
+            let reads = crate::step::Reads { rows: step.wanted_rows(), ..step.reads };
+            self.draft.recent_writes.first_changed(&reads, tables).is_some()
+        }
+    }
+
+    pub(super) fn finish_series(&mut self, context: Context<'_>, done: SeriesDone) {
+        self.clock.observe(context);
+        if let Some(end) = done.effects().map(|effects| effects.earliest_end).max()
+            && end > self.clock.now()
+            && !self.has_missed_cancellation(context, done.attempts[0].0)
+        {
+            let due = context.now + end.since(self.clock.now());
+            return self.scheduler.workers.early.push((due, done));
+        }
+        let Running { tenant, steps, .. } = self.scheduler.workers.remove(done.id);
+        let mut settled = 0;
+        for (id, attempt) in done.attempts {
+            assert_eq!(id, steps[settled], "a series has changed its order");
+            settled += 1;
+            // The later steps have seen this one's writes.
+            if !self.finish_attempt(context, done.id, id, attempt) {
+                break;
+            }
+        }
+        if settled < steps.len() {
+            let lock = self.locks.of(Some(done.id));
+            let rows = lock.map(|lock| lock.contested.clone()).unwrap_or_default();
+            let lane = self.scheduler.lanes.open(context.now, tenant, &rows);
+            lane.is_exclusive = true;
+            steps[settled..].iter().rev().for_each(|id| lane.steps.push_front(*id));
+        }
+        if self.locks.release(done.id) {
+            self.scheduler.lanes.unstall();
+        }
+    }
+
+    /// Returns whether the step is recorded.
+    fn finish_attempt(
+        &mut self,
+        context: Context<'_>,
+        series: SeriesId,
+        id: ResidentId,
+        attempt: Attempt,
+    ) -> bool {
+        match attempt {
+            _ if self.has_missed_cancellation(context, id) => self.scheduler.wake(id),
+            Attempt::Unfinished(step) => self.move_on(context, step, Tier::Short),
+            Attempt::Finished(finished) => {
+                let (tenant, earlier_bytes) = (self.tenant_of(id), self.draft.open_bytes());
+                let ((effects, reads), before) = (*finished, &self.runnable(id).clone());
+                let step = Finished { id, before, effects, copy: Some((series, reads)) };
+                let Err(why) = self.try_commit(context, step) else {
+                    self.draft.count_step(tenant, earlier_bytes);
+                    return true;
+                };
+                self.put_off(context, id, why);
+            }
+        }
+        false
+    }
+
+    /// Stops the long steps that must begin again, and finishes those that have waited for the time.
+    pub(in crate::leader) fn review_workers(&mut self, context: Context<'_>) {
+        self.scheduler.lanes.expire(context.now);
+        if self.locks.advance(context.now) {
+            self.scheduler.lanes.unstall();
+        }
+        for Running { stop, steps, .. } in self.scheduler.workers.running.values() {
+            if let Some(stop) = stop
+                && self.has_missed_cancellation(context, steps[0])
+            {
+                stop.store(true, Relaxed);
+            }
+        }
+        for (_, done) in std::mem::take(&mut self.scheduler.workers.early) {
+            self.finish_series(context, done);
+        }
+        if self.scheduler.workers.is_idle() {
+            self.draft.recent_writes = Default::default();
+        } else if self.draft.recent_writes.wants_trim()
+            && let Some(oldest) = self.scheduler.workers.oldest_version()
+        {
+            self.draft.recent_writes.trim(oldest);
+        }
+    }
+
+    pub(in crate::leader) fn next_early_end(&self) -> Option<Moment> {
+        self.scheduler.workers.early.iter().map(|(due, _)| *due).min()
+    }
+}
