@@ -135,6 +135,11 @@ pub struct Features {
     /// Adds launches in which several agents talk to one.
     #[arg(long)]
     pub tellers: bool,
+    // It checks that steps on several threads stay isolated (journal/decisions/200-parallel-steps.md). It is off
+    // to keep plain seeds as they are. Use it after a change to the gate, to locks or to tables.
+    /// Adds launches whose agents scan and write the same rows at once.
+    #[arg(long, conflicts_with = "losses")]
+    pub stocktakes: bool,
     // It checks that every handler runs once, to its end (journal/decisions/136-cancelling-unwinds.md). It is
     // off to keep plain seeds as they are. Use it after a change to cancellation or to messages.
     /// Adds launches whose agents undo their work when they are cancelled.
@@ -182,6 +187,7 @@ impl Features {
         scenario.workloads.extend(self.conversations.then(|| workloads::talkative(self.losses)));
         scenario.workloads.extend(self.tellers.then_some(workloads::TELLERS));
         scenario.workloads.extend(self.credits.then(|| workloads::short_of_credit(self.losses)));
+        scenario.workloads.extend([workloads::STOCKTAKE; 3].iter().filter(|_| self.stocktakes));
         scenario.takes_a_backup = self.backups;
         scenario.workloads.extend([workloads::BORROWERS; 3].iter().filter(|_| self.unwinding));
         scenario.allows_known_issues = self.known_issues;

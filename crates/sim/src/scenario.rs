@@ -189,6 +189,10 @@ impl Scenario {
             settings.busy_agents = random.number(0..=4) as usize;
             settings.busy_load = random.scale(1..=1000);
         }
+        settings.batch_fuel_max = random.pick(&[0, settings.batch_fuel_max]);
+        if random.percent(30) {
+            settings.paused_bytes_max = random.pick(&[0, 1 << 14]);
+        }
     }
 
     /// Two or three regions, of three hosts each. Some hosts have a second node.

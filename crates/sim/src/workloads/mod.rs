@@ -6,6 +6,7 @@
 
 mod failures;
 mod messages;
+mod stocktake;
 mod travel;
 
 use std::collections::BTreeMap;
@@ -46,6 +47,9 @@ pub const TELLERS: Workload = messages::tellers;
 
 /// Agents that undo their work when they are cancelled.
 pub const BORROWERS: Workload = failures::borrowers;
+
+/// Agents whose steps run side by side, and want the same rows.
+pub const STOCKTAKE: Workload = stocktake::stocktake;
 
 /// One launch, and what it is expected to produce.
 pub struct Plan {
