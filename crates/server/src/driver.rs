@@ -83,7 +83,8 @@ impl Workers {
             short_steps: Pool::new("short step", step_threads.short, 0),
             steps: Pool::with_spare_threads(
                 "step",
-step_threads.long, step_threads.spare,
+                step_threads.long,
+                step_threads.spare,
                 STEP_NICENESS,
             ),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
@@ -108,7 +109,8 @@ step_threads.long, step_threads.spare,
         let pool = if job.is_step() { &self.steps } else { &self.checkpoints };
         let pool = if job.is_short_step() { &self.short_steps } else { pool };
         let tenant = job.owners_work().map_or("", |(launch, _)| launch.tenant()).into();
-        let order = if job.is_short_step() && job.holds_lock() { Order::Urgent } else { Order::Usual };
+        let order =
+            if job.is_short_step() && job.holds_lock() { Order::Urgent } else { Order::Usual };
         pool.run_for(tenant, order, move || hand_in(supervisor.run_watched(job), inbox));
     }
 }

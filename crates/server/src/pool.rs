@@ -144,7 +144,11 @@ impl Shared {
         (state.running < self.max_threads || tenant.running == 0).then(|| name.clone())
     }
 
-    fn next_task(&self, woken: &Arc<Condvar>, finished: Option<(Name, Duration)>) -> Option<(Name, Task)> {
+    fn next_task(
+        &self,
+        woken: &Arc<Condvar>,
+        finished: Option<(Name, Duration)>,
+    ) -> Option<(Name, Task)> {
         let mut state = self.state.lock();
         if let Some((name, taken)) = finished {
             state.running -= 1;

@@ -67,7 +67,8 @@ pub fn serve(
     let memory_bytes = Some(crate::memory_limit::node_bytes(nodes_on_host(cluster.map(), id)));
     // Nodes that share a machine are not equally busy, so any of them may run steps on the cores that are free.
     let step_cores = configuration.cores.map_or_else(machine_cores, |_| cores);
-    let settings = configuration.apply(Settings { memory_bytes, step_cores, ..Settings::for_cores(cores) });
+    let settings =
+        configuration.apply(Settings { memory_bytes, step_cores, ..Settings::for_cores(cores) });
     configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
     let outcome = runtime.block_on(run(&cluster, id, &data, &settings, cores, release));
@@ -172,7 +173,8 @@ fn assemble(
         release: release.to_owned(),
         cores,
     });
-    let step_threads = StepThreads::new(settings.step_cores, settings.memory_bytes.unwrap_or(u64::MAX));
+    let step_threads =
+        StepThreads::new(settings.step_cores, settings.memory_bytes.unwrap_or(u64::MAX));
     let pinger = Arc::clone(&transport);
     let ping = move |to, packet| {
         pinger.send(to, waypoint_node::Lane::Control, waypoint_node::Encoded::of(packet))

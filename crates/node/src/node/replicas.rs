@@ -47,7 +47,8 @@ impl Node {
                 disk: self.room,
                 load_percent: self.load_percent(),
                 is_thread_busy: false,
-                is_full_of_paused_steps: self.scheduler.load().paused_bytes >= self.settings.paused_bytes_max,
+                is_full_of_paused_steps: self.scheduler.load().paused_bytes
+                    >= self.settings.paused_bytes_max,
                 is_short_of_room: self.is_short_of_room(),
                 holds_starts: self.scheduler.load().agent_bytes > self.settings.load_bytes_max,
                 share_bytes: self

@@ -79,12 +79,11 @@ impl Stepped {
 }
 
 fn is_large(effects: &Effects) -> bool {
-        let values = effects.writes.iter().filter_map(|write| write.value.as_deref());
-        let posts = effects.posts.iter().map(|post| post.size_bytes());
-        let residents = effects.spawned.iter().chain([&effects.resident]).map(|it| it.size_bytes());
-        effects.writes.len() + effects.posts.len() >= LARGE_STEP_ITEMS_MIN
-            || values.map(str::len).chain(posts).chain(residents).sum::<usize>()
-                >= LARGE_STEP_BYTES_MIN
+    let values = effects.writes.iter().filter_map(|write| write.value.as_deref());
+    let posts = effects.posts.iter().map(|post| post.size_bytes());
+    let residents = effects.spawned.iter().chain([&effects.resident]).map(|it| it.size_bytes());
+    effects.writes.len() + effects.posts.len() >= LARGE_STEP_ITEMS_MIN
+        || values.map(str::len).chain(posts).chain(residents).sum::<usize>() >= LARGE_STEP_BYTES_MIN
 }
 
 impl Step {

@@ -196,7 +196,8 @@ impl Leader {
             _ if verdict != Verdict::Accepted && kind != CargoKind::Letter => {}
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
                 if self.receive_agent(context, traveller.arrive(message.from)) {
- self.draft.put_off(due, context.now + STEP_PATIENCE); }
+                    self.draft.put_off(due, context.now + STEP_PATIENCE);
+                }
             }
             Body::Offer { cargo: Cargo::Launch(claimed), .. } => {
                 self.draft.change(Change::Clock(self.clock.now()));

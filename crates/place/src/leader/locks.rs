@@ -133,14 +133,17 @@ impl Locks {
 
     /// Returns whether the series held a lock.
     pub fn release(&mut self, series: SeriesId) -> bool {
-        let Some(at) = self.held.iter().position(|lock| lock.series == series) else { return false };
+        let Some(at) = self.held.iter().position(|lock| lock.series == series) else {
+            return false;
+        };
         self.held.remove(at);
         self.release_waiters();
         true
     }
 
     fn release_waiters(&mut self) {
-        let is_free = |it: &mut Waiter| in_the_way(&self.held, it.tenant, &it.rows).next().is_none();
+        let is_free =
+            |it: &mut Waiter| in_the_way(&self.held, it.tenant, &it.rows).next().is_none();
         for waiter in self.waiters.extract_if(.., is_free) {
             match waiter.writer {
                 Writer::Step(id) => self.released_steps.push_back(id),

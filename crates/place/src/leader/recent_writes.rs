@@ -95,7 +95,9 @@ impl RecentWrites {
         };
         let is_forgotten = self.since.is_none_or(|since| reads.version < since);
         reads.rows.spans().find(|span| {
-            (span.table == ABSENT_TABLES && self.last_creation > reads.version) || (tables.has_changed_since(span.table, reads.version) && (is_forgotten || is_listed(span)))
+            (span.table == ABSENT_TABLES && self.last_creation > reads.version)
+                || (tables.has_changed_since(span.table, reads.version)
+                    && (is_forgotten || is_listed(span)))
         })
     }
 }

@@ -160,15 +160,17 @@ impl AgentStep {
         }
         let (paused, mut rows) = (self.paused.take(), std::mem::take(&mut self.reads.rows));
         // Catch panics, so that a bug in the interpreter cannot crash each new leader in turn.
-        let ran = catch_unwind(AssertUnwindSafe(|| run::run(self, paused, tier, &mut rows, fuel_spent)));
+        let ran =
+            catch_unwind(AssertUnwindSafe(|| run::run(self, paused, tier, &mut rows, fuel_spent)));
         self.reads.rows = rows;
         match ran.unwrap_or_else(|_| Err(failure::dropped("MachineFault", "the machine panicked")))
         {
             Ok(done) => Some(done),
             Err(Dropped::Unfinished) => None,
             Err(Dropped::Paused(paused)) => {
- self.paused = Some(paused);
- None }
+                self.paused = Some(paused);
+                None
+            }
             Err(Dropped::NothingToUndo(reason)) => Some(self.cancelled(reason)),
             Err(Dropped::TooLargeForHost) => Some(self.too_large_for_host()),
             Err(Dropped::Failed(failure)) => {

@@ -19,8 +19,7 @@ use crate::common::version::Options;
 use crate::ids::{AgentId, Timestamp};
 use crate::store::footprint::{ABSENT_TABLES, Footprint};
 use crate::store::tables::{
-    TABLE_NAME_BYTES_MAX, Transaction, answer_bytes, no_such_table,
-    operation_bytes,
+    TABLE_NAME_BYTES_MAX, Transaction, answer_bytes, no_such_table, operation_bytes,
 };
 
 /// A larger image is refused as `too_large`.
@@ -265,7 +264,7 @@ impl Run<'_> {
             return Err(Dropped::Failed(Box::new(failure)));
         }
         let mut failure = self.as_cancelled(failure)?;
-        if self.is_inline && self.meters.saved_bytes > INLINE_SAVED_BYTES_MAX {
+        if self.tier.is_inline() && self.meters.saved_bytes > INLINE_SAVED_BYTES_MAX {
             return Err(Dropped::Unfinished);
         }
         if self.meters.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
@@ -423,7 +422,8 @@ impl Run<'_> {
 
     fn random(&mut self, count: usize) -> Bytes {
         let stream = self
-            .meters.random
+            .meters
+            .random
             .get_or_insert_with(|| blake3::Hasher::new_keyed(&self.step.seed).finalize_xof());
         let mut bytes = vec![0; count];
         stream.fill(&mut bytes);

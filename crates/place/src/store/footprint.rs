@@ -53,7 +53,9 @@ fn end_of(text: &str, last_byte: u8) -> End {
 }
 
 fn first_of_scan(prefix: &str, after: Option<&str>) -> Name {
-    after.filter(|key| *key >= prefix).map_or_else(|| prefix.into(), |key| [key, "\0"].into_iter().collect())
+    after
+        .filter(|key| *key >= prefix)
+        .map_or_else(|| prefix.into(), |key| [key, "\0"].into_iter().collect())
 }
 
 impl Spans {

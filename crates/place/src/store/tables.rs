@@ -300,8 +300,9 @@ impl<'a> Transaction<'a> {
                 let rows = self.current_rows(name, rows);
                 let limit = limit.map_or(usize::MAX, |limit| limit as usize);
                 let answer;
- (answer, self.scan_end) = scan_as_json(rows, prefix, after.as_deref(), limit, scan_bytes_max)?;
- answer
+                (answer, self.scan_end) =
+                    scan_as_json(rows, prefix, after.as_deref(), limit, scan_bytes_max)?;
+                answer
             }
         })
     }

@@ -20,7 +20,11 @@ impl Leader {
     /// Runs the first step of an agent that has arrived. If the step finishes inline, only the state
     /// after it is stored. Otherwise the agent is stored as it arrived, and its step runs later. Returns whether
     /// the step is on its way to a worker, and may well be back in a moment.
-    pub(in crate::leader) fn receive_agent(&mut self, context: Context<'_>, resident: Resident) -> bool {
+    pub(in crate::leader) fn receive_agent(
+        &mut self,
+        context: Context<'_>,
+        resident: Resident,
+    ) -> bool {
         let id = self.draft.state().residents.next_id();
         let Some((why, resident)) = self.try_step(context, id, resident) else { return false };
         // Update the clock, so that the resident records when it began to run.
@@ -52,7 +56,8 @@ impl Leader {
     ) -> Option<(Discarded, Resident)> {
         let tier = self.inline_tier(context, id, &resident);
         let mut step = self.prepare(context, id, resident);
-        let (seed, cancellation, fuel) = (step.seed, step.cancellation, &mut self.scheduler.inline_fuel);
+        let (seed, cancellation, fuel) =
+            (step.seed, step.cancellation, &mut self.scheduler.inline_fuel);
         let discarded = match tier.and_then(|it| step.watched_attempt(context.backstop, it, fuel)) {
             Some(effects) => {
                 // Drop the step's copy of the tables first, so that its writes need not copy any pages.
@@ -72,7 +77,12 @@ impl Leader {
     }
 
     /// How far the step may get in this turn, if it may begin at all.
-    fn inline_tier(&self, context: Context<'_>, id: ResidentId, resident: &Resident) -> Option<Tier> {
+    fn inline_tier(
+        &self,
+        context: Context<'_>,
+        id: ResidentId,
+        resident: &Resident,
+    ) -> Option<Tier> {
         let is_busy = context.is_thread_busy
             || self.turn_fuel() > QUIET_TURN_FUEL
             || self.scheduler.workers.runs_short_steps_of(|| Tenant::of(&resident.terms.launch));

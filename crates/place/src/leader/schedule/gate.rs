@@ -144,7 +144,8 @@ impl Leader {
         let series = step.copy.as_ref().map(|(series, _)| *series);
         let forbidden = self.locks.first_forbidden(series, &step.before.terms.launch, writes);
         let Some((_, reads)) = &step.copy else {
-            return forbidden.map_or(Ok(()), |_| Err(Discarded::Locked(Footprint::of_writes(writes))));
+            return forbidden
+                .map_or(Ok(()), |_| Err(Discarded::Locked(Footprint::of_writes(writes))));
         };
         let lock = self.locks.of(series);
         let has_lapsed = lock.is_some_and(|lock| lock.has_lapsed);

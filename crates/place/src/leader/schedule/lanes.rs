@@ -107,7 +107,9 @@ impl Lanes {
     pub fn is_behind_another(&self, position: usize) -> bool {
         let lane = &self.0[position];
         self.0[..position].iter().any(|other| {
-            !other.steps.is_empty() && other.tenant == lane.tenant && other.rows.overlaps(&lane.rows)
+            !other.steps.is_empty()
+                && other.tenant == lane.tenant
+                && other.rows.overlaps(&lane.rows)
         })
     }
 

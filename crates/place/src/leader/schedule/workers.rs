@@ -238,7 +238,15 @@ impl Leader {
             let lapses = self.scheduler.retries[&ids[0]].overtaken < OVERTAKINGS_MAX;
             let (lapses_at, flag) = (lapses.then_some(context.now + LAPSE_TIME), Arc::default());
             let (has_lapsed, gives_way) = (false, Arc::clone(&flag));
-            self.locks.take(Lock { series: id, claimant, contested, rows, lapses_at, has_lapsed, gives_way });
+            self.locks.take(Lock {
+                series: id,
+                claimant,
+                contested,
+                rows,
+                lapses_at,
+                has_lapsed,
+                gives_way,
+            });
             flag
         });
         let (version, paused_bytes) = (steps[0].reads.version, steps[0].paused_bytes());
