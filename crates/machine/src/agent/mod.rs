@@ -103,7 +103,7 @@ impl Machine {
     /// Changes the fuel that is left within a step. [`Machine::run`] returns [`Stop::Paused`] once no more than
     /// `pause_at` is left, and goes on after another call of this. A pause changes nothing that a program sees.
     pub fn set_fuel(&mut self, left: u64, pause_at: u64) {
-        self.heap.fuel.set(left, pause_at);
+        self.heap.fuel.go_on_with(left, pause_at);
     }
 
     /// The size of the heap, with its garbage.

@@ -53,10 +53,19 @@ impl Fuel {
         Fuel { slice, rest, ..Fuel::default() }
     }
 
-    pub fn set(&self, left: u64, pause_at: u64) {
+    fn set(&self, left: u64, pause_at: u64) {
         self.pause_at.set(pause_at);
         self.slice.set(left.saturating_sub(pause_at).min(SLICE));
         self.rest.set(left - self.slice.get());
+    }
+
+    /// Like [`Fuel::set`], but a slice that follows a pause is counted, as one that follows another slice is.
+    pub fn go_on_with(&self, left: u64, pause_at: u64) {
+        let was_paused = self.is_pause_due();
+        self.set(left, pause_at);
+        if was_paused {
+            count_as_spent(self.slice.get());
+        }
     }
 
     /// A machine that has run out does not pause, because it may owe more than it had.

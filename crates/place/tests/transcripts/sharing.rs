@@ -10,7 +10,7 @@ use waypoint_place::{Command, Kill, LaunchKey, Limits, NewLaunch, Once, Outcome,
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
 /// Launches at `a`, in another owner's batch.
-fn launch_for_ann(world: &mut World, body: &str) {
+pub fn launch_for_ann(world: &mut World, body: &str) {
     let launch = world.new_launch(Limits::default(), &format!("def main():\n    {body}\n"), "[]");
     let key = LaunchKey { batch: "@ann/batch".into(), id: body.len().to_string().into() };
     let terms = Arc::new(Terms { launch: key, home: A, ..Terms::clone(&launch.terms) });
@@ -18,14 +18,14 @@ fn launch_for_ann(world: &mut World, body: &str) {
     world.pass(1.0);
 }
 
-fn finish_oldest_step(world: &mut World) {
+pub fn finish_oldest_step(world: &mut World) {
     let others = world.parked.split_off(1);
     world.unpark_and_keep_parking(A);
     world.parked.splice(..0, others);
     world.pass(0.1);
 }
 
-fn add_one(world: &mut World, key: &str) -> waypoint_place::Ticket {
+pub fn add_one(world: &mut World, key: &str) -> waypoint_place::Ticket {
     let Reply::Session(session) = world.ask(A, Command::OpenSession) else { panic!() };
     let operations = vec![TableOperation::Add { key: key.into(), amount: "1".into() }];
     let once = Some(Once { session, number: 1 });
@@ -52,8 +52,9 @@ fn a_step_that_runs_again_holds_up_only_writes_to_what_it_has_read() {
         let mut world = World::new();
         add_one(&mut world, "hot");
         world.parks_steps = true;
-        let source =
-            format!("def main():\n    for _ in range(200_000): pass\n    return {reading}");
+        let source = format!(
+            "def main():\n    for _ in range(200_000): pass\n    stock.put('own', 1)\n    return {reading}"
+        );
         world.launch(Limits::default(), &source);
         world.pass(1.0);
         add_one(&mut world, "hot");
@@ -81,6 +82,7 @@ def main():
     for _ in range(200_000): pass
     key = 0
     while stock.get(str(key)): key += 1
+    stock.put('own', 1)
     return key
 ";
     world.launch(Limits::default(), source);
@@ -116,7 +118,7 @@ fn a_kill_ends_a_step_that_has_fuel_for_ever() {
 fn two_owners_that_lock_a_row_in_turn_do_not_keep_a_writer_from_it() {
     let mut world = World::new();
     world.parks_steps = true;
-    let body = "for _ in range(200_000): pass\n    stock.get('hot')";
+    let body = "for _ in range(200_000): pass\n    stock.put('own', stock.get('hot'))";
     world.launch(Limits::default(), &format!("def main():\n    {body}\n"));
     world.pass(1.0);
     launch_for_ann(&mut world, body);
@@ -179,24 +181,32 @@ fn others_wait_only_briefly_for_a_locked_row_and_the_step_still_ends() {
 
 #[test]
 fn a_step_that_writes_no_row_never_holds_up_others_for_long() {
-    let mut world = World::new();
-    world.parks_steps = true;
-    let source = "
+    for (ending, runs_again) in [("pass", false), ("send(me(), 1)", true)] {
+        let mut world = World::new();
+        world.parks_steps = true;
+        let source = format!(
+            "
 def main():
     before = stock.get('hot', 0)
     for _ in range(200_000): pass
+    {ending}
     return [before, stock.get('hot', 0)]
-";
-    world.launch(Limits::default(), source);
-    world.pass(1.0);
-    add_one(&mut world, "hot");
-    finish_oldest_step(&mut world);
-    let write = add_one(&mut world, "hot");
-    world.pass(3.0);
-    assert!(world.reply(write).is_some());
-    finish_oldest_step(&mut world);
-    assert!(world.parked.is_empty(), "it runs again");
-    assert_eq!(result(&world.finish()), json!([1, 1]));
+"
+        );
+        world.launch(Limits::default(), &source);
+        world.pass(1.0);
+        add_one(&mut world, "hot");
+        finish_oldest_step(&mut world);
+        if runs_again {
+            let write = add_one(&mut world, "hot");
+            world.pass(3.0);
+            assert!(world.reply(write).is_some());
+            finish_oldest_step(&mut world);
+        }
+        assert!(world.parked.is_empty(), "it runs again");
+        let seen = u8::from(runs_again);
+        assert_eq!(result(&world.finish()), json!([seen, seen]));
+    }
 }
 
 /// This is an open bug, which the README lists among the known issues.

@@ -217,6 +217,7 @@ impl Leader {
                     false => retry.read.add_all(&conflict.read),
                 }
                 retry.overtaken = retry.overtaken.saturating_add(conflict.has_lapsed.into());
+                retry.is_long |= conflict.has_lapsed;
                 retry.contested.add_all(&conflict.contested);
                 let lane = self.scheduler.lanes.open(context.now, tenant, &retry.contested);
                 lane.is_exclusive |= conflict.is_exclusive;
