@@ -71,7 +71,7 @@ impl Lanes {
                 rows: Footprint::default(),
                 is_exclusive: false,
                 steps: VecDeque::new(),
-                closes_at: now + if super::workers::design() == "locking" { LIFETIME / 40 } else { LIFETIME },
+                closes_at: now + LIFETIME,
                 is_stalled: false,
             });
             self.0.len() - 1

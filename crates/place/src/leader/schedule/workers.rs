@@ -61,13 +61,6 @@ struct Running {
     stop: Option<Arc<AtomicBool>>,
 }
 
-/// For timing the designs against each other: `optimistic` locks rows only for a step that has met a conflict,
-/// `locking` locks every range as it is read, and any other value is the mixture of the two.
-pub fn design() -> &'static str {
-    static DESIGN: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    DESIGN.get_or_init(|| std::env::var("WAYPOINT_STEP_DESIGN").unwrap_or_default())
-}
-
 impl Workers {
     pub fn steps(&self) -> usize {
         self.steps
@@ -135,14 +128,11 @@ impl Leader {
         let retry = self.scheduler.retries.get_mut(&id).expect("it has been attempted");
         retry.is_long |= !tier.is_inline() || !step.is_paused();
         let mut is_kept = step.is_paused() && context.has_room_for_paused_steps;
-        if design() == "locking" && !retry.is_long && !step.wanted_rows().is_empty() {
-            self.scheduler.lanes.open(context.now, tenant, &step.wanted_rows()).is_exclusive = true;
-        }
         if !retry.contested.is_empty() {
             let lane = self.scheduler.lanes.open(context.now, tenant, &retry.contested);
             lane.steps.push_front(id);
         // A long step would hold up a whole lane, so it joins one only after a conflict of its own.
-        } else if !retry.is_long && design() != "optimistic"
+        } else if !retry.is_long
             && let Some(lane) = self.scheduler.lanes.find(context.now, tenant, &step.wanted_rows())
         {
             let claimant = Claimant { tenant, rank: retry.rank, is_exclusive: lane.is_exclusive };
