@@ -28,9 +28,9 @@ use crate::logging::EventLog;
 use crate::pace::Pace;
 use crate::process::{self, StopSignals};
 use crate::recovery::recover;
+use crate::store::StoreThreads;
 use crate::transport::Transport;
 use crate::uptimes::{self, UptimeWriter};
-use crate::usage::Meters;
 use crate::watermark::WatermarkFile;
 
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
@@ -51,6 +51,7 @@ pub fn serve(
     cluster_directory: &Path,
     name: &str,
     data_path: &Path,
+    cache_bytes: Option<u64>,
     release: &str,
 ) -> Result<(), ServeError> {
     process::raise_open_file_limit();
@@ -64,11 +65,11 @@ pub fn serve(
 
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
-    let memory_bytes = Some(crate::memory_limit::node_bytes(nodes_on_host(cluster.map(), id)));
     // Nodes that share a machine are not equally busy, so any of them may run steps on the cores that are free.
     let step_cores = configuration.cores.map_or_else(machine_cores, |_| cores);
-    let settings =
-        configuration.apply(Settings { memory_bytes, step_cores, ..Settings::for_cores(cores) });
+    let (settings, nodes) =
+        (Settings { step_cores, ..Settings::for_cores(cores) }, nodes_on_host(cluster.map(), id));
+    let settings = configuration.apply(crate::memory_limit::divide(settings, nodes, cache_bytes));
     configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
     let outcome = runtime.block_on(run(&cluster, id, &data, &settings, cores, release));
@@ -141,7 +142,7 @@ fn assemble(
     release: &str,
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
-    let (log, node) = recover(
+    let (log, store, node) = recover(
         &Settings { uptimes: Some(uptimes::read(data.path(), id, &clock)), ..settings.clone() },
         &Arc::new(cluster.map().clone()),
         id,
@@ -157,7 +158,7 @@ fn assemble(
     let (confirmation, is_map_confirmed) = watch::channel(false);
 
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
-    let (inbox, meters) = (Arc::new(Inbox::default()), Arc::new(Meters::default()));
+    let (inbox, meters) = (Arc::new(Inbox::default()), Arc::clone(&store.meters));
     let sink = Arc::clone(&inbox);
     let transport =
         Arc::new(Transport::start(cluster, id, move |event| sink.push(Input::Transport(event)))?);
@@ -190,6 +191,7 @@ fn assemble(
         event_log: EventLog::new(clock.now().moment),
         uptimes: UptimeWriter::start(data.path(), clock),
         clock,
+        store: StoreThreads::start(store, cores)?,
         log: LogWriter::start(log, watermark, cores, Arc::clone(&inbox), meters)?,
         inbox,
         transport,

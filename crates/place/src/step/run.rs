@@ -152,6 +152,14 @@ pub(super) fn unusable(error: ImageError) -> Dropped {
     dropped(kind, &error.to_string())
 }
 
+/// The key at which a scan has stopped for its limit.
+fn last_key_of<'a>(operation: &TableOperation, answer: &'a Answer) -> Option<&'a str> {
+    let (TableOperation::Scan { limit, .. }, Answer::Rows(rows)) = (operation, answer) else {
+        return None;
+    };
+    (*limit == Some(rows.len() as u64)).then(|| rows.iter().last())?.map(|(key, _)| key)
+}
+
 fn is_wide_scan(operation: &TableOperation) -> bool {
     matches!(operation, TableOperation::Scan { limit, .. } if limit.is_none_or(|it| it > NARROW_SCAN_ROWS_MAX))
 }
@@ -453,10 +461,7 @@ impl Run<'_> {
         self.charge((bytes / BYTES_PER_FUEL) as u64);
         match answer {
             Answer::Error(Problem::NoSuchResource, _) => self.read_rows.add_table(ABSENT_TABLES),
-            _ => {
-                let last_key = self.transaction.take_scan_end();
-                self.read_rows.add_read(&name, &operation, last_key.as_deref());
-            }
+            _ => self.read_rows.add_read(&name, &operation, last_key_of(&operation, &answer)),
         }
         self.machine.resume(answer);
         Next::Continue
