@@ -384,7 +384,7 @@ mod tests {
                         first_map =
                             cluster.map().founded_on(&[(NodeId(0), disk)].into()).map(Arc::new);
                     }
-                    Output::Job(job) if job.is_step() => return job,
+                    Output::Job(job) if job.is_step() && !job.is_short_step() => return job,
                     Output::Job(job) => node.handle_job_done(now, job.run()),
                     Output::Respond {
                         response: Response::ProgramStored { program, .. }, ..
@@ -429,7 +429,7 @@ mod tests {
         let step_that_keeps = |bytes: usize| {
             first_long_step(&format!(
                 "from waypoint import sleep\n\
-                 def main():\n    for _ in range(200_000): pass\n    \
+                 def main():\n    for _ in range(10_000): bytes(32_000)\n    \
                  cargo = 'x' * {bytes}\n    sleep(1)\n    return len(cargo)\n"
             ))
         };
