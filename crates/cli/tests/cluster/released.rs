@@ -80,6 +80,10 @@ impl Saved {
             self.cluster.run(&["place", "retire", place.as_str().unwrap()], "").succeeds();
         }
         self.check();
+        let warns = || self.cluster.run(&["status"], "").succeeds().stdout.contains("token rotate");
+        crate::harness::wait_until("the operator's token is adopted", warns);
+        self.cluster.run(&["token", "rotate"], "").succeeds();
+        assert!(!warns());
         self.cluster.cut_power();
         self.cluster.wait_until_serving();
         self.check();

@@ -18,6 +18,8 @@ pub struct Disk {
     pub watermark: Option<Watermark>,
     /// The watermark of what the running node has synced.
     pub(super) next_watermark: Watermark,
+    /// This is in the kernel's memory, and so is lost with the power.
+    pub(super) bookmark: Option<waypoint_node::Bookmark>,
     /// An extra delay for each sync.
     pub slowness: Duration,
     /// Whether the disk has lost synced data, and its node has not yet reported that it has
@@ -74,9 +76,9 @@ impl Disk {
         self.is_syncing = false;
         let batches = self.unsynced.partition_point(|(number, _)| *number <= covered);
         let writes = self.unsynced.range(..batches).flat_map(|(_, writes)| writes);
-        if writes.fold(false, |has_changed, write| self.next_watermark.note(write) | has_changed) {
-            self.watermark = Some(self.next_watermark.clone());
-        }
+        writes.for_each(|write| _ = self.next_watermark.note(write));
+        // As on a real host, the first sync replaces the watermark that the node started with.
+        self.watermark = Some(self.next_watermark.clone());
         self.keep(batches, log)
     }
 
