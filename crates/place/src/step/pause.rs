@@ -8,7 +8,7 @@ use waypoint_machine::{Machine, Stop, TableOperation};
 use super::run::{Meters, Run};
 use super::{AgentStep, Dropped, Effects};
 use crate::store::footprint::Footprint;
-use crate::store::tables::Write;
+use crate::store::tables::Buffer;
 
 const STRIDE_FUEL: u64 = 250_000;
 /// A step that holds more is not kept while it waits for a worker. It has spent little fuel, and begins again.
@@ -18,7 +18,7 @@ const PAUSED_BYTES_MAX: usize = 16 << 20;
 pub struct Paused {
     pub(super) machine: Machine,
     pub(super) effects: Effects,
-    pub(super) writes: Vec<Write>,
+    pub(super) buffer: Buffer,
     pub(super) meters: Meters,
     pub(super) pending: Pending,
     pub(super) bytes: usize,
@@ -89,7 +89,7 @@ impl Run<'_> {
             return Dropped::Unfinished;
         }
         let Run { machine, effects, transaction, meters, .. } = self;
-        let writes = transaction.into_writes();
-        Dropped::Paused(Box::new(Paused { machine, effects, writes, meters, pending, bytes }))
+        let buffer = transaction.suspend();
+        Dropped::Paused(Box::new(Paused { machine, effects, buffer, meters, pending, bytes }))
     }
 }

@@ -19,7 +19,7 @@ use crate::common::version::Options;
 use crate::ids::{AgentId, Timestamp};
 use crate::store::footprint::{ABSENT_TABLES, Footprint};
 use crate::store::tables::{
-    TABLE_NAME_BYTES_MAX, Transaction, answer_bytes, no_such_table, operation_bytes,
+    Buffer, TABLE_NAME_BYTES_MAX, Transaction, answer_bytes, no_such_table, operation_bytes,
 };
 
 /// A larger image is refused as `too_large`.
@@ -81,11 +81,11 @@ pub(super) fn run(
     read_rows: &mut Footprint,
     fuel_spent: &mut u64,
 ) -> Result<Effects, Dropped> {
-    let Paused { machine, effects, writes, meters, pending, .. } = match paused {
+    let Paused { machine, effects, buffer, meters, pending, .. } = match paused {
         Some(paused) => *paused,
         None => begin(step)?,
     };
-    let transaction = Transaction::with_writes(&step.tables, writes);
+    let transaction = Transaction::resume(&step.tables, buffer);
     let first_depth = step.resident.boundaries.len();
     let mut run = Run { step, tier, machine, effects, transaction, read_rows, first_depth, meters };
     let spent_before = run.fuel_spent();
@@ -114,7 +114,7 @@ fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
         saved_bytes: 0,
         random: None,
     };
-    Ok(Paused { machine, effects, writes: Vec::new(), meters, pending: Pending::Nothing, bytes: 0 })
+    Ok(Paused { machine, effects, buffer: Buffer::default(), meters, pending: Pending::Nothing, bytes: 0 })
 }
 
 fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Machine, Dropped> {

@@ -212,6 +212,12 @@ impl Tables {
 /// A series of operations whose writes are buffered, so that the underlying tables do not change.
 pub struct Transaction<'a> {
     tables: &'a Tables,
+    buffer: Buffer,
+}
+
+/// What a transaction has done so far.
+#[derive(Default)]
+pub struct Buffer {
     /// Each new value and its [`Write::old_bytes`], by table and key.
     changed: BTreeMap<(Name, Name), (Option<Name>, Option<u64>)>,
     /// The table, key and size of the last row that was read. A row that is written has usually just been read.
@@ -228,28 +234,20 @@ pub struct Transaction<'a> {
 
 impl<'a> Transaction<'a> {
     pub fn new(tables: &'a Tables) -> Transaction<'a> {
-        Transaction {
-            tables,
-            changed: BTreeMap::new(),
-            last_row: None,
-            last_scan: None,
-            scanned: BTreeMap::new(),
-            written_bytes: 0,
-            examined_bytes: 0,
-        }
+        Transaction::resume(tables, Buffer::default())
     }
 
-    /// Takes up a transaction from [`Transaction::into_writes`].
-    pub fn with_writes(tables: &'a Tables, writes: Vec<Write>) -> Transaction<'a> {
-        let mut transaction = Transaction::new(tables);
-        for Write { table, key, value } in writes {
-            transaction.set(&table, &key, value.as_deref());
-        }
-        transaction
+    /// Goes on after [`Transaction::suspend`], with the same tables.
+    pub fn resume(tables: &'a Tables, buffer: Buffer) -> Transaction<'a> {
+        Transaction { tables, buffer }
+    }
+
+    pub fn suspend(self) -> Buffer {
+        self.buffer
     }
 
     pub fn written_bytes(&self) -> usize {
-        self.written_bytes
+        self.buffer.written_bytes
     }
 
     pub fn perform(&mut self, name: &str, operation: &TableOperation) -> Answer {
@@ -275,7 +273,7 @@ impl<'a> Transaction<'a> {
             if matches!(answer, Answer::Error(..)) {
                 return Some(vec![answer]);
             }
-            bytes += answer_bytes(&answer) + std::mem::take(&mut self.examined_bytes);
+            bytes += answer_bytes(&answer) + std::mem::take(&mut self.buffer.examined_bytes);
             if matches!(operation, TableOperation::Scan { .. }) {
                 scan_bytes += answer_bytes(&answer);
             }
@@ -310,7 +308,7 @@ impl<'a> Transaction<'a> {
             TableOperation::Check => Answer::Done,
             TableOperation::Get { key } => {
                 let row = self.get(name, rows, key).map(Cow::into_owned);
-                self.last_row = Some((name.clone(), key.into(), size(key, row.as_deref())));
+                self.buffer.last_row = Some((name.clone(), key.into(), size(key, row.as_deref())));
                 row.map_or(Answer::Missing, Answer::Json)
             }
             TableOperation::Put { key, value } => self.set(name, key, Some(value)),
@@ -327,7 +325,7 @@ impl<'a> Transaction<'a> {
             TableOperation::Clause { key, clause } => {
                 let row = self.get(name, rows, key);
                 let (answer, changed) = clauses::apply(clause, key, row.as_deref());
-                self.examined_bytes = row.map_or(0, |row| row.len());
+                self.buffer.examined_bytes = row.map_or(0, |row| row.len());
                 changed.inspect(|row| _ = self.set(name, key, Some(row)));
                 answer
             }
@@ -335,7 +333,7 @@ impl<'a> Transaction<'a> {
                 let rows = self.current_rows(name, rows);
                 let limit = limit.map_or(usize::MAX, |limit| limit as usize);
                 let found = scan(rows, prefix, after.as_deref(), limit, scan_bytes_max)?;
-                self.last_scan = Some((name.clone(), found.clone()));
+                self.buffer.last_scan = Some((name.clone(), found.clone()));
                 Answer::Rows(found)
             }
         })
@@ -343,41 +341,41 @@ impl<'a> Transaction<'a> {
 
     pub fn into_writes(self) -> Vec<Write> {
         let write = |((table, key), (value, old_bytes))| Write { table, key, value, old_bytes };
-        self.changed.into_iter().map(write).collect()
+        self.buffer.changed.into_iter().map(write).collect()
     }
 
     fn get<'s>(&'s self, name: &Name, rows: &'s Table, key: &str) -> Option<Cow<'s, str>> {
-        match self.changed.get(&(name.clone(), key.into())) {
+        match self.buffer.changed.get(&(name.clone(), key.into())) {
             Some((value, _)) => value.as_deref().map(Cow::Borrowed),
             None => rows.get(key),
         }
     }
 
     fn set(&mut self, name: &Name, key: &str, value: Option<&str>) -> Answer {
-        let got = self.last_row.as_ref().filter(|it| it.0 == *name && it.1 == key).map(|it| it.2);
-        let scanned = || self.last_scan.as_ref().filter(|it| it.0 == *name)?.1.find(key);
+        let got = self.buffer.last_row.as_ref().filter(|it| it.0 == *name && it.1 == key).map(|it| it.2);
+        let scanned = || self.buffer.last_scan.as_ref().filter(|it| it.0 == *name)?.1.find(key);
         let old_bytes = got.or_else(|| Some(size(key, Some(scanned()?))));
         let (value_bytes, value) = (value.map_or(0, str::len), value.map(Name::from));
-        if let Some(rows) = self.scanned.get_mut(name) {
+        if let Some(rows) = self.buffer.scanned.get_mut(name) {
             rows.set(key.into(), value.clone(), None);
         }
-        self.written_bytes += value_bytes;
+        self.buffer.written_bytes += value_bytes;
         // Only the first write of a row replaces the one that is stored.
-        let (latest, _) = self.changed.entry((name.clone(), key.into())).or_insert_with(|| {
-            self.written_bytes += WRITE_BYTES + key.len();
+        let (latest, _) = self.buffer.changed.entry((name.clone(), key.into())).or_insert_with(|| {
+            self.buffer.written_bytes += WRITE_BYTES + key.len();
             (None, old_bytes)
         });
-        self.written_bytes -= std::mem::replace(latest, value).map_or(0, |earlier| earlier.len());
+        self.buffer.written_bytes -= std::mem::replace(latest, value).map_or(0, |earlier| earlier.len());
         Answer::Done
     }
 
     fn current_rows<'s>(&'s mut self, name: &Name, stored: &'s Table) -> &'s Table {
-        let later = self.changed.range((name.clone(), Name::default())..);
+        let later = self.buffer.changed.range((name.clone(), Name::default())..);
         let mut changed = later.take_while(|((table, _), _)| table == name).peekable();
         if changed.peek().is_none() {
             return stored;
         }
-        self.scanned.entry(name.clone()).or_insert_with(|| {
+        self.buffer.scanned.entry(name.clone()).or_insert_with(|| {
             let mut rows = stored.clone();
             changed.for_each(|((_, key), (value, old_bytes))| {
                 rows.set(key.clone(), value.clone(), *old_bytes)
