@@ -114,7 +114,14 @@ fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
         saved_bytes: 0,
         random: None,
     };
-    Ok(Paused { machine, effects, buffer: Buffer::default(), meters, pending: Pending::Nothing, bytes: 0 })
+    Ok(Paused {
+        machine,
+        effects,
+        buffer: Buffer::default(),
+        meters,
+        pending: Pending::Nothing,
+        bytes: 0,
+    })
 }
 
 fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Machine, Dropped> {
