@@ -195,7 +195,8 @@ impl Leader {
             // A letter that is refused is read all the same, without its bulk.
             _ if verdict != Verdict::Accepted && kind != CargoKind::Letter => {}
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
-                if self.receive_agent(context, traveller.arrive(message.from)) {
+                let is_paused = self.receive_agent(context, traveller.arrive(message.from));
+                if is_paused {
                     self.draft.put_off(due, context.now + STEP_PATIENCE);
                 }
             }
