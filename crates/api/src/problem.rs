@@ -73,6 +73,8 @@ codes! {
         "wait for the batch to end, or cancel it";
     Conflict, 409, "The id has been launched with another first place, other arguments or other source. Nothing was done.",
         "give it another id, or use another batch";
+    LaunchEnded, 409, "The launch's `main` has ended, so it was not sent the message.",
+        "`waypoint inspect` shows how it ended";
     LeaseExpired, 409, "A launcher has not finished, so a reader may lack outcomes. To a launcher: it has been closed.",
         "repeat that `waypoint launch`, or give it up with `waypoint close`, and then read the results again";
     UnexpectedCount, 409, "The batch has another number of outcomes than the reader expected.",

@@ -108,7 +108,7 @@ impl Client {
         }
     }
 
-    fn route_launch(&self, batch: &str, id: &str) -> Result<Route> {
+    pub(crate) fn route_launch(&self, batch: &str, id: &str) -> Result<Route> {
         check_name("a batch's name", batch)?;
         check_name("a launch's id", id)?;
         Ok(Route::to(self.registrar_of(batch, id)))

@@ -13,6 +13,7 @@
 //! The other modules implement the calls themselves.
 
 mod backup;
+mod send;
 mod batch;
 mod console;
 mod due_queue;

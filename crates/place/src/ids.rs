@@ -43,6 +43,15 @@ pub struct LaunchKey {
     pub id: Name,
 }
 
+/// A hash of a list of byte strings, which is long enough to stand for the list.
+pub(crate) fn digest(parts: &[&[u8]]) -> u128 {
+    let mut hasher = blake3::Hasher::new();
+    for part in parts {
+        hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+    }
+    u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash is 32 bytes"))
+}
+
 /// The owner in a batch's full name, `@owner/batch`. The operator's name is empty.
 pub(crate) fn owner_of(batch: &str) -> &str {
     batch.strip_prefix('@').and_then(|rest| rest.split_once('/')).map_or("", |(owner, _)| owner)

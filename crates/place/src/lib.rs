@@ -95,6 +95,7 @@ pub use agent::hints::{Hint, Hints};
 pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 pub use agent::report::{Outcome, Report};
+pub use agent::sent::OwnerMessage;
 pub use agent::trace::{Entry, Happening, Note, Trace, Tracing};
 pub use agent::trail::Trail;
 pub use command::view::{

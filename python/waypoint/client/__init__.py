@@ -20,6 +20,7 @@ from .errors import (
     Incomplete,
     Internal,
     Invalid,
+    LaunchEnded,
     LeaseExpired,
     NoCluster,
     NoSuchBatch,
@@ -44,7 +45,7 @@ from .program import Program
 from .tables import Operation, Row, Table
 
 __all__ = [
-    "Client", "Conflict",
+    "Client", "Conflict", "LaunchEnded",
     "Error", "Failure", "Forbidden", "Forgotten", "Incomplete", "Internal", "Invalid",
     "Launch", "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
     "NoSuchPlace", "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem",

@@ -15,6 +15,7 @@ from .outcome import Outcome, parse_outcome
 from .program import ProgramLike, Upload, as_program
 from .results import Reader
 from .route import Route, check_place, deadline_after, refresh_map
+from .senders import Senders
 from .tables import Row, Sessions, Table
 from .values import batch_path, check_name, dump, launch_path, path
 
@@ -45,6 +46,7 @@ class Client:
     ) -> None:
         self._nodes = Nodes(Directory(cluster, token), timeout)
         self._sessions = Sessions(self._nodes)
+        self._senders = Senders(self._nodes)
 
     def __enter__(self) -> Self:
         return self
@@ -129,6 +131,13 @@ class Client:
                 return parse_outcome(progress["outcome"])
             printed_bytes += len(progress["output"].encode())
             route.check_deadline(f"the launch `{id}` of `{batch}`")
+
+    def send(self, batch: str, id: str, value: object) -> None:
+        """Sends a JSON value to a launch's `main`, which gets it from `receive()` exactly once.
+
+        It returns once the message is durable, or raises `LaunchEnded` or `NoSuchLaunch`.
+        """
+        self._senders.send(batch, id, value)
 
     def cancel(self, batch: str, id: str | None = None, *, kill: bool = False) -> None:
         """Raises `Cancelled` in each agent of a batch, or of one launch.

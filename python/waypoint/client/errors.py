@@ -82,6 +82,12 @@ class NoSuchLaunch(Problem):
     code = "no_such_launch"
 
 
+class LaunchEnded(Problem):
+    """The launch's `main` has ended, so it was not sent the message."""
+
+    code = "launch_ended"
+
+
 class Forgotten(Problem):
     """The batch has been forgotten, and its name cannot be used again."""
 

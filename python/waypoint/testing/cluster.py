@@ -80,6 +80,10 @@ class Run:
         except Incomplete as incomplete:
             return incomplete.answer
 
+    def send(self, value: object) -> None:
+        """Sends a value to `main`, which gets it from `receive()`."""
+        self._cluster.client.send(self.batch, self.id, value)
+
     def cancel(self, *, kill: bool = False) -> None:
         self._cluster.client.cancel(self.batch, self.id, kill=kill)
 

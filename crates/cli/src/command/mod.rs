@@ -1,6 +1,7 @@
 //! One file for each command.
 
 mod backup;
+mod send;
 mod batches;
 mod cancel;
 mod check;
@@ -35,6 +36,8 @@ pub enum Command {
     Launch(launch::Launch),
     /// Print the outcomes of a batch's launches
     Results(results::Results),
+    /// Send a value to a launch's `main`, which gets it from `receive()`
+    Send(send::Send),
     /// Show how far each batch has got
     Batches(batches::Batches),
     /// Show where a launch's agents are, their variables, and what each waits for
@@ -85,6 +88,7 @@ impl Command {
             Command::Run(run) => run.run(named),
             Command::Launch(launch) => launch.run(named),
             Command::Results(results) => results.run(named),
+            Command::Send(send) => send.run(named),
             Command::Batches(batches) => batches.run(named),
             Command::Inspect(inspect) => inspect.run(named),
             Command::Stuck(stuck) => stuck.run(named),

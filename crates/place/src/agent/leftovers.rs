@@ -49,7 +49,8 @@ pub enum Origin {
 
 impl Leftover {
     pub(crate) fn parcel(kind: LeftoverKind, agent: AgentId, bytes: Bytes) -> Leftover {
-        Leftover { kind, agent, encoding: Encoding::Parcel, bytes }
+        let encoding = if super::sent::is_json(&bytes) { Encoding::Result } else { Encoding::Parcel };
+        Leftover { kind, agent, encoding, bytes }
     }
 
     pub(crate) fn output(agent: AgentId, text: &str) -> Leftover {

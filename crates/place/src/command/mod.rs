@@ -154,6 +154,8 @@ pub enum Command {
     Kill(Kill),
     Launchers(Box<LauncherCommand>),
     Audit(AuditCommand),
+    /// `Done`, from a home, once the message is in `main`'s mailbox.
+    Send(Box<crate::agent::sent::OwnerMessage>),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the
@@ -240,6 +242,7 @@ impl Command {
         let contents = match self {
             Command::Backup(BackupCommand::Load(load)) => load.size_bytes(),
             Command::Launch(launch) => launch.arguments.len(),
+            Command::Send(message) => message.json.len(),
             Command::Salvage(launches) => KnownLaunch::size_bytes(launches),
             Command::SalvageOutcomes(salvaged) => salvaged.size_bytes(),
             Command::Read { read, .. } => match &**read {

@@ -181,4 +181,9 @@ pub enum Rejection {
     LauncherClosed,
     #[error("the id has been launched with {0}")]
     Conflict(crate::agent::fingerprint::Difference),
+    #[error("the launch's `main` has ended")]
+    LaunchEnded,
+    /// The same as `Busy`, until `main` has received some of its messages.
+    #[error("the mailbox of the launch's `main` is full")]
+    MailboxFull,
 }

@@ -27,6 +27,7 @@ pub const POST: usize = 160;
 pub const PRINTED: usize = 96;
 pub const REPORT: usize = 256;
 pub const RESIDENT: usize = 304;
+pub const SENDER: usize = 48;
 pub const SESSION: usize = 48;
 pub const TABLE_OPERATION: usize = 64;
 pub const TARGET: usize = 80;

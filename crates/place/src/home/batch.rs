@@ -57,6 +57,8 @@ pub struct Batch {
     pub(crate) children_of_running: BTreeMap<Name, Vec<Arc<Failed>>>,
     /// The first few failed children of the launches that have ended.
     pub(crate) children_of_ended: Vec<Arc<Failed>>,
+    /// The number of the last message from outside, for each launch and sender. See `leader/send.rs`.
+    pub(crate) senders: imbl::OrdMap<u128, u64>,
 }
 
 impl Batch {

@@ -210,16 +210,23 @@ impl Launch {
     /// Stops the launch if its agents are deadlocked because one was lost. The lost agent may have been
     /// about to send what the others wait for, and they must not wait for ever without a report.
     ///
-    /// Only another agent of the launch can end a wait that has no timeout, and a machine that waits
-    /// here has no letter in flight. So once every machine is in such a wait, none can ever continue.
+    /// A machine that waits here has no letter in flight. So once every machine is in a wait with no timeout, only
+    /// a message from outside can wake one. `main` may wait for that if the program has joined each such agent.
     pub(super) fn stop_if_deadlocked_by_loss(&mut self, effects: &mut Effects) {
         let all_wait = self.untimed_waiters == self.machines.len() as u64 && self.owed.is_empty();
-        if self.has_lost_an_agent && all_wait {
+        let may_be_awaited = |reason: Cancellation| {
+            let mut reports = self.failures.iter().filter(|it| it.failure.kind == reason.describe().0);
+            reports.any(|report| !self.awaits_owner_without(report.agent))
+        };
+        if self.has_lost_an_agent
+            && all_wait
+            && (self.result.is_some() || may_be_awaited(Cancellation::WaitsForLostAgent))
+        {
             self.cancel(Cancellation::WaitsForLostAgent, effects);
         } else if all_wait && self.result.is_none() {
             // Such a stop runs no handler, so the agent could not tell the others either.
             let reason = Cancellation::WaitsForStoppedAgent;
-            if self.failures.iter().any(|report| report.failure.kind == reason.describe().0) {
+            if may_be_awaited(reason) {
                 self.cancel(reason, effects);
                 // None of the waits could be interrupted.
                 if self.untimed_waiters == self.machines.len() as u64 {

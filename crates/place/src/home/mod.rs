@@ -2,6 +2,7 @@
 //! ids that are claimed there, and its verdicts. When the place retires, its successor takes this over.
 
 mod batch;
+mod sent;
 mod cancel;
 pub mod claims;
 mod coverage;

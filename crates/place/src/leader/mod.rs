@@ -5,6 +5,7 @@
 //! speculative state is always exactly what the committed state will become.
 
 mod admission;
+mod send;
 mod announce;
 mod answers;
 mod arrive;

@@ -190,6 +190,10 @@ pub enum Change {
         to: PlaceId,
         next: Sequence,
     },
+    Send {
+        home: PlaceId,
+        message: Box<crate::agent::sent::OwnerMessage>,
+    },
 }
 
 /// How a leader finds the steady clock if no replica knows it. See `leader/clock.rs`.
@@ -224,6 +228,7 @@ impl Change {
             Change::PutDelta { resident_delta, .. } => resident_delta.size_bytes(),
             Change::KeepState { state, .. } => state.bytes.size_bytes(),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => letter.size_bytes(),
+            Change::Send { message, .. } => message.json.len(),
             Change::Claim { launch, .. } => launch.size_bytes(),
             Change::Launch(claimed) => claimed.launch.size_bytes(),
             Change::SalvageOutcomes { salvaged, .. } => salvaged.size_bytes(),

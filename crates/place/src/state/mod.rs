@@ -4,6 +4,7 @@
 //! uses.
 
 mod backlog;
+mod sent;
 mod backup;
 mod cancellation;
 mod capacity;
@@ -360,6 +361,7 @@ impl State {
             },
             Change::Outcomes(change) => self.apply_copy_change(*change, events),
             Change::Claim { registrar, launch } => self.claim(registrar, launch, events),
+            Change::Send { home, message } => self.take_owner_message(home, *message, events),
             Change::ChooseWitness(place) => self.choose_witness(place, events),
             Change::Salvage { registrar, launches } => self.salvage(registrar, launches, events),
             Change::SalvageOutcomes { home, salvaged } => {

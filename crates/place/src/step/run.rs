@@ -124,7 +124,7 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
         Wait::Over(Wakeup::Messages(_)) => {
             let first =
                 resident.boundaries.last_mut().and_then(|boundary| boundary.inbox.pop_front());
-            machine.resume(first.map_or(Answer::Missing, Answer::Parcel));
+            machine.resume(first.map_or(Answer::Missing, crate::agent::sent::as_answer));
         }
         _ => {}
     }

@@ -3,6 +3,7 @@
 //! and these pin down the ones that somebody did.
 
 mod audits;
+mod sends;
 mod backstop;
 mod boundaries;
 mod bounds;

@@ -96,7 +96,7 @@ impl Payload {
         self.parse_to_depth(2).await
     }
 
-    async fn parse_to_depth<T: DeserializeOwned + Send + 'static>(
+    pub async fn parse_to_depth<T: DeserializeOwned + Send + 'static>(
         &mut self,
         depth: usize,
     ) -> Result<T, Problem> {

@@ -43,6 +43,7 @@ const OWNERS_ROUTES: &[&str] = &[
     "/v1/batches/{batch}/launches",
     "/v1/batches/{batch}/launches/{id}",
     "/v1/batches/{batch}/launches/{id}/cancel",
+    "/v1/batches/{batch}/launches/{id}/messages",
     "/v1/batches/{batch}/launchers",
     "/v1/batches/{batch}/settle",
     "/v1/batches/{batch}/close",

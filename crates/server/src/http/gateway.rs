@@ -209,7 +209,7 @@ impl Call {
                     reply => return Ok(reply),
                 };
                 let lacks_room =
-                    matches!(rejection, Rejection::ShortOfDisk | Rejection::ShortOfMemory);
+                    matches!(rejection, Rejection::ShortOfDisk | Rejection::ShortOfMemory | Rejection::MailboxFull);
                 let problem = rejected(self.directory().name(place), rejection);
                 if problem.code != Code::Busy || (lacks_room && Instant::now() >= patient_until) {
                     return Err(problem);
@@ -342,6 +342,8 @@ pub fn rejected(place: &str, rejection: Rejection) -> Problem {
     let code = match rejection {
         Rejection::Busy => return Problem::new(Code::Busy, format!("{place} is busy")),
         Rejection::ShortOfDisk | Rejection::ShortOfMemory | Rejection::HomeBusy(_) => Code::Busy,
+        Rejection::MailboxFull => Code::Busy,
+        Rejection::LaunchEnded => return Problem::new(Code::LaunchEnded, rejection.to_string()),
         Rejection::NeedsRoom(_) => Code::TooLarge,
         Rejection::HomeSilent(_) | Rejection::SnapshotGone => Code::Unavailable,
         Rejection::NoSuchTable(_) => Code::NoSuchTable,

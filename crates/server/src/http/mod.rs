@@ -10,6 +10,7 @@
 //! stream of lines, so that a home that is down does not delay the others.
 
 mod allowance;
+mod send;
 mod backups;
 mod batch_names;
 mod batches;
@@ -106,6 +107,7 @@ fn routes() -> Vec<Route> {
         routes!(launches::launch),
         routes!(launches::follow),
         routes!(launches::cancel),
+        routes!(send::send),
         routes!(launchers::report),
         routes!(launchers::list),
         routes!(launchers::settle),

@@ -71,6 +71,7 @@ impl Convert for v10::home::batch::Batch {
 
     fn convert(self) -> Batch {
         let mut batch = Batch {
+            senders: Default::default(),
             running: self.running.convert(),
             programs: self.programs,
             programs_of_failures: self.programs_of_failures,

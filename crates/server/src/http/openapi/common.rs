@@ -10,7 +10,7 @@ use waypoint_api::{
 use crate::http::body::JSON;
 
 const INTRODUCTION: &str = "Every node serves the whole API. Every request may be repeated, at any \
-    node, except a table write without `once`. An unknown field in a request is an error. Responses \
+    node, except a table write or a message without `once`. An unknown field in a request is an error. Responses \
     may gain fields within `/v1`, but never lose or change one. Lengths of names are in bytes, and \
     an integer is written without a point.";
 

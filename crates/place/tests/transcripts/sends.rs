@@ -1,0 +1,75 @@
+//! Messages from outside.
+
+use serde_json::json;
+use waypoint_place::{Command, LaunchKey, Limits, OwnerMessage, Rejection, Reply};
+
+use crate::world::{B, HOME, World, failures, result, the_launch};
+
+fn message(number: u64, json: &'static str) -> Command {
+    let (launch, sender) = (the_launch(), "clerk".into());
+    Command::Send(Box::new(OwnerMessage { launch, sender, number, json: json.into() }))
+}
+
+#[test]
+fn repeats_arrive_once_and_succeed_even_after_the_message_has_ended_the_launch() {
+    let mut world = World::new();
+    world.launch(Limits::default(), "def main(): return [receive() for _ in range(3)]");
+    for (number, json) in [(1, r#"{"price":19.90}"#), (2, "null"), (3, r#""WPP""#)] {
+        assert_eq!(world.ask(HOME, message(number, json)), Reply::Done);
+        world.fail_over(HOME);
+        world.pass(1.0);
+        assert_eq!(world.ask(HOME, message(number, json)), Reply::Done);
+    }
+    assert_eq!(world.finish().result, Ok(r#"[{"price":19.90},null,"WPP"]"#.to_owned()));
+    assert_eq!(world.ask(HOME, message(2, "null")), Reply::Rejected(Rejection::Superseded));
+    assert_eq!(world.ask(HOME, message(4, "4")), Reply::Rejected(Rejection::LaunchEnded));
+    let Command::Send(mut stray) = message(1, "1") else { panic!() };
+    stray.launch = LaunchKey { id: "other".into(), ..the_launch() };
+    assert_eq!(world.ask(HOME, Command::Send(stray)), Reply::Rejected(Rejection::NoSuchLaunch));
+}
+
+#[test]
+fn a_successor_knows_what_the_retired_home_was_sent() {
+    let mut world = World::new();
+    world.launch(Limits::default(), "def main(): return [receive(), receive()]");
+    assert_eq!(world.ask(HOME, message(1, "1")), Reply::Done);
+    world.pass(1.0);
+    world.retire(HOME, B);
+    assert_eq!(world.ask(HOME, message(1, "1")), Reply::Done);
+    assert_eq!(world.ask(HOME, message(2, "2")), Reply::Done);
+    assert_eq!(result(&world.finish()), json!([1, 2]));
+}
+
+#[test]
+fn a_full_mailbox_makes_the_owner_wait_and_unread_messages_are_left_over() {
+    let mut world = World::new();
+    let source = "def main():\n    sleep(5)\n    receive()\n    sleep(5)\n    raise KeyError";
+    world.launch(Limits { mailbox: 2, ..Limits::default() }, source);
+    assert_eq!(world.ask(HOME, message(1, "1")), Reply::Done);
+    assert_eq!(world.ask(HOME, message(2, "2")), Reply::Done);
+    assert_eq!(world.ask(HOME, message(3, "3")), Reply::Rejected(Rejection::MailboxFull));
+    world.pass(7.0);
+    assert_eq!(world.ask(HOME, message(3, "3")), Reply::Done);
+    let outcome = world.finish();
+    assert_eq!((failures(&outcome), outcome.dead_letters), (vec!["KeyError"], 2));
+}
+
+#[test]
+fn main_may_wait_for_its_owner_once_it_has_joined_a_child_that_was_stopped() {
+    let mut world = World::new();
+    let source = "
+import os
+def child():
+    os.fork()
+def main():
+    try:
+        spawn(child).join()
+    except AgentFailed:
+        return receive()
+";
+    world.launch(Limits::default(), source);
+    world.pass(10.0);
+    assert_eq!(world.ask(HOME, message(1, "true")), Reply::Done);
+    let outcome = world.finish();
+    assert_eq!((result(&outcome), failures(&outcome)), (json!(true), vec!["Unsupported"]));
+}
