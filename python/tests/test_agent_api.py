@@ -11,7 +11,8 @@ from support import ROOT
 import waypoint
 from waypoint.client import Program
 
-REAL = ast.parse((ROOT / "crates/machine/src/agent/waypoint.py").read_text())
+PARTS = [ROOT / "crates/machine/src/agent" / name for name in ("waypoint.py", "outside.py")]
+REAL = ast.parse("".join(part.read_text() for part in PARTS))
 TYPED = ast.parse(inspect.getsource(waypoint))
 FUNCTIONS = [name for name in waypoint.__all__ if name.islower()]
 

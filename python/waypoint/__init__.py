@@ -14,7 +14,7 @@ from collections import abc as _abc
 
 __all__ = [
     "AgentFailed", "Cancelled", "Deadlock", "Gone", "Handle", "Moved", "NoSuchResource",
-    "Reference", "Refusal",
+    "InDoubt", "Reference", "Refusal", "Response",
     "Refused", "Table", "agent", "copy", "go", "here", "me", "move", "now", "places", "randbytes",
     "random", "rebind", "receive", "ref", "resource", "send", "sleep", "sleep_until", "spawn",
     "travel",
@@ -24,6 +24,9 @@ _Value = _typing.TypeVar("_Value")
 _Result = _typing.TypeVar("_Result", covariant=True)
 _Arguments = _typing.TypeVarTuple("_Arguments")
 _Reason = _typing.Literal["full", "retired", "unknown", "too_large"]
+_Fields = _abc.Mapping[str, object] | _abc.Sequence[tuple[str, object]] | None
+_Headers = _abc.Mapping[str, str] | None
+_ABSENT = object()
 
 
 def _only_in_an_agent(name: str) -> RuntimeError:
@@ -236,23 +239,100 @@ class NoSuchResource(Exception):
     """Raised when the place has no resource of that name."""
 
 
-class Table:
-    """A durable, ordered table from `str` keys to JSON values, which are copied in and out."""
+class InDoubt(Exception):
+    """Raised by a call that must not be repeated, if it may or may not have had its effect."""
 
-    def get(self, key: str, default: _typing.Any = None) -> _typing.Any:
-        """The value of `key`, or `default` if there is no such row."""
+
+class Response:
+    """What an HTTP service has answered. Any status is an answer."""
+
+    status: int
+    headers: dict[str, str]
+    """Its keys are in lower case, and it finds them in any case."""
+    content: bytes
+
+    @property
+    def text(self) -> str:
+        """The content, decoded by the charset that it names, or else as UTF-8."""
+        raise _only_in_an_agent("Response.text")
+
+    def json(self) -> _typing.Any:
+        """The content, read as JSON."""
+        raise _only_in_an_agent("Response.json")
+
+
+class Table:
+    """A durable, ordered table from `str` keys to JSON values, which are copied in and out.
+
+    The same handle serves a name that the operator has bound to something outside the cluster.
+    Every call on that is a wait.
+    """
+
+    def get(
+        self,
+        key: str,
+        default: _typing.Any = None,
+        params: _Fields = None,
+        headers: _Headers = None,
+        timeout: float | None = None,
+    ) -> _typing.Any:
+        """The value of `key`, or `default` if there is no such row. For a service, a `GET`."""
         raise _only_in_an_agent("Table.get")
 
-    def put(self, key: str, value: object) -> None:
-        """Sets the value of `key`. It must be something that `json.dumps` takes."""
+    def put(
+        self,
+        key: str,
+        value: object = _ABSENT,
+        json: object = None,
+        data: _Fields | str | bytes = None,
+        params: _Fields = None,
+        headers: _Headers = None,
+        timeout: float | None = None,
+    ) -> _typing.Any:
+        """Sets the value of `key` to something that `json.dumps` takes. For a service, a `PUT`."""
         raise _only_in_an_agent("Table.put")
+
+    def post(
+        self,
+        path: str,
+        data: _Fields | str | bytes = None,
+        json: object = None,
+        params: _Fields = None,
+        headers: _Headers = None,
+        timeout: float | None = None,
+    ) -> Response:
+        """Sends a `POST` to a service: at most once, or until it is answered if that is idempotent.
+
+        Raises `InDoubt` if its outcome cannot be known.
+        """
+        raise _only_in_an_agent("Table.post")
+
+    def patch(
+        self,
+        path: str,
+        data: _Fields | str | bytes = None,
+        json: object = None,
+        params: _Fields = None,
+        headers: _Headers = None,
+        timeout: float | None = None,
+    ) -> Response:
+        """Like `post`, for a `PATCH`."""
+        raise _only_in_an_agent("Table.patch")
 
     def add(self, key: str, n: float) -> _typing.Any:
         """Adds `n` to the row, which counts from 0, and returns the sum."""
         raise _only_in_an_agent("Table.add")
 
-    def delete(self, key: str) -> None:
-        """Deletes the row, if there is one."""
+    def delete(
+        self,
+        key: str,
+        json: object = None,
+        data: _Fields | str | bytes = None,
+        params: _Fields = None,
+        headers: _Headers = None,
+        timeout: float | None = None,
+    ) -> _typing.Any:
+        """Deletes the row, if there is one. For a service, a `DELETE`."""
         raise _only_in_an_agent("Table.delete")
 
     def scan(

@@ -161,6 +161,9 @@ pub struct Wait {
     pub cause: Cause,
     /// The place that it waits for, if any.
     pub towards: Option<String>,
+    /// The HTTP service or the database of that place that it waits for, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resource: Option<String>,
     /// How long it has waited, if that is known.
     pub seconds: Option<f64>,
     /// The same as a time, in seconds since 1970.

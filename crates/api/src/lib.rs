@@ -2,6 +2,7 @@
 //! and their checks, so the client can refuse bad input before it sends any.
 
 mod backup;
+mod resource;
 mod send;
 mod cursors;
 mod founding;
@@ -52,6 +53,7 @@ pub use outcome::{
 };
 pub use overview::{NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Sample};
 pub use problem::{Code, Problem, Refusal};
+pub use resource::{Binding, BoundResource, BoundResources};
 pub use retire::{Retire, Retirement};
 pub use send::{Message, SendOnce};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};

@@ -13,6 +13,7 @@
 //! The other modules implement the calls themselves.
 
 mod backup;
+mod resource;
 mod send;
 mod batch;
 mod console;

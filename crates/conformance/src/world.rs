@@ -197,6 +197,9 @@ impl World {
             Request::RemoteTable { place, name, operation } => {
                 Wait::Answered(self.table(&place, &name, operation))
             }
+            Request::Outside { name, .. } => {
+                Wait::Answered(Answer::Error(waypoint_machine::Problem::NoSuchResource, name))
+            }
             immediate => {
                 machine.resume(self.answer(place, me, immediate));
                 return true;
@@ -221,6 +224,7 @@ impl World {
 
     fn answer(&mut self, place: &str, me: Bytes, request: Request) -> Answer {
         match request {
+            Request::IsBound { .. } => Answer::Missing,
             Request::Here => Answer::Text(place.to_owned()),
             Request::Places => Answer::Json(format!("{PLACES:?}")),
             Request::Now | Request::SteadyClock => Answer::Number(0.0),

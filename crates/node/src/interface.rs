@@ -74,6 +74,8 @@ pub enum Output {
         id: RequestId,
         response: Response,
     },
+    /// Make an attempt on a resource outside the cluster, and report on it by a [`Request::Command`].
+    Exchange(Box<waypoint_place::Exchange>),
 }
 
 /// A request from the host. Each variant's comment names the [`Response`] that answers it.

@@ -50,6 +50,8 @@
 //!   nobody knows where the agents are.
 //! - `command/view.rs`, `inspect/`: The queries and answers for `inspect`, `stuck` and `batches`, computed a bounded
 //!   part at a time.
+//! - `outside/`, `agent/outside.rs`, `step/outside.rs`, `state/outside.rs`, `leader/outside/`: Calls on HTTP services
+//!   and databases. `leader/outside/mod.rs` has the protocol. `leader/send.rs` has that of messages from outside.
 //! - `legacy/`: The first release's state and records, and their conversion into today's. `tests/released/` has that
 //!   release's data.
 //! - `agent/trail.rs`, `agent/trace.rs`: The last few places that an agent visited, for its failure report; and the
@@ -73,6 +75,7 @@
 //!   that. `leader/salvage.rs` decides how much fits.
 
 mod agent;
+pub mod outside;
 mod command;
 mod common;
 mod handoff;
@@ -108,6 +111,7 @@ pub use command::{
     ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,
     Rejection, Reply, Results, RowCursor, Ticket,
 };
+pub use command::{OutsideCommand, OutsideReply, ResourceStatus};
 pub use command::{Revision, SaveCommand, Saving};
 pub use common::backstop::{Backstop, Fault, unmetered_time};
 pub use common::delta::{common_prefix, common_suffix};
@@ -117,6 +121,7 @@ pub use common::ledger::Usage;
 pub use common::version::{Options, SUPPORTED_VERSIONS, VERSION};
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
+pub use host::exchange::{Exchange, Task};
 pub use host::long::{Step, Stepped};
 pub use host::{
     Context, Counters, FreeDisk, Headroom, MapFreshness, Output, Proposal, Room, Uptime, Uptimes,

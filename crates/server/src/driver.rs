@@ -105,6 +105,7 @@ fn hand_in(done: JobDone, inbox: Arc<Inbox>) {
 
 pub struct Driver {
     pub node: Node,
+    pub handle: crate::handle::NodeHandle,
     pub cluster: Cluster,
     pub data_path: PathBuf,
     pub clock: Clock,
@@ -300,6 +301,7 @@ impl Driver {
                     );
                     process::restart([])
                 }
+                Output::Exchange(it) => self.handle.exchanges().start(self.handle.clone(), it),
                 Output::Removed => self.removed.notify_one(),
                 Output::OutOfReach { detoured, silent } => {
                     logging::tell_of_reach(self.node.map(), detoured, silent)

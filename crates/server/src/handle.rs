@@ -39,6 +39,7 @@ pub struct Parts {
     pub data_path: PathBuf,
     pub release: String,
     pub cores: usize,
+    pub exchanges: Arc<crate::outside::Exchanges>,
 }
 
 struct Shared {
@@ -104,6 +105,10 @@ impl NodeHandle {
 
     pub fn cores(&self) -> usize {
         self.shared.parts.cores
+    }
+
+    pub(crate) fn exchanges(&self) -> &Arc<crate::outside::Exchanges> {
+        &self.shared.parts.exchanges
     }
 
     pub fn release(&self) -> &str {

@@ -45,6 +45,7 @@
 //!   builds into the binary. `main.js` chooses a page, `feed.js` polls the API, and `dom.js` draws.
 
 mod backstop;
+mod outside;
 mod clock;
 mod configuration;
 mod data_directory;

@@ -99,6 +99,7 @@ async fn run(
         let _ = stopped.send(());
     })?;
 
+    let exchanges = Arc::clone(handle.exchanges());
     let api = tokio::spawn(async move {
         if may_have_grown && handle.map().nodes.len() == 1 {
             tokio::time::sleep(WAIT_FOR_UNKNOWN_PEERS).await;
@@ -110,6 +111,7 @@ async fn run(
         () = removed.notified() => (Input::Stop, Err(StartError::Removed(id).into())),
     };
     tracing::info!(event = "stopping", node = name, "handing over the places that it leads");
+    exchanges.drain().await;
     // The network keeps running meanwhile, because the node needs it to transfer its leaderships.
     inbox.push(input);
     let _ = has_stopped.await;
@@ -169,6 +171,7 @@ fn assemble(
         transport: Arc::clone(&transport),
         data_path: data.path().to_owned(),
         release: release.to_owned(),
+        exchanges: Arc::new(crate::outside::Exchanges::new(cores)),
         cores,
     });
     let (steps_max, spare_steps) =
@@ -181,6 +184,7 @@ fn assemble(
     let driver = Driver {
         keepalive: Keepalive::new(settings.ping_interval, ping),
         removed: Arc::default(),
+        handle: handle.clone(),
         maps,
         is_map_confirmed: confirmation,
         node,

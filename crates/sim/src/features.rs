@@ -91,6 +91,11 @@ pub struct Features {
     /// An operator takes a backup during the storm, and restores it on other nodes.
     #[arg(long, conflicts_with_all = ["losses", "overlapping_commands"])]
     pub backups: bool,
+    // It checks that nothing outside the cluster happens twice (journal/decisions/221-outside-calls.md). It is off to
+    // keep plain seeds as they are. Use it after a change to messages from outside, or to calls on resources.
+    /// Adds launches that are sent messages from outside, and that call services and databases.
+    #[arg(long, conflicts_with_all = ["losses", "overlapping_commands"])]
+    pub outside: bool,
 
     // It checks that a full disk loses nothing. In journal/decisions/25-segments.md, 150 of 600 seeds filled
     // disks, with no violation. It is off to keep plain seeds as they are. Use it after a change to
@@ -183,6 +188,7 @@ impl Features {
         scenario.workloads.extend(self.tellers.then_some(workloads::TELLERS));
         scenario.workloads.extend(self.credits.then(|| workloads::short_of_credit(self.losses)));
         scenario.takes_a_backup = self.backups;
+        scenario.uses_outside = self.outside;
         scenario.workloads.extend([workloads::BORROWERS; 3].iter().filter(|_| self.unwinding));
         scenario.allows_known_issues = self.known_issues;
         if self.timed {

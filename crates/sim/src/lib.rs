@@ -51,6 +51,7 @@ mod hung_disks;
 mod idle;
 #[cfg(test)]
 mod membership;
+mod outside;
 mod programs;
 mod random;
 #[cfg(test)]

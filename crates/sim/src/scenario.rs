@@ -46,6 +46,7 @@ pub struct Scenario {
     /// Whether operators inspect the places throughout the run, and some launches are traced.
     pub is_watched: bool,
     pub takes_a_backup: bool,
+    pub uses_outside: bool,
     pub allows_known_issues: bool,
     /// How many faults may be under way at once.
     pub saboteurs: u64,
@@ -81,6 +82,7 @@ impl Scenario {
             planned_stops_seed: None,
             is_watched: false,
             takes_a_backup: false,
+            uses_outside: false,
             allows_known_issues: false,
             lasting_cuts_seed: None,
             place_names: place_names(&map),

@@ -81,6 +81,7 @@ async fn work(sim: &Sim, ledger: &Ledger) -> Checked {
     let operators = try_join(clients::retire_places(sim), clients::change_members(sim));
     let operators = try_join(operators, clients::inspect_throughout(sim, ledger, &orders));
     let operators = try_join(operators, clients::back_up_and_restore(sim, ledger, &orders));
+    let owners = try_join(owners, crate::outside::use_outside(sim));
     try_join4(owners, table_clients, batches, operators).await.map(drop)
 }
 

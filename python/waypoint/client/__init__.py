@@ -30,6 +30,7 @@ from .errors import (
     PlaceLost,
     PlaceRetired,
     Problem,
+    ResourceUnusable,
     SessionExpired,
     StaleCursor,
     StillRunning,
@@ -45,7 +46,7 @@ from .program import Program
 from .tables import Operation, Row, Table
 
 __all__ = [
-    "Client", "Conflict", "LaunchEnded",
+    "Client", "Conflict", "LaunchEnded", "ResourceUnusable",
     "Error", "Failure", "Forbidden", "Forgotten", "Incomplete", "Internal", "Invalid",
     "Launch", "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
     "NoSuchPlace", "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem",

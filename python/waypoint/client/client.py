@@ -175,6 +175,25 @@ class Client:
         """Every place's rows. Those of one place are one consistent, current view."""
         return tables.dump_everywhere(self._sessions, table)
 
+    # Outside resources
+
+    def bind(self, name: str, place: str, *, check: bool = True, **binding: object) -> None:
+        """Binds a name at a place. It takes the fields of a line of `waypoint resource bind`.
+
+        With `check`, it raises `ResourceUnusable` unless a node can use the resource now.
+        """
+        target = path("places", place, "resources", name) + ("" if check else "?check=false")
+        route = Route(self._nodes, check_place(self._nodes, place))
+        route.call(Request("PUT", target, dump(binding)))
+
+    def unbind(self, name: str, place: str) -> None:
+        """Calls that wait for the resource then raise `NoSuchResource`, or `InDoubt`."""
+        self._call("DELETE", path("places", place, "resources", name))
+
+    def resources(self) -> list[dict[str, Any]]:
+        """What `waypoint resource list` prints. Raises `Incomplete` if a place does not answer."""
+        return list(status.look(self._nodes, "/v1/resources")["resources"])
+
     # The cluster
 
     def places(self) -> list[str]:

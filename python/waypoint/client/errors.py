@@ -88,6 +88,12 @@ class LaunchEnded(Problem):
     code = "launch_ended"
 
 
+class ResourceUnusable(Problem):
+    """A node cannot use the service or the database, so it was not bound."""
+
+    code = "resource_unusable"
+
+
 class Forgotten(Problem):
     """The batch has been forgotten, and its name cannot be used again."""
 

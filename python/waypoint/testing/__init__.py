@@ -3,5 +3,6 @@
 from .binary import NoBinary
 from .cluster import Cluster, Run
 from .nodes import Node
+from .service import Service, ServiceRequest
 
-__all__ = ["Cluster", "NoBinary", "Node", "Run"]
+__all__ = ["Cluster", "NoBinary", "Node", "Run", "Service", "ServiceRequest"]

@@ -23,6 +23,7 @@ from waypoint.client.program import ProgramLike
 from .binary import find_binary
 from .nodes import Node
 from .ports import claim_ports
+from .service import Handler, Service
 from .sweeper import Sweeper
 
 CAPACITY = 100_000
@@ -169,6 +170,17 @@ class Cluster:
         id = f"run-{next(self._ids)}{fork}"
         self.client.launch(program, BATCH, [(id, place, args)], limits=limits)
         return Run(self, id)
+
+    def service(self, name: str, handler: Handler | None = None, **binding: object) -> Service:
+        """Starts a stand-in HTTP service, and binds `name` to it at every place.
+
+        `binding` has further fields for `Client.bind`, such as `idempotent=True`.
+        """
+        service = Service(handler)
+        self._resources.callback(service.close)
+        for place in self.places:
+            self.client.bind(name, place, check=False, http=service.url, **binding)
+        return service
 
     def make_full(self, place: str) -> Undo:
         """Makes it refuse every arrival, until `make_room` or the end of a `with` block."""

@@ -1,6 +1,7 @@
 //! One file for each command.
 
 mod backup;
+mod resource;
 mod send;
 mod batches;
 mod cancel;
@@ -53,6 +54,9 @@ pub enum Command {
     /// Create, load and dump the places' tables
     #[command(subcommand)]
     Table(table::Table),
+    /// Bind names to HTTP services and databases, for agents to use
+    #[command(subcommand)]
+    Resource(resource::Resource),
     /// Make or restore a cluster, and start and stop its nodes on this machine
     #[command(subcommand)]
     Cluster(cluster::Cluster),
@@ -96,6 +100,7 @@ impl Command {
             Command::Close(close) => close.run(named),
             Command::Forget(forget) => forget.run(named),
             Command::Table(table) => table.run(named),
+            Command::Resource(resource) => resource.run(named),
             Command::Cluster(cluster) => cluster.run(named),
             Command::Backup(backup) => backup.run(named),
             Command::Serve(serve) => serve.run(),

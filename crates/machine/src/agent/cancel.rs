@@ -18,6 +18,8 @@ impl Request {
         match self {
             Go { .. } | Sleep { .. } | Receive { .. } | Join { .. } => true,
             SleepUntil { .. } | Call { .. } | TakeCall | RemoteTable { .. } => true,
+            Outside { .. } => true,
+            IsBound { .. } => false,
             Here | Places | Now | SteadyClock | Random { .. } | Table { .. } => false,
             NewHandle | Spawn { .. } | Send { .. } | Reply { .. } => false,
         }

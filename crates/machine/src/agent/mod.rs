@@ -5,6 +5,7 @@
 //! say, and until it says so nothing has changed.
 
 mod cancel;
+mod outside;
 mod changes;
 mod clause;
 mod departure;
@@ -27,6 +28,7 @@ use bytes::Bytes;
 pub use clause::{Clause, Tags};
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
+pub use outside::{HttpRequest, OutsideRequest};
 pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};
 pub use request::{
     Answer, Ending, Problem, ROW_BYTES_MAX, RefusalReason, Request, TableOperation, add_json,

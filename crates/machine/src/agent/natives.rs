@@ -76,10 +76,12 @@ pub const NATIVES: &[Native] = &[
     Native::function("agent.end_with_json", end_with_json),
     Native::function("agent.end_with_text", end_with_text),
     Native::function("agent.fail", report::fail),
+    super::outside::IS_BOUND,
+    super::outside::HTTP,
 ];
 
 impl Machine {
-    fn request(&mut self, request: Request) -> Result<Value> {
+    pub(super) fn request(&mut self, request: Request) -> Result<Value> {
         use Request::{Here, Now, Random, Sleep, SteadyClock};
         // CPython has these at a top level, so the program must not take their absence for an answer.
         if self.at_top_level()
@@ -120,20 +122,20 @@ impl Machine {
         self.heap.note_fork(&handle)
     }
 
-    fn bytes(&self, value: Value) -> Result<Bytes> {
+    pub(super) fn bytes(&self, value: Value) -> Result<Bytes> {
         match self.heap.object(value)? {
             Some(Object::Bytes(bytes)) => Ok(bytes.clone()),
             _ => Err(self.heap.expected("bytes", value)),
         }
     }
 
-    fn string(&self, value: Value) -> Result<String> {
+    pub(super) fn string(&self, value: Value) -> Result<String> {
         let text = self.heap.str(&value)?;
         self.heap.charge_bytes(text.len())?;
         Ok(text.to_owned())
     }
 
-    fn seconds(&mut self, value: Value) -> Result<f64> {
+    pub(super) fn seconds(&mut self, value: Value) -> Result<f64> {
         let seconds = self.real(value)?;
         if seconds.is_nan() || seconds < 0.0 {
             return Err(value_error("a time to wait must be a number of seconds, 0 or more"));

@@ -34,6 +34,8 @@ pub enum Request {
     Send { to: Bytes, message: Bytes },
     /// `Done`. A server has this for the caller of the call that it last took.
     Reply { reply: Bytes },
+    /// `Done` if the name is bound here to something outside the cluster, and otherwise `Missing`.
+    IsBound { name: String },
 
     // The rest are waits: each ends a step.
     /// `Refused` here. Or `Arrived` there, and `Departed` here if a caller stays behind.
@@ -53,6 +55,8 @@ pub enum Request {
     TakeCall,
     /// A call on a table of any place, by a `resource` handle.
     RemoteTable { place: String, name: String, operation: TableOperation },
+    /// A call on what the name is bound to at that place, or else at this one.
+    Outside { place: Option<String>, name: String, request: Box<super::OutsideRequest> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

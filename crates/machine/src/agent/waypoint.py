@@ -22,6 +22,7 @@ _new_handle = _native("agent.new_handle")
 _enter = _native("agent.enter")
 _start_server = _native("agent.serve")
 
+_ABSENT = object()
 _BACKOFF_FIRST_SECONDS = 0.02
 _BACKOFF_LONGEST_SECONDS = 2.0
 
@@ -247,6 +248,7 @@ class Table:
     """A durable, ordered table: a given place's, or with no place that of wherever the agent is."""
 
     __hash_fields__ = ("_place", "_name")
+    _decimals = False
 
     def __init__(self, place, name):
         if not isinstance(name, str):
@@ -254,20 +256,38 @@ class Table:
         self._place = place
         self._name = name
 
-    def get(self, key, default=None):
-        value = _table(self._place, self._name, "get", key)
-        return default if value is _EXHAUSTED else value
+    def get(self, key, default=None, params=None, headers=None, timeout=None):
+        try:
+            value = _table(self._place, self._name, "get", key)
+            return default if value is _EXHAUSTED else value
+        except TypeError:
+            if not _is_outside(self):
+                raise
+        return _http(self, "GET", key, params or default, headers, timeout)
 
-    def put(self, key, value):
+    def put(self, key, value=_ABSENT, json=None, data=None, params=None, headers=None, timeout=None):
+        if value is _ABSENT:
+            return _http(self, "PUT", key, params, headers, timeout, json, data)
         _table(self._place, self._name, "put", key, value)
+
+    def post(self, path, data=None, json=None, params=None, headers=None, timeout=None):
+        return _http(self, "POST", path, params, headers, timeout, json, data)
+
+    def patch(self, path, data=None, json=None, params=None, headers=None, timeout=None):
+        return _http(self, "PATCH", path, params, headers, timeout, json, data)
 
     def add(self, key, n):
         if not isinstance(n, (int, float)):
             raise TypeError(f"only a number can be added, not '{type(n).__name__}'")
         return _table(self._place, self._name, "add", key, n + 0)
 
-    def delete(self, key):
-        _table(self._place, self._name, "delete", key)
+    def delete(self, key, json=None, data=None, params=None, headers=None, timeout=None):
+        try:
+            return _table(self._place, self._name, "delete", key)
+        except TypeError:
+            if not _is_outside(self):
+                raise
+        return _http(self, "DELETE", key, params, headers, timeout, json, data)
 
     def scan(self, prefix="", after=None, limit=None):
         rows = _table(self._place, self._name, "scan", prefix, after, limit)
@@ -285,15 +305,24 @@ class Table:
 class _DecimalTable(Table):
     """Its numbers with a fraction or an exponent are instances of `Decimal`."""
 
+    _decimals = True
+
     def __init__(self, place, name):
         super().__init__(place, name)
         _import("decimal")
 
-    def get(self, key, default=None):
-        value = _table(self._place, self._name, "get", key)
-        return default if value is _EXHAUSTED else _with_decimals(value)
+    def get(self, key, default=None, params=None, headers=None, timeout=None):
+        try:
+            value = _table(self._place, self._name, "get", key)
+            return default if value is _EXHAUSTED else _with_decimals(value)
+        except TypeError:
+            if not _is_outside(self):
+                raise
+        return _http(self, "GET", key, params or default, headers, timeout)
 
-    def put(self, key, value):
+    def put(self, key, value=_ABSENT, json=None, data=None, params=None, headers=None, timeout=None):
+        if value is _ABSENT:
+            return _http(self, "PUT", key, params, headers, timeout, json, data)
         super().put(key, _json_data(value, _decimal_as_number))
 
     def add(self, key, n):
@@ -319,5 +348,7 @@ def rebind(name, decimals=False):
 
 
 def resource(name, decimals=False):
+    if _is_outside(Table(None, name)):
+        return _Outside(here(), name, decimals)
     _table(None, name, "check")
     return (_DecimalTable if decimals else Table)(here(), name)

@@ -209,6 +209,7 @@ impl Node {
             Output::WriteInBackground(write) => _ = self.writer.write(write),
             Output::AwaitSync(ready) => self.scheduler.await_sync(id, ready, &mut self.writer),
             Output::Job(work) => self.outputs.start_job(work),
+            Output::Exchange(exchange) => self.outputs.push(interface::Output::Exchange(exchange)),
             Output::Park(hash, from, item) => self.park(hash, from, *item),
             Output::ConfirmMap => self.freshness.want_confirmation(self.now.moment),
             Output::WantPermit(permit) => self.scheduler.want_permit(id, permit),

@@ -143,6 +143,7 @@ pub enum Output {
     WantPermit(Permit),
     ReturnPermit(Permit),
     Event(Event),
+    Exchange(Box<waypoint_place::Exchange>),
 }
 
 /// Work that only a few of a node's replicas may do at a time.

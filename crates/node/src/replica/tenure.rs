@@ -194,6 +194,7 @@ impl Tenure {
                     continue;
                 }
                 FromPlace::Run(step) => Output::Job(Work::Step(outputs.group, step)),
+                FromPlace::Exchange(exchange) => Output::Exchange(exchange),
                 FromPlace::ConfirmMap => Output::ConfirmMap,
                 FromPlace::Broadcast(hint) => Output::Broadcast(hint),
                 FromPlace::Hopped(time) => Output::Event(Event::Hopped(time)),

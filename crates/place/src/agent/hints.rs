@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agent::cancellation::{Cancellation, Target};
 use crate::agent::resident::Resident;
-use crate::ids::{Moment, Stamp};
+use crate::ids::{AgentId, LaunchKey, Moment, Stamp};
 
 const HINT_LIFETIME: Duration = Duration::from_secs(5);
 pub const HINTS_MAX: usize = 4096;
@@ -36,7 +36,11 @@ impl Hints {
     }
 
     pub(crate) fn cancellation_of(&self, resident: &Resident) -> Option<Cancellation> {
-        Target::find(&self.cancellations, &resident.terms.launch, resident.innermost()).copied()
+        self.cancellation_of_agent(&resident.terms.launch, resident.innermost())
+    }
+
+    pub(crate) fn cancellation_of_agent(&self, launch: &LaunchKey, agent: Option<AgentId>) -> Option<Cancellation> {
+        Target::find(&self.cancellations, launch, agent).copied()
     }
 
     pub fn expire(&mut self, now: Moment) {

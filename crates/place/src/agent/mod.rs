@@ -1,6 +1,7 @@
 //! Agents and launches as data: what is asked for, stored, posted home and reported.
 
 pub mod cancellation;
+pub mod outside;
 pub mod sent;
 pub mod credit;
 pub mod fingerprint;

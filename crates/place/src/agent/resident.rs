@@ -83,6 +83,7 @@ pub struct Boundary {
     pub inbox: VecDeque<Bytes>,
     /// The cancellation for which `Cancelled` has been raised in it, or after which a server was born.
     pub cancellation: Option<Cancellation>,
+    pub outside_calls: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,6 +111,8 @@ pub enum Wait {
     Home { home: PlaceId },
     /// The machine waits for exactly one letter from the place of a remote table.
     Table { place: PlaceId },
+    /// The machine waits for exactly one answer from the place that calls a resource outside the cluster.
+    Outside(Box<super::outside::OutsideWait>),
 }
 
 /// A wait that ends at a set time.
@@ -175,6 +178,7 @@ impl Boundary {
             trail: Trail::default(),
             children: 0,
             inbox: VecDeque::new(),
+            outside_calls: 0,
             cancellation: None,
         }
     }
@@ -192,7 +196,7 @@ impl Wakeup {
 
 pub fn answer_bytes(answer: &Answer) -> usize {
     match answer {
-        Answer::Parcel(parcel) => parcel.len(),
+        Answer::Parcel(bytes) | Answer::Bytes(bytes) => bytes.len(),
         Answer::Failed(text, parting) => text.len() + parting.len(),
         Answer::Json(text) | Answer::Error(_, text) => text.len(),
         _ => 0,
@@ -261,6 +265,7 @@ impl Resident {
     pub fn size_bytes(&self) -> usize {
         let traveller = match &self.wait {
             Wait::Hop { traveller: Some(image), .. } => image.len(),
+            Wait::Outside(wait) => wait.call.as_ref().map_or(0, |call| call.size_bytes()),
             _ => 0,
         };
         let inboxes = self.boundaries.iter().flat_map(|boundary| &boundary.inbox);

@@ -2,6 +2,7 @@
 //! repeat.
 
 mod audit;
+mod outside;
 mod backup;
 mod loss_recovery;
 mod occupancy;
@@ -26,6 +27,7 @@ pub use audit::{AuditCommand, Decided};
 pub use backup::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
+pub use outside::{OutsideCommand, OutsideReply, ResourceStatus};
 pub use reply::{Rejection, Reply, Results};
 pub use salvage::{Found, Printed, Salvaged, SalvagedLeftovers, Trust};
 pub use saving::{Revision, SaveCommand, Saving};
@@ -156,6 +158,7 @@ pub enum Command {
     Audit(AuditCommand),
     /// `Done`, from a home, once the message is in `main`'s mailbox.
     Send(Box<crate::agent::sent::OwnerMessage>),
+    Outside(Box<OutsideCommand>),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the
@@ -242,6 +245,7 @@ impl Command {
         let contents = match self {
             Command::Backup(BackupCommand::Load(load)) => load.size_bytes(),
             Command::Launch(launch) => launch.arguments.len(),
+            Command::Outside(command) => command.size_bytes(),
             Command::Send(message) => message.json.len(),
             Command::Salvage(launches) => KnownLaunch::size_bytes(launches),
             Command::SalvageOutcomes(salvaged) => salvaged.size_bytes(),

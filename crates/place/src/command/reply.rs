@@ -52,6 +52,7 @@ pub enum Reply {
     Unheard(Vec<PlaceId>),
     Backup(super::BackupReply),
     Decided(Vec<super::Decided>),
+    Outside(super::OutsideReply),
 }
 
 impl Reply {

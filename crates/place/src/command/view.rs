@@ -158,7 +158,7 @@ pub enum Bookmark {
 
 /// A wait that is in progress. Its times are durations, because places need not agree on the time of
 /// day.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Waited {
     pub cause: Cause,
     pub towards: Option<PlaceId>,
@@ -167,6 +167,8 @@ pub struct Waited {
     pub is_at_least: bool,
     pub left: Option<Duration>,
     pub refusals: u64,
+    /// The name of the outside resource that it waits for.
+    pub resource: Option<Name>,
 }
 
 /// What an agent waits for. The earlier in this list, the more likely that it needs an operator.
@@ -183,6 +185,8 @@ pub enum Cause {
     Copying,
     /// A table at another place.
     Table,
+    /// An HTTP service or a database.
+    Outside,
     /// Room at a place that has refused it as full.
     Refused,
     /// Credit to send or spawn more: for its messages to be received, or its launch to hold less.
@@ -209,6 +213,8 @@ pub struct WaitGroup {
     pub count: u64,
     /// Longest first.
     pub longest: Vec<Example>,
+    /// What is wrong with the outside resource that they wait for.
+    pub trouble: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -282,7 +288,7 @@ impl Seen {
 impl Waited {
     pub(crate) fn new(cause: Cause, since: Option<Timestamp>, now: Timestamp) -> Waited {
         let length = since.map(|since| now.since(since));
-        Waited { cause, towards: None, length, is_at_least: false, left: None, refusals: 0 }
+        Waited { cause, towards: None, length, is_at_least: false, left: None, refusals: 0, resource: None }
     }
 
     pub(crate) fn at_least(cause: Cause, length: Duration) -> Waited {
@@ -299,6 +305,7 @@ impl WaitGroup {
 
     pub fn absorb(&mut self, other: WaitGroup) {
         self.count += other.count;
+        self.trouble = self.trouble.take().or(other.trouble);
         other.longest.into_iter().for_each(|example| self.consider(example));
     }
 

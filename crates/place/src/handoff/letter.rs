@@ -56,6 +56,8 @@ pub enum Letter {
     Launchers(Vec<(Name, Launcher)>),
     /// Between a place and a home, about a launch that lacks room there.
     Share { launch: LaunchKey, news: ShareNews },
+    /// A `Wakeup` answers it.
+    Outside(crate::agent::outside::CallLetter),
 }
 
 /// What a retired place leaves behind. Tables and agents are never part of it.
@@ -116,6 +118,7 @@ impl Letter {
             | Letter::TableCall { launch, .. }
             | Letter::Share { launch, .. }
             | Letter::Stranded { launch, .. } => launch.owner(),
+            Letter::Outside(letter) => letter.call.launch.owner(),
             Letter::Wakeup { owner, .. } => owner,
             Letter::Copies(launches) if let [launch] = &launches[..] => launch.key.owner(),
             Letter::Outcomes(letter) => letter.owner(),
@@ -126,6 +129,7 @@ impl Letter {
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
             Letter::Posts(letter) => letter.posts.iter().map(Post::size_bytes).sum(),
+            Letter::Outside(letter) => letter.call.size_bytes(),
             Letter::Wakeup { wakeup, .. } => wakeup.size_bytes(),
             Letter::Share { news: ShareNews::Stalled(stall), .. } => {
                 (stall.blocked.len() + stall.waiting.len()) * sizes::LETTER_COUNT

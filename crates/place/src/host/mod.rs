@@ -1,6 +1,7 @@
 //! What passes between a place and its host, besides messages and commands.
 
 pub mod long;
+pub mod exchange;
 
 mod uptimes;
 
@@ -161,6 +162,7 @@ pub enum Output {
     /// An agent from this place was accepted. The duration runs from the first offer to the verdict,
     /// minus the time for which the verdict was held. It is for display only.
     Hopped(Duration),
+    Exchange(Box<exchange::Exchange>),
 }
 
 /// A record to replicate. Proposals must be committed in the order in which they were polled. If that

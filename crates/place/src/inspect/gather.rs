@@ -246,10 +246,10 @@ fn part_of(saved: Option<SavedState>, from: u64) -> View {
     }))
 }
 
-type Groups = BTreeMap<(Cause, Option<PlaceId>), WaitGroup>;
+type Groups = BTreeMap<(Cause, Option<PlaceId>, Option<Name>), WaitGroup>;
 
 fn count_in(groups: &mut Groups, example: Example) {
-    groups.entry((example.wait.cause, example.wait.towards)).or_default().add(example);
+    groups.entry((example.wait.cause, example.wait.towards, example.wait.resource.clone())).or_default().add(example);
 }
 
 /// Visits one page of a walk, and returns where the next page begins.

@@ -89,6 +89,10 @@ impl<'a> Inspector<'a> {
             }
             Wait::Home { home, .. } => (waited(Cause::Home).towards(home), false),
             Wait::Table { place } => (waited(Cause::Table).towards(place), false),
+            Wait::Outside(ref wait) => {
+                let resource = Some(wait.resource.clone());
+                (Waited { resource, ..waited(Cause::Outside).towards(wait.place) }, false)
+            }
         };
         match resident.refusals.as_ref().filter(|_| is_retrying) {
             Some(refusals) => Waited {

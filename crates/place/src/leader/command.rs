@@ -247,6 +247,7 @@ impl Leader {
             Command::Follow { launch, from, notes_from } => {
                 return progress(state, at, &launch, from, notes_from);
             }
+            Command::Outside(command) => return self.perform_outside(context, at, *command),
             Command::Send(message) => return self.take_owner_message(context, at, message),
             Command::Cancel(launch) => return self.cancel_launch(context, at, launch, Requested),
             Command::Kill(Kill::Launch(it)) => return self.cancel_launch(context, at, it, Killed),

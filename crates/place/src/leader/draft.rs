@@ -53,6 +53,7 @@ pub enum Held {
     Read(Ticket, Reply),
     /// No output, but the time at which a tenant made the record heavy.
     Rest(Tenant, Moment),
+    Exchange(Box<crate::host::exchange::Exchange>),
 }
 
 #[derive(Default)]

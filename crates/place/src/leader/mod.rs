@@ -5,6 +5,7 @@
 //! speculative state is always exactly what the committed state will become.
 
 mod admission;
+mod outside;
 mod send;
 mod announce;
 mod answers;
@@ -116,6 +117,7 @@ pub struct Leader {
     pulses: launchers::Pulses,
     announcer: Announcer,
     transmitter: Transmitter,
+    dispatcher: outside::Dispatcher,
     watchers: Vec<Watcher>,
     inspect_queue: InspectQueue,
     outputs: VecDeque<Output>,
@@ -194,6 +196,7 @@ impl Leader {
             pulses: launchers::Pulses::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
+            dispatcher: outside::Dispatcher::new(seed),
             watchers: Vec::new(),
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),
@@ -389,6 +392,7 @@ impl Leader {
                 break;
             }
         }
+        self.dispatch_outside(context);
         self.survey_stalls(context);
         self.review_credits(context);
         self.review_witness(context);
@@ -472,6 +476,7 @@ impl Leader {
                     }
                     Output::Send { message, is_retry: false }
                 }
+                Held::Exchange(exchange) => Output::Exchange(exchange),
                 Held::Reply(ticket, reply) => Output::Reply { ticket, reply },
                 Held::Read(ticket, reply) => Output::ReplyIfLeading { ticket, reply },
                 Held::Rest(tenant, since) => {
@@ -530,6 +535,7 @@ impl Leader {
             self.locks.next_deadline(),
             self.draft.rests.next_deadline(),
             start.filter(|_| self.can_work() && self.may_run_agents()),
+            self.next_dispatch(now),
             self.cutter.next_deadline(),
             self.announcer.next_deadline(),
             self.copier.next_deadline(now),

@@ -25,7 +25,8 @@ impl Leader {
         let room_bytes = free_bytes - DISK_SPARED_BYTES.min(free_bytes / 4);
         let handover_bytes = state.handover_bytes();
         Occupancy {
-            agents: state.residents.agents(),
+            // An agent at another place may be waiting for a call that this one makes.
+            agents: state.residents.agents().max(state.outside.calls.len() as u64),
             servers: state.residents.servers(),
             rows: self.saving.unsaved_rows(self.draft.tables()),
             handover_bytes,

@@ -18,6 +18,12 @@ impl Leader {
         query: &InspectQuery,
         view: &mut View,
     ) {
+        if let View::Waits { groups, .. } = view {
+            for group in groups {
+                let own = group.longest.first().filter(|it| it.wait.towards == Some(it.place));
+                group.trouble = own.and_then(|it| self.trouble_with(it.wait.resource.as_ref()?));
+            }
+        }
         let InspectQuery::Waits { prefix, older_than, from: Bookmark::Start } = query else {
             return;
         };

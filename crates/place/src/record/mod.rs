@@ -7,9 +7,11 @@
 //! whole the first time, and as a [`ResidentDelta`] after that.
 
 mod backup;
+mod outside;
 pub mod stored;
 
 pub use backup::{BackupChange, CutStage};
+pub use outside::OutsideChange;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -194,6 +196,7 @@ pub enum Change {
         home: PlaceId,
         message: Box<crate::agent::sent::OwnerMessage>,
     },
+    Outside(Box<OutsideChange>),
 }
 
 /// How a leader finds the steady clock if no replica knows it. See `leader/clock.rs`.
@@ -228,6 +231,7 @@ impl Change {
             Change::PutDelta { resident_delta, .. } => resident_delta.size_bytes(),
             Change::KeepState { state, .. } => state.bytes.size_bytes(),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => letter.size_bytes(),
+            Change::Outside(change) => change.size_bytes(),
             Change::Send { message, .. } => message.json.len(),
             Change::Claim { launch, .. } => launch.size_bytes(),
             Change::Launch(claimed) => claimed.launch.size_bytes(),

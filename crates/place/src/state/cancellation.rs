@@ -67,13 +67,16 @@ impl State {
 
     /// Why this machine's innermost agent is cancelled, if this place knows that it is.
     pub(crate) fn cancellation_of(&self, resident: &Resident) -> Option<Cancellation> {
-        let launch = &resident.terms.launch;
+        self.cancellation_of_agent(&resident.terms.launch, resident.innermost())
+    }
+
+    pub(crate) fn cancellation_of_agent(&self, launch: &LaunchKey, agent: Option<AgentId>) -> Option<Cancellation> {
         // After a place is lost, an agent can outlive its launch record. If the owner has forgotten the
         // batch, the agent must stop.
         if self.loss_recovery.has_losses() && self.forgotten.contains(&launch.batch) {
             return Some(Cancellation::Killed);
         }
-        self.heard_of(launch, resident.innermost())
+        self.heard_of(launch, agent)
     }
 
     /// Why none of this launch's agents may run again, as far as this place knows.

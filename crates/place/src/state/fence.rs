@@ -60,6 +60,10 @@ impl State {
                 let message = "the table's place has been lost".to_owned();
                 Some((id, Wakeup::Answer(Answer::Error(Problem::Gone, message))))
             }
+            Wait::Outside(ref wait) if wait.place == lost => {
+                let answer = crate::outside::in_doubt(&wait.resource, "its place has been lost");
+                Some((id, Wakeup::Answer(answer)))
+            }
             _ => None,
         });
         for (id, wakeup) in orphaned.collect::<Vec<_>>() {

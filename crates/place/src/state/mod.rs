@@ -4,6 +4,7 @@
 //! uses.
 
 mod backlog;
+pub mod outside;
 mod sent;
 mod backup;
 mod cancellation;
@@ -108,6 +109,7 @@ pub struct State {
     /// What launches hold here that can go on only with more memory. See `leader/gridlock.rs`.
     pub(crate) standstill_bytes: u64,
     pub(crate) backup: backup::BackupState,
+    pub(crate) outside: outside::Outside,
     pub(crate) options: Options,
 }
 
@@ -186,6 +188,7 @@ impl State {
             stamp: Stamp::NONE,
             standstill_bytes: 0,
             backup: Default::default(),
+            outside: Default::default(),
             options: Options,
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
@@ -249,6 +252,7 @@ impl State {
 
     fn sum_ledgers(&self, read: impl Fn(&Ledger) -> u64) -> Usage {
         let (agent_bytes, waiting_bytes) = (read(self.residents.bytes()), read(self.queue.bytes()));
+        let agent_bytes = agent_bytes + read(&self.outside.bytes);
         let homes = || self.homes.values();
         let of_claims = |home: &Home| read(home.claims.bytes()) + read(home.copies.bytes());
         let of_records = |home: &Home| read(&home.bytes) + read(home.witnessed.bytes());
@@ -361,6 +365,7 @@ impl State {
             },
             Change::Outcomes(change) => self.apply_copy_change(*change, events),
             Change::Claim { registrar, launch } => self.claim(registrar, launch, events),
+            Change::Outside(change) => self.apply_outside(*change, events),
             Change::Send { home, message } => self.take_owner_message(home, *message, events),
             Change::ChooseWitness(place) => self.choose_witness(place, events),
             Change::Salvage { registrar, launches } => self.salvage(registrar, launches, events),
@@ -467,6 +472,7 @@ impl State {
             Letter::Wakeup { resident, wakeup, .. } if at == self.id => {
                 self.wake_by_letter(resident, wakeup, events)
             }
+            Letter::Outside(letter) => self.take_call(at, letter, events),
             Letter::Wakeup { .. } => {}
             Letter::TableCall { reply_to, launch, table, operation } => {
                 let tables = self.tables.catch_up();

@@ -183,6 +183,7 @@ impl State {
             Wait::Sleep { until, is_time_of_day } => {
                 self.alarms_by(is_time_of_day).insert((until, Alarm::Sleep(id)));
             }
+            Wait::Outside(ref mut wait) => self.pass_call_on(id, wait, events),
             Wait::Home { .. } | Wait::Table { .. } => {}
         }
         let residents = &mut self.residents;
@@ -220,7 +221,7 @@ impl State {
         if self
             .residents
             .get(id)
-            .is_some_and(|resident| matches!(resident.wait, Wait::Home { .. } | Wait::Table { .. }))
+            .is_some_and(|resident| matches!(resident.wait, Wait::Home { .. } | Wait::Table { .. } | Wait::Outside(_)))
         {
             self.wake(id, wakeup, events);
         }

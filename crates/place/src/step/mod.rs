@@ -4,6 +4,7 @@
 //! change. So it can be dropped, run again, or run on another thread while its place carries on.
 
 mod backstop;
+mod outside;
 mod cancel;
 mod clock;
 mod failure;
@@ -40,6 +41,7 @@ pub struct AgentStep {
     pub(crate) program: Arc<Program>,
     pub(crate) directory: Arc<Directory>,
     pub(crate) tables: Tables,
+    pub(crate) bindings: crate::outside::Bindings,
     /// The place's steady clock.
     pub(crate) clock: Timestamp,
     pub(crate) time_of_day: Timestamp,

@@ -279,6 +279,10 @@ impl Run<'_> {
     }
 
     fn request(&mut self, request: Request) -> Result<Next, Dropped> {
+        if let Some(exception) = self.misuse(&request) {
+            self.machine.resume(exception);
+            return Ok(Next::Continue);
+        }
         if self.interrupt(&request) {
             return Ok(Next::Continue);
         }
@@ -354,6 +358,10 @@ impl Run<'_> {
                 return self
                     .ask_home(Awaited::Reply { server: AgentId::from_handle(&server), call });
             }
+            Request::IsBound { name } => self.is_bound(&name),
+            Request::Outside { place, name, request } => {
+                return self.call_outside(place.as_deref(), &name, *request);
+            }
             Request::TakeCall => return self.ask_home(Awaited::Call),
             Request::RemoteTable { place, name, operation } => {
                 return Ok(self.remote_table(&place, name, operation));
@@ -391,7 +399,7 @@ impl Run<'_> {
     }
 
     /// A name that passes is kept outside the agent's budget, so it must be short.
-    fn may_use(&self, table: &str) -> bool {
+    pub(super) fn may_use(&self, table: &str) -> bool {
         let allowed = self.step.resident.terms.tables.as_ref();
         table.len() <= TABLE_NAME_BYTES_MAX
             && allowed.is_none_or(|allowed| allowed.iter().any(|name| **name == *table))

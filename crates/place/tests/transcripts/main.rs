@@ -3,6 +3,7 @@
 //! and these pin down the ones that somebody did.
 
 mod audits;
+mod services;
 mod sends;
 mod backstop;
 mod boundaries;

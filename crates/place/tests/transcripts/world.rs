@@ -34,6 +34,8 @@ pub struct World {
     /// Whether long steps wait for `unpark`.
     pub parks_steps: bool,
     pub parked: Vec<Step>,
+    /// The attempts on outside resources that have left, oldest first.
+    pub exchanges: VecDeque<Box<waypoint_place::Exchange>>,
     pub loses_hints: bool,
     /// Whether no follower answers the heartbeats that confirm a read.
     pub lacks_quorums: bool,
@@ -147,6 +149,7 @@ impl World {
             followers: [HOME, A, B].map(place).into(),
             parks_steps: false,
             parked: Vec::new(),
+            exchanges: VecDeque::new(),
             loses_hints: false,
             lacks_quorums: false,
             builds_without_cancelled: false,
@@ -302,6 +305,7 @@ impl World {
                 }
                 Output::Run(step) if self.parks_steps => self.parked.push(*step),
                 Output::Run(step) => place.handle_stepped(context, step.run()),
+                Output::Exchange(exchange) => self.exchanges.push_back(exchange),
                 Output::Broadcast(hint) if !self.loses_hints => hints.push(hint),
                 Output::Broadcast(_) | Output::Hopped(_) | Output::ConfirmMap => {}
             }

@@ -50,6 +50,7 @@ pub async fn metrics(Call { gateway, .. }: Call) -> Answered {
     page.add_counters(&metrics.counters);
     page.add_places(&metrics);
     page.add_health(&metrics);
+    page.add_resources(&gateway.node);
     page.add_process(&gateway.node, &metrics);
     page.add_disk(&gateway).await;
     let text = TextEncoder::new().encode_to_string(&page.0);
@@ -103,6 +104,18 @@ impl Page {
         self.histogram("waypoint_hop_duration_seconds", help, &metrics.hop_times);
     }
 
+    fn add_resources(&mut self, node: &NodeHandle) {
+        for (name, counts) in node.exchanges().counts() {
+            let of = |metric| labelled(metric, "resource", &name);
+            let (help, metric) = ("Attempts on an outside resource that succeeded.", counter(counts.succeeded as f64));
+            self.add("waypoint_resource_successes_total", help, MetricType::COUNTER, of(metric));
+            let (help, metric) = ("Those that could not connect, or got no answer.", counter(counts.failed as f64));
+            self.add("waypoint_resource_failures_total", help, MetricType::COUNTER, of(metric));
+            let (help, metric) = ("Those that are under way.", gauge(counts.under_way as f64));
+            self.add("waypoint_resource_attempts", help, MetricType::GAUGE, of(metric));
+        }
+    }
+
     fn add_health(&mut self, of: &NodeMetrics) {
         for (name, help, count) in [
             ("replicas", "Replicas here.", of.replicas),
@@ -136,11 +149,7 @@ impl Page {
         let help = "Writing one batch to the log, and syncing it.";
         self.histogram("waypoint_sync_duration_seconds", help, &node.sync_times());
 
-        let mut version = LabelPair::default();
-        version.set_name("version".to_owned());
-        version.set_value(node.release().to_owned());
-        let mut metric = gauge(1.0);
-        metric.set_label(vec![version]);
+        let metric = labelled(gauge(1.0), "version", node.release());
         self.add("waypoint_build_info", "The binary that it runs.", MetricType::GAUGE, metric);
     }
 
@@ -153,10 +162,7 @@ impl Page {
     }
 
     fn counter(&mut self, name: &str, help: &str, value: f64) {
-        let (mut counter, mut metric) = (Counter::default(), Metric::default());
-        counter.set_value(value);
-        metric.set_counter(counter);
-        self.add(name, help, MetricType::COUNTER, metric);
+        self.add(name, help, MetricType::COUNTER, counter(value));
     }
 
     fn gauge(&mut self, name: &str, help: &str, value: f64) {
@@ -179,6 +185,9 @@ impl Page {
     }
 
     fn add(&mut self, name: &str, help: &str, kind: MetricType, metric: Metric) {
+        if let Some(family) = self.0.iter_mut().find(|it| it.name() == name) {
+            return family.mut_metric().push(metric);
+        }
         let mut family = MetricFamily::default();
         family.set_name(name.to_owned());
         family.set_help(help.to_owned());
@@ -186,6 +195,21 @@ impl Page {
         family.set_metric(vec![metric]);
         self.0.push(family);
     }
+}
+
+fn labelled(mut metric: Metric, name: &str, value: &str) -> Metric {
+    let mut label = LabelPair::default();
+    label.set_name(name.to_owned());
+    label.set_value(value.to_owned());
+    metric.set_label(vec![label]);
+    metric
+}
+
+fn counter(value: f64) -> Metric {
+    let (mut counter, mut metric) = (Counter::default(), Metric::default());
+    counter.set_value(value);
+    metric.set_counter(counter);
+    metric
 }
 
 fn gauge(value: f64) -> Metric {

@@ -10,6 +10,7 @@
 //! stream of lines, so that a home that is down does not delay the others.
 
 mod allowance;
+mod resources;
 mod send;
 mod backups;
 mod batch_names;
@@ -126,6 +127,9 @@ fn routes() -> Vec<Route> {
         routes!(tables::get),
         routes!(tables::put),
         routes!(tables::delete),
+        routes!(resources::bind),
+        routes!(resources::unbind),
+        routes!(resources::list),
         routes!(members::add_node),
         routes!(members::remove_node),
         routes!(members::add_place),

@@ -34,11 +34,15 @@ use crate::random::Random;
 use crate::scenario::{Pace, Scenario};
 use crate::{Detail, Run};
 
+type Departure = (NodeId, Option<u64>, Box<waypoint_place::Exchange>);
+
 pub struct World {
     pub hosts: Vec<Host>,
     pub network: Network,
     pub log: Log,
     pub forger: Option<Forger>,
+    /// Takes each exchange with an outside resource, with its node and that node's life.
+    pub exchanges: Option<futures_channel::mpsc::UnboundedSender<Departure>>,
     /// Whether replicas are checked against each other after every turn.
     pub is_observed: bool,
     pub newest_map: Arc<ClusterMap>,
@@ -127,6 +131,7 @@ impl World {
             network: Network::new(scenario.pace.packet_us, random.fork()),
             log: Log::new(detail),
             forger: None,
+            exchanges: None,
             is_observed: true,
             elision: Elision::default(),
             newest_map: scenario.map.clone(),

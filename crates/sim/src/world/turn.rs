@@ -150,6 +150,11 @@ impl World {
                 self.stop(node, Stop::Killed)?;
                 self.start(node)?;
             }
+            Output::Exchange(exchange) => {
+                let life = self.host(node).life();
+                // The script has ended if nobody listens.
+                self.exchanges.as_ref().and_then(|it| it.unbounded_send((node, life, exchange)).ok());
+            }
             Output::Removed => self.check_is_removed(node)?,
             Output::OutOfReach { detoured, silent } => {
                 self.log.count("node: peer reached by a detour", detoured.len() as u64);

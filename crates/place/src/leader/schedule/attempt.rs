@@ -82,6 +82,7 @@ impl Leader {
             program: program.expect("a replica has the code that its state names").clone(),
             directory: context.directory.clone(),
             tables: self.draft.tables().clone(),
+            bindings: state.outside.bindings.clone(),
             clock: self.clock.now(),
             time_of_day: self.clock.time_of_day(),
             starts_at: self.clock.time_for_step(),

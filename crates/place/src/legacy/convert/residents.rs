@@ -41,6 +41,7 @@ impl Convert for v10::agent::resident::Boundary {
 
     fn convert(self) -> Boundary {
         Boundary {
+            outside_calls: 0,
             agent: self.agent,
             is_server: self.is_server,
             hops: self.hops,

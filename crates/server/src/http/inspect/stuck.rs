@@ -64,7 +64,7 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     let failed_children = list_failed_children(&call, &sweep);
     let shortages = list_shortages(&call, &sweep);
     let (groups, mut troubles) = merge(sweep);
-    if groups.keys().any(|(_, towards)| towards.is_some_and(|it| troubles.silent.contains(&it))) {
+    if groups.keys().any(|(_, towards, _)| towards.is_some_and(|it| troubles.silent.contains(&it))) {
         troubles.halts = find_halts(&call).await;
     }
     let groups = rank(groups, &troubles).into_iter();
@@ -136,7 +136,7 @@ async fn find_addressees(call: &Call, sweep: &Sweep) -> Result<Sweep, Problem> {
     Ok(found)
 }
 
-type Key = (Cause, Option<PlaceId>);
+type Key = (Cause, Option<PlaceId>, Option<waypoint_place::Name>);
 
 fn merge(sweep: Sweep) -> (BTreeMap<Key, WaitGroup>, Troubles) {
     let mut merged: BTreeMap<Key, WaitGroup> = BTreeMap::new();
@@ -147,7 +147,7 @@ fn merge(sweep: Sweep) -> (BTreeMap<Key, WaitGroup>, Troubles) {
         short_of_room.extend(is_short_of_room.then_some(place));
         for group in groups {
             let Some(Example { wait, .. }) = group.longest.first() else { continue };
-            merged.entry((wait.cause, wait.towards)).or_default().absorb(group);
+            merged.entry((wait.cause, wait.towards, wait.resource.clone())).or_default().absorb(group);
         }
     }
     (
@@ -168,9 +168,9 @@ struct Ranked {
 }
 
 fn rank(groups: BTreeMap<Key, WaitGroup>, troubles: &Troubles) -> Vec<Ranked> {
-    let judge = |(key, group)| Ranked { key, needs_attention: troubles.hold_up(key), group };
+    let judge = |(key, group)| Ranked { needs_attention: troubles.hold_up(&key), key, group };
     let mut all: Vec<Ranked> = groups.into_iter().map(judge).collect();
-    let kind = |each: &Ranked| (!each.needs_attention, each.key.0);
+    let kind = |each: &Ranked| (!each.needs_attention, each.key.0, each.key.2.clone());
     all.sort_by_key(|each| {
         (kind(each), Reverse(each.group.longest.first().map(|longest| longest.wait.length)))
     });
@@ -189,7 +189,7 @@ fn rank(groups: BTreeMap<Key, WaitGroup>, troubles: &Troubles) -> Vec<Ranked> {
 }
 
 fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::WaitGroup> {
-    let Ranked { key: (cause, towards), needs_attention, group } = ranked;
+    let Ranked { key: (cause, towards, resource), needs_attention, group } = ranked;
     let directory = call.directory();
     let name = towards.map(|place| directory.name(place));
     let example = |Example { launch, place, wait }: &Example| Waiting {
@@ -199,25 +199,30 @@ fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::Wait
         seconds: wait.length.unwrap_or_default().as_secs_f64(),
     };
     Some(api::WaitGroup {
-        wait: waits::publish(&directory, Waited { towards, ..group.longest.first()?.wait }),
-        title: waits::title(cause, name),
+        wait: waits::publish(&directory, Waited { towards, ..group.longest.first()?.wait.clone() }),
+        title: waits::title(cause, name, resource.as_deref()),
         count: group.count,
         needs_attention,
         advice: match cause {
             Cause::Credit => Some(CREDIT_ADVICE.to_owned()),
+            Cause::Outside if !towards.is_some_and(|it| troubles.silent.contains(&it)) => {
+                Some(group.trouble.iter().map(|it| format!("{it}\n")).collect::<String>() + OUTSIDE_ADVICE)
+            }
             _ => towards.zip(name).and_then(|(place, name)| troubles.advise(cause, place, name)),
         },
         examples: group.longest.iter().map(example).collect(),
     })
 }
 
+const OUTSIDE_ADVICE: &str = "These go on when it answers. `waypoint resource list` shows what it is bound to, and \
+    `waypoint resource bind` changes that";
 const CREDIT_ADVICE: &str = "a mailbox that they send to is full, or their launch has no room for more messages or \
     children.\nThey go on when the messages are received, or children end. If that will never happen: `waypoint cancel`";
 
 impl Troubles {
     /// Whether a group of waits needs attention. Launches also wait to start in a healthy cluster
     /// that is merely busy, so they count only if their place is silent, full or short of room.
-    fn hold_up(&self, (cause, towards): Key) -> bool {
+    fn hold_up(&self, &(cause, towards, _): &Key) -> bool {
         match (cause, towards) {
             (Cause::NotStarted, Some(start)) => {
                 [&self.silent, &self.full, &self.short_of_room].iter().any(|it| it.contains(&start))

@@ -10,7 +10,7 @@ pub fn publish(directory: &Directory, wait: Waited) -> api::Wait {
     let towards = wait.towards.map(|place| directory.name(place));
     let seconds = wait.length.map(|length| length.as_secs_f64());
     let seconds_left = wait.left.map(|left| left.as_secs_f64());
-    let mut text = title(wait.cause, towards);
+    let mut text = title(wait.cause, towards, wait.resource.as_deref());
     if let Some(seconds) = seconds {
         let at_least = if wait.is_at_least { "at least " } else { "" };
         text += &format!(" for {at_least}{}", describe_seconds(seconds));
@@ -24,6 +24,7 @@ pub fn publish(directory: &Directory, wait: Waited) -> api::Wait {
     api::Wait {
         cause: wait.cause,
         towards: towards.map(str::to_owned),
+        resource: wait.resource.map(String::from),
         seconds,
         since: seconds.map(|seconds| wall_clock().seconds_since_1970() - seconds),
         at_least: wait.is_at_least,
@@ -33,7 +34,7 @@ pub fn publish(directory: &Directory, wait: Waited) -> api::Wait {
     }
 }
 
-pub fn title(cause: Cause, towards: Option<&str>) -> String {
+pub fn title(cause: Cause, towards: Option<&str>, resource: Option<&str>) -> String {
     let place = towards.unwrap_or("other places");
     match cause {
         Cause::InDoubt => format!("in doubt towards {place}"),
@@ -41,6 +42,7 @@ pub fn title(cause: Cause, towards: Option<&str>) -> String {
         Cause::Reporting => format!("ended, and reporting to {place}"),
         Cause::Copying => format!("ended, and copying the outcome to {place}"),
         Cause::Table => format!("waiting for a table at {place}"),
+        Cause::Outside => format!("waiting for the resource {} of {place}", resource.unwrap_or_default()),
         Cause::Refused => format!("refused by {place}, and retrying"),
         Cause::Credit => "waiting for credit to send or spawn more".to_owned(),
         Cause::NotStarted => format!("waiting to start at {place}"),

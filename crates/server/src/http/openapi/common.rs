@@ -75,6 +75,7 @@ fn path_parameter(name: &str) -> Value {
         "id" => ("A launch's id within its batch.", short, "a1"),
         "place" => ("A place's name.", text, "depot-0"),
         "node" => ("A node's name.", text, "n0"),
+        "resource" => ("The name that agents give to `rebind`.", short, "carrier"),
         "table" => ("A table's name.", short, "inventory"),
         "key" => ("A row's key. Its slashes need no encoding.", text, "bolts"),
         "file" => ("The file's name, as tracebacks will show it.", short, "count.py"),

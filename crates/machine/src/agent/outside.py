@@ -1,0 +1,111 @@
+
+
+# Outside resources. This is the last part of the module `waypoint`.
+#
+# A handle from `rebind` cannot know what its name is bound to at the next place. So `get`, `put` and `delete` try a table
+# first, and the host answers with a `TypeError` if the name is something else.
+
+_UNRESERVED = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~"
+_IN_TARGETS = _UNRESERVED + b"/?%:@!$&'()*+,;="
+
+
+class InDoubt(Exception):
+    """Raised by a call that must not be repeated, when it cannot be known whether it had its effect."""
+
+
+class _Headers(dict):
+    """Its keys are in lower case, and it finds them in any case."""
+
+    def __getitem__(self, name):
+        return super().__getitem__(name.lower())
+
+    def __contains__(self, name):
+        return super().__contains__(name.lower())
+
+    def get(self, name, default=None):
+        return super().get(name.lower(), default)
+
+
+class Response:
+    """What an HTTP service has answered."""
+
+    def __init__(self, status, headers, content, decimals):
+        self.status = status
+        self.headers = headers
+        self.content = content
+        self._decimals = decimals
+
+    @property
+    def text(self):
+        charset = self.headers.get("content-type", "").lower().partition("charset=")[2]
+        return self.content.decode(charset.partition(";")[0].strip('" ') or "utf-8")
+
+    def json(self):
+        value = _native("agent.from_json")(self.text)
+        return _with_decimals(value) if self._decimals else value
+
+    def __repr__(self):
+        return f"<Response {self.status}>"
+
+
+class _Outside(Table):
+    """What `resource` returns for a name that is not a table's."""
+
+    def __init__(self, place, name, decimals):
+        super().__init__(place, name)
+        self._decimals = decimals
+
+    def get(self, path, params=None, headers=None, timeout=None):
+        return _http(self, "GET", path, params, headers, timeout)
+
+    def put(self, path, data=None, json=None, params=None, headers=None, timeout=None):
+        return _http(self, "PUT", path, params, headers, timeout, json, data)
+
+    def delete(self, path, json=None, data=None, params=None, headers=None, timeout=None):
+        return _http(self, "DELETE", path, params, headers, timeout, json, data)
+
+
+def _is_outside(handle):
+    return handle._place is None and _native("agent.is_bound")(handle._name) is None
+
+
+def _quote(text, safe=_UNRESERVED):
+    data = text if isinstance(text, bytes) else str(text).encode()
+    if not data.translate(None, safe):
+        return data.decode()
+    return "".join([chr(byte) if byte in safe else f"%{byte:02X}" for byte in data])
+
+
+def _form(fields):
+    """As in `requests`, a list repeats its field, and `None` leaves it out."""
+    fields = fields.items() if hasattr(fields, "items") else fields
+    fields = [(name, each) for name, value in fields for each in (value if isinstance(value, (list, tuple)) else [value])]
+    return "&".join([f"{_quote(name)}={_quote(value)}" for name, value in fields if value is not None])
+
+
+def _http(handle, method, path, params, headers, timeout, json=None, data=None):
+    if not isinstance(path, str):
+        raise TypeError(f"a path is a str, not '{type(path).__name__}'")
+    target, decimals = _quote(path, _IN_TARGETS), handle._decimals
+    if params and (query := _form(params)):
+        target += ("&" if "?" in target else "?") + query
+    fields = {}
+    if json is not None:
+        if data is not None:
+            raise TypeError("give either `json` or `data`")
+        data = _native("agent.to_json")(_json_data(json, _decimal_as_number if decimals else None))
+        fields["content-type"] = "application/json"
+    elif hasattr(data, "items") or isinstance(data, (list, tuple)):
+        data, fields["content-type"] = _form(data), "application/x-www-form-urlencoded"
+    body = b"" if data is None else data.encode() if isinstance(data, str) else b"".join([data])
+    fields.update({name.lower(): value for name, value in dict(headers or ()).items()})
+    flat = [each for field in fields.items() for each in field]
+    answer = _native("agent.http")(handle._place, handle._name, method, target, flat, body, timeout)
+    if type(answer) is str:
+        raise InDoubt(answer)
+    head, _, content = answer.partition(b"\n")
+    status, pairs = _native("agent.from_json")(head.decode())
+    found = {}
+    for name, value in pairs:
+        found[name] = f"{found[name]}, {value}" if name in found else value
+    return Response(status, _Headers(found), content, decimals)

@@ -1,0 +1,239 @@
+//! The driver for an HTTP service.
+//!
+//! It uses hyper's single connections, and not its pooling client. Only those can tell, at a timeout too, whether
+//! a request has left.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, HOST, HeaderMap, HeaderName, HeaderValue, USER_AGENT};
+use hyper::{Method, Request, Response, Uri};
+use hyper_util::rt::TokioIo;
+use percent_encoding::percent_decode_str;
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use waypoint_machine::{Answer, HttpRequest, Problem};
+use waypoint_place::outside::{AttemptResult, BYTES_MAX, Binding, is_about_the_connection};
+
+use crate::pool::{IDLE_TIME_MAX, Pool};
+use crate::{connect_in_time, describe, tls};
+
+/// For all of a node's places together. Each place has its own limit.
+const CONNECTIONS_MAX: usize = 1024;
+/// A server may be closing an older connection just as a request leaves, which would put the request in doubt.
+const IDLE_TIME_FOR_EFFECTS_MAX: Duration = Duration::from_millis(500);
+/// Only so many of a service's responses are read beyond this size at once.
+const SMALL_RESPONSE_BYTES_MAX: usize = 128 << 10;
+const LARGE_RESPONSES_MAX: usize = 8;
+/// Of the bound URL and headers.
+const BOUND_BYTES_MAX: usize = 12 << 10;
+
+type Connection = SendRequest<Full<Bytes>>;
+
+pub struct Service {
+    host: String,
+    port: u16,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
+    url: Uri,
+    headers: HeaderMap,
+    timeout: Duration,
+    pub pool: Pool<Connection>,
+    large_responses: Semaphore,
+}
+
+impl Service {
+    pub fn new(binding: &Binding) -> Result<Service, String> {
+        let malformed = || "`http` must be a URL that begins with http:// or https://".to_owned();
+        let url: Uri = binding.url.parse().map_err(|_| malformed())?;
+        let host = url.host().filter(|it| !it.is_empty()).ok_or_else(malformed)?;
+        let has_port = url.authority().is_some_and(|it| !it.as_str().ends_with(host));
+        let host = host.trim_matches(['[', ']']).to_owned();
+        let (tls, usual_port) = match url.scheme_str() {
+            Some("http") => (None, 80),
+            Some("https") => {
+                let connector = Arc::new(tls::verifying(binding.ca.as_deref())?).into();
+                (Some((connector, host.clone().try_into().map_err(|_| malformed())?)), 443)
+            }
+            _ => return Err(malformed()),
+        };
+        Ok(Service {
+            host,
+            port: if has_port { url.port_u16().ok_or_else(malformed)? } else { usual_port },
+            tls,
+            headers: bound_headers(binding, &url)?,
+            url,
+            timeout: binding.timeout,
+            pool: Pool::new(CONNECTIONS_MAX),
+            large_responses: Semaphore::new(LARGE_RESPONSES_MAX),
+        })
+    }
+
+    /// The path is left out, because that of a webhook is its secret.
+    pub fn origin(&self) -> String {
+        let (scheme, host) = (self.url.scheme_str(), self.url.host());
+        format!("{}://{}:{}", scheme.unwrap_or_default(), host.unwrap_or_default(), self.port)
+    }
+
+    /// The connection is not kept, because a server that takes one at a time would wait for its request.
+    pub async fn probe(&self) -> Result<(), String> {
+        let _permit = self.pool.permit().await;
+        connect_in_time(self.connect()).await.map(drop)
+    }
+
+    /// Fails only if the request has certainly not left.
+    pub async fn call(
+        &self,
+        request: &HttpRequest,
+        idempotency_key: u128,
+        has_effect: bool,
+    ) -> Result<AttemptResult, String> {
+        let limit = request.timeout_seconds.map_or(self.timeout, Duration::from_secs_f64);
+        let Ok(request) = self.build(request, idempotency_key) else {
+            let message = "this is not a valid HTTP request".to_owned();
+            return Ok(AttemptResult::Answered(Answer::Error(Problem::ValueError, message)));
+        };
+        let _permit = self.pool.permit().await;
+        let idle_time_max = if has_effect { IDLE_TIME_FOR_EFFECTS_MAX } else { IDLE_TIME_MAX };
+        let mut connection = connect_in_time(self.reuse_or_connect(idle_time_max)).await?;
+        let exchanging = async {
+            let answer = match connection.try_send_request(request).await {
+                Ok(response) => self.read(response).await,
+                Err(error) if error.message().is_some() => return Err(describe(&error.into_error())),
+                Err(error) => Err(error.into_error()),
+            };
+            Ok(answer.map_or_else(|it| AttemptResult::Unanswered(describe(&it)), AttemptResult::Answered))
+        };
+        let late = |_| Ok(AttemptResult::Unanswered(format!("it timed out after {limit:?}")));
+        let result = timeout(limit, exchanging).await.unwrap_or_else(late)?;
+        if matches!(result, AttemptResult::Answered(Answer::Bytes(_))) {
+            self.pool.give_back(connection);
+        }
+        Ok(result)
+    }
+
+    fn build(&self, request: &HttpRequest, key: u128) -> hyper::http::Result<Request<Full<Bytes>>> {
+        let builder = Request::builder().method(&*request.method).uri(join(&self.url, &request.target));
+        let builder = request.headers.iter().fold(builder, |it, (name, value)| it.header(name, value));
+        let mut built = builder.body(Full::new(request.body.clone()))?;
+        let may_have_body = built.method() != Method::GET;
+        let headers = built.headers_mut();
+        headers.entry("idempotency-key").or_insert(format!("{key:032x}").try_into()?);
+        headers.entry(USER_AGENT).or_insert(HeaderValue::from_static("waypoint"));
+        headers.extend(may_have_body.then(|| (CONTENT_LENGTH, request.body.len().into())));
+        headers.extend(self.headers.clone());
+        Ok(built)
+    }
+
+    async fn reuse_or_connect(&self, idle_time_max: Duration) -> Result<Connection, String> {
+        while let Some((mut connection, idle_time)) = self.pool.take() {
+            if idle_time < idle_time_max && connection.ready().await.is_ok() {
+                return Ok(connection);
+            }
+        }
+        self.connect().await
+    }
+
+    async fn connect(&self) -> Result<Connection, String> {
+        let stream = TcpStream::connect((&*self.host, self.port)).await.map_err(|it| describe(&it))?;
+        stream.set_nodelay(true).map_err(|it| describe(&it))?;
+        let Some((connector, name)) = &self.tls else { return shake_hands(stream).await };
+        shake_hands(connector.connect(name.clone(), stream).await.map_err(|it| describe(&it))?).await
+    }
+
+    async fn read(&self, response: Response<Incoming>) -> hyper::Result<Answer> {
+        let (head, mut body) = response.into_parts();
+        let headers = head.headers.iter().map(|(name, it)| (name.as_str(), String::from_utf8_lossy(it.as_bytes())));
+        let status = head.status.as_u16();
+        let mut bytes = serde_json::to_vec(&(status, Vec::from_iter(headers))).expect("it is plain data");
+        bytes.push(b'\n');
+        let (head_bytes, mut permit) = (bytes.len(), None);
+        while let Some(frame) = body.frame().await {
+            bytes.extend_from_slice(&frame?.into_data().unwrap_or_default());
+            if bytes.len() - head_bytes > BYTES_MAX {
+                let mib = BYTES_MAX >> 20;
+                let message = format!("the service answered with status {status}, but its response is over {mib} MiB");
+                return Ok(Answer::Error(Problem::ValueError, message));
+            }
+            if bytes.len() > SMALL_RESPONSE_BYTES_MAX && permit.is_none() {
+                permit = Some(self.large_responses.acquire().await);
+            }
+        }
+        Ok(Answer::Bytes(bytes.into()))
+    }
+}
+
+async fn shake_hands(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+) -> Result<Connection, String> {
+    let shaking = http1::Builder::new().title_case_headers(true).handshake(TokioIo::new(stream));
+    let (mut sender, connection) = shaking.await.map_err(|it| describe(&it))?;
+    tokio::spawn(connection);
+    sender.ready().await.map_err(|it| describe(&it))?;
+    Ok(sender)
+}
+
+fn bound_headers(binding: &Binding, url: &Uri) -> Result<HeaderMap, String> {
+    let authority = url.authority().map_or("", |it| it.as_str());
+    let (user, host) = authority.rsplit_once('@').map_or((None, authority), |(it, host)| (Some(it), host));
+    let basic = user.map(|it| format!("Basic {}", BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(it)))));
+    let of_url = [(HOST, Some(host.to_owned())), (AUTHORIZATION, basic)];
+    let of_url = of_url.into_iter().filter_map(|(name, value)| Some((name, value?.try_into().ok()?)));
+    let (mut headers, mut bytes) = (HeaderMap::from_iter(of_url), binding.url.len());
+    for (name, value) in &binding.headers {
+        bytes += name.len() + value.len();
+        match (HeaderName::try_from(name), HeaderValue::try_from(value)) {
+            _ if bytes > BOUND_BYTES_MAX => break,
+            (Ok(name), Ok(value)) if name == HOST || !is_about_the_connection(&name) => headers.insert(name, value),
+            (Ok(name), Ok(_)) => return Err(format!("the header `{name}` cannot be bound")),
+            _ => return Err("a header has a character that HTTP does not allow".to_owned()),
+        };
+    }
+    match bytes > BOUND_BYTES_MAX {
+        true => Err(format!("a URL and its headers may have {} KiB at most", BOUND_BYTES_MAX >> 10)),
+        false => Ok(headers),
+    }
+}
+
+/// Appends the target's path to the bound one. A bound parameter replaces any of the target's with the same name.
+fn join(url: &Uri, target: &str) -> String {
+    let (path, query) = target.split_once('?').unwrap_or((target, ""));
+    let path = match path {
+        "" => url.path().to_owned(),
+        _ => format!("{}/{}", url.path().trim_end_matches('/'), path.strip_prefix('/').unwrap_or(path)),
+    };
+    let name = |field: &str| Vec::from_iter(percent_decode_str(field.split('=').next().unwrap_or(field)));
+    let bound = url.query().unwrap_or_default().split_terminator('&');
+    let own = query.split_terminator('&').filter(|field| !bound.clone().any(|it| name(it) == name(field)));
+    match Vec::from_iter(bound.clone().chain(own)).join("&") {
+        query if query.is_empty() => path,
+        query => format!("{path}?{query}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_target_goes_below_the_bound_path_and_cannot_replace_a_bound_parameter() {
+        for (url, target, joined) in [
+            ("http://h", "a", "/a"),
+            ("http://h/v1/", "/a/?x=1", "/v1/a/?x=1"),
+            ("http://h/v1", "2", "/v1/2"),
+            ("http://h/hook?key=k", "", "/hook?key=k"),
+            ("http://h/v1?key=k", "a?%6Bey=mine&x=1", "/v1/a?key=k&x=1"),
+        ] {
+            assert_eq!(join(&url.parse().unwrap(), target), joined);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The drivers that carry agents' calls to resources outside the cluster.
+//!
+//! A driver makes one attempt, and says truthfully how it ended. It decides nothing else: `place/src/leader/outside/`
+//! has the protocol.
+//!
+//! - **A request that may have left is never sent again here,** and is never reported as unreachable.
+//! - **No text that a driver returns contains a secret of its binding.**
+//!
+//! `http.rs` is the driver for services. `pool.rs` keeps connections, and `tls.rs` chooses whom to trust.
+
+mod http;
+mod pool;
+mod tls;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use waypoint_place::outside::{AttemptResult, Binding, Kind};
+use waypoint_place::{Exchange, Task};
+
+use crate::http::Service;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const TIDYING_INTERVAL: Duration = Duration::from_secs(1);
+
+/// All places of a node that have the same binding share a driver. It lasts while it has work or connections.
+#[derive(Default)]
+pub struct Drivers(Mutex<HashMap<Arc<Binding>, Weak<Driver>>>);
+
+enum Driver {
+    Http(Service),
+}
+
+impl Driver {
+    fn new(binding: &Binding) -> Result<Driver, String> {
+        match binding.kind {
+            Kind::Http => Service::new(binding).map(Driver::Http),
+        }
+    }
+
+    /// Returns whether any idle connection is left.
+    fn close_idle_connections(&self) -> bool {
+        match self {
+            Driver::Http(service) => service.pool.close_idle(),
+        }
+    }
+}
+
+impl Drivers {
+    pub async fn attempt(&self, exchange: &Exchange) -> AttemptResult {
+        let driver = match self.find(&exchange.binding) {
+            Ok(driver) => driver,
+            Err(why) => return AttemptResult::Unreachable(why),
+        };
+        let result = match (&*driver, &exchange.task) {
+            (Driver::Http(service), Task::Probe) => service.probe().await.map(|()| AttemptResult::Reachable),
+            (Driver::Http(service), Task::Http { request, idempotency_key }) => {
+                service.call(request, *idempotency_key, exchange.is_marked).await
+            }
+        };
+        result.unwrap_or_else(AttemptResult::Unreachable)
+    }
+
+    fn find(&self, binding: &Arc<Binding>) -> Result<Arc<Driver>, String> {
+        let mut all = self.0.lock();
+        if let Some(driver) = all.get(binding).and_then(Weak::upgrade) {
+            return Ok(driver);
+        }
+        let driver = Arc::new(Driver::new(binding)?);
+        all.retain(|_, driver| driver.strong_count() > 0);
+        all.insert(binding.clone(), Arc::downgrade(&driver));
+        tokio::spawn(keep_while_in_use(driver.clone()));
+        Ok(driver)
+    }
+}
+
+async fn keep_while_in_use(driver: Arc<Driver>) {
+    while driver.close_idle_connections() || Arc::strong_count(&driver) > 1 {
+        tokio::time::sleep(TIDYING_INTERVAL).await;
+    }
+}
+
+/// Checks a binding's form, and returns as much of its address as is no secret.
+pub fn address_of(binding: &Binding) -> Result<String, String> {
+    match Driver::new(binding)? {
+        Driver::Http(service) => Ok(service.origin()),
+    }
+}
+
+/// Checks that this host can use the resource.
+pub async fn check(binding: &Binding) -> Result<(), String> {
+    match Driver::new(binding)? {
+        Driver::Http(service) => service.probe().await,
+    }
+}
+
+/// An error, with its causes.
+fn describe(error: &dyn std::error::Error) -> String {
+    let causes = std::iter::successors(Some(error), |it| (*it).source());
+    Vec::from_iter(causes.map(|it| it.to_string())).join(": ")
+}
+
+async fn connect_in_time<T>(connecting: impl Future<Output = Result<T, String>>) -> Result<T, String> {
+    let connected = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await;
+    let connected = connected.unwrap_or_else(|_| Err(format!("timed out after {CONNECT_TIMEOUT:?}")));
+    connected.map_err(|why| format!("cannot connect: {why}"))
+}

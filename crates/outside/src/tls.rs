@@ -1,0 +1,28 @@
+//! Choosing the certificates that a resource's may be signed by.
+
+use std::sync::{Arc, LazyLock};
+
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+
+static HOSTS_ROOTS: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    Arc::new(roots)
+});
+
+/// Trusts the certificates in `ca`, or else the host's.
+pub fn verifying(ca: Option<&str>) -> Result<ClientConfig, String> {
+    let roots = ca.map_or_else(|| Ok(HOSTS_ROOTS.clone()), parse_roots)?;
+    Ok(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth())
+}
+
+fn parse_roots(pem: &str) -> Result<Arc<RootCertStore>, String> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem.as_bytes()).map_while(Result::ok));
+    match roots.is_empty() {
+        true => Err("`ca` must be the text of one or more certificates, as PEM".to_owned()),
+        false => Ok(Arc::new(roots)),
+    }
+}

@@ -1,0 +1,48 @@
+//! The commands that concern resources outside the cluster.
+
+use serde::{Deserialize, Serialize};
+
+use crate::agent::resident::answer_bytes;
+use crate::ids::{Name, SessionId};
+use crate::outside::{Attempt, AttemptResult, Binding};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OutsideCommand {
+    /// `Done`. Binds or unbinds a name. Each such command uses a new session, and is ignored once one from a later
+    /// session has applied. So a late duplicate cannot bring an old secret back.
+    Bind { name: Name, binding: Option<Binding>, session: SessionId, cluster: Name },
+    /// `Resources`.
+    List,
+    /// `Done`. The host tells of an [`Exchange`](crate::Exchange).
+    Report(Attempt, AttemptResult),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OutsideReply {
+    Resources(Vec<ResourceStatus>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ResourceStatus {
+    pub name: Name,
+    pub binding: Binding,
+    /// How many have no answer yet.
+    pub calls: u64,
+    /// Why the latest attempt failed, if any calls still wait.
+    pub trouble: Option<String>,
+}
+
+impl From<OutsideCommand> for super::Command {
+    fn from(command: OutsideCommand) -> super::Command {
+        super::Command::Outside(Box::new(command))
+    }
+}
+
+impl OutsideCommand {
+    pub(super) fn size_bytes(&self) -> usize {
+        match self {
+            OutsideCommand::Report(_, AttemptResult::Answered(answer)) => answer_bytes(answer),
+            _ => 0,
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! What a leader asks its host to do outside the cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use waypoint_machine::HttpRequest;
+
+use crate::command::{Command, OutsideCommand};
+use crate::ids::{Name, PlaceId};
+use crate::outside::{Attempt, AttemptResult, Binding};
+
+/// One attempt to reach a resource. The host must not repeat it. It must send the place [`Exchange::report`] until
+/// that is not rejected as busy, whoever leads the place by then.
+#[derive(Debug)]
+pub struct Exchange {
+    pub place: PlaceId,
+    pub resource: Name,
+    pub binding: Arc<Binding>,
+    pub task: Task,
+    /// Whether a later leader would wait for its result. If so, the host should report
+    /// [`AttemptResult::UnderWay`] at each [`Exchange::REPORT_INTERVAL`].
+    pub is_marked: bool,
+    pub(crate) attempt: Attempt,
+}
+
+#[derive(Debug)]
+pub enum Task {
+    /// Only connect.
+    Probe,
+    Http { request: HttpRequest, idempotency_key: u128 },
+}
+
+impl Exchange {
+    pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+    pub fn report(&self, result: AttemptResult) -> Command {
+        OutsideCommand::Report(self.attempt, result).into()
+    }
+}

@@ -1,0 +1,288 @@
+//! Making agents' calls on resources outside the cluster.
+//!
+//! A call is part of the replicated state from the step that makes it until its answer. The leader has its host make
+//! *attempts*, each of which leaves only once the open record has committed. The host reports their results as
+//! commands, so a result finds the place's leader even if that has changed.
+//!
+//! Before an HTTP request that may have an effect leaves, its record *marks* the call. Only the leader that made a mark
+//! sends that attempt, so a call that is marked once is sent at most once.
+//!
+//! | an attempt | what happens to its call |
+//! |---|---|
+//! | is answered | The answer wakes the agent. |
+//! | cannot connect | It is unmarked. The resource's calls wait until a probe connects, and make no records meanwhile. |
+//! | gets no answer | It is tried again if it is a `GET` or the service is idempotent. Otherwise it raises `InDoubt`. |
+//! | was marked by an earlier leader | It counts as unanswered once its host has stopped saying that it is under way. |
+//!
+//! So a change of leader puts nothing in doubt, unless the old leader's node is dead, frozen or cut off.
+//!
+//! A kill ends a call at once. `Cancelled` is raised only between two attempts, and only if none can have had an effect.
+
+mod commands;
+mod lane;
+mod results;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use waypoint_machine::OutsideRequest;
+
+use self::lane::Lane;
+use super::Leader;
+use super::draft::Held;
+use super::fair::Tenant;
+use crate::agent::cancellation::Cancellation;
+use crate::agent::resident::Wakeup;
+use crate::host::Context;
+use crate::host::exchange::{Exchange, Task};
+use crate::ids::{Moment, Name, digest};
+use crate::outside::{Attempt, Bound, CallId, in_doubt};
+use crate::record::{Change, OutsideChange};
+use crate::state::outside::Pending;
+use crate::store::tables::no_such_table;
+
+/// How long the host of an earlier leader may be silent about an attempt, in report intervals.
+const SILENT_INTERVALS_MAX: u32 = 4;
+/// Calls are searched for cancelled ones this often, and so many at a time.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
+const CALLS_PER_TURN_MAX: usize = 2048;
+
+/// What the leader knows of the calls besides what is replicated.
+pub struct Dispatcher {
+    tenure: u64,
+    attempts: u64,
+    /// The calls from this one on are not in `calls` yet.
+    unseen: CallId,
+    calls: BTreeMap<CallId, Tracked>,
+    /// By identity, the resources that have calls or attempts.
+    lanes: BTreeMap<u128, Lane>,
+    /// This leader's attempts that have no result yet, each with its resource.
+    under_way: BTreeMap<Attempt, u128>,
+    timers: BTreeSet<(Moment, CallId)>,
+    /// When the search for cancelled calls goes on, and from where.
+    sweep: (Moment, CallId),
+}
+
+struct Tracked {
+    identity: u128,
+    stage: Stage,
+    failures: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Queued,
+    UnderWay,
+    /// It is queued again at this time.
+    BackingOff(Moment),
+    /// An earlier leader's attempt is given up at this time.
+    Inherited(Moment),
+}
+
+impl Stage {
+    fn due(self) -> Option<Moment> {
+        if let Stage::BackingOff(due) | Stage::Inherited(due) = self { Some(due) } else { None }
+    }
+
+    fn inherited(context: Context<'_>) -> Stage {
+        let patience = Exchange::REPORT_INTERVAL * SILENT_INTERVALS_MAX * context.slowdown;
+        Stage::Inherited(context.now + patience + context.transit)
+    }
+}
+
+impl Dispatcher {
+    pub fn new(seed: [u8; 32]) -> Dispatcher {
+        Dispatcher {
+            tenure: digest(&[&seed]) as u64,
+            attempts: 0,
+            unseen: CallId(0),
+            calls: BTreeMap::new(),
+            lanes: BTreeMap::new(),
+            under_way: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            sweep: Default::default(),
+        }
+    }
+
+    fn lane(&mut self, identity: u128) -> &mut Lane {
+        self.lanes.get_mut(&identity).expect("a lane outlasts its calls and attempts")
+    }
+
+    fn set_stage(&mut self, id: CallId, stage: Stage) {
+        let tracked = self.calls.get_mut(&id).expect("only a pending call has a stage");
+        if let Some(due) = std::mem::replace(&mut tracked.stage, stage).due() {
+            self.timers.remove(&(due, id));
+        }
+        self.timers.extend(stage.due().map(|due| (due, id)));
+    }
+}
+
+impl Leader {
+    pub(super) fn dispatch_outside(&mut self, context: Context<'_>) {
+        if !self.may_dispatch() {
+            return;
+        }
+        self.track_new_calls(context);
+        while let Some(&(_, id)) = self.dispatcher.timers.first().filter(|it| it.0 <= context.now) {
+            match self.dispatcher.calls[&id].stage {
+                Stage::Inherited(_) => self.note_no_answer(context, id, "its node stopped answering"),
+                _ => self.queue_call(id),
+            }
+        }
+        self.sweep_calls(context);
+        for identity in Vec::from_iter(self.dispatcher.lanes.keys().copied()) {
+            self.serve_lane(context, identity);
+        }
+        self.dispatcher.lanes.retain(|_, lane| lane.is_needed());
+        self.take_events();
+    }
+
+    pub(super) fn next_dispatch(&self, now: Moment) -> Option<Moment> {
+        if !self.may_dispatch() {
+            return None;
+        }
+        let Dispatcher { unseen, calls, lanes, timers, sweep, .. } = &self.dispatcher;
+        let deadlines = [
+            (*unseen < self.draft.state().outside.next_call).then_some(now),
+            timers.first().map(|(due, _)| *due),
+            (!calls.is_empty()).then_some(sweep.0),
+        ];
+        let of_lanes = lanes.values().map(Lane::next_deadline);
+        deadlines.into_iter().chain(of_lanes).flatten().min().map(|due| due.max(now))
+    }
+
+    fn may_dispatch(&self) -> bool {
+        let is_idle = self.draft.state().outside.calls.is_empty() && self.dispatcher.lanes.is_empty();
+        !is_idle && self.may_run_agents() && self.can_work()
+    }
+
+    fn pending(&self, id: CallId) -> &Pending {
+        self.draft.state().outside.calls.get(&id).expect("only the leader ends a call")
+    }
+
+    fn change_outside(&mut self, change: OutsideChange) {
+        self.draft.change(Change::Outside(Box::new(change)));
+    }
+
+    /// What the name is bound to, unless it has been unbound since it had this identity.
+    fn bound(&self, name: &Name, identity: u128) -> Option<&Bound> {
+        self.draft.state().outside.bindings.0.get(name).filter(|it| it.identity == identity)
+    }
+
+    fn track_new_calls(&mut self, context: Context<'_>) {
+        for _ in 0..CALLS_PER_TURN_MAX {
+            let outside = &self.draft.state().outside;
+            let Some((&id, pending)) = outside.calls.get_next(&self.dispatcher.unseen) else {
+                self.dispatcher.unseen = outside.next_call;
+                return;
+            };
+            self.dispatcher.unseen = CallId(id.0 + 1);
+            let (identity, name) = (pending.identity.unwrap_or_default(), &pending.call.resource);
+            let lane = self.dispatcher.lanes.entry(identity).or_insert_with(|| Lane::new(name.clone()));
+            lane.calls += 1;
+            self.dispatcher.calls.insert(id, Tracked { identity, stage: Stage::Queued, failures: 0 });
+            match pending.mark {
+                Some(_) => self.dispatcher.set_stage(id, Stage::inherited(context)),
+                None => self.queue_call(id),
+            }
+        }
+    }
+
+    fn queue_call(&mut self, id: CallId) {
+        let tenant = Tenant::of(&self.pending(id).call.launch);
+        self.dispatcher.set_stage(id, Stage::Queued);
+        self.dispatcher.lane(self.dispatcher.calls[&id].identity).queue.push(tenant, id);
+    }
+
+    fn end_call(&mut self, id: CallId, wakeup: Wakeup) {
+        self.dispatcher.set_stage(id, Stage::UnderWay);
+        let tracked = self.dispatcher.calls.remove(&id).expect("it has just been given a stage");
+        self.dispatcher.lane(tracked.identity).calls -= 1;
+        self.draft.change(Change::Clock(self.clock.now()));
+        self.change_outside(OutsideChange::Answer(id, wakeup));
+    }
+
+    fn sweep_calls(&mut self, context: Context<'_>) {
+        let (due, from) = self.dispatcher.sweep;
+        if context.now < due {
+            return;
+        }
+        let mut calls = self.dispatcher.calls.range(from..).map(|(id, _)| *id);
+        let some = Vec::from_iter(calls.by_ref().take(CALLS_PER_TURN_MAX));
+        let next = calls.next().unwrap_or_default();
+        let ended = some.into_iter().filter(|id| self.end_if_cancelled(context, *id)).count();
+        let pause = if ended > 0 { Duration::ZERO } else { SWEEP_INTERVAL };
+        self.dispatcher.sweep = (context.now + pause, next);
+    }
+
+    fn end_if_cancelled(&mut self, context: Context<'_>, id: CallId) -> bool {
+        let Pending { call, has_left, .. } = self.pending(id);
+        let cancellation = Cancellation::strongest([
+            self.draft.state().cancellation_of_agent(&call.launch, Some(call.agent)),
+            context.hints.cancellation_of_agent(&call.launch, Some(call.agent)),
+        ]);
+        let stage = self.dispatcher.calls[&id].stage;
+        let is_harmless = !has_left && matches!(stage, Stage::Queued | Stage::BackingOff(_));
+        let cancellation = cancellation.filter(|it| it.kills() || (call.is_interruptible && is_harmless));
+        if let Some(cancellation) = cancellation {
+            self.end_call(id, Wakeup::Cancelled(cancellation));
+        }
+        cancellation.is_some()
+    }
+
+    fn serve_lane(&mut self, context: Context<'_>, identity: u128) {
+        let bound = self.bound(&self.dispatcher.lanes[&identity].name, identity).cloned();
+        let lane = self.dispatcher.lane(identity);
+        lane.follow(bound.as_ref());
+        if let Some(bound) = &bound
+            && lane.poll_probe(context.now)
+        {
+            self.begin_attempt(bound, None, Task::Probe);
+        }
+        for _ in 0..CALLS_PER_TURN_MAX {
+            let next = self.can_work().then(|| self.dispatcher.lane(identity).poll_call());
+            let Some(id) = next.flatten() else { return };
+            if self.dispatcher.calls.contains_key(&id) && !self.end_if_cancelled(context, id) {
+                self.attempt_call(id, bound.as_ref());
+            }
+        }
+    }
+
+    fn attempt_call(&mut self, id: CallId, bound: Option<&Bound>) {
+        let Pending { call, has_left, .. } = self.pending(id);
+        let found = self.draft.state().outside.bindings.find(&call.resource, &call.request);
+        let answer = match (bound, found) {
+            _ if *has_left && !bound.is_some_and(|it| it.binding.is_idempotent) => {
+                in_doubt(&call.resource, "it had no answer, and the service is no longer bound as idempotent")
+            }
+            (None, _) => no_such_table(&call.resource),
+            (_, Err(answer)) => answer,
+            (Some(bound), Ok(_)) => {
+                let idempotency_key = digest(&[&bound.identity.to_le_bytes(), &call.key.to_le_bytes()]);
+                let task = match call.request.clone() {
+                    OutsideRequest::Http(request) => Task::Http { request, idempotency_key },
+                };
+                return self.begin_attempt(bound, Some(id), task);
+            }
+        };
+        self.end_call(id, Wakeup::Answer(answer));
+    }
+
+    fn begin_attempt(&mut self, bound: &Bound, call: Option<CallId>, task: Task) {
+        let dispatcher = &mut self.dispatcher;
+        dispatcher.attempts += 1;
+        let attempt = Attempt { tenure: dispatcher.tenure, number: dispatcher.attempts, call };
+        dispatcher.under_way.insert(attempt, bound.identity);
+        call.into_iter().for_each(|id| dispatcher.set_stage(id, Stage::UnderWay));
+        let lane = dispatcher.lane(bound.identity);
+        lane.attempts += 1;
+        let (resource, binding) = (lane.name.clone(), bound.binding.clone());
+        let marked = call.filter(|id| self.pending(*id).call.needs_marks());
+        if let Some(id) = marked {
+            self.change_outside(OutsideChange::Mark(id, attempt));
+        }
+        let (place, is_marked) = (self.draft.state().id, marked.is_some());
+        let exchange = Exchange { place, resource, binding, task, is_marked, attempt };
+        self.draft.hold(Held::Exchange(Box::new(exchange)));
+    }
+}

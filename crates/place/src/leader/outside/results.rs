@@ -1,0 +1,80 @@
+//! Acting on what the host reports of an attempt. A report may come twice, late, or from an earlier leader's host.
+
+use super::Stage;
+use super::lane::backoff;
+use crate::agent::resident::{Wakeup, answer_bytes};
+use crate::command::Rejection;
+use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
+use crate::host::Context;
+use crate::leader::Leader;
+use crate::outside::{Attempt, AttemptResult, CallId, in_doubt};
+use crate::record::OutsideChange;
+
+impl Leader {
+    pub(super) fn take_result(
+        &mut self,
+        context: Context<'_>,
+        attempt: Attempt,
+        result: AttemptResult,
+    ) -> Result<(), Rejection> {
+        self.track_new_calls(context);
+        let is_own = self.dispatcher.under_way.contains_key(&attempt);
+        let calls = &self.draft.state().outside.calls;
+        let awaits_it = |id: &CallId| calls.get(id).is_some_and(|it| is_own || it.mark == Some(attempt));
+        let call = attempt.call.filter(awaits_it);
+        match (call, &result) {
+            (Some(id), _) if id >= self.dispatcher.unseen => return Err(Rejection::Busy),
+            (Some(id), AttemptResult::Answered(it)) if answer_bytes(it) > SMALL_ANSWER_BYTES_MAX => {
+                self.check_room_for(context, self.pending(id).call.launch.owner(), answer_bytes(it))?
+            }
+            (_, AttemptResult::UnderWay) if is_own => return Ok(()),
+            _ => {}
+        }
+        if let Some(identity) = self.dispatcher.under_way.remove(&attempt) {
+            let lane = self.dispatcher.lane(identity);
+            lane.attempts -= 1;
+            match &result {
+                AttemptResult::Answered(_) | AttemptResult::UnderWay => lane.note_answer(),
+                AttemptResult::Reachable => lane.note_reachable(),
+                AttemptResult::Unreachable(why) => {
+                    lane.note_unreachable(context.now, attempt.call.is_none(), why.clone())
+                }
+                AttemptResult::Unanswered(why) => lane.trouble = Some(why.clone()),
+            }
+        }
+        let Some(id) = call else { return Ok(()) };
+        match result {
+            AttemptResult::UnderWay => self.dispatcher.set_stage(id, Stage::inherited(context)),
+            AttemptResult::Answered(answer) => self.end_call(id, Wakeup::Answer(answer)),
+            AttemptResult::Unanswered(why) => self.note_no_answer(context, id, &why),
+            AttemptResult::Reachable | AttemptResult::Unreachable(_) => {
+                self.unmark(id, false);
+                self.queue_call(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// For an attempt that may have had its effect.
+    pub(super) fn note_no_answer(&mut self, context: Context<'_>, id: CallId, why: &str) {
+        let call = &self.pending(id).call;
+        let bound = self.bound(&call.resource, self.dispatcher.calls[&id].identity);
+        if call.needs_marks() && !bound.is_some_and(|it| it.binding.is_idempotent) {
+            return self.end_call(id, Wakeup::Answer(in_doubt(&call.resource, why)));
+        }
+        self.unmark(id, true);
+        self.back_off(context, id);
+    }
+
+    fn back_off(&mut self, context: Context<'_>, id: CallId) {
+        let pause = backoff(self.dispatcher.calls[&id].failures);
+        self.dispatcher.calls.entry(id).and_modify(|it| it.failures += 1);
+        self.dispatcher.set_stage(id, Stage::BackingOff(context.now + pause));
+    }
+
+    fn unmark(&mut self, call: CallId, has_left: bool) {
+        if self.pending(call).mark.is_some() {
+            self.change_outside(OutsideChange::Unmark { call, has_left });
+        }
+    }
+}

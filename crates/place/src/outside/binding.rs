@@ -1,0 +1,92 @@
+//! What the operator has bound a name to.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{Answer, OutsideRequest, Problem};
+
+use crate::ids::Name;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    Http,
+}
+
+/// The URL and the headers are secrets.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Binding {
+    pub kind: Kind,
+    pub url: String,
+    pub headers: Vec<(String, String)>,
+    /// Whether the service gives one effect to all requests with the same `Idempotency-Key`.
+    pub is_idempotent: bool,
+    /// The certificates to trust instead of the host's, as PEM.
+    pub ca: Option<String>,
+    pub timeout: Duration,
+    /// How many connections the place may use at once.
+    pub connections: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bound {
+    /// The same from when the name is bound until it is unbound, also in a cluster that is restored from a backup.
+    /// No other resource of any cluster has it.
+    pub identity: u128,
+    pub binding: Arc<Binding>,
+}
+
+/// Every step has a copy.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bindings(pub Arc<BTreeMap<Name, Bound>>);
+
+impl fmt::Debug for Binding {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Binding").field("kind", &self.kind).finish_non_exhaustive()
+    }
+}
+
+impl Kind {
+    pub(crate) fn of(request: &OutsideRequest) -> Kind {
+        match request {
+            OutsideRequest::Http(_) => Kind::Http,
+        }
+    }
+
+    pub(crate) fn describe(self) -> &'static str {
+        match self {
+            Kind::Http => "an HTTP service",
+        }
+    }
+}
+
+impl Binding {
+    pub const TIMEOUT_MAX: Duration = Duration::from_secs(3600);
+
+    /// With the default settings.
+    pub fn new(kind: Kind, url: String) -> Binding {
+        let connections = match kind {
+            Kind::Http => 64,
+        };
+        let timeout = Duration::from_secs(30);
+        Binding { kind, url, headers: Vec::new(), is_idempotent: false, ca: None, timeout, connections }
+    }
+
+    /// The exception for using it as something that it is not, such as "a table".
+    pub(crate) fn is_not(&self, name: &str, what: &str) -> Answer {
+        Answer::Error(Problem::TypeError, format!("'{name}' is {}, not {what}", self.kind.describe()))
+    }
+}
+
+impl Bindings {
+    /// What the request is for, or the exception that it raises.
+    pub fn find(&self, name: &str, request: &OutsideRequest) -> Result<&Bound, Answer> {
+        let bound = self.0.get(name).ok_or_else(|| crate::store::tables::no_such_table(name))?;
+        match Kind::of(request) {
+            kind if kind == bound.binding.kind => Ok(bound),
+            kind => Err(bound.binding.is_not(name, kind.describe())),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Resources outside the cluster, as data: what a name is bound to, what an agent may ask of it, and how an attempt
+//! to reach it can end. `leader/outside/` has the protocol.
+
+mod binding;
+mod http;
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{Answer, OutsideRequest, Problem};
+
+pub use self::binding::{Binding, Kind};
+pub(crate) use self::binding::{Bindings, Bound};
+pub use self::http::is_about_the_connection;
+
+/// Of a request, and of its answer. Each is stored in a record.
+pub const BYTES_MAX: usize = 16 << 20;
+
+/// A call's number at the place that makes it. Never reused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CallId(pub u64);
+
+/// One try to reach a resource.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Tells one leader's attempts from another's.
+    pub(crate) tenure: u64,
+    pub(crate) number: u64,
+    pub(crate) call: Option<CallId>,
+}
+
+/// What the host has to say of an attempt. The texts are for people, and never contain a secret.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AttemptResult {
+    /// It has not ended yet.
+    UnderWay,
+    Answered(Answer),
+    /// A probe has connected.
+    Reachable,
+    /// No connection could be made, so the request has certainly not left.
+    Unreachable(String),
+    /// The request may have had its effect, but there was no answer.
+    Unanswered(String),
+}
+
+pub(crate) fn request_bytes(request: &OutsideRequest) -> usize {
+    match request {
+        OutsideRequest::Http(it) => it.body.len() + http::head_bytes(it),
+    }
+}
+
+/// The exception for a request that no resource of its kind may be sent.
+pub(crate) fn check(request: &OutsideRequest) -> Result<(), Answer> {
+    let value_error = |message| Answer::Error(Problem::ValueError, message);
+    if request_bytes(request) > BYTES_MAX {
+        return Err(value_error(format!("a request may have {} MiB at most", BYTES_MAX >> 20)));
+    }
+    match request {
+        OutsideRequest::Http(it) => http::check(it).map_err(value_error),
+    }
+}
+
+pub(crate) fn in_doubt(resource: &str, why: &str) -> Answer {
+    Answer::Text(format!("the call to '{resource}' may or may not have had its effect: {why}"))
+}

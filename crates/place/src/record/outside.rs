@@ -1,0 +1,25 @@
+//! The changes that concern resources outside the cluster. `leader/outside/` makes them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::agent::resident::Wakeup;
+use crate::ids::{Name, SessionId};
+use crate::outside::{Attempt, Bound, CallId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OutsideChange {
+    /// Binds or unbinds a name.
+    Bind { name: Name, session: SessionId, bound: Option<Bound> },
+    /// The call's request may leave from now on.
+    Mark(CallId, Attempt),
+    /// That attempt has ended with no answer.
+    Unmark { call: CallId, has_left: bool },
+    /// Ends the call, and wakes its agent.
+    Answer(CallId, Wakeup),
+}
+
+impl OutsideChange {
+    pub fn size_bytes(&self) -> usize {
+        if let OutsideChange::Answer(_, wakeup) = self { wakeup.size_bytes() } else { 0 }
+    }
+}

@@ -1,0 +1,95 @@
+//! The place's resources outside the cluster, and the calls on them that have no answer yet.
+//!
+//! A call is kept apart from its agent, which may be at another place. `leader/outside/` has the protocol.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Event, Item, State};
+use crate::agent::outside::{Call, CallLetter, OutsideWait};
+use crate::agent::post::Address;
+use crate::agent::resident::Wakeup;
+use crate::common::ledger::Ledger;
+use crate::handoff::letter::Letter;
+use crate::ids::{Name, PlaceId, ResidentId, SessionId};
+use crate::outside::{Attempt, Bindings, CallId};
+use crate::record::OutsideChange;
+use crate::store::tables::no_such_table;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outside {
+    pub bindings: Bindings,
+    /// The session in which each name was last bound or unbound.
+    pub sessions: BTreeMap<Name, SessionId>,
+    pub calls: OrdMap<CallId, Pending>,
+    pub next_call: CallId,
+    pub bytes: Ledger,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pending {
+    pub call: Arc<Call>,
+    pub reply_to: Address,
+    /// That of the resource that the name was bound to when the call came, if it was.
+    pub identity: Option<u128>,
+    /// The attempt that may be under way, if the call needs marks.
+    pub mark: Option<Attempt>,
+    /// Whether an earlier such attempt may have had its effect.
+    pub has_left: bool,
+}
+
+impl State {
+    /// Passes a resident's new call to the place that will make it.
+    pub(super) fn pass_call_on(&mut self, id: ResidentId, wait: &mut OutsideWait, events: &mut Vec<Event>) {
+        let Some(call) = wait.call.take() else { return };
+        let letter = CallLetter { reply_to: Address { place: self.id, resident: id }, call };
+        match wait.place == self.id {
+            true => self.take_call(self.id, letter, events),
+            false => self.outbox.push(wait.place, Item::letter(Letter::Outside(letter)), events),
+        }
+    }
+
+    pub(super) fn take_call(&mut self, at: PlaceId, letter: CallLetter, events: &mut Vec<Event>) {
+        let CallLetter { reply_to, call } = letter;
+        if at != self.id {
+            let wakeup = Wakeup::Answer(no_such_table(&call.resource));
+            return self.answer(reply_to, &call.launch, wakeup, events);
+        }
+        let outside = &mut self.outside;
+        let identity = outside.bindings.0.get(&call.resource).map(|bound| bound.identity);
+        outside.bytes.add(call.launch.owner(), call.size_bytes());
+        let pending = Pending { call, reply_to, identity, mark: None, has_left: false };
+        outside.calls.insert(outside.next_call, pending);
+        outside.next_call.0 += 1;
+    }
+
+    pub(super) fn apply_outside(&mut self, change: OutsideChange, events: &mut Vec<Event>) {
+        let outside = &mut self.outside;
+        match change {
+            OutsideChange::Bind { name, session, bound } => {
+                outside.sessions.insert(name.clone(), session);
+                let bindings = Arc::make_mut(&mut outside.bindings.0);
+                match bound {
+                    Some(bound) => bindings.insert(name, bound),
+                    None => bindings.remove(&name),
+                };
+            }
+            OutsideChange::Mark(call, attempt) => {
+                outside.calls.entry(call).and_modify(|it| it.mark = Some(attempt));
+            }
+            OutsideChange::Unmark { call, has_left } => {
+                if let Some(pending) = outside.calls.get_mut(&call) {
+                    (pending.mark, pending.has_left) = (None, pending.has_left || has_left);
+                }
+            }
+            OutsideChange::Answer(call, wakeup) => {
+                let Some(Pending { call, reply_to, .. }) = outside.calls.remove(&call) else { return };
+                outside.bytes.subtract(call.launch.owner(), call.size_bytes());
+                self.answer(reply_to, &call.launch, wakeup, events);
+            }
+        }
+    }
+}

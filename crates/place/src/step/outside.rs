@@ -1,0 +1,75 @@
+//! A step's requests that concern a resource outside the cluster.
+
+use std::sync::Arc;
+
+use waypoint_machine::{Answer, OutsideRequest, Problem, Request};
+
+use super::Dropped;
+use super::run::{Next, Run};
+use crate::agent::outside::{Call, OutsideWait};
+use crate::agent::resident::Wait;
+use crate::ids::{Name, PlaceId, digest};
+use crate::outside::{self, Kind};
+use crate::store::tables::no_such_table;
+
+impl Run<'_> {
+    /// The exception that a request raises instead of being carried out, if there is one.
+    pub(super) fn misuse(&self, request: &Request) -> Option<Answer> {
+        let Request::Table { name, .. } = request else { return None };
+        let bound = self.step.bindings.0.get(&**name).filter(|_| self.may_use(name))?;
+        Some(bound.binding.is_not(name, "a table"))
+    }
+
+    pub(super) fn is_bound(&self, name: &str) -> Answer {
+        let is_bound = self.may_use(name) && self.step.bindings.0.contains_key(name);
+        if is_bound { Answer::Done } else { Answer::Missing }
+    }
+
+    pub(super) fn call_outside(
+        &mut self,
+        place: Option<&str>,
+        name: &str,
+        request: OutsideRequest,
+    ) -> Result<Next, Dropped> {
+        let place = match self.place_to_call(place, name, &request) {
+            Ok(place) => place,
+            Err(answer) => {
+                self.machine.resume(answer);
+                return Ok(Next::Continue);
+            }
+        };
+        let (launch, resource) = (self.step.resident.terms.launch.clone(), Name::from(name));
+        let boundary = self.innermost()?;
+        boundary.outside_calls += 1;
+        let (agent, count) = (boundary.agent, boundary.outside_calls);
+        let is_interruptible = !boundary.is_server && boundary.cancellation.is_none();
+        // A restored agent may take another course. Its other calls must then not pass for repeats.
+        let purpose = match &request {
+            OutsideRequest::Http(it) => [it.method.as_bytes(), it.target.as_bytes()],
+        };
+        let (batch, id) = (launch.batch.as_bytes(), launch.id.as_bytes());
+        let key = digest(&[batch, id, &agent.to_handle(), &count.to_le_bytes(), purpose[0], purpose[1]]);
+        let call = Call { launch, agent, is_interruptible, resource: resource.clone(), key, request };
+        let wait = OutsideWait { place, resource, call: Some(Arc::new(call)) };
+        Ok(Next::Wait(Wait::Outside(Box::new(wait))))
+    }
+
+    fn place_to_call(
+        &self,
+        place: Option<&str>,
+        name: &str,
+        request: &OutsideRequest,
+    ) -> Result<PlaceId, Answer> {
+        let step = self.step;
+        let place = place.map_or(Some(step.place), |place| step.directory.find(place));
+        let place = place.filter(|_| self.may_use(name)).ok_or_else(|| no_such_table(name))?;
+        if place == step.place
+            && let Err(answer) = step.bindings.find(name, request)
+        {
+            let message = format!("'{name}' is a table, not {}", Kind::of(request).describe());
+            let is_table = step.tables.exists(name);
+            return Err(if is_table { Answer::Error(Problem::TypeError, message) } else { answer });
+        }
+        outside::check(request).map(|()| place)
+    }
+}

@@ -1,0 +1,180 @@
+//! Calls on an HTTP service. The test plays the host.
+
+use serde_json::json;
+use waypoint_machine::Answer;
+use waypoint_place::outside::{AttemptResult, Binding, Kind};
+use waypoint_place::{Command, Exchange, Limits, OutsideCommand, Reply, Task};
+
+use crate::world::{A, B, HOME, World, failures, result, the_launch};
+
+const POSTER: &str = "
+from waypoint import InDoubt
+def main():
+    try:
+        return rebind('r').post('/a').status
+    except InDoubt:
+        return 'in doubt'
+";
+
+impl World {
+    /// Binds or unbinds `r` at `a`.
+    pub fn bind(&mut self, binding: Option<Binding>) {
+        let Reply::Session(session) = self.ask(A, Command::OpenSession) else { panic!() };
+        let command = OutsideCommand::Bind { name: "r".into(), binding, session, cluster: "c".into() };
+        assert_eq!(self.ask(A, command.into()), Reply::Done);
+    }
+
+    #[track_caller]
+    pub fn next_exchange(&mut self) -> Box<Exchange> {
+        for _ in 0..300 {
+            if let Some(exchange) = self.exchanges.pop_front() {
+                return exchange;
+            }
+            self.pass(0.1);
+        }
+        panic!("no attempt was made");
+    }
+
+    pub fn report(&mut self, exchange: &Exchange, result: AttemptResult) {
+        assert_eq!(self.ask(A, exchange.report(result)), Reply::Done);
+    }
+}
+
+fn calling(is_idempotent: bool, source: &str) -> World {
+    let mut world = World::new();
+    world.bind(Some(Binding { is_idempotent, ..Binding::new(Kind::Http, String::new()) }));
+    world.launch(Limits::default(), source);
+    world
+}
+
+fn created() -> AttemptResult {
+    AttemptResult::Answered(Answer::Bytes("[201,[]]\n".into()))
+}
+
+fn key(exchange: &Exchange) -> u128 {
+    let Task::Http { idempotency_key, .. } = exchange.task else { panic!("{exchange:?}") };
+    idempotency_key
+}
+
+#[test]
+fn a_request_leaves_only_once_its_mark_is_committed() {
+    let mut world = calling(false, POSTER);
+    let offer = std::iter::repeat_with(|| world.intercept(HOME, A)).find(|it| it.cargo_bytes() > 0 && it.programs().count() > 0);
+    world.hand(A, &offer.unwrap());
+    world.hang_disks(A, 1.0);
+    assert!(world.exchanges.is_empty());
+    world.fail_over(A);
+    let exchange = world.next_exchange();
+    world.report(&exchange, created());
+    assert_eq!(result(&world.finish()), 201);
+}
+
+#[test]
+fn a_new_leader_doubts_a_marked_call_and_does_not_repeat_it() {
+    let mut world = calling(false, POSTER);
+    let exchange = world.next_exchange();
+    world.fail_over(A);
+    assert_eq!(result(&world.finish()), "in doubt");
+    world.report(&exchange, created());
+    assert!(world.exchanges.is_empty());
+}
+
+#[test]
+fn a_new_leader_takes_the_answer_from_an_old_one_that_is_alive() {
+    let mut world = calling(false, POSTER);
+    let exchange = world.next_exchange();
+    world.fail_over(A);
+    for _ in 0..20 {
+        world.pass(1.0);
+        world.report(&exchange, AttemptResult::UnderWay);
+    }
+    world.report(&exchange, created());
+    assert_eq!(result(&world.finish()), 201);
+}
+
+#[test]
+fn a_call_that_never_left_waits_through_failovers_and_a_late_report_cannot_free_its_next_attempt() {
+    let (mut world, refused) = (calling(false, POSTER), AttemptResult::Unreachable("no".into()));
+    let first = world.next_exchange();
+    world.report(&first, refused.clone());
+    let probe = world.next_exchange();
+    assert!(matches!(probe.task, Task::Probe));
+    world.fail_over(A);
+    let second = world.next_exchange();
+    world.report(&first, refused);
+    world.pass(10.0);
+    assert!(world.exchanges.is_empty());
+    world.report(&second, created());
+    assert_eq!(result(&world.finish()), 201);
+}
+
+#[test]
+fn an_idempotent_call_keeps_its_key_and_the_next_has_another() {
+    let mut world = calling(true, "def main(): return [rebind('r').post('/a').status for _ in 'ab']");
+    let first = world.next_exchange();
+    world.report(&first, AttemptResult::Unanswered("reset".into()));
+    assert_eq!(key(&world.next_exchange()), key(&first));
+    world.fail_over(A);
+    for is_first_call in [true, false] {
+        let exchange = world.next_exchange();
+        assert_eq!(key(&exchange) == key(&first), is_first_call);
+        world.report(&exchange, created());
+    }
+    assert_eq!(result(&world.finish()), json!([201, 201]));
+}
+
+#[test]
+fn cancelling_interrupts_a_call_only_if_it_cannot_have_had_its_effect() {
+    let mut world = calling(true, POSTER);
+    let exchange = world.next_exchange();
+    world.report(&exchange, AttemptResult::Unreachable("no".into()));
+    world.ask(HOME, Command::Cancel(the_launch()));
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
+
+    let mut world = calling(true, POSTER);
+    let exchange = world.next_exchange();
+    world.ask(HOME, Command::Cancel(the_launch()));
+    world.pass(5.0);
+    world.report(&exchange, AttemptResult::Unanswered("reset".into()));
+    let exchange = world.next_exchange();
+    world.report(&exchange, created());
+    assert_eq!(result(&world.finish()), 201);
+}
+
+#[test]
+fn a_kill_or_an_unbinding_ends_a_call_that_is_never_answered() {
+    let mut world = calling(false, POSTER);
+    world.next_exchange();
+    world.ask(HOME, Command::cancelling(the_launch(), waypoint_place::Cancellation::Killed));
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
+
+    let mut world = calling(false, POSTER);
+    let exchange = world.next_exchange();
+    world.report(&exchange, AttemptResult::Unreachable("no".into()));
+    world.bind(None);
+    assert_eq!(failures(&world.finish()), ["NoSuchResource"]);
+}
+
+#[test]
+fn a_place_does_not_retire_while_it_makes_a_call_for_an_agent_elsewhere() {
+    let source = "
+from waypoint import resource, NoSuchResource
+def main():
+    service = resource('r')
+    travel('b')
+    status = service.post('/a').status
+    sleep(20)
+    try:
+        service.get('/a')
+    except NoSuchResource:
+        return status
+";
+    let mut world = calling(false, source);
+    let exchange = world.next_exchange();
+    world.pass(1.0);
+    let freeze = Command::Freeze { attempt: 0, successor: B, drops_tables: true };
+    assert!(matches!(world.ask(A, freeze), Reply::Occupancy(it) if it.agents == 1));
+    world.report(&exchange, created());
+    world.retire(A, B);
+    assert_eq!(result(&world.finish()), 201);
+}

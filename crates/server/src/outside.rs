@@ -1,0 +1,117 @@
+//! Carries out the node's exchanges with resources outside the cluster, and reports their results to the places.
+//!
+//! They have threads of their own, so that no resource can delay the node's heartbeats. Those start at the first exchange.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::runtime::{self, Runtime};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use waypoint_node::{Request, Response};
+use waypoint_outside::Drivers;
+use waypoint_place::outside::AttemptResult;
+use waypoint_place::{Exchange, Name, Rejection, Reply};
+
+use crate::handle::NodeHandle;
+use crate::process;
+
+const THREADS_MAX: usize = 4;
+const REPORT_PAUSE_MIN: Duration = Duration::from_millis(10);
+const REPORT_PAUSE_MAX: Duration = Duration::from_millis(500);
+/// How long a node that is told to stop waits for the requests that would otherwise be in doubt.
+const DRAINING_TIME_MAX: Duration = Duration::from_secs(5);
+
+pub struct Exchanges {
+    threads: usize,
+    runtime: OnceLock<&'static Runtime>,
+    drivers: Drivers,
+    is_draining: AtomicBool,
+    /// Each marked exchange holds a receiver until its place has the result.
+    marked: watch::Sender<()>,
+    counts: Mutex<BTreeMap<Name, Counts>>,
+}
+
+/// The attempts on the resources of one name.
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub under_way: u64,
+    pub succeeded: u64,
+    pub failed: u64,
+}
+
+impl Exchanges {
+    pub fn new(cores: usize) -> Exchanges {
+        Exchanges {
+            threads: cores.min(THREADS_MAX),
+            runtime: OnceLock::new(),
+            drivers: Drivers::default(),
+            is_draining: AtomicBool::new(false),
+            marked: watch::Sender::new(()),
+            counts: Mutex::default(),
+        }
+    }
+
+    pub fn counts(&self) -> BTreeMap<Name, Counts> {
+        self.counts.lock().clone()
+    }
+
+    /// Lets no more requests leave, and waits a while for those that have.
+    pub async fn drain(&self) {
+        self.is_draining.store(true, Relaxed);
+        let _ = timeout(DRAINING_TIME_MAX, self.marked.closed()).await;
+    }
+
+    pub fn start(self: &Arc<Self>, node: NodeHandle, exchange: Box<Exchange>) {
+        let runtime = self.runtime.get_or_init(|| {
+            let mut builder = runtime::Builder::new_multi_thread();
+            match builder.worker_threads(self.threads).thread_name("outside").enable_all().build() {
+                Ok(runtime) => Box::leak(Box::new(runtime)),
+                Err(error) => process::halt(format_args!("cannot start a thread: {error}")),
+            }
+        });
+        let (this, marked) = (self.clone(), exchange.is_marked.then(|| self.marked.subscribe()));
+        runtime.spawn(async move {
+            let mut work = pin!(async { report(&node, &exchange, this.attempt(&exchange).await).await });
+            while marked.is_some() {
+                let beat = async {
+                    sleep(Exchange::REPORT_INTERVAL).await;
+                    report(&node, &exchange, AttemptResult::UnderWay).await;
+                };
+                tokio::select! { () = &mut work => return, () = beat => {} }
+            }
+            work.await;
+        });
+    }
+
+    async fn attempt(&self, exchange: &Exchange) -> AttemptResult {
+        if self.is_draining.load(Relaxed) {
+            return AttemptResult::Unreachable("its node is stopping".to_owned());
+        }
+        self.counts.lock().entry(exchange.resource.clone()).or_default().under_way += 1;
+        let result = self.drivers.attempt(exchange).await;
+        let mut counts = self.counts.lock();
+        let counts = counts.entry(exchange.resource.clone()).or_default();
+        counts.under_way -= 1;
+        match result {
+            AttemptResult::Unreachable(_) | AttemptResult::Unanswered(_) => counts.failed += 1,
+            _ => counts.succeeded += 1,
+        }
+        result
+    }
+}
+
+async fn report(node: &NodeHandle, exchange: &Exchange, result: AttemptResult) {
+    let (place, command, mut pause) = (exchange.place, exchange.report(result), REPORT_PAUSE_MIN);
+    loop {
+        match node.request(Request::Command { place, command: command.clone() }).await {
+            Response::Reply(Reply::Done | Reply::Rejected(Rejection::Retired)) => return,
+            _ => sleep(pause).await,
+        }
+        pause = (2 * pause).min(REPORT_PAUSE_MAX);
+    }
+}

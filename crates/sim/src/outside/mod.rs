@@ -1,0 +1,116 @@
+//! The world outside the cluster: owners who send messages, and the resources that agents call.
+//!
+//! `host.rs` stands for a node's drivers, and `service.rs` for an HTTP service that records what it gets.
+
+mod host;
+mod service;
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures_util::future::{select, try_join, try_join_all};
+use serde_json::{Value, json};
+use waypoint_place::outside::{Binding, Kind};
+use waypoint_place::{
+    Command, LaunchKey, Limits, NewLaunch, OutsideCommand, OwnerMessage, PlaceId, Rejection, Reply,
+    Terms,
+};
+
+use self::service::Service;
+use crate::check::{Checked, require};
+use crate::clients::Client;
+use crate::programs::{self, source};
+use crate::sim::Sim;
+
+#[derive(Default)]
+struct Resources {
+    service: Service,
+}
+
+pub async fn use_outside(sim: &Sim) -> Checked {
+    if !sim.scenario.uses_outside {
+        return Ok(());
+    }
+    let resources = Resources::default();
+    let owners = async {
+        try_join_all(sim.open_places().into_iter().map(|place| bind(sim, place))).await?;
+        let launches = 0..sim.random().number(2..=8);
+        try_join_all(launches.map(|number| own(sim, &resources, format!("caller-{number}")))).await.map(drop)
+    };
+    select(pin!(host::serve(sim, &resources)), pin!(owners)).await.factor_first().0
+}
+
+async fn bind(sim: &Sim, place: PlaceId) -> Checked {
+    let (mut client, plain) = (Client::new(sim), Binding::new(Kind::Http, String::new()));
+    let keyed = Binding { is_idempotent: true, connections: 1, ..plain.clone() };
+    for (name, binding) in [("plain", plain), ("keyed", keyed)] {
+        let Reply::Session(session) = client.command(place, Command::OpenSession).await else {
+            return Err(format!("{place:?} opens no session"));
+        };
+        let (name, binding) = (name.into(), Some(binding));
+        let command = OutsideCommand::Bind { name, binding, session, cluster: "sim".into() };
+        let reply = client.command(place, command.into()).await;
+        require!(reply == Reply::Done, "a binding was answered with {reply:?}");
+    }
+    Ok(())
+}
+
+async fn own(sim: &Sim, resources: &Resources, id: String) -> Checked {
+    let (mut client, scenario) = (Client::new(sim), &sim.scenario);
+    sim.sleep(client.random.millis(1..=scenario.storm.as_millis() as u64 / 2)).await;
+    let home = client.random.pick(&[sim.open_places(), scenario.retiring.clone()].concat());
+    let stops = client.random.number(2..=6);
+    let stop = |_| &scenario.place_names[client.random.pick(&sim.open_places()).0 as usize];
+    let arguments = json!([id, Vec::from_iter((0..stops).map(stop))]).to_string();
+    let launch = LaunchKey { batch: "callers".into(), id: id.as_str().into() };
+    let code = programs::release(source!("callers"), 0);
+    let terms = Terms {
+        launch: launch.clone(),
+        home,
+        program: code.manifest.hash(),
+        limits: Limits::default(),
+        tables: None,
+        tracing: Default::default(),
+        options: waypoint_place::Options,
+    };
+    let command = Command::Launch(NewLaunch::new(Arc::new(terms), arguments.into()));
+    client.command_with_code(scenario.map.directory().registrar_of(&launch), command, Some(&code)).await;
+    let following = async {
+        let follow = Command::Follow { launch: launch.clone(), from: u64::MAX, notes_from: u64::MAX };
+        loop {
+            match client.command(home, follow.clone()).await {
+                Reply::Progress { outcome: Some(outcome), .. } => return Ok(outcome),
+                Reply::Progress { .. } => {}
+                reply => return Err(format!("the home of {id} answers {reply:?}")),
+            }
+        }
+    };
+    let (outcome, ()) = try_join(following, send(sim, &launch, home, stops)).await?;
+    let result: Vec<Value> = match &outcome.result {
+        Ok(json) => serde_json::from_str(json).map_err(|error| error.to_string())?,
+        Err(report) if report.failure.kind == "Refused" && scenario.retiring.contains(&home) => return Ok(()),
+        Err(report) => return Err(format!("{id} has failed: {}", report.failure.traceback)),
+    };
+    for (number, stop) in result.iter().enumerate() {
+        require!(stop[0] == number, "{id} has received {} as message {number}", stop[0]);
+        for (kind, answer) in [("plain", &stop[1]), ("keyed", &stop[2]), ("get", &stop[3])] {
+            resources.service.check_answer(sim, &format!("{id}/{number}/{kind}"), answer)?;
+        }
+    }
+    Ok(())
+}
+
+async fn send(sim: &Sim, launch: &LaunchKey, home: PlaceId, count: u64) -> Checked {
+    let mut client = Client::new(sim);
+    for number in 0..count {
+        sim.sleep(client.random.millis(1..=1000) / sim.scenario.haste).await;
+        let json = number.to_string().into();
+        let message = OwnerMessage { launch: launch.clone(), sender: "owner".into(), number, json };
+        match client.command(home, Command::Send(Box::new(message))).await {
+            Reply::Done => sim.reach("outside: a message was sent"),
+            Reply::Rejected(Rejection::LaunchEnded) if sim.scenario.retiring.contains(&home) => break,
+            reply => return Err(format!("a message to {} was answered with {reply:?}", launch.id)),
+        }
+    }
+    Ok(())
+}
