@@ -2,8 +2,6 @@
 //! and their checks, so the client can refuse bad input before it sends any.
 
 mod backup;
-mod resource;
-mod send;
 mod cursors;
 mod founding;
 mod inspect;
@@ -18,7 +16,9 @@ mod names;
 mod outcome;
 mod overview;
 mod problem;
+mod resource;
 mod retire;
+mod send;
 mod status;
 mod table;
 mod token;

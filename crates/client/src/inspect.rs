@@ -81,7 +81,7 @@ impl Client {
         Ok(min_by_key(second, first, |it| unreachable(it).len()))
     }
 
-    async fn call_unless_down<T: DeserializeOwned>(
+    pub(crate) async fn call_unless_down<T: DeserializeOwned>(
         &self,
         mut route: Route,
         request: &Request,

@@ -13,8 +13,6 @@
 //! The other modules implement the calls themselves.
 
 mod backup;
-mod resource;
-mod send;
 mod batch;
 mod console;
 mod due_queue;
@@ -32,10 +30,12 @@ mod nodes;
 mod program;
 mod removed;
 mod request;
+mod resource;
 mod restore;
 mod results;
 mod retire;
 mod route;
+mod send;
 mod status;
 mod table;
 mod token;

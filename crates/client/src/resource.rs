@@ -9,7 +9,13 @@ use crate::{Client, Result};
 
 impl Client {
     /// Returns once the binding is durable. With `check`, a node of the place first tries to use the resource.
-    pub async fn bind(&self, place: &str, name: &str, binding: &Binding, check: bool) -> Result<()> {
+    pub async fn bind(
+        &self,
+        place: &str,
+        name: &str,
+        binding: &Binding,
+        check: bool,
+    ) -> Result<()> {
         check_name("a resource's name", name)?;
         let mut request = Request::new(Method::PUT, &["places", place, "resources", name]);
         request.path += if check { "" } else { "?check=false" };

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::http1::{self, SendRequest};
-use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, HOST, HeaderMap, HeaderName, HeaderValue, USER_AGENT};
+use hyper::header::{
+    AUTHORIZATION, CONTENT_LENGTH, HOST, HeaderMap, HeaderName, HeaderValue, USER_AGENT,
+};
 use hyper::{Method, Request, Response, Uri};
 use hyper_util::rt::TokioIo;
 use percent_encoding::percent_decode_str;
@@ -108,10 +110,15 @@ impl Service {
         let exchanging = async {
             let answer = match connection.try_send_request(request).await {
                 Ok(response) => self.read(response).await,
-                Err(error) if error.message().is_some() => return Err(describe(&error.into_error())),
+                Err(error) if error.message().is_some() => {
+                    return Err(describe(&error.into_error()));
+                }
                 Err(error) => Err(error.into_error()),
             };
-            Ok(answer.map_or_else(|it| AttemptResult::Unanswered(describe(&it)), AttemptResult::Answered))
+            Ok(answer.map_or_else(
+                |it| AttemptResult::Unanswered(describe(&it)),
+                AttemptResult::Answered,
+            ))
         };
         let late = |_| Ok(AttemptResult::Unanswered(format!("it timed out after {limit:?}")));
         let result = timeout(limit, exchanging).await.unwrap_or_else(late)?;
@@ -122,8 +129,10 @@ impl Service {
     }
 
     fn build(&self, request: &HttpRequest, key: u128) -> hyper::http::Result<Request<Full<Bytes>>> {
-        let builder = Request::builder().method(&*request.method).uri(join(&self.url, &request.target));
-        let builder = request.headers.iter().fold(builder, |it, (name, value)| it.header(name, value));
+        let builder =
+            Request::builder().method(&*request.method).uri(join(&self.url, &request.target));
+        let builder =
+            request.headers.iter().fold(builder, |it, (name, value)| it.header(name, value));
         let mut built = builder.body(Full::new(request.body.clone()))?;
         let may_have_body = built.method() != Method::GET;
         let headers = built.headers_mut();
@@ -144,24 +153,32 @@ impl Service {
     }
 
     async fn connect(&self) -> Result<Connection, String> {
-        let stream = TcpStream::connect((&*self.host, self.port)).await.map_err(|it| describe(&it))?;
+        let stream =
+            TcpStream::connect((&*self.host, self.port)).await.map_err(|it| describe(&it))?;
         stream.set_nodelay(true).map_err(|it| describe(&it))?;
         let Some((connector, name)) = &self.tls else { return shake_hands(stream).await };
-        shake_hands(connector.connect(name.clone(), stream).await.map_err(|it| describe(&it))?).await
+        shake_hands(connector.connect(name.clone(), stream).await.map_err(|it| describe(&it))?)
+            .await
     }
 
     async fn read(&self, response: Response<Incoming>) -> hyper::Result<Answer> {
         let (head, mut body) = response.into_parts();
-        let headers = head.headers.iter().map(|(name, it)| (name.as_str(), String::from_utf8_lossy(it.as_bytes())));
+        let headers = head
+            .headers
+            .iter()
+            .map(|(name, it)| (name.as_str(), String::from_utf8_lossy(it.as_bytes())));
         let status = head.status.as_u16();
-        let mut bytes = serde_json::to_vec(&(status, Vec::from_iter(headers))).expect("it is plain data");
+        let mut bytes =
+            serde_json::to_vec(&(status, Vec::from_iter(headers))).expect("it is plain data");
         bytes.push(b'\n');
         let (head_bytes, mut permit) = (bytes.len(), None);
         while let Some(frame) = body.frame().await {
             bytes.extend_from_slice(&frame?.into_data().unwrap_or_default());
             if bytes.len() - head_bytes > BYTES_MAX {
                 let mib = BYTES_MAX >> 20;
-                let message = format!("the service answered with status {status}, but its response is over {mib} MiB");
+                let message = format!(
+                    "the service answered with status {status}, but its response is over {mib} MiB"
+                );
                 return Ok(Answer::Error(Problem::ValueError, message));
             }
             if bytes.len() > SMALL_RESPONSE_BYTES_MAX && permit.is_none() {
@@ -184,22 +201,30 @@ async fn shake_hands(
 
 fn bound_headers(binding: &Binding, url: &Uri) -> Result<HeaderMap, String> {
     let authority = url.authority().map_or("", |it| it.as_str());
-    let (user, host) = authority.rsplit_once('@').map_or((None, authority), |(it, host)| (Some(it), host));
-    let basic = user.map(|it| format!("Basic {}", BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(it)))));
+    let (user, host) =
+        authority.rsplit_once('@').map_or((None, authority), |(it, host)| (Some(it), host));
+    let basic = user.map(|it| {
+        format!("Basic {}", BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(it))))
+    });
     let of_url = [(HOST, Some(host.to_owned())), (AUTHORIZATION, basic)];
-    let of_url = of_url.into_iter().filter_map(|(name, value)| Some((name, value?.try_into().ok()?)));
+    let of_url =
+        of_url.into_iter().filter_map(|(name, value)| Some((name, value?.try_into().ok()?)));
     let (mut headers, mut bytes) = (HeaderMap::from_iter(of_url), binding.url.len());
     for (name, value) in &binding.headers {
         bytes += name.len() + value.len();
         match (HeaderName::try_from(name), HeaderValue::try_from(value)) {
             _ if bytes > BOUND_BYTES_MAX => break,
-            (Ok(name), Ok(value)) if name == HOST || !is_about_the_connection(&name) => headers.insert(name, value),
+            (Ok(name), Ok(value)) if name == HOST || !is_about_the_connection(&name) => {
+                headers.insert(name, value)
+            }
             (Ok(name), Ok(_)) => return Err(format!("the header `{name}` cannot be bound")),
             _ => return Err("a header has a character that HTTP does not allow".to_owned()),
         };
     }
     match bytes > BOUND_BYTES_MAX {
-        true => Err(format!("a URL and its headers may have {} KiB at most", BOUND_BYTES_MAX >> 10)),
+        true => {
+            Err(format!("a URL and its headers may have {} KiB at most", BOUND_BYTES_MAX >> 10))
+        }
         false => Ok(headers),
     }
 }
@@ -209,11 +234,18 @@ fn join(url: &Uri, target: &str) -> String {
     let (path, query) = target.split_once('?').unwrap_or((target, ""));
     let path = match path {
         "" => url.path().to_owned(),
-        _ => format!("{}/{}", url.path().trim_end_matches('/'), path.strip_prefix('/').unwrap_or(path)),
+        _ => format!(
+            "{}/{}",
+            url.path().trim_end_matches('/'),
+            path.strip_prefix('/').unwrap_or(path)
+        ),
     };
-    let name = |field: &str| Vec::from_iter(percent_decode_str(field.split('=').next().unwrap_or(field)));
+    let name =
+        |field: &str| Vec::from_iter(percent_decode_str(field.split('=').next().unwrap_or(field)));
     let bound = url.query().unwrap_or_default().split_terminator('&');
-    let own = query.split_terminator('&').filter(|field| !bound.clone().any(|it| name(it) == name(field)));
+    let own = query
+        .split_terminator('&')
+        .filter(|field| !bound.clone().any(|it| name(it) == name(field)));
     match Vec::from_iter(bound.clone().chain(own)).join("&") {
         query if query.is_empty() => path,
         query => format!("{path}?{query}"),

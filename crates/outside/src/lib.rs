@@ -55,7 +55,9 @@ impl Drivers {
             Err(why) => return AttemptResult::Unreachable(why),
         };
         let result = match (&*driver, &exchange.task) {
-            (Driver::Http(service), Task::Probe) => service.probe().await.map(|()| AttemptResult::Reachable),
+            (Driver::Http(service), Task::Probe) => {
+                service.probe().await.map(|()| AttemptResult::Reachable)
+            }
             (Driver::Http(service), Task::Http { request, idempotency_key }) => {
                 service.call(request, *idempotency_key, exchange.is_marked).await
             }
@@ -102,8 +104,11 @@ fn describe(error: &dyn std::error::Error) -> String {
     Vec::from_iter(causes.map(|it| it.to_string())).join(": ")
 }
 
-async fn connect_in_time<T>(connecting: impl Future<Output = Result<T, String>>) -> Result<T, String> {
+async fn connect_in_time<T>(
+    connecting: impl Future<Output = Result<T, String>>,
+) -> Result<T, String> {
     let connected = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await;
-    let connected = connected.unwrap_or_else(|_| Err(format!("timed out after {CONNECT_TIMEOUT:?}")));
+    let connected =
+        connected.unwrap_or_else(|_| Err(format!("timed out after {CONNECT_TIMEOUT:?}")));
     connected.map_err(|why| format!("cannot connect: {why}"))
 }

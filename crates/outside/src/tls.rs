@@ -15,12 +15,21 @@ static HOSTS_ROOTS: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
 /// Trusts the certificates in `ca`, or else the host's.
 pub fn verifying(ca: Option<&str>) -> Result<ClientConfig, String> {
     let roots = ca.map_or_else(|| Ok(HOSTS_ROOTS.clone()), parse_roots)?;
-    Ok(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth())
+    Ok(builder().with_root_certificates(roots).with_no_client_auth())
+}
+
+#[allow(deprecated, reason = "the nodes use ring too")]
+fn builder() -> rustls::ConfigBuilder<ClientConfig, rustls::WantsVerifier> {
+    let builder =
+        ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    builder.with_safe_default_protocol_versions().expect("the provider has the default versions")
 }
 
 fn parse_roots(pem: &str) -> Result<Arc<RootCertStore>, String> {
     let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem.as_bytes()).map_while(Result::ok));
+    roots.add_parsable_certificates(
+        CertificateDer::pem_slice_iter(pem.as_bytes()).map_while(Result::ok),
+    );
     match roots.is_empty() {
         true => Err("`ca` must be the text of one or more certificates, as PEM".to_owned()),
         false => Ok(Arc::new(roots)),

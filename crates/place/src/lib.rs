@@ -75,7 +75,6 @@
 //!   that. `leader/salvage.rs` decides how much fits.
 
 mod agent;
-pub mod outside;
 mod command;
 mod common;
 mod handoff;
@@ -86,6 +85,7 @@ mod inspect;
 pub mod launchers;
 mod leader;
 mod legacy;
+pub mod outside;
 mod place;
 mod record;
 mod state;

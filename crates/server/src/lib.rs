@@ -45,7 +45,6 @@
 //!   builds into the binary. `main.js` chooses a page, `feed.js` polls the API, and `dom.js` draws.
 
 mod backstop;
-mod outside;
 mod clock;
 mod configuration;
 mod data_directory;
@@ -58,6 +57,7 @@ mod keepalive;
 mod log;
 mod logging;
 mod memory_limit;
+mod outside;
 mod pace;
 mod pings;
 mod pool;

@@ -1,8 +1,6 @@
 //! One file for each command.
 
 mod backup;
-mod resource;
-mod send;
 mod batches;
 mod cancel;
 mod check;
@@ -16,8 +14,10 @@ mod launch;
 mod night;
 mod node;
 mod place;
+mod resource;
 mod results;
 mod run;
+mod send;
 mod serve;
 mod status;
 mod stuck;

@@ -45,11 +45,14 @@ impl Resource {
             Resource::Bind { name, no_check } => bind(&client, &name, !no_check).await,
             Resource::List { name } => {
                 let all = client.resources().await?;
-                let mut named = all.resources.iter().filter(|it| name.iter().all(|name| *name == it.name));
+                let mut named =
+                    all.resources.iter().filter(|it| name.iter().all(|name| *name == it.name));
                 named.try_for_each(|it| output::write(&output::json_line(it)?))?;
                 Error::unless_whole(all.error)
             }
-            Resource::Unbind { name, place: Some(place) } => Ok(client.unbind(&place, &name).await?),
+            Resource::Unbind { name, place: Some(place) } => {
+                Ok(client.unbind(&place, &name).await?)
+            }
             Resource::Unbind { name, place: None } => unbind_everywhere(&client, &name).await,
         })
     }
@@ -60,7 +63,8 @@ async fn bind(client: &Client, name: &str, check: bool) -> Result<(), Error> {
     let (input, lines) = Input::read(parse_line);
     let lines: Vec<(String, Binding)> = lines.collect().await;
     input.clone().finish()?;
-    let at_line = |number, problem| input.locate(waypoint_client::Error::BadLine { number, problem });
+    let at_line =
+        |number, problem| input.locate(waypoint_client::Error::BadLine { number, problem });
     let mut by_place = BTreeMap::new();
     for (number, (place, binding)) in (1..).zip(lines) {
         client.check_place(&place).await.map_err(|problem| at_line(number, problem))?;
@@ -77,7 +81,10 @@ fn parse_line(line: &[u8]) -> Result<(String, Binding), Problem> {
     let binding = Binding::parse(line)?;
     let invalid = |message| Problem::new(Code::Invalid, message);
     waypoint_outside::address_of(&binding.clone().lower()?).map_err(invalid)?;
-    Ok((binding.place.clone().ok_or_else(|| invalid("a binding needs `place`".to_owned()))?, binding))
+    Ok((
+        binding.place.clone().ok_or_else(|| invalid("a binding needs `place`".to_owned()))?,
+        binding,
+    ))
 }
 
 async fn unbind_everywhere(client: &Client, name: &str) -> Result<(), Error> {

@@ -19,10 +19,14 @@ pub struct Send {
 impl Send {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         let not_json = |reason: String| {
-            Error::Input(format!("the message is not JSON, such as '\"yes\"' or '{{\"n\": 1}}': {reason}"))
+            Error::Input(format!(
+                "the message is not JSON, such as '\"yes\"' or '{{\"n\": 1}}': {reason}"
+            ))
         };
         let text = match self.value.as_str() {
-            "-" => std::io::read_to_string(std::io::stdin()).map_err(|it| not_json(it.to_string()))?,
+            "-" => {
+                std::io::read_to_string(std::io::stdin()).map_err(|it| not_json(it.to_string()))?
+            }
             _ => self.value,
         };
         let value = Json::parse(&text).map_err(|problem| not_json(problem.message))?;

@@ -4,8 +4,6 @@
 //! test does something waits at a *gate*, a row that the test writes when it is ready.
 
 mod agents;
-mod services;
-mod sends;
 mod backstop;
 mod backups;
 mod bad_input;
@@ -39,6 +37,8 @@ mod restarts;
 mod retire;
 mod saved_tables;
 mod scripts;
+mod sends;
+mod services;
 mod stale_maps;
 mod storm;
 mod strangers;

@@ -25,7 +25,8 @@ fn messages_arrive_once_and_in_order_through_killed_and_frozen_leaders() {
     let mut cluster = Cluster::start(3, 3);
     cluster.launch(LISTENER, "b", &launches(4, "depot-0"));
     let send_to_all = |cluster: &Cluster, json: &str| {
-        ["a0", "a1", "a2", "a3"].map(|id| Running::start(&mut cluster.command(&["send", "b", id, json])))
+        ["a0", "a1", "a2", "a3"]
+            .map(|id| Running::start(&mut cluster.command(&["send", "b", id, json])))
     };
     for round in 0..4 {
         let leader = first_leader(&cluster);

@@ -5,7 +5,6 @@
 //! say, and until it says so nothing has changed.
 
 mod cancel;
-mod outside;
 mod changes;
 mod clause;
 mod departure;
@@ -16,6 +15,7 @@ pub(crate) mod legacy;
 mod lending;
 mod memory;
 mod natives;
+mod outside;
 mod report;
 mod request;
 mod saved;

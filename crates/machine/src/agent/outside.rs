@@ -50,5 +50,9 @@ fn http(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 /// The place is `None` for a `rebind` handle.
 fn ask(machine: &mut Machine, place: Value, name: Value, request: OutsideRequest) -> Result<Value> {
     let place = if place.is_none() { None } else { Some(machine.string(place)?) };
-    machine.request(Request::Outside { place, name: machine.string(name)?, request: Box::new(request) })
+    machine.request(Request::Outside {
+        place,
+        name: machine.string(name)?,
+        request: Box::new(request),
+    })
 }

@@ -39,7 +39,11 @@ impl Hints {
         self.cancellation_of_agent(&resident.terms.launch, resident.innermost())
     }
 
-    pub(crate) fn cancellation_of_agent(&self, launch: &LaunchKey, agent: Option<AgentId>) -> Option<Cancellation> {
+    pub(crate) fn cancellation_of_agent(
+        &self,
+        launch: &LaunchKey,
+        agent: Option<AgentId>,
+    ) -> Option<Cancellation> {
         Target::find(&self.cancellations, launch, agent).copied()
     }
 

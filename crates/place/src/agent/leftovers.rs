@@ -49,7 +49,8 @@ pub enum Origin {
 
 impl Leftover {
     pub(crate) fn parcel(kind: LeftoverKind, agent: AgentId, bytes: Bytes) -> Leftover {
-        let encoding = if super::sent::is_json(&bytes) { Encoding::Result } else { Encoding::Parcel };
+        let encoding =
+            if super::sent::is_json(&bytes) { Encoding::Result } else { Encoding::Parcel };
         Leftover { kind, agent, encoding, bytes }
     }
 

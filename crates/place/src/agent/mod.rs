@@ -1,16 +1,16 @@
 //! Agents and launches as data: what is asked for, stored, posted home and reported.
 
 pub mod cancellation;
-pub mod outside;
-pub mod sent;
 pub mod credit;
 pub mod fingerprint;
 pub mod hints;
 pub mod launch;
 pub mod leftovers;
 pub mod output;
+pub mod outside;
 pub mod post;
 pub mod report;
 pub mod resident;
+pub mod sent;
 pub mod trace;
 pub mod trail;

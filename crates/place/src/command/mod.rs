@@ -2,10 +2,10 @@
 //! repeat.
 
 mod audit;
-mod outside;
 mod backup;
 mod loss_recovery;
 mod occupancy;
+mod outside;
 mod reply;
 mod salvage;
 mod saving;

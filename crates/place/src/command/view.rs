@@ -288,7 +288,15 @@ impl Seen {
 impl Waited {
     pub(crate) fn new(cause: Cause, since: Option<Timestamp>, now: Timestamp) -> Waited {
         let length = since.map(|since| now.since(since));
-        Waited { cause, towards: None, length, is_at_least: false, left: None, refusals: 0, resource: None }
+        Waited {
+            cause,
+            towards: None,
+            length,
+            is_at_least: false,
+            left: None,
+            refusals: 0,
+            resource: None,
+        }
     }
 
     pub(crate) fn at_least(cause: Cause, length: Duration) -> Waited {

@@ -215,7 +215,8 @@ impl Launch {
     pub(super) fn stop_if_deadlocked_by_loss(&mut self, effects: &mut Effects) {
         let all_wait = self.untimed_waiters == self.machines.len() as u64 && self.owed.is_empty();
         let may_be_awaited = |reason: Cancellation| {
-            let mut reports = self.failures.iter().filter(|it| it.failure.kind == reason.describe().0);
+            let mut reports =
+                self.failures.iter().filter(|it| it.failure.kind == reason.describe().0);
             reports.any(|report| !self.awaits_owner_without(report.agent))
         };
         if self.has_lost_an_agent

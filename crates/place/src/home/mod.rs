@@ -2,7 +2,6 @@
 //! ids that are claimed there, and its verdicts. When the place retires, its successor takes this over.
 
 mod batch;
-mod sent;
 mod cancel;
 pub mod claims;
 mod coverage;
@@ -12,6 +11,7 @@ pub mod launch;
 pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;
+mod sent;
 mod witnessed;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -27,7 +27,10 @@ pub struct Exchange {
 pub enum Task {
     /// Only connect.
     Probe,
-    Http { request: HttpRequest, idempotency_key: u128 },
+    Http {
+        request: HttpRequest,
+        idempotency_key: u128,
+    },
 }
 
 impl Exchange {

@@ -1,7 +1,7 @@
 //! What passes between a place and its host, besides messages and commands.
 
-pub mod long;
 pub mod exchange;
+pub mod long;
 
 mod uptimes;
 

@@ -192,7 +192,7 @@ impl<'a> Inspector<'a> {
     fn callers(self, resident: &'a Resident) -> impl Iterator<Item = Seen> {
         let callers = resident.boundaries.split_last().map_or(&[][..], |(_, callers)| callers);
         let wait = Waited::new(Cause::Inner, None, self.now);
-        callers.iter().map(move |boundary| Seen::of(boundary, self.state.id, wait))
+        callers.iter().map(move |boundary| Seen::of(boundary, self.state.id, wait.clone()))
     }
 
     fn launch(
@@ -249,7 +249,10 @@ fn part_of(saved: Option<SavedState>, from: u64) -> View {
 type Groups = BTreeMap<(Cause, Option<PlaceId>, Option<Name>), WaitGroup>;
 
 fn count_in(groups: &mut Groups, example: Example) {
-    groups.entry((example.wait.cause, example.wait.towards, example.wait.resource.clone())).or_default().add(example);
+    groups
+        .entry((example.wait.cause, example.wait.towards, example.wait.resource.clone()))
+        .or_default()
+        .add(example);
 }
 
 /// Visits one page of a walk, and returns where the next page begins.

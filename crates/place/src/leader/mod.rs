@@ -5,8 +5,6 @@
 //! speculative state is always exactly what the committed state will become.
 
 mod admission;
-mod outside;
-mod send;
 mod announce;
 mod answers;
 mod arrive;
@@ -25,6 +23,7 @@ mod launch;
 mod launchers;
 mod locks;
 mod outcome_copies;
+mod outside;
 mod rest;
 mod restore;
 mod retire;
@@ -33,6 +32,7 @@ mod salvage;
 mod saving;
 mod scan;
 mod schedule;
+mod send;
 mod shares;
 mod stuck;
 mod transit;

@@ -130,6 +130,7 @@ impl Copier {
             let wait = wait.towards(context.directory.resolve(to));
             let launch = LaunchKey { batch: list.batch.clone(), id };
             Some(WaitGroup {
+                trouble: None,
                 count: delivery.count,
                 longest: vec![Example { launch, place, wait }],
             })

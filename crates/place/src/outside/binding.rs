@@ -71,12 +71,23 @@ impl Binding {
             Kind::Http => 64,
         };
         let timeout = Duration::from_secs(30);
-        Binding { kind, url, headers: Vec::new(), is_idempotent: false, ca: None, timeout, connections }
+        Binding {
+            kind,
+            url,
+            headers: Vec::new(),
+            is_idempotent: false,
+            ca: None,
+            timeout,
+            connections,
+        }
     }
 
     /// The exception for using it as something that it is not, such as "a table".
     pub(crate) fn is_not(&self, name: &str, what: &str) -> Answer {
-        Answer::Error(Problem::TypeError, format!("'{name}' is {}, not {what}", self.kind.describe()))
+        Answer::Error(
+            Problem::TypeError,
+            format!("'{name}' is {}, not {what}", self.kind.describe()),
+        )
     }
 }
 

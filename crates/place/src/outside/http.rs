@@ -15,7 +15,8 @@ const DECODINGS_MAX: usize = 3;
 
 /// Whether a header could send a request to another host, or end it somewhere else than at the end of its body.
 pub fn is_about_the_connection(name: &HeaderName) -> bool {
-    let all = ["host", "connection", "content-length", "transfer-encoding", "upgrade", "te", "expect"];
+    let all =
+        ["host", "connection", "content-length", "transfer-encoding", "upgrade", "te", "expect"];
     all.contains(&name.as_str())
 }
 
@@ -27,7 +28,9 @@ pub(super) fn head_bytes(request: &HttpRequest) -> usize {
 pub(super) fn check(request: &HttpRequest) -> Result<(), String> {
     if head_bytes(request) > HEAD_BYTES_MAX || request.headers.len() > HEADERS_MAX {
         let kib = HEAD_BYTES_MAX >> 10;
-        return Err(format!("a request may have {HEADERS_MAX} headers, and {kib} KiB of path and headers"));
+        return Err(format!(
+            "a request may have {HEADERS_MAX} headers, and {kib} KiB of path and headers"
+        ));
     }
     if !METHODS.contains(&&*request.method) {
         return Err("there is no such method".to_owned());
@@ -40,12 +43,18 @@ pub(super) fn check(request: &HttpRequest) -> Result<(), String> {
         match (HeaderName::try_from(name), HeaderValue::try_from(value)) {
             (Ok(name), Ok(_)) if !is_about_the_connection(&name) => {}
             (Ok(name), Ok(_)) => return Err(format!("an agent cannot set the header '{name}'")),
-            _ => return Err(format!("the header {name:.80?} has a character that HTTP does not allow")),
+            _ => {
+                return Err(format!(
+                    "the header {name:.80?} has a character that HTTP does not allow"
+                ));
+            }
         }
     }
     match stays_within(&request.target) {
         true => Ok(()),
-        false => Err(format!("'{:.200}' is not a path within the URL that is bound", request.target)),
+        false => {
+            Err(format!("'{:.200}' is not a path within the URL that is bound", request.target))
+        }
     }
 }
 
@@ -66,11 +75,14 @@ mod tests {
 
     #[test]
     fn a_path_cannot_leave_the_bound_url() {
-        for target in ["", "/", "a/b", "/a..b/.c", "/v1/jobs:cancel", "/a%2Fb?next=../x&u=http://x/"] {
+        for target in
+            ["", "/", "a/b", "/a..b/.c", "/v1/jobs:cancel", "/a%2Fb?next=../x&u=http://x/"]
+        {
             assert!(stays_within(target), "{target}");
         }
         let up = ["..", "/a/../../b", "/%2e%2E/b", "/%252e%252e/b", "/..%2fb", "/..%5Cb", "/..;/b"];
-        for target in up.into_iter().chain(["//host/a", "http://host/a", "/a b", "/a\r\nb", "/a#b"]) {
+        for target in up.into_iter().chain(["//host/a", "http://host/a", "/a b", "/a\r\nb", "/a#b"])
+        {
             assert!(!stays_within(target), "{target}");
         }
     }

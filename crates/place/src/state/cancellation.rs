@@ -70,7 +70,11 @@ impl State {
         self.cancellation_of_agent(&resident.terms.launch, resident.innermost())
     }
 
-    pub(crate) fn cancellation_of_agent(&self, launch: &LaunchKey, agent: Option<AgentId>) -> Option<Cancellation> {
+    pub(crate) fn cancellation_of_agent(
+        &self,
+        launch: &LaunchKey,
+        agent: Option<AgentId>,
+    ) -> Option<Cancellation> {
         // After a place is lost, an agent can outlive its launch record. If the owner has forgotten the
         // batch, the agent must stop.
         if self.loss_recovery.has_losses() && self.forgotten.contains(&launch.batch) {

@@ -4,8 +4,6 @@
 //! uses.
 
 mod backlog;
-pub mod outside;
-mod sent;
 mod backup;
 mod cancellation;
 mod capacity;
@@ -19,10 +17,12 @@ mod left;
 pub mod loss_recovery;
 mod outbox;
 mod outcome_copies;
+pub mod outside;
 mod queue;
 pub mod residents;
 mod retire;
 mod salvage;
+mod sent;
 pub mod session;
 pub mod witness;
 

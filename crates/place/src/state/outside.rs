@@ -43,7 +43,12 @@ pub struct Pending {
 
 impl State {
     /// Passes a resident's new call to the place that will make it.
-    pub(super) fn pass_call_on(&mut self, id: ResidentId, wait: &mut OutsideWait, events: &mut Vec<Event>) {
+    pub(super) fn pass_call_on(
+        &mut self,
+        id: ResidentId,
+        wait: &mut OutsideWait,
+        events: &mut Vec<Event>,
+    ) {
         let Some(call) = wait.call.take() else { return };
         let letter = CallLetter { reply_to: Address { place: self.id, resident: id }, call };
         match wait.place == self.id {
@@ -78,7 +83,7 @@ impl State {
                 };
             }
             OutsideChange::Mark(call, attempt) => {
-                outside.calls.entry(call).and_modify(|it| it.mark = Some(attempt));
+                outside.calls.get_mut(&call).into_iter().for_each(|it| it.mark = Some(attempt));
             }
             OutsideChange::Unmark { call, has_left } => {
                 if let Some(pending) = outside.calls.get_mut(&call) {
@@ -86,7 +91,9 @@ impl State {
                 }
             }
             OutsideChange::Answer(call, wakeup) => {
-                let Some(Pending { call, reply_to, .. }) = outside.calls.remove(&call) else { return };
+                let Some(Pending { call, reply_to, .. }) = outside.calls.remove(&call) else {
+                    return;
+                };
                 outside.bytes.subtract(call.launch.owner(), call.size_bytes());
                 self.answer(reply_to, &call.launch, wakeup, events);
             }

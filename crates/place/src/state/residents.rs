@@ -218,11 +218,9 @@ impl State {
         wakeup: Wakeup,
         events: &mut Vec<Event>,
     ) {
-        if self
-            .residents
-            .get(id)
-            .is_some_and(|resident| matches!(resident.wait, Wait::Home { .. } | Wait::Table { .. } | Wait::Outside(_)))
-        {
+        if self.residents.get(id).is_some_and(|resident| {
+            matches!(resident.wait, Wait::Home { .. } | Wait::Table { .. } | Wait::Outside(_))
+        }) {
             self.wake(id, wakeup, events);
         }
     }

@@ -4,11 +4,11 @@
 //! change. So it can be dropped, run again, or run on another thread while its place carries on.
 
 mod backstop;
-mod outside;
 mod cancel;
 mod clock;
 mod failure;
 mod notes;
+mod outside;
 mod run;
 mod size;
 

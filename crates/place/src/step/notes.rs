@@ -44,7 +44,9 @@ impl Run<'_> {
             Request::Sleep { seconds } => Happening::Sleeping { seconds: *seconds },
             Request::Receive { .. } => Happening::Receiving,
             Request::Join { .. } => Happening::Joining,
-            Request::Call { .. } | Request::RemoteTable { .. } | Request::Outside { .. } => Happening::Calling,
+            Request::Call { .. } | Request::RemoteTable { .. } | Request::Outside { .. } => {
+                Happening::Calling
+            }
             _ => return Ok(()),
         };
         if self.step.resident.terms.tracing == Tracing::Memory {

@@ -48,8 +48,10 @@ impl Run<'_> {
             OutsideRequest::Http(it) => [it.method.as_bytes(), it.target.as_bytes()],
         };
         let (batch, id) = (launch.batch.as_bytes(), launch.id.as_bytes());
-        let key = digest(&[batch, id, &agent.to_handle(), &count.to_le_bytes(), purpose[0], purpose[1]]);
-        let call = Call { launch, agent, is_interruptible, resource: resource.clone(), key, request };
+        let key =
+            digest(&[batch, id, &agent.to_handle(), &count.to_le_bytes(), purpose[0], purpose[1]]);
+        let call =
+            Call { launch, agent, is_interruptible, resource: resource.clone(), key, request };
         let wait = OutsideWait { place, resource, call: Some(Arc::new(call)) };
         Ok(Next::Wait(Wait::Outside(Box::new(wait))))
     }

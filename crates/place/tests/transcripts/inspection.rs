@@ -29,7 +29,7 @@ fn stuck(world: &mut World, prefix: &str) -> Vec<(u64, Waited)> {
     let mut found = Vec::new();
     while let Some((at, next)) = inspect_queue.pop() {
         let View::Waits { groups, undelivered, .. } = inspect(world, at, next) else { panic!() };
-        found.extend(groups.iter().map(|group| (group.count, group.longest[0].wait)));
+        found.extend(groups.iter().map(|group| (group.count, group.longest[0].wait.clone())));
         inspect_queue.extend(undelivered.into_iter().map(|(at, answer)| {
             (at, InspectQuery::Addressees { prefix: prefix.into(), answers: vec![answer] })
         }));
@@ -59,9 +59,9 @@ fn an_hour_of_refusals_is_shown_whole_under_any_leader() {
         for part in 1..=6 {
             world.pass(600.0);
             [A, B].into_iter().for_each(|at| world.fail_over(at));
-            let [(1, wait)] = stuck(&mut world, "")[..] else { panic!("{body}") };
+            let [(1, ref wait)] = stuck(&mut world, "")[..] else { panic!("{body}") };
             assert_eq!(
-                (wait.cause, wait.towards, seconds(wait)),
+                (wait.cause, wait.towards, seconds(wait.clone())),
                 (Cause::Refused, Some(B), 600 * part)
             );
         }
@@ -94,8 +94,8 @@ fn a_wait_at_a_place_that_had_been_idle_begins_when_it_does() {
         "def main():\n    sleep(1000)\n    travel('b')\n    receive()\n",
     );
     world.pass(1010.0);
-    let [(1, wait)] = stuck(&mut world, "")[..] else { panic!() };
-    assert_eq!((wait.cause, seconds(wait)), (Cause::Message, 10));
+    let [(1, ref wait)] = stuck(&mut world, "")[..] else { panic!() };
+    assert_eq!((wait.cause, seconds(wait.clone())), (Cause::Message, 10));
 }
 
 #[test]
@@ -106,8 +106,8 @@ fn an_agent_whose_answer_cannot_reach_it_is_stuck() {
     assert_eq!(counts(&mut world), [(1, Cause::Message)]);
     world.unreachable = Some(A);
     world.pass(32.0);
-    let [(1, wait)] = stuck(&mut world, "")[..] else { panic!() };
-    assert_eq!((wait.cause, wait.towards, seconds(wait)), (Cause::Home, Some(HOME), 30));
+    let [(1, ref wait)] = stuck(&mut world, "")[..] else { panic!() };
+    assert_eq!((wait.cause, wait.towards, seconds(wait.clone())), (Cause::Home, Some(HOME), 30));
     assert_eq!(stuck(&mut world, "@ann/"), []);
 }
 

@@ -3,8 +3,6 @@
 //! and these pin down the ones that somebody did.
 
 mod audits;
-mod services;
-mod sends;
 mod backstop;
 mod boundaries;
 mod bounds;
@@ -29,6 +27,8 @@ mod reports;
 mod retirement;
 mod room;
 mod scans;
+mod sends;
+mod services;
 mod sharing;
 mod small_successors;
 mod stale_maps;

@@ -20,7 +20,8 @@ impl World {
     /// Binds or unbinds `r` at `a`.
     pub fn bind(&mut self, binding: Option<Binding>) {
         let Reply::Session(session) = self.ask(A, Command::OpenSession) else { panic!() };
-        let command = OutsideCommand::Bind { name: "r".into(), binding, session, cluster: "c".into() };
+        let command =
+            OutsideCommand::Bind { name: "r".into(), binding, session, cluster: "c".into() };
         assert_eq!(self.ask(A, command.into()), Reply::Done);
     }
 
@@ -59,7 +60,8 @@ fn key(exchange: &Exchange) -> u128 {
 #[test]
 fn a_request_leaves_only_once_its_mark_is_committed() {
     let mut world = calling(false, POSTER);
-    let offer = std::iter::repeat_with(|| world.intercept(HOME, A)).find(|it| it.cargo_bytes() > 0 && it.programs().count() > 0);
+    let offer = std::iter::repeat_with(|| world.intercept(HOME, A))
+        .find(|it| it.cargo_bytes() > 0 && it.programs().count() > 0);
     world.hand(A, &offer.unwrap());
     world.hang_disks(A, 1.0);
     assert!(world.exchanges.is_empty());
@@ -110,7 +112,8 @@ fn a_call_that_never_left_waits_through_failovers_and_a_late_report_cannot_free_
 
 #[test]
 fn an_idempotent_call_keeps_its_key_and_the_next_has_another() {
-    let mut world = calling(true, "def main(): return [rebind('r').post('/a').status for _ in 'ab']");
+    let mut world =
+        calling(true, "def main(): return [rebind('r').post('/a').status for _ in 'ab']");
     let first = world.next_exchange();
     world.report(&first, AttemptResult::Unanswered("reset".into()));
     assert_eq!(key(&world.next_exchange()), key(&first));

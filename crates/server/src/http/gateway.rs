@@ -208,8 +208,10 @@ impl Call {
                     Reply::Rejected(rejection) => rejection,
                     reply => return Ok(reply),
                 };
-                let lacks_room =
-                    matches!(rejection, Rejection::ShortOfDisk | Rejection::ShortOfMemory | Rejection::MailboxFull);
+                let lacks_room = matches!(
+                    rejection,
+                    Rejection::ShortOfDisk | Rejection::ShortOfMemory | Rejection::MailboxFull
+                );
                 let problem = rejected(self.directory().name(place), rejection);
                 if problem.code != Code::Busy || (lacks_room && Instant::now() >= patient_until) {
                     return Err(problem);

@@ -107,9 +107,13 @@ impl Page {
     fn add_resources(&mut self, node: &NodeHandle) {
         for (name, counts) in node.exchanges().counts() {
             let of = |metric| labelled(metric, "resource", &name);
-            let (help, metric) = ("Attempts on an outside resource that succeeded.", counter(counts.succeeded as f64));
+            let (help, metric) = (
+                "Attempts on an outside resource that succeeded.",
+                counter(counts.succeeded as f64),
+            );
             self.add("waypoint_resource_successes_total", help, MetricType::COUNTER, of(metric));
-            let (help, metric) = ("Those that could not connect, or got no answer.", counter(counts.failed as f64));
+            let (help, metric) =
+                ("Those that could not connect, or got no answer.", counter(counts.failed as f64));
             self.add("waypoint_resource_failures_total", help, MetricType::COUNTER, of(metric));
             let (help, metric) = ("Those that are under way.", gauge(counts.under_way as f64));
             self.add("waypoint_resource_attempts", help, MetricType::GAUGE, of(metric));

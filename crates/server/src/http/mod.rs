@@ -10,8 +10,6 @@
 //! stream of lines, so that a home that is down does not delay the others.
 
 mod allowance;
-mod resources;
-mod send;
 mod backups;
 mod batch_names;
 mod batches;
@@ -41,9 +39,11 @@ mod preconditions;
 mod probes;
 mod programs;
 mod recent;
+mod resources;
 mod restore;
 mod results;
 mod retire;
+mod send;
 mod status;
 mod tables;
 mod tokens;

@@ -37,12 +37,15 @@ pub async fn bind(
     check_new_name("a resource's name", &name)?;
     let binding = Binding::parse(&body.bytes)?;
     if binding.place.as_ref().is_some_and(|it| *it != place) {
-        return Err(Problem::new(Code::Invalid, "the path and the body name different places").into());
+        return Err(
+            Problem::new(Code::Invalid, "the path and the body name different places").into()
+        );
     }
     let (id, binding) = (call.place(&place).await?, binding.lower()?);
     let binding = on_a_thread(|| address_of(&binding).map(|_| binding)).await?;
     if check != Some(false) {
-        let unusable = |why| Problem::new(Code::ResourceUnusable, format!("`{name}` at {place}: {why}"));
+        let unusable =
+            |why| Problem::new(Code::ResourceUnusable, format!("`{name}` at {place}: {why}"));
         waypoint_outside::check(&binding).await.map_err(unusable)?;
     }
     set(&call, id, &name, Some(binding)).await?;
@@ -81,7 +84,8 @@ pub async fn list(call: Call) -> Answered {
     let unreachable = silent.iter().map(|it| call.directory().name(*it).to_owned()).collect();
     found.retain(|(_, status)| call.caller.check_table(&status.name).is_ok());
     found.sort_by_key(|(place, status)| (status.name.clone(), *place));
-    let publishing = move || found.into_iter().map(|(place, it)| publish(&call, place, it)).collect();
+    let publishing =
+        move || found.into_iter().map(|(place, it)| publish(&call, place, it)).collect();
     Ok(json(&BoundResources { resources: on_a_thread(publishing).await?, unreachable, error }))
 }
 
@@ -91,7 +95,8 @@ async fn set(
     name: &str,
     binding: Option<outside::Binding>,
 ) -> Result<(), Problem> {
-    let (session, cluster) = (new_session(call, place).await?, call.gateway.cluster.as_str().into());
+    let (session, cluster) =
+        (new_session(call, place).await?, call.gateway.cluster.as_str().into());
     // The client may have had this done elsewhere meanwhile, and have bound the name again since.
     call.check_not_paused()?;
     let command = OutsideCommand::Bind { name: name.into(), binding, session, cluster };

@@ -41,7 +41,11 @@ pub(super) async fn serve(sim: &Sim, resources: &Resources) -> Checked {
 }
 
 impl Driver<'_> {
-    async fn attempt(self, resources: &Resources, exchange: &Exchange) -> Result<AttemptResult, String> {
+    async fn attempt(
+        self,
+        resources: &Resources,
+        exchange: &Exchange,
+    ) -> Result<AttemptResult, String> {
         self.travel().await;
         if self.meets_a_fault() {
             return Ok(AttemptResult::Unreachable("refused".to_owned()));

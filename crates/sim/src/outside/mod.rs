@@ -35,7 +35,9 @@ pub async fn use_outside(sim: &Sim) -> Checked {
     let owners = async {
         try_join_all(sim.open_places().into_iter().map(|place| bind(sim, place))).await?;
         let launches = 0..sim.random().number(2..=8);
-        try_join_all(launches.map(|number| own(sim, &resources, format!("caller-{number}")))).await.map(drop)
+        try_join_all(launches.map(|number| own(sim, &resources, format!("caller-{number}"))))
+            .await
+            .map(drop)
     };
     select(pin!(host::serve(sim, &resources)), pin!(owners)).await.factor_first().0
 }
@@ -74,9 +76,12 @@ async fn own(sim: &Sim, resources: &Resources, id: String) -> Checked {
         options: waypoint_place::Options,
     };
     let command = Command::Launch(NewLaunch::new(Arc::new(terms), arguments.into()));
-    client.command_with_code(scenario.map.directory().registrar_of(&launch), command, Some(&code)).await;
+    client
+        .command_with_code(scenario.map.directory().registrar_of(&launch), command, Some(&code))
+        .await;
     let following = async {
-        let follow = Command::Follow { launch: launch.clone(), from: u64::MAX, notes_from: u64::MAX };
+        let follow =
+            Command::Follow { launch: launch.clone(), from: u64::MAX, notes_from: u64::MAX };
         loop {
             match client.command(home, follow.clone()).await {
                 Reply::Progress { outcome: Some(outcome), .. } => return Ok(outcome),
@@ -88,7 +93,9 @@ async fn own(sim: &Sim, resources: &Resources, id: String) -> Checked {
     let (outcome, ()) = try_join(following, send(sim, &launch, home, stops)).await?;
     let result: Vec<Value> = match &outcome.result {
         Ok(json) => serde_json::from_str(json).map_err(|error| error.to_string())?,
-        Err(report) if report.failure.kind == "Refused" && scenario.retiring.contains(&home) => return Ok(()),
+        Err(report) if report.failure.kind == "Refused" && scenario.retiring.contains(&home) => {
+            return Ok(());
+        }
         Err(report) => return Err(format!("{id} has failed: {}", report.failure.traceback)),
     };
     for (number, stop) in result.iter().enumerate() {
@@ -108,7 +115,9 @@ async fn send(sim: &Sim, launch: &LaunchKey, home: PlaceId, count: u64) -> Check
         let message = OwnerMessage { launch: launch.clone(), sender: "owner".into(), number, json };
         match client.command(home, Command::Send(Box::new(message))).await {
             Reply::Done => sim.reach("outside: a message was sent"),
-            Reply::Rejected(Rejection::LaunchEnded) if sim.scenario.retiring.contains(&home) => break,
+            Reply::Rejected(Rejection::LaunchEnded) if sim.scenario.retiring.contains(&home) => {
+                break;
+            }
             reply => return Err(format!("a message to {} was answered with {reply:?}", launch.id)),
         }
     }

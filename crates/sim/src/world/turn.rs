@@ -153,7 +153,9 @@ impl World {
             Output::Exchange(exchange) => {
                 let life = self.host(node).life();
                 // The script has ended if nobody listens.
-                self.exchanges.as_ref().and_then(|it| it.unbounded_send((node, life, exchange)).ok());
+                self.exchanges
+                    .as_ref()
+                    .and_then(|it| it.unbounded_send((node, life, exchange)).ok());
             }
             Output::Removed => self.check_is_removed(node)?,
             Output::OutOfReach { detoured, silent } => {

@@ -84,7 +84,11 @@ pub fn source(name: &str) -> Option<&'static str> {
         "sys" => include_str!("system/sys.py"),
         "time" => include_str!("system/time.py"),
         "waypoint" => {
-            concat!(include_str!("../../agent/waypoint.py"), include_str!("../../agent/lending.py"), include_str!("../../agent/outside.py"))
+            concat!(
+                include_str!("../../agent/waypoint.py"),
+                include_str!("../../agent/lending.py"),
+                include_str!("../../agent/outside.py")
+            )
         }
         "zoneinfo._tzpath" => include_str!("system/tzpath.py"),
         _ => return None,

@@ -24,8 +24,12 @@ impl Leader {
             OutsideCommand::Bind { name, binding, session, cluster } => {
                 self.bind(name, binding, session, &cluster)?
             }
-            OutsideCommand::List => return Ok(Reply::Outside(OutsideReply::Resources(self.resources()))),
-            OutsideCommand::Report(attempt, result) => self.take_result(context, attempt, result)?,
+            OutsideCommand::List => {
+                return Ok(Reply::Outside(OutsideReply::Resources(self.resources())));
+            }
+            OutsideCommand::Report(attempt, result) => {
+                self.take_result(context, attempt, result)?
+            }
         }
         Ok(Reply::Done)
     }
@@ -43,7 +47,10 @@ impl Leader {
         match (&binding, earlier) {
             _ if state.outside.sessions.get(&name) >= Some(&session) => return Ok(()),
             (Some(new), Some(old)) if new.kind != old.binding.kind => {
-                return invalid(format!("`{name}` is {}: unbind it first", old.binding.kind.describe()));
+                return invalid(format!(
+                    "`{name}` is {}: unbind it first",
+                    old.binding.kind.describe()
+                ));
             }
             (Some(_), None) if self.draft.tables().exists(&name) => {
                 return invalid(format!("`{name}` is the name of a table"));
@@ -54,7 +61,8 @@ impl Leader {
             _ => {}
         }
         let (place, first) = (state.id.0.to_le_bytes(), session.0.to_le_bytes());
-        let identity = earlier.map_or_else(|| digest(&[cluster.as_bytes(), &place, &first]), |it| it.identity);
+        let identity =
+            earlier.map_or_else(|| digest(&[cluster.as_bytes(), &place, &first]), |it| it.identity);
         let bound = binding.map(|binding| Bound { identity, binding: Arc::new(binding) });
         self.change_outside(OutsideChange::Bind { name, session, bound });
         Ok(())

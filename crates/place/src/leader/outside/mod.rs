@@ -125,7 +125,9 @@ impl Leader {
         self.track_new_calls(context);
         while let Some(&(_, id)) = self.dispatcher.timers.first().filter(|it| it.0 <= context.now) {
             match self.dispatcher.calls[&id].stage {
-                Stage::Inherited(_) => self.note_no_answer(context, id, "its node stopped answering"),
+                Stage::Inherited(_) => {
+                    self.note_no_answer(context, id, "its node stopped answering")
+                }
                 _ => self.queue_call(id),
             }
         }
@@ -152,7 +154,8 @@ impl Leader {
     }
 
     fn may_dispatch(&self) -> bool {
-        let is_idle = self.draft.state().outside.calls.is_empty() && self.dispatcher.lanes.is_empty();
+        let is_idle =
+            self.draft.state().outside.calls.is_empty() && self.dispatcher.lanes.is_empty();
         !is_idle && self.may_run_agents() && self.can_work()
     }
 
@@ -178,9 +181,12 @@ impl Leader {
             };
             self.dispatcher.unseen = CallId(id.0 + 1);
             let (identity, name) = (pending.identity.unwrap_or_default(), &pending.call.resource);
-            let lane = self.dispatcher.lanes.entry(identity).or_insert_with(|| Lane::new(name.clone()));
+            let lane =
+                self.dispatcher.lanes.entry(identity).or_insert_with(|| Lane::new(name.clone()));
             lane.calls += 1;
-            self.dispatcher.calls.insert(id, Tracked { identity, stage: Stage::Queued, failures: 0 });
+            self.dispatcher
+                .calls
+                .insert(id, Tracked { identity, stage: Stage::Queued, failures: 0 });
             match pending.mark {
                 Some(_) => self.dispatcher.set_stage(id, Stage::inherited(context)),
                 None => self.queue_call(id),
@@ -223,7 +229,8 @@ impl Leader {
         ]);
         let stage = self.dispatcher.calls[&id].stage;
         let is_harmless = !has_left && matches!(stage, Stage::Queued | Stage::BackingOff(_));
-        let cancellation = cancellation.filter(|it| it.kills() || (call.is_interruptible && is_harmless));
+        let cancellation =
+            cancellation.filter(|it| it.kills() || (call.is_interruptible && is_harmless));
         if let Some(cancellation) = cancellation {
             self.end_call(id, Wakeup::Cancelled(cancellation));
         }
@@ -252,13 +259,15 @@ impl Leader {
         let Pending { call, has_left, .. } = self.pending(id);
         let found = self.draft.state().outside.bindings.find(&call.resource, &call.request);
         let answer = match (bound, found) {
-            _ if *has_left && !bound.is_some_and(|it| it.binding.is_idempotent) => {
-                in_doubt(&call.resource, "it had no answer, and the service is no longer bound as idempotent")
-            }
+            _ if *has_left && !bound.is_some_and(|it| it.binding.is_idempotent) => in_doubt(
+                &call.resource,
+                "it had no answer, and the service is no longer bound as idempotent",
+            ),
             (None, _) => no_such_table(&call.resource),
             (_, Err(answer)) => answer,
             (Some(bound), Ok(_)) => {
-                let idempotency_key = digest(&[&bound.identity.to_le_bytes(), &call.key.to_le_bytes()]);
+                let idempotency_key =
+                    digest(&[&bound.identity.to_le_bytes(), &call.key.to_le_bytes()]);
                 let task = match call.request.clone() {
                     OutsideRequest::Http(request) => Task::Http { request, idempotency_key },
                 };

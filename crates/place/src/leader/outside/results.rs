@@ -20,12 +20,19 @@ impl Leader {
         self.track_new_calls(context);
         let is_own = self.dispatcher.under_way.contains_key(&attempt);
         let calls = &self.draft.state().outside.calls;
-        let awaits_it = |id: &CallId| calls.get(id).is_some_and(|it| is_own || it.mark == Some(attempt));
+        let awaits_it =
+            |id: &CallId| calls.get(id).is_some_and(|it| is_own || it.mark == Some(attempt));
         let call = attempt.call.filter(awaits_it);
         match (call, &result) {
             (Some(id), _) if id >= self.dispatcher.unseen => return Err(Rejection::Busy),
-            (Some(id), AttemptResult::Answered(it)) if answer_bytes(it) > SMALL_ANSWER_BYTES_MAX => {
-                self.check_room_for(context, self.pending(id).call.launch.owner(), answer_bytes(it))?
+            (Some(id), AttemptResult::Answered(it))
+                if answer_bytes(it) > SMALL_ANSWER_BYTES_MAX =>
+            {
+                self.check_room_for(
+                    context,
+                    self.pending(id).call.launch.owner(),
+                    answer_bytes(it),
+                )?
             }
             (_, AttemptResult::UnderWay) if is_own => return Ok(()),
             _ => {}

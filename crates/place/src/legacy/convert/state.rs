@@ -49,6 +49,7 @@ impl Convert for v10::state::State {
             stamp: Stamp::NONE,
             standstill_bytes: 0,
             backup: Default::default(),
+            outside: Default::default(),
             options: Options,
         };
         *state.tables.catch_up() = self.tables.convert();

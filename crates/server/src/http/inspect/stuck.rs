@@ -64,7 +64,8 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     let failed_children = list_failed_children(&call, &sweep);
     let shortages = list_shortages(&call, &sweep);
     let (groups, mut troubles) = merge(sweep);
-    if groups.keys().any(|(_, towards, _)| towards.is_some_and(|it| troubles.silent.contains(&it))) {
+    if groups.keys().any(|(_, towards, _)| towards.is_some_and(|it| troubles.silent.contains(&it)))
+    {
         troubles.halts = find_halts(&call).await;
     }
     let groups = rank(groups, &troubles).into_iter();
@@ -147,7 +148,10 @@ fn merge(sweep: Sweep) -> (BTreeMap<Key, WaitGroup>, Troubles) {
         short_of_room.extend(is_short_of_room.then_some(place));
         for group in groups {
             let Some(Example { wait, .. }) = group.longest.first() else { continue };
-            merged.entry((wait.cause, wait.towards, wait.resource.clone())).or_default().absorb(group);
+            merged
+                .entry((wait.cause, wait.towards, wait.resource.clone()))
+                .or_default()
+                .absorb(group);
         }
     }
     (
@@ -205,9 +209,10 @@ fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::Wait
         needs_attention,
         advice: match cause {
             Cause::Credit => Some(CREDIT_ADVICE.to_owned()),
-            Cause::Outside if !towards.is_some_and(|it| troubles.silent.contains(&it)) => {
-                Some(group.trouble.iter().map(|it| format!("{it}\n")).collect::<String>() + OUTSIDE_ADVICE)
-            }
+            Cause::Outside if !towards.is_some_and(|it| troubles.silent.contains(&it)) => Some(
+                group.trouble.iter().map(|it| format!("{it}\n")).collect::<String>()
+                    + OUTSIDE_ADVICE,
+            ),
             _ => towards.zip(name).and_then(|(place, name)| troubles.advise(cause, place, name)),
         },
         examples: group.longest.iter().map(example).collect(),

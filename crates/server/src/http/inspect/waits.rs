@@ -42,7 +42,9 @@ pub fn title(cause: Cause, towards: Option<&str>, resource: Option<&str>) -> Str
         Cause::Reporting => format!("ended, and reporting to {place}"),
         Cause::Copying => format!("ended, and copying the outcome to {place}"),
         Cause::Table => format!("waiting for a table at {place}"),
-        Cause::Outside => format!("waiting for the resource {} of {place}", resource.unwrap_or_default()),
+        Cause::Outside => {
+            format!("waiting for the resource {} of {place}", resource.unwrap_or_default())
+        }
         Cause::Refused => format!("refused by {place}, and retrying"),
         Cause::Credit => "waiting for credit to send or spawn more".to_owned(),
         Cause::NotStarted => format!("waiting to start at {place}"),
