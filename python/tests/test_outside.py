@@ -8,7 +8,6 @@ import time
 
 import pytest
 from support import ROOT, command
-
 from waypoint.client import (
     Client,
     Forbidden,
@@ -148,7 +147,7 @@ def test_a_token_grants_resources_as_it_grants_tables(cluster):
 
 def test_a_certificate_must_be_trusted(cluster, tmp_path):
     key, certificate = tmp_path / "key.pem", tmp_path / "certificate.pem"
-    line = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test".split()
+    line = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=test"]
     line += ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]
     subprocess.run([*line, "-keyout", key, "-out", certificate], check=True, capture_output=True)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)

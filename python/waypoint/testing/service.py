@@ -59,7 +59,7 @@ class Service(ThreadingHTTPServer):
             answer = self.handler(request)
         except ConnectionError:
             raise
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001 - `close` raises it in the test's thread
             self._errors.append(error)
             return 500, repr(error)
         return answer if isinstance(answer, tuple) else (200, answer)

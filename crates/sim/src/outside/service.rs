@@ -36,7 +36,9 @@ impl Service {
                 require!(earlier == key, "{target} was repeated with another key");
                 driver.sim.reach("outside: a request was repeated");
             }
-            None => require!(!is_known, "{target} has the key of another call"),
+            None => {
+                require!(!is_known, "{target} has the key of another call");
+            }
         }
         driver.travel().await;
         Ok(match driver.meets_a_fault() {
