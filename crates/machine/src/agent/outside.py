@@ -69,6 +69,15 @@ def _is_outside(handle):
     return handle._place is None and _native("agent.is_bound")(handle._name) is None
 
 
+def _with_decimals(value):
+    """For what has just been read from JSON, whose floats have their digits."""
+    if type(value) is float:
+        return _import("decimal").Decimal(_native("agent.to_json")(value))
+    if type(value) is list:
+        return [_with_decimals(item) for item in value]
+    return {key: _with_decimals(item) for key, item in value.items()} if type(value) is dict else value
+
+
 def _quote(text, safe=_UNRESERVED):
     data = text if isinstance(text, bytes) else str(text).encode()
     if not data.translate(None, safe):
