@@ -50,6 +50,8 @@
 //!   nobody knows where the agents are.
 //! - `command/view.rs`, `inspect/`: The queries and answers for `inspect`, `stuck` and `batches`, computed a bounded
 //!   part at a time.
+//! - `outside/`, `agent/outside.rs`, `step/outside.rs`, `state/outside.rs`, `leader/outside/`: Calls on HTTP services
+//!   and databases. `leader/outside/mod.rs` has the protocol. `leader/send.rs` has that of messages from outside.
 //! - `legacy/`: The first release's state and records, and their conversion into today's. `tests/released/` has that
 //!   release's data.
 //! - `agent/trail.rs`, `agent/trace.rs`: The last few places that an agent visited, for its failure report; and the
@@ -83,6 +85,7 @@ mod inspect;
 pub mod launchers;
 mod leader;
 mod legacy;
+pub mod outside;
 mod place;
 mod record;
 mod state;
@@ -95,6 +98,7 @@ pub use agent::hints::{Hint, Hints};
 pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 pub use agent::report::{Outcome, Report};
+pub use agent::sent::OwnerMessage;
 pub use agent::trace::{Entry, Happening, Note, Trace, Tracing};
 pub use agent::trail::Trail;
 pub use command::view::{
@@ -107,6 +111,7 @@ pub use command::{
     ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,
     Rejection, Reply, Results, RowCursor, Ticket,
 };
+pub use command::{OutsideCommand, OutsideReply, ResourceStatus};
 pub use command::{Revision, SaveCommand, Saving};
 pub use common::backstop::{Backstop, Fault, unmetered_time};
 pub use common::delta::{common_prefix, common_suffix};
@@ -116,6 +121,7 @@ pub use common::ledger::Usage;
 pub use common::version::{Options, SUPPORTED_VERSIONS, VERSION};
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
+pub use host::exchange::{Exchange, Task};
 pub use host::long::{Step, Stepped};
 pub use host::{
     Context, Counters, FreeDisk, Headroom, MapFreshness, Output, Proposal, Room, Uptime, Uptimes,

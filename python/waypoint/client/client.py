@@ -15,6 +15,7 @@ from .outcome import Outcome, parse_outcome
 from .program import ProgramLike, Upload, as_program
 from .results import Reader
 from .route import Route, check_place, deadline_after, refresh_map
+from .senders import Senders
 from .tables import Row, Sessions, Table
 from .values import batch_path, check_name, dump, launch_path, path
 
@@ -45,6 +46,7 @@ class Client:
     ) -> None:
         self._nodes = Nodes(Directory(cluster, token), timeout)
         self._sessions = Sessions(self._nodes)
+        self._senders = Senders(self._nodes)
 
     def __enter__(self) -> Self:
         return self
@@ -130,6 +132,13 @@ class Client:
             printed_bytes += len(progress["output"].encode())
             route.check_deadline(f"the launch `{id}` of `{batch}`")
 
+    def send(self, batch: str, id: str, value: object) -> None:
+        """Sends a JSON value to a launch's `main`, which gets it from `receive()` exactly once.
+
+        It returns once the message is durable, or raises `LaunchEnded` or `NoSuchLaunch`.
+        """
+        self._senders.send(batch, id, value)
+
     def cancel(self, batch: str, id: str | None = None, *, kill: bool = False) -> None:
         """Raises `Cancelled` in each agent of a batch, or of one launch.
 
@@ -165,6 +174,25 @@ class Client:
     def dump(self, table: str) -> Iterator[Row]:
         """Every place's rows. Those of one place are one consistent, current view."""
         return tables.dump_everywhere(self._sessions, table)
+
+    # Outside resources
+
+    def bind(self, name: str, place: str, *, check: bool = True, **binding: object) -> None:
+        """Binds a name at a place. It takes the fields of a line of `waypoint resource bind`.
+
+        With `check`, it raises `ResourceUnusable` unless a node can use the resource now.
+        """
+        target = path("places", place, "resources", name) + ("" if check else "?check=false")
+        route = Route(self._nodes, check_place(self._nodes, place))
+        route.call(Request("PUT", target, dump(binding)))
+
+    def unbind(self, name: str, place: str) -> None:
+        """Calls that wait for the resource then raise `NoSuchResource`, or `InDoubt`."""
+        self._call("DELETE", path("places", place, "resources", name))
+
+    def resources(self) -> list[dict[str, Any]]:
+        """What `waypoint resource list` prints. Raises `Incomplete` if a place does not answer."""
+        return list(status.look(self._nodes, "/v1/resources")["resources"])
 
     # The cluster
 
