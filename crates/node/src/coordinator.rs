@@ -178,7 +178,7 @@ impl Coordinator {
             }
             (CoordinatorTask::Close(place), Reply::Occupancy(occupancy)) => {
                 let drops_tables = map.places[place.0 as usize].drops_tables;
-                if occupancy.allows_freezing(drops_tables) {
+                if occupancy.allows_freezing(drops_tables) && !occupancy.has_overdue_letters {
                     self.ready.insert(place, occupancy.stored_bytes());
                 } else {
                     self.ready.remove(&place);

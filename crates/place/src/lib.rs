@@ -40,8 +40,7 @@
 //!   sent to a worker thread.
 //! - `agent/resident.rs`, `record/stored.rs`, `common/delta.rs`: A *resident* is an agent between steps. These say how
 //!   a record holds its image: whole, elided, or as a delta from the previous one.
-//! - `store/`: Transactions over tables that are cheap to copy, the layout of their rows in memory, and the keys under
-//!   which a host may store them.
+//! - `store/`: The tables and maps that a host keeps on its disk, their keys, and transactions over tables.
 //! - `handoff/message.rs`, `handoff/letter.rs`, `agent/post.rs`, `command/`: What places send each other, what a step
 //!   tells its home, and the commands that clients send.
 //! - `agent/launch.rs`, `agent/report.rs`, `agent/leftovers.rs`: A launch as it is asked for, its outcome or failure
@@ -58,6 +57,8 @@
 //! In `state/`:
 //!
 //! - `residents.rs`, `outbox.rs`: The agents that are here, and the source's end of the handoff.
+//! - `parked.rs`, `rouse.rs`: Keeping the agents with long waits on disk, and waking them a few at a time.
+//! - `flush.rs`: Writing the state to its host's store, and opening it from there.
 //! - `claims.rs`, `launches.rs`, `queue.rs`: How changes apply to the launches in `home/`, and the launches that wait
 //!   to start.
 //! - `witness.rs`: Keeping a copy of a claim at a second place, if the claim and the launch record are at the same one.
@@ -65,7 +66,7 @@
 //!   at the home, and `step/cancel.rs` raises `Cancelled`.
 //! - `session.rs`, `launchers.rs`: Clients' sessions, which make a repeated write apply once; and the facts about
 //!   launchers, which show whether a batch is whole. `place/src/launchers/` describes that protocol.
-//! - `retire.rs`: Closing a place, and handing its records over to a successor.
+//! - `retire.rs`, `handover.rs`: Closing a place, and handing its records over to a successor.
 //! - `fence.rs`, `loss_recovery.rs`: After the operator declares a place lost: ignoring its replicas, and finding out
 //!   which agents were lost with it (with `home/loss_check.rs`).
 //! - `outcome_copies.rs`: Keeping each outcome at a second place. `leader/outcome_copies.rs` chooses that place.

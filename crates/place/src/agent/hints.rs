@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agent::cancellation::{Cancellation, Target};
 use crate::agent::resident::Resident;
-use crate::ids::{Moment, Stamp};
+use crate::ids::{LaunchKey, Moment, Stamp};
 
 const HINT_LIFETIME: Duration = Duration::from_secs(5);
 pub const HINTS_MAX: usize = 4096;
@@ -21,7 +21,10 @@ pub struct Hint(pub(crate) Vec<(Target, Cancellation)>, pub(crate) Stamp);
 /// The hints that a node has been sent, for all its places. Dropping any of them costs only time.
 #[derive(Clone, Default)]
 pub struct Hints {
-    cancellations: Arc<BTreeMap<Target, Cancellation>>,
+    /// Each with the `count` before its hint.
+    cancellations: Arc<BTreeMap<Target, (Cancellation, u64)>>,
+    /// How many hints there have ever been.
+    pub(crate) count: u64,
     expiry: Moment,
     /// The greatest that any hint has had.
     pub(crate) stamp: Stamp,
@@ -30,13 +33,20 @@ pub struct Hints {
 impl Hints {
     pub fn add(&mut self, now: Moment, hint: Hint) {
         self.expire(now);
-        Arc::make_mut(&mut self.cancellations).extend(hint.0);
+        let numbered = hint.0.into_iter().map(|(target, it)| (target, (it, self.count)));
+        Arc::make_mut(&mut self.cancellations).extend(numbered);
+        self.count += 1;
         self.stamp = self.stamp.max(hint.1);
         self.expiry = now + HINT_LIFETIME;
     }
 
     pub(crate) fn cancellation_of(&self, resident: &Resident) -> Option<Cancellation> {
-        Target::find(&self.cancellations, &resident.terms.launch, resident.innermost()).copied()
+        Target::find(&self.cancellations, &resident.terms.launch, resident.innermost())
+            .map(|it| it.0)
+    }
+
+    pub(crate) fn launches_since(&self, count: u64) -> impl Iterator<Item = &LaunchKey> {
+        self.cancellations.iter().filter(move |it| it.1.1 >= count).map(|it| &it.0.launch)
     }
 
     pub fn expire(&mut self, now: Moment) {

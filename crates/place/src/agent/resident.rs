@@ -14,7 +14,7 @@ use crate::agent::launch::{NewLaunch, Terms};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
 use crate::common::version::Options;
-use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Timestamp};
+use crate::ids::{AgentId, PlaceId, Timestamp};
 
 /// Two hosts' clocks are taken to agree if they are no further apart than this.
 const SKEW_MAX_MICROS: u64 = 2_000_000;
@@ -112,11 +112,12 @@ pub enum Wait {
     Table { place: PlaceId },
 }
 
-/// A wait that ends at a set time.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Alarm {
-    Sleep(ResidentId),
-    Receive { home: PlaceId, launch: LaunchKey, agent: AgentId },
+impl Wait {
+    /// Whether a resident with this wait is *parked* (`state/parked.rs`). A new leader does not look at those, so
+    /// nothing that only a leader does may end the wait.
+    pub fn is_long(&self) -> bool {
+        matches!(self, Wait::Sleep { .. } | Wait::Home { .. })
+    }
 }
 
 /// How a step begins.

@@ -11,6 +11,8 @@ pub struct Occupancy {
     pub servers: u64,
     /// It is 0 once the operator has saved them.
     pub rows: u64,
+    /// Whether it has long owed something to a place that does not answer. It could not hand over until that does.
+    pub has_overdue_letters: bool,
     /// The size of the outcomes and mailboxes that a successor would be sent.
     pub handover_bytes: u64,
     /// The most that this place's disks could be handed by another place.
@@ -30,22 +32,12 @@ pub struct HandoverFit {
 }
 
 impl Occupancy {
-    /// The handover state travels as one letter, and a freeze cannot be undone. So this limit is well
-    /// below what the network and the log can carry, leaving room for what the successor already holds.
-    pub const HANDOVER_BYTES_MAX: u64 = 256 << 20;
-
-    pub fn is_handover_too_large(&self) -> bool {
-        self.handover_bytes > Occupancy::HANDOVER_BYTES_MAX
-    }
-
     /// What the handover would take of the successor's disks, at most.
     pub fn stored_bytes(&self) -> u64 {
         self.fit.map_or(self.handover_bytes, |it| it.stored_bytes)
     }
 
     pub fn allows_freezing(&self, drops_tables: bool) -> bool {
-        self.agents + self.servers == 0
-            && (self.rows == 0 || drops_tables)
-            && !self.is_handover_too_large()
+        self.agents + self.servers == 0 && (self.rows == 0 || drops_tables)
     }
 }

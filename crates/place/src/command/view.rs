@@ -151,6 +151,7 @@ pub enum Bookmark {
     #[default]
     Start,
     Resident(ResidentId),
+    Parked(LaunchKey, ResidentId),
     Outbox(PlaceId, Sequence),
     Queue(u64),
     Mailbox(PlaceId, LaunchKey, AgentId),

@@ -12,9 +12,10 @@ use crate::agent::credit::ShareNews;
 use crate::agent::launch::KnownLaunch;
 use crate::agent::post::{Address, LiveAgents, Post, Posts};
 use crate::agent::report::Report;
-use crate::agent::resident::{Alarm, Wakeup};
+use crate::agent::resident::Wakeup;
 use crate::command::ClosedBatches;
 use crate::common::sizes;
+use crate::handoff::handover::HandoverPart;
 use crate::handoff::outcome_copies::CopyLetter;
 use crate::home::Home;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
@@ -50,6 +51,8 @@ pub enum Letter {
     ClosedBatches(ClosedBatches),
     /// From a retiring place to its successor.
     HandoverState(Box<HandoverState>),
+    /// What follows that, if the homes do not fit in it.
+    HandoverPart(Box<HandoverPart>),
     /// About the second copies of outcomes.
     Outcomes(Box<CopyLetter>),
     /// To a witness: facts about launchers, each with its batch.
@@ -63,8 +66,8 @@ pub enum Letter {
 pub struct HandoverState {
     pub attempt: u64,
     pub homes: BTreeMap<PlaceId, Home>,
-    /// The timeouts of the agents that wait for messages, measured by `clock`.
-    pub alarms: Vec<(Timestamp, Alarm)>,
+    /// The start of what the maps of `homes` hold.
+    pub first_part: HandoverPart,
     pub clock: Timestamp,
     pub cancellations: Cancellations,
     /// The batches that a later loss recovery must be told about.
@@ -81,13 +84,21 @@ impl HandoverState {
         self.homes.values().flat_map(Home::programs)
     }
 
-    /// A fixed estimate, which is large enough that the letter is preceded by a probe.
+    /// An estimate, which is large enough that the letter is preceded by a probe.
     pub fn size_bytes(&self) -> usize {
-        1 << 20
+        (1 << 20) + self.first_part.size_bytes()
     }
 }
 
 impl Letter {
+    pub fn handover_part(&self) -> Option<&HandoverPart> {
+        match self {
+            Letter::HandoverState(handover_state) => Some(&handover_state.first_part),
+            Letter::HandoverPart(part) => Some(part),
+            _ => None,
+        }
+    }
+
     /// The programs that a place needs once it has read this letter.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
         let (handover_state, posts, stranded) = match self {
@@ -132,6 +143,7 @@ impl Letter {
             }
             Letter::TableCall { operation, .. } => crate::store::tables::operation_bytes(operation),
             Letter::HandoverState(handover_state) => handover_state.size_bytes(),
+            Letter::HandoverPart(part) => part.size_bytes(),
             Letter::Outcomes(letter) => letter.size_bytes(),
             Letter::Stranded { report, .. } => report.size_bytes() + report.saved_bytes(),
             Letter::Claims(launches) | Letter::LostRecords(launches) | Letter::Copies(launches) => {

@@ -1,22 +1,19 @@
-//! One batch at one home: its running launches, its outcomes, and counters that show its progress
-//! without a search of the outcomes.
+//! What the header has of one batch at one home: counters that show its progress, and which outcomes are shown.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{ProgramHash, SavedState};
+use waypoint_machine::ProgramHash;
 
 use super::coverage::Coverage;
-use super::launch::Launch;
-use super::outcomes::Outcomes;
+use super::outcomes::{OutcomeList, OutcomeStore};
 use crate::agent::leftovers::{Leftovers, Origin};
-use crate::agent::report::{Outcome, Report};
+use crate::agent::report::Outcome;
 use crate::command::SalvagedLeftovers;
 use crate::command::view::{Failed, Tally, View};
-use crate::common::sizes;
-use crate::ids::{AgentId, Name, PlaceId, Timestamp};
+use crate::ids::{Name, PlaceId, Timestamp};
 
 const FAILURES_LISTED_MAX: usize = 32;
 /// This limit keeps one launch with many children from filling the list.
@@ -24,14 +21,16 @@ const CHILDREN_LISTED_PER_LAUNCH_MAX: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
-    pub running: BTreeMap<Name, Launch>,
+    /// How many launch records it has.
+    pub running: u64,
     /// The programs of the batch's launches, kept until none is running. The report on a lost agent
     /// needs its program.
     pub programs: BTreeSet<ProgramHash>,
     /// The programs that are kept until the batch is forgotten, because a failed agent's saved state
     /// needs them.
     pub(crate) programs_of_failures: BTreeSet<ProgramHash>,
-    pub outcomes: Outcomes,
+    /// Its number also stands for the batch in the keys of launch records and left states.
+    pub outcomes: OutcomeList,
     /// Readers are shown only this many of the outcomes. See `state/outcome_copies.rs`.
     pub(crate) shown: u64,
     pub coverage: Coverage,
@@ -39,9 +38,8 @@ pub struct Batch {
     pub judged: u64,
     /// At a stand-in: the launches whose outcomes had been promised, but had not come, when they were judged.
     pub awaited: BTreeSet<Name>,
-    /// By launch and agent: the whole states that other homes had no room for (`state/left.rs`), and those
-    /// that came after their outcomes.
-    pub(crate) left: BTreeMap<(Name, AgentId), SavedState>,
+    /// How many of [`Home::left`](super::Home) are its own.
+    pub(crate) left: u64,
     /// By launch: what the replicas of lost places had that no outcome shows, each with how new it is.
     pub salvaged: BTreeMap<(Name, Origin), (u64, Arc<Leftovers>)>,
     /// What the batch adds to its home's two ledgers.
@@ -60,15 +58,15 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Stores an outcome without showing it, and returns whether that filled a block of outcomes.
-    pub fn file(&mut self, outcome: Outcome) -> bool {
-        if self.running.is_empty() {
+    /// Stores an outcome without showing it.
+    pub fn file(&mut self, store: &mut OutcomeStore, outcome: Outcome) {
+        if self.running == 0 {
             self.programs = self.programs_of_failures.clone();
         }
         self.programs_of_failures.extend(outcome.program());
         // A salvaged outcome can bring a program that no launch here has brought.
         self.programs.extend(outcome.program());
-        self.outcomes.push(Arc::new(outcome))
+        store.push(&mut self.outcomes, Arc::new(outcome))
     }
 
     pub fn unshown(&self) -> Range<u64> {
@@ -80,36 +78,43 @@ impl Batch {
         self.outcomes.len().saturating_sub(self.shown) + self.awaited.len() as u64
     }
 
-    pub fn is_shown(&self, id: &str) -> bool {
-        self.outcomes.position(id).is_some_and(|position| position < self.shown)
-    }
-
     /// The first of the outcomes that are shown, and have no second copy.
     pub fn first_uncopied(&self) -> Option<Range<u64>> {
         self.coverage.first_gap(0..self.shown)
     }
 
     /// Notes that a witness has these outcomes, and shows all up to the first that no witness has.
-    pub fn note_copies(&mut self, positions: Range<u64>, witness: PlaceId, clock: Timestamp) {
+    pub fn note_copies(
+        &mut self,
+        store: &OutcomeStore,
+        positions: Range<u64>,
+        witness: PlaceId,
+        clock: Timestamp,
+    ) {
         self.coverage.add(positions, witness);
         let gap = self.coverage.first_gap(self.unshown());
-        self.show_up_to(gap.map_or(self.outcomes.len(), |gap| gap.start), clock);
+        self.show_up_to(store, gap.map_or(self.outcomes.len(), |gap| gap.start), clock);
     }
 
     /// Shows the newest outcome, which the lost home may have shown already, unless others wait before it. There is no
     /// `witness` unless another place has returned it.
-    pub fn show_returned(&mut self, witness: Option<PlaceId>, clock: Timestamp) {
+    pub fn show_returned(
+        &mut self,
+        store: &OutcomeStore,
+        witness: Option<PlaceId>,
+        clock: Timestamp,
+    ) {
         let newest = self.outcomes.len().saturating_sub(1)..self.outcomes.len();
         match witness {
-            Some(witness) => self.note_copies(newest, witness, clock),
-            None if self.unshown() == newest => self.show_up_to(newest.end, clock),
+            Some(witness) => self.note_copies(store, newest, witness, clock),
+            None if self.unshown() == newest => self.show_up_to(store, newest.end, clock),
             None => {}
         }
     }
 
-    pub fn show_up_to(&mut self, end: u64, clock: Timestamp) {
+    pub fn show_up_to(&mut self, store: &OutcomeStore, end: u64, clock: Timestamp) {
         let count = end.saturating_sub(self.shown) as usize;
-        for outcome in Vec::from_iter(self.outcomes.with_states_from(self.shown).take(count)) {
+        for outcome in store.read(self.outcomes).starting_at(self.shown).take(count) {
             self.show(&outcome, clock);
         }
     }
@@ -143,35 +148,6 @@ impl Batch {
         self.children_of_running.values().flatten().take(FAILURES_LISTED_MAX).cloned()
     }
 
-    /// What `read` finds in the report on a launch's `main`, or on the failed child at this position.
-    pub fn read_report<T>(
-        &self,
-        id: &str,
-        child: Option<usize>,
-        read: impl Fn(&Report) -> T,
-    ) -> Option<T> {
-        let pick = |main: Option<&Report>, children: &[Report]| {
-            child.map_or(main, |index| children.get(index)).map(&read)
-        };
-        if let Some(launch) = self.running.get(id) {
-            return pick(launch.main_failure(), launch.failures());
-        }
-        let outcome = self.outcomes.get_with_states(id)?;
-        pick(outcome.result.as_ref().err().map(|report| &**report), &outcome.failures)
-    }
-
-    /// Keeps a state for the launch's home, and returns how many more bytes that takes.
-    pub fn keep(&mut self, id: &Name, agent: AgentId, saved: SavedState) -> usize {
-        if self.left.contains_key(&(id.clone(), agent)) {
-            return 0;
-        }
-        self.programs_of_failures.extend(saved.needed_program());
-        self.programs.extend(saved.needed_program());
-        let bytes = sizes::LEFT_STATE + saved.bytes.len();
-        self.left.insert((id.clone(), agent), saved);
-        bytes
-    }
-
     /// Keeps salvaged leftovers unless it has newer ones. Returns the sizes of what it had and of what it has.
     pub fn keep_salvaged(&mut self, salvaged: SalvagedLeftovers) -> (usize, usize) {
         let SalvagedLeftovers { id, origin, age, leftovers } = salvaged;
@@ -185,38 +161,9 @@ impl Batch {
         (earlier.map_or(0, |(_, it)| it.size_bytes()), bytes)
     }
 
-    /// The leftovers of a launch that has ended. If it has suffered no loss, only those of its outcome count.
-    pub fn leftovers(&self, id: &Name) -> Vec<Arc<Leftovers>> {
-        let Some(outcome) = self.outcomes.get_with_states(id) else { return Vec::new() };
-        let range = (id.clone(), Origin::Mail(PlaceId(0)))..=(id.clone(), Origin::Outcome);
-        let counts = |origin| origin == Origin::Outcome || outcome.has_suffered_a_loss();
-        let salvaged = self.salvaged.range(range).filter(|((_, origin), _)| counts(*origin));
-        let salvaged = salvaged.map(|(_, (_, it))| it);
-        outcome.leftovers.iter().chain(salvaged).cloned().collect()
-    }
-
-    pub fn left_state(&self, id: &Name, agent: AgentId) -> Option<SavedState> {
-        self.left.get(&(id.clone(), agent)).cloned()
-    }
-
-    pub fn left_states(&self) -> impl Iterator<Item = (Name, AgentId, SavedState)> {
-        self.left.iter().map(|((id, agent), saved)| (id.clone(), *agent, saved.clone()))
-    }
-
-    pub fn left_bytes(&self) -> u64 {
-        let salvaged = self.salvaged.values().map(|(_, it)| it.size_bytes());
-        self.left.values().map(|saved| saved.bytes.len()).chain(salvaged).sum::<usize>() as u64
-    }
-
-    /// What it holds for agents and launches that have ended. This takes time for each running launch.
-    pub fn ended_bytes(&self) -> u64 {
-        let running_bytes = self.running.values().map(Launch::size_bytes).sum();
-        self.counted_bytes.saturating_sub(running_bytes) as u64
-    }
-
     pub fn tally(&self) -> Tally {
         Tally {
-            running: self.running.len() as u64 + self.count_waiting(),
+            running: self.running + self.count_waiting(),
             done: self.shown.saturating_sub(self.failed),
             failed: self.failed,
             failed_children: self.failed_children,

@@ -28,15 +28,24 @@ use crate::agent::launch::KnownLaunch;
 use crate::common::ledger::Ledger;
 use crate::common::sizes;
 use crate::ids::{LaunchKey, Name, PlaceId, owner_of};
+use crate::store::map::{Map, Value};
 
 /// The ids that are taken at one registrar, by batch. They are kept until the batch is forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Claims(BTreeMap<Name, BatchClaims>, Ledger);
+pub struct Claims {
+    /// None is empty.
+    batches: BTreeMap<Name, ClaimList>,
+    lists_made: u64,
+    pub(super) all: Map<(u64, Name), Claim>,
+    bytes: Ledger,
+}
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct BatchClaims(
-    #[serde(deserialize_with = "crate::common::encoding::read_map")] imbl::OrdMap<Name, Claim>,
-);
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct ClaimList {
+    number: u64,
+    count: u64,
+    bytes: usize,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
@@ -56,20 +65,27 @@ impl Claim {
     }
 }
 
+impl Value for Claim {
+    fn memory_bytes(&self) -> usize {
+        sizes::CLAIM + self.arguments.len()
+    }
+}
+
 impl Claims {
     pub fn bytes(&self) -> &Ledger {
-        &self.1
+        &self.bytes
     }
 
     pub fn get(&self, key: &LaunchKey) -> Option<&Claim> {
-        self.0.get(&key.batch)?.0.get(&key.id)
+        self.all.get(&(self.batches.get(&key.batch)?.number, key.id.clone()))
     }
 
     /// The launches whose claims are confirmed, or with `false`, those whose claims are not.
     pub fn launches(&self, is_confirmed: bool) -> impl Iterator<Item = KnownLaunch> {
-        self.0.iter().flat_map(move |(batch, claims)| {
-            let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
-            let wanted = claims.0.iter().filter(move |(_, it)| it.is_confirmed == is_confirmed);
+        self.batches.iter().flat_map(move |(batch, list)| {
+            let key = |id| LaunchKey { batch: batch.clone(), id };
+            let claims = self.all.group(list.number, Name::default());
+            let wanted = claims.filter(move |(_, it)| it.is_confirmed == is_confirmed);
             wanted.map(move |(id, claim)| KnownLaunch {
                 arguments: claim.arguments.clone(),
                 cancellation: claim.cancellation,
@@ -82,58 +98,77 @@ impl Claims {
     /// Adds what another place knows of a launch, and returns whether the launch was unknown here.
     pub fn learn(&mut self, launch: &KnownLaunch) -> bool {
         let KnownLaunch { ref key, home, ref arguments, cancellation, fingerprint, .. } = *launch;
-        let earlier = self.get(key).cloned();
-        let is_new = earlier.is_none();
-        let blank =
-            Claim { home, is_confirmed: true, arguments: Bytes::new(), cancellation, fingerprint };
-        let mut claim = earlier.unwrap_or(blank);
-        if claim.home == home {
-            claim.cancellation = Cancellation::strongest([claim.cancellation, cancellation]);
-            claim.fingerprint = claim.fingerprint.or(fingerprint);
-            if claim.arguments.is_empty() {
-                claim.arguments = Bytes::copy_from_slice(arguments);
+        let copied_arguments = || Bytes::copy_from_slice(arguments);
+        let known = self.update(&key.batch, &key.id, |claim| {
+            if claim.home == home {
+                claim.cancellation = Cancellation::strongest([claim.cancellation, cancellation]);
+                claim.fingerprint = claim.fingerprint.or(fingerprint);
+                if claim.arguments.is_empty() {
+                    claim.arguments = copied_arguments();
+                }
             }
-            self.set(key, claim);
+        });
+        if known.is_none() {
+            let arguments = copied_arguments();
+            self.add(key, Claim { home, is_confirmed: true, arguments, cancellation, fingerprint });
         }
-        is_new
+        known.is_none()
     }
 
     /// Returns the size of the arguments that it has dropped.
     pub fn drop_arguments(&mut self, batch: &Name, id: &Name) -> usize {
-        // To ask for a change would copy a part of the tree, even if the id is not in it.
-        let claims = self.0.get_mut(batch).filter(|claims| claims.0.contains_key(id));
-        let Some(claim) = claims.and_then(|claims| claims.0.get_mut(id)) else { return 0 };
-        let bytes = std::mem::take(&mut claim.arguments).len();
-        self.1.subtract(owner_of(batch), bytes);
-        bytes
+        self.update(batch, id, |claim| std::mem::take(&mut claim.arguments).len()).unwrap_or(0)
     }
 
-    /// The size of the claims when they are encoded. This takes time in proportion to their number.
-    pub fn size_bytes(&self) -> u64 {
-        postcard::experimental::serialized_size(self).expect("claims can be encoded") as u64
+    pub fn confirm(&mut self, key: &LaunchKey) {
+        self.update(&key.batch, &key.id, |claim| claim.is_confirmed = true);
+    }
+
+    fn update<T>(
+        &mut self,
+        batch: &Name,
+        id: &Name,
+        act: impl FnOnce(&mut Claim) -> T,
+    ) -> Option<T> {
+        let list = self.batches.get_mut(batch)?;
+        self.all.update(&(list.number, id.clone()), |claim| {
+            let (old_bytes, result) = (claim.size_bytes(id), act(claim));
+            list.bytes = (list.bytes + claim.size_bytes(id)).saturating_sub(old_bytes);
+            self.bytes.replace(owner_of(batch), old_bytes, claim.size_bytes(id));
+            result
+        })
     }
 
     pub fn batch_names(&self) -> impl Iterator<Item = Name> {
-        self.0.keys().cloned()
+        self.batches.keys().cloned()
     }
 
     pub fn forget(&mut self, batch: &Name) {
-        let claims = self.0.remove(batch).unwrap_or_default().0;
-        self.1.subtract(owner_of(batch), claims.iter().map(|(id, it)| it.size_bytes(id)).sum());
+        if let Some(list) = self.batches.remove(batch) {
+            self.all.drop_group(list.number, list.count);
+            self.bytes.subtract(owner_of(batch), list.bytes);
+        }
     }
 
-    pub fn set(&mut self, key: &LaunchKey, claim: Claim) {
-        let new_bytes = claim.size_bytes(&key.id);
-        let old = self.0.entry(key.batch.clone()).or_default().0.insert(key.id.clone(), claim);
-        self.1.replace(key.owner(), old.map_or(0, |old| old.size_bytes(&key.id)), new_bytes);
+    /// The id must not be claimed already.
+    pub fn add(&mut self, key: &LaunchKey, claim: Claim) {
+        let list = self.batches.entry(key.batch.clone()).or_insert_with(|| {
+            self.lists_made += 1;
+            ClaimList { number: self.lists_made, count: 0, bytes: 0 }
+        });
+        (list.count, list.bytes) = (list.count + 1, list.bytes + claim.size_bytes(&key.id));
+        self.bytes.add(key.owner(), claim.size_bytes(&key.id));
+        self.all.insert_new((list.number, key.id.clone()), claim);
     }
 
     pub fn remove(&mut self, key: &LaunchKey) {
-        let Some(claims) = self.0.get_mut(&key.batch) else { return };
-        let old = claims.0.remove(&key.id);
-        self.1.subtract(key.owner(), old.map_or(0, |old| old.size_bytes(&key.id)));
-        if claims.0.is_empty() {
-            self.0.remove(&key.batch);
+        let Some(list) = self.batches.get_mut(&key.batch) else { return };
+        let Some(claim) = self.all.remove(&(list.number, key.id.clone())) else { return };
+        list.count = list.count.saturating_sub(1);
+        list.bytes = list.bytes.saturating_sub(claim.size_bytes(&key.id));
+        self.bytes.subtract(key.owner(), claim.size_bytes(&key.id));
+        if list.count == 0 {
+            self.batches.remove(&key.batch);
         }
     }
 }

@@ -330,7 +330,7 @@ impl Launch {
     }
 
     pub fn mailboxes(&self) -> u64 {
-        self.members.values().filter(|member| member.has_mailbox()).count() as u64
+        if self.members.is_empty() { 0 } else { self.live() }
     }
 
     /// If the launch ended without a result, the home miscounted its agents. That is reported as a

@@ -11,6 +11,8 @@ pub mod launch;
 pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;
+mod records;
+mod saved;
 mod witnessed;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,9 +27,10 @@ use self::claims::Claims;
 pub use self::credits::{CreditDecision, Fill, Fills};
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{CHILD_BYTES, Effects, Launch};
-pub use self::outcomes::Outcomes;
+pub use self::outcomes::{OutcomeStore, Outcomes};
 pub use self::witnessed::ListId;
 use self::witnessed::Witnessed;
+use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::KnownLaunch;
 use crate::agent::report::outcome_bytes;
 use crate::agent::report::{Outcome, Report};
@@ -36,6 +39,9 @@ use crate::command::view::{Tally, View};
 use crate::command::{Found, Printed, Rejection, Reply, Results, SalvagedLeftovers, Trust};
 use crate::common::ledger::Ledger;
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp, owner_of};
+use crate::store::alarms::Alarms;
+use crate::store::collection::{Weight, listed};
+use crate::store::map::{Map, Paged};
 
 /// One reply holds outcomes up to about this size, and always at least one.
 const RESULTS_BYTES_MAX: usize = 1 << 20;
@@ -45,12 +51,27 @@ const BATCHES_LISTED_MAX: usize = 256;
 /// retired.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Home {
+    /// It stands for the home in the keys of the place that holds it, and no other home there ever has it.
+    pub number: u32,
     pub inbound: Inbound,
     pub claims: Claims,
     /// Copies of other places' claims: those of the launches that have ended here, and those that the place
     /// keeps as a witness. See `state/witness.rs`.
     pub copies: Claims,
     pub batches: BTreeMap<Name, Batch>,
+    /// By the number of their batch's list of outcomes.
+    pub(crate) records: Map<(u64, Name), Arc<Launch>>,
+    pub outcome_store: OutcomeStore,
+    /// Likewise: the whole states that other homes had no room for (`state/left.rs`), and those that came after their
+    /// outcomes.
+    pub(crate) left: Map<(u64, (Name, AgentId)), SavedState>,
+    /// Those of the agents that wait for messages, by the home's clock.
+    pub timeouts: Alarms<(LaunchKey, AgentId)>,
+    /// How far the home's clock is ahead of the steady clock of the place that holds it. Only a handover changes that.
+    pub clock_lead_micros: i64,
+    /// For each cancelled batch whose records have yet to be told: why, and the id to go on from. See `state/rouse.rs`.
+    pub untold: BTreeMap<Name, (Cancellation, Name)>,
+    pub mailboxes: u64,
     /// The batches that have outcomes which are not shown yet, and those that show some without a second copy.
     pub unshown: BTreeSet<Name>,
     pub uncopied: BTreeSet<Name>,
@@ -76,6 +97,8 @@ pub struct Home {
     pub saved_bytes: Ledger,
     /// The launches in which a join waits for [`Launch::answer_join`].
     pub owing: BTreeSet<LaunchKey>,
+    /// The launches in which a machine waits for credit.
+    pub asking: BTreeSet<LaunchKey>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -96,8 +119,40 @@ pub enum Loss {
 }
 
 impl Home {
-    pub fn in_place_of_a_lost_one(era: Era) -> Home {
-        Home { era, loss: Loss::Uncounted, ..Home::default() }
+    listed! { maps, maps_mut, dyn Paged:
+        Claim => claims.all,
+        CopyOfClaim => copies.all,
+        LaunchRecord => records,
+        PositionOfOutcome => outcome_store.positions,
+        Outcome => outcome_store.filed,
+        StatesOfOutcome => outcome_store.states,
+        LeftState => left,
+        Timeout => timeouts.all,
+    }
+
+    /// The home's clock, given that of the place.
+    pub fn clock(&self, steady: Timestamp) -> Timestamp {
+        Timestamp(steady.0.saturating_add_signed(self.clock_lead_micros))
+    }
+
+    /// By the clock of the place.
+    pub fn next_timeout(&self) -> Option<Timestamp> {
+        Some(Timestamp(self.timeouts.next_due()?.0.saturating_sub_signed(self.clock_lead_micros)))
+    }
+
+    pub fn weight(&self) -> Weight {
+        self.maps().map(|(_, map)| map.weight()).sum()
+    }
+
+    /// Creates the batch if need be.
+    pub fn batch_mut(&mut self, name: &Name) -> &mut Batch {
+        let new = || Batch { outcomes: self.outcome_store.new_list(), ..Batch::default() };
+        self.batches.entry(name.clone()).or_insert_with(new)
+    }
+
+    /// The batch's outcomes, shown or not.
+    pub fn outcomes(&self, batch: &str) -> Outcomes<'_> {
+        self.outcome_store.read(self.batch(batch).map(|it| it.outcomes).unwrap_or_default())
     }
 
     pub fn learn_of_lost_batches(&mut self, batches: &[Name]) {
@@ -147,10 +202,10 @@ impl Home {
     pub fn with_outcomes<T>(
         &mut self,
         name: &Name,
-        act: impl FnOnce(&mut Batch) -> T,
+        act: impl FnOnce(&mut Batch, &mut OutcomeStore) -> T,
     ) -> Option<T> {
         let batch = self.batches.get_mut(name)?;
-        let result = act(batch);
+        let result = act(batch, &mut self.outcome_store);
         for (names, is_member) in [
             (&mut self.unshown, !batch.unshown().is_empty()),
             (&mut self.uncopied, batch.first_uncopied().is_some()),
@@ -164,26 +219,19 @@ impl Home {
         Some(result)
     }
 
-    /// Stores an outcome without showing it, and returns whether that filled a block of outcomes.
-    pub fn file(&mut self, name: &Name, outcome: Outcome) -> bool {
+    /// Stores an outcome without showing it.
+    pub fn file(&mut self, name: &Name, outcome: Outcome) {
         let size = |home: &Home| home.batch(name).map_or(0, |it| it.outcomes.stored_bytes());
         let (old_bytes, saved_bytes) = (size(self), outcome.saved_bytes());
-        let has_filled = self.with_outcomes(name, |batch| batch.file(outcome));
+        self.with_outcomes(name, |batch, store| batch.file(store, outcome));
         self.recount(name, old_bytes, size(self), saved_bytes);
-        has_filled == Some(true)
-    }
-
-    /// Keeps a state that the launch's own home had no room for.
-    pub fn keep_left(&mut self, key: &LaunchKey, agent: AgentId, saved: SavedState) {
-        let bytes = self.batches.entry(key.batch.clone()).or_default().keep(&key.id, agent, saved);
-        self.recount(&key.batch, 0, bytes, bytes);
     }
 
     pub fn keep_salvaged(&mut self, name: &Name, salvaged: SalvagedLeftovers) {
         if salvaged.leftovers.is_blank() {
             return;
         }
-        let batch = self.batches.entry(name.clone()).or_default();
+        let batch = self.batch_mut(name);
         let (old_bytes, new_bytes) = batch.keep_salvaged(salvaged);
         self.replace_saved(name, (old_bytes, old_bytes), (new_bytes, new_bytes));
     }
@@ -197,11 +245,14 @@ impl Home {
     }
 
     pub fn remove_batch(&mut self, name: &Name) {
-        self.witnessed.remove(|list| list.batch == *name);
+        self.witnessed.remove(&mut self.outcome_store, |list| list.batch == *name);
         self.unshown.remove(name);
         self.uncopied.remove(name);
         self.promised.retain(|key, _| key.batch != *name);
         let Some(batch) = self.batches.remove(name) else { return };
+        self.outcome_store.drop_list(batch.outcomes);
+        self.records.drop_group(batch.outcomes.number, batch.running);
+        self.left.drop_group(batch.outcomes.number, batch.left);
         self.bytes.subtract(owner_of(name), batch.counted_bytes);
         self.saved_bytes.subtract(owner_of(name), batch.saved_bytes);
     }
@@ -212,26 +263,25 @@ impl Home {
         self.batches.keys().cloned().chain(claimed).chain(witnessed)
     }
 
-    pub fn has_running_launches(&self) -> bool {
-        self.batches.iter().any(|(_, batch)| batch.running.iter().next().is_some())
-    }
-
     /// Those that have a record, a confirmed claim or a copy here, given that this is the place `id`.
     pub fn known_launches(&self, id: PlaceId) -> impl Iterator<Item = KnownLaunch> {
         let known = move |batch: &Name, launch: &Name| {
             KnownLaunch::new(LaunchKey { batch: batch.clone(), id: launch.clone() }, id)
         };
         let recorded = self.batches.iter().flat_map(move |(name, batch)| {
-            let running = batch.running.iter().map(move |(id, launch)| KnownLaunch {
-                arguments: launch.arguments().clone(),
-                cancellation: launch.owners_cancellation(),
-                fingerprint: launch.fingerprint,
-                ..known(name, id)
-            });
-            running.chain(batch.outcomes.ids().chain(&batch.awaited).map(move |id| known(name, id)))
+            let running =
+                self.records_in(name, Name::default()).map(move |(key, launch)| KnownLaunch {
+                    arguments: launch.arguments().clone(),
+                    cancellation: launch.owners_cancellation(),
+                    fingerprint: launch.fingerprint,
+                    ..KnownLaunch::new(key, id)
+                });
+            let ended = self.outcomes(name).ids_from(0).chain(batch.awaited.iter().cloned());
+            running.chain(ended.map(move |id| known(name, &id)))
         });
         let claimed = self.claims.launches(true).chain(self.copies.launches(true));
-        let witnessed = self.witnessed.launches().filter(|it| self.copies.get(&it.key).is_none());
+        let witnessed = self.witnessed.launches(&self.outcome_store);
+        let witnessed = witnessed.filter(|it| self.copies.get(&it.key).is_none());
         recorded.chain(claimed).chain(witnessed)
     }
 
@@ -241,34 +291,6 @@ impl Home {
         let of_batches = self.batches.values().flat_map(|batch| batch.programs.iter().copied());
         let of_outcomes = of_outcomes.chain(self.witnessed.programs());
         of_batches.chain(of_outcomes).chain(reports.filter_map(Report::program))
-    }
-
-    pub fn for_each_running(&mut self, mut visit: impl FnMut(&LaunchKey, &mut Launch)) {
-        for (name, batch) in &mut self.batches {
-            for (id, launch) in &mut batch.running {
-                visit(&LaunchKey { batch: name.clone(), id: id.clone() }, launch);
-            }
-        }
-    }
-
-    pub fn count_running(&self) -> u64 {
-        self.batches.values().map(|batch| batch.running.len() as u64).sum()
-    }
-
-    pub fn running(&self) -> impl Iterator<Item = &Launch> {
-        self.batches.values().flat_map(|batch| batch.running.values())
-    }
-
-    pub fn running_from(
-        &self,
-        first: Option<LaunchKey>,
-    ) -> impl Iterator<Item = (LaunchKey, &Launch)> {
-        let (first_batch, first_id) = first.map(|key| (key.batch, key.id)).unwrap_or_default();
-        self.batches.range(first_batch.clone()..).flat_map(move |(name, batch)| {
-            let first = if *name == first_batch { first_id.clone() } else { Name::default() };
-            let key = |id: &Name| LaunchKey { batch: name.clone(), id: id.clone() };
-            batch.running.range(first..).map(move |(id, launch)| (key(id), launch))
-        })
     }
 
     /// A page of the batches' tallies. A stand-in is busy until the loss recovery has told it which
@@ -321,33 +343,24 @@ impl Home {
 
     /// The launch's outcome, if readers may see it.
     pub fn outcome(&self, key: &LaunchKey) -> Option<Arc<Outcome>> {
-        self.batches.get(&key.batch).filter(|it| it.is_shown(&key.id))?.outcomes.get(&key.id)
+        self.outcomes(&key.batch).get(&key.id).filter(|_| self.is_shown(key))
     }
 
-    /// The approximate size of the home when it is encoded. This takes time for each running launch.
+    fn is_shown(&self, key: &LaunchKey) -> bool {
+        let position = self.outcomes(&key.batch).position(&key.id);
+        position.zip(self.batch(&key.batch)).is_some_and(|(at, batch)| at < batch.shown)
+    }
+
     pub fn size_bytes(&self) -> u64 {
-        let of_batch = |batch: &Batch| {
-            let running = postcard::experimental::serialized_size(&batch.running);
-            let running = running.expect("a launch can be encoded") as u64;
-            batch.outcomes.plain_bytes() + batch.left_bytes() + running
-        };
-        let claims = self.claims.size_bytes() + self.copies.size_bytes();
-        let witnessed = self.witnessed.iter().map(|(_, it)| it.outcomes.stored_bytes() as u64);
-        self.batches.values().map(of_batch).chain(witnessed).sum::<u64>() + claims
-    }
-
-    pub fn running_in(&self, batch: &str) -> u64 {
-        self.batches.get(batch).map_or(0, |batch| batch.running.len() as u64)
-    }
-
-    pub fn launch(&self, key: &LaunchKey) -> Option<&Launch> {
-        self.batches.get(&key.batch)?.running.get(&key.id)
+        let ledgers =
+            [&self.bytes, self.witnessed.bytes(), self.claims.bytes(), self.copies.bytes()];
+        ledgers.map(Ledger::total).iter().sum()
     }
 
     pub fn has_record_of(&self, key: &LaunchKey) -> bool {
-        let batch = self.batches.get(&key.batch);
-        let has_ended = |it: &Batch| it.outcomes.contains(&key.id) || it.awaited.contains(&key.id);
-        batch.is_some_and(|it| it.running.contains_key(&key.id) || has_ended(it))
+        self.launch(key).is_some()
+            || self.outcomes(&key.batch).contains(&key.id)
+            || self.batch(&key.batch).is_some_and(|it| it.awaited.contains(&key.id))
     }
 
     /// A launch's output from this byte on, its trace from this entry on, and any outcome.
@@ -358,14 +371,14 @@ impl Home {
             outcome,
         };
         let batch = self.batches.get(&key.batch)?;
-        if let Some(launch) = batch.running.get(&key.id) {
+        if let Some(launch) = self.launch(key) {
             let output = launch.output().get(from as usize..).unwrap_or_default();
             return Some(reply(output.to_owned(), launch.trace(), None));
         }
-        let Some(outcome) = batch.outcomes.get(&key.id) else {
+        let Some(outcome) = self.outcomes(&key.batch).get(&key.id) else {
             return batch.awaited.contains(&key.id).then(|| reply(String::new(), None, None));
         };
-        let shown = batch.is_shown(&key.id).then(|| outcome.clone());
+        let shown = self.is_shown(key).then(|| outcome.clone());
         // The rest of an output that was reordered may not end at any position, so it comes only with the outcome.
         if shown.is_none() && !outcome.arrival.is_empty() {
             return Some(reply(String::new(), None, None));
@@ -379,8 +392,8 @@ impl Home {
             return Results { may_be_incomplete, era, ..Results::default() };
         };
         let mut bytes = 0;
-        let shown =
-            batch.outcomes.starting_at(from).take(batch.shown.saturating_sub(from) as usize);
+        let outcomes = self.outcome_store.read(batch.outcomes);
+        let shown = outcomes.starting_at(from).take(batch.shown.saturating_sub(from) as usize);
         let page = shown.take_while(|outcome| {
             let fits = bytes < RESULTS_BYTES_MAX;
             bytes += outcome_bytes(outcome);
@@ -389,7 +402,7 @@ impl Home {
         Results {
             outcomes: page.collect(),
             ended: batch.shown,
-            checksum: batch.outcomes.checksum(from.min(batch.shown)),
+            checksum: outcomes.checksum(from.min(batch.shown)),
             running: batch.tally().running,
             unshown: batch.count_waiting(),
             awaited: batch.awaited.len() as u64,

@@ -1,164 +1,230 @@
-//! A list of outcomes of one batch. It only grows, and no outcome in it ever changes.
+//! A home's lists of outcomes: one for each batch, and one for each list that it witnesses. A list only grows, and no
+//! outcome in it ever changes.
 //!
-//! Millions of outcomes may stay here until the batch is forgotten, and every checkpoint contains them
-//! all. So they are grouped into blocks. A block is compressed once it is full, and then counts at that size.
-//! Another version of the compressor may give another size, so only a leader's decisions may depend on it.
+//! The whole states of failed agents lie apart from their outcomes, because they are large and seldom read.
 
-use std::mem::take;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
+use waypoint_machine::SavedState;
 
+use crate::agent::leftovers::Leftovers;
 use crate::agent::report::{Outcome, Report, outcome_bytes};
 use crate::common::sizes;
 use crate::ids::Name;
+use crate::store::map::{Map, Value};
 
-/// A block is full once it reaches this size. Larger blocks compress hardly any better.
-const BLOCK_BYTES_MIN: usize = 64 << 10;
-/// A larger block is not compressed, because that would hold up the place.
-const COMPRESSED_BLOCK_BYTES_MAX: usize = 512 << 10;
-/// A block counts as if it compressed no better than this, because a loss recovery holds the outcomes uncompressed.
-const COUNTED_RATIO_MAX: usize = 4;
-const COMPRESSION_LEVEL: i32 = 1;
-
+/// The entries of all the lists, by the list's number.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Outcomes {
-    /// Each with the position of its first outcome.
-    full_blocks: Vec<(u64, Arc<Block>)>,
-    full_bytes: usize,
-    open: Vec<Arc<Outcome>>,
-    open_bytes: usize,
-    /// Each with whether any agent of its launch has failed.
-    #[serde(deserialize_with = "crate::common::encoding::read_map")]
-    positions: imbl::OrdMap<Name, (u64, bool)>,
-    /// For each position, the checksum of the outcomes up to and including it.
-    #[serde(deserialize_with = "crate::common::encoding::read_list")]
-    checksums: imbl::Vector<u32>,
-    plain_bytes: u64,
+pub struct OutcomeStore {
+    lists_made: u64,
+    pub(super) filed: Map<(u64, u64), Filed>,
+    pub(super) states: Map<(u64, u64), Arc<States>>,
+    pub(super) positions: Map<(u64, Name), u64>,
 }
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-enum Block {
-    Plain(Vec<Arc<Outcome>>),
-    Compressed(#[serde(deserialize_with = "read_compressed")] Bytes),
+/// What the header has of one list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OutcomeList {
+    /// No other list of its home ever has it.
+    pub number: u64,
+    len: u64,
+    with_states: u64,
+    checksum: u32,
+    bytes: usize,
 }
 
-impl Outcomes {
+/// One list, for reading.
+#[derive(Clone, Copy)]
+pub struct Outcomes<'a> {
+    store: &'a OutcomeStore,
+    list: OutcomeList,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Filed {
+    #[serde(with = "crate::store::compressed")]
+    outcome: Arc<Outcome>,
+    has_states: bool,
+    /// That of the outcomes before it.
+    checksum: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct States {
+    /// One for each of [`Outcome::reports`].
+    saved: Vec<Option<Box<SavedState>>>,
+    leftovers: Option<Arc<Leftovers>>,
+    bytes: usize,
+}
+
+impl Value for Filed {
+    fn memory_bytes(&self) -> usize {
+        outcome_bytes(&self.outcome)
+    }
+}
+
+impl Value for States {
+    fn memory_bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+impl Value for u64 {
+    fn memory_bytes(&self) -> usize {
+        0
+    }
+}
+
+impl OutcomeList {
     pub fn len(&self) -> u64 {
-        self.positions.len() as u64
+        self.len
     }
 
-    /// About what they would come to if none were compressed.
-    pub fn plain_bytes(&self) -> u64 {
-        self.plain_bytes
-    }
-
-    /// About how much memory they take.
     pub fn stored_bytes(&self) -> usize {
-        self.full_bytes + self.open_bytes + self.positions.len() * sizes::OUTCOME_ENTRY
+        self.bytes
+    }
+}
+
+impl OutcomeStore {
+    pub fn new_list(&mut self) -> OutcomeList {
+        self.lists_made += 1;
+        OutcomeList { number: self.lists_made, ..OutcomeList::default() }
     }
 
+    pub fn read(&self, list: OutcomeList) -> Outcomes<'_> {
+        Outcomes { store: self, list }
+    }
+
+    /// The list must not have an outcome with this id.
+    pub fn push(&mut self, list: &mut OutcomeList, mut outcome: Arc<Outcome>) {
+        let (key, checksum) = ((list.number, list.len), list.checksum);
+        list.bytes += outcome.stored_bytes() + sizes::OUTCOME_ENTRY;
+        let has_states =
+            outcome.leftovers.is_some() || outcome.reports().any(|it| it.failure.saved.is_some());
+        if has_states {
+            let (bytes, outcome) = (outcome.saved_bytes(), Arc::make_mut(&mut outcome));
+            let saved = outcome.reports_mut().map(|it| it.failure.saved.take()).collect();
+            let states = States { saved, leftovers: outcome.leftovers.take(), bytes };
+            self.states.insert_new(key, Arc::new(states));
+            list.with_states += 1;
+        }
+        let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
+        hasher.update(outcome.id.as_bytes());
+        hasher.update(b"\n");
+        self.positions.insert_new((list.number, outcome.id.clone()), list.len);
+        self.filed.insert_new(key, Filed { outcome, has_states, checksum });
+        (list.len, list.checksum) = (list.len + 1, hasher.finalize());
+    }
+
+    /// Takes out the outcomes after the first `count`. It is only for a replica that is being salvaged.
+    pub fn split_off(&mut self, list: &mut OutcomeList, count: u64) -> Vec<Arc<Outcome>> {
+        let taken = Vec::from_iter(self.read(*list).with_states_from(count));
+        (list.checksum, list.len) = (self.read(*list).checksum(count), list.len.min(count));
+        for (outcome, position) in taken.iter().zip(count..) {
+            list.bytes -= outcome.stored_bytes() + sizes::OUTCOME_ENTRY;
+            self.filed.remove(&(list.number, position));
+            self.states.remove(&(list.number, position));
+            self.positions.remove(&(list.number, outcome.id.clone()));
+        }
+        taken
+    }
+
+    pub fn drop_list(&mut self, list: OutcomeList) {
+        self.filed.drop_group(list.number, list.len);
+        self.states.drop_group(list.number, list.with_states);
+        self.positions.drop_group(list.number, list.len);
+    }
+}
+
+impl<'a> Outcomes<'a> {
     /// The CRC-32 of the ids of the first `count` outcomes, or of all if there are fewer, each with a newline.
-    pub fn checksum(&self, count: u64) -> u32 {
-        let last = count.min(self.len()).checked_sub(1);
-        last.and_then(|last| self.checksums.get(last as usize)).copied().unwrap_or(0)
-    }
-
-    pub fn ids(&self) -> impl Iterator<Item = &Name> {
-        self.positions.keys()
-    }
-
-    pub fn contains(&self, id: &str) -> bool {
-        self.positions.contains_key(id)
+    pub fn checksum(self, count: u64) -> u32 {
+        self.filed_from(count).next().map_or(self.list.checksum, |it| it.checksum)
     }
 
     /// The ids of the outcomes from this position on, in no useful order.
-    pub fn ids_from(&self, first: u64) -> impl Iterator<Item = Name> {
-        self.positions.iter().filter(move |(_, it)| it.0 >= first).map(|(id, _)| id.clone())
+    pub fn ids_from(self, first: u64) -> impl Iterator<Item = Name> + use<'a> {
+        let all = self.store.positions.group(self.list.number, Name::default());
+        all.filter(move |(_, position)| **position >= first).map(|(id, _)| id)
     }
 
-    pub fn position(&self, id: &str) -> Option<u64> {
-        Some(self.positions.get(id)?.0)
+    pub fn position(self, id: &str) -> Option<u64> {
+        let key = (self.list.len > 0).then(|| (self.list.number, id.into()))?;
+        self.store.positions.get(&key).copied()
     }
 
-    /// Like `get_with_states`, but only if some agent of the launch has failed. Otherwise nothing is decompressed.
-    pub fn get_with_failures(&self, id: &str) -> Option<Arc<Outcome>> {
-        self.positions.get(id).filter(|it| it.1).and_then(|_| self.get_with_states(id))
-    }
-
-    pub fn get(&self, id: &str) -> Option<Arc<Outcome>> {
-        self.starting_at(self.positions.get(id)?.0).next()
-    }
-
-    /// Like `get`, but includes the saved states of the launch's failed agents.
-    pub fn get_with_states(&self, id: &str) -> Option<Arc<Outcome>> {
-        self.with_states_from(self.positions.get(id)?.0).next()
+    pub fn contains(self, id: &str) -> bool {
+        self.position(id).is_some()
     }
 
     /// The whole states of failed agents are left out, since they are sent only on request.
-    pub fn starting_at(&self, position: u64) -> impl Iterator<Item = Arc<Outcome>> {
-        self.with_states_from(position).map(|mut outcome| {
-            if outcome.saved_bytes() > 0 {
-                Arc::make_mut(&mut outcome).drop_states();
-            }
-            outcome
+    pub fn get(self, id: &str) -> Option<Arc<Outcome>> {
+        Some(self.store.filed.get(&(self.list.number, self.position(id)?))?.outcome.clone())
+    }
+
+    fn states(self, id: &str) -> Option<&'a States> {
+        Some(self.store.states.get(&(self.list.number, self.position(id)?))?)
+    }
+
+    pub fn get_with_states(self, id: &str) -> Option<Arc<Outcome>> {
+        Some(with_states(self.get(id)?, self.states(id)))
+    }
+
+    /// Like `get_with_states`, but only if some agent of the launch has failed.
+    pub fn get_with_failures(self, id: &str) -> Option<Arc<Outcome>> {
+        self.get_with_states(id).filter(|it| it.reports().next().is_some())
+    }
+
+    /// The report on the launch's `main`, or on the failed child at this position, with its whole state.
+    pub fn report(self, id: &str, child: Option<usize>) -> Option<Report> {
+        let outcome = self.get(id)?;
+        let (report, index) = match child {
+            None => (&**outcome.result.as_ref().err()?, 0),
+            Some(at) => (outcome.failures.get(at)?, at + usize::from(outcome.result.is_err())),
+        };
+        let mut report = report.clone();
+        report.failure.saved = self.states(id).and_then(|it| it.saved.get(index)?.clone());
+        Some(report)
+    }
+
+    pub fn leftovers(self, id: &str) -> Option<Arc<Leftovers>> {
+        self.states(id)?.leftovers.clone()
+    }
+
+    fn filed_from(self, position: u64) -> impl Iterator<Item = Filed> + use<'a> {
+        let (filed, OutcomeList { number, len, .. }) = (&self.store.filed, self.list);
+        // Most readers want the newest outcomes, and a scan would look for them in the base too.
+        let is_fresh = position >= len || filed.is_fresh(&(number, position));
+        let mut scanned = (!is_fresh).then(|| filed.group(number, position));
+        (position..len).map_while(move |position| match &mut scanned {
+            Some(scanned) => Some(scanned.next()?.1.into_owned()),
+            None => filed.get(&(number, position)).cloned(),
         })
     }
 
-    pub fn with_states_from(&self, position: u64) -> impl Iterator<Item = Arc<Outcome>> {
-        let open_start = self.len().saturating_sub(self.open.len() as u64);
-        let passed = match position < open_start {
-            true => {
-                self.full_blocks.partition_point(|(start, _)| *start <= position).saturating_sub(1)
-            }
-            false => self.full_blocks.len(),
-        };
-        let skipped = move |start| position.saturating_sub(start) as usize;
-        let of_block = move |(start, block): &(u64, Arc<Block>)| {
-            block.outcomes().into_iter().skip(skipped(*start))
-        };
-        let open = self.open.iter().skip(skipped(open_start)).cloned();
-        self.full_blocks[passed..].iter().flat_map(of_block).chain(open)
+    /// Without the whole states.
+    pub fn starting_at(self, position: u64) -> impl Iterator<Item = Arc<Outcome>> + use<'a> {
+        self.filed_from(position).map(|it| it.outcome)
     }
 
-    /// Adds an outcome, and returns whether that filled a block.
-    pub fn push(&mut self, outcome: Arc<Outcome>) -> bool {
-        self.plain_bytes += (outcome.id.len() + outcome.stored_bytes()) as u64;
-        self.open_bytes += outcome.stored_bytes();
-        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum(u64::MAX));
-        hasher.update(outcome.id.as_bytes());
-        hasher.update(b"\n");
-        self.checksums.push_back(hasher.finalize());
-        self.positions.insert(outcome.id.clone(), (self.len(), outcome.reports().next().is_some()));
-        self.open.push(outcome);
-        let is_full = self.open_bytes >= BLOCK_BYTES_MIN;
-        if is_full {
-            let start = self.len().saturating_sub(self.open.len() as u64);
-            let (open, open_bytes) = (take(&mut self.open), take(&mut self.open_bytes));
-            let (bytes, block) = match compress(&open) {
-                Some(compressed) => (
-                    compressed.len().max(open_bytes / COUNTED_RATIO_MAX),
-                    Block::Compressed(compressed),
-                ),
-                None => (open_bytes, Block::Plain(open)),
-            };
-            self.full_blocks.push((start, Arc::new(block)));
-            self.full_bytes += bytes;
-        }
-        is_full
+    pub fn with_states_from(self, position: u64) -> impl Iterator<Item = Arc<Outcome>> + use<'a> {
+        let mut states = None;
+        self.filed_from(position).map(move |Filed { outcome, has_states, .. }| {
+            let all = || self.store.states.group(self.list.number, position);
+            let own = has_states.then(|| states.get_or_insert_with(all).next()).flatten();
+            with_states(outcome, own.as_ref().map(|(_, it)| &***it))
+        })
     }
+}
 
-    /// Replaces the newest full blocks with the equal blocks of `earlier`, so that both share the
-    /// memory.
-    pub fn share_blocks_of(&mut self, earlier: &Outcomes) {
-        for (own, other) in self.full_blocks.iter_mut().zip(&earlier.full_blocks).rev() {
-            if Arc::ptr_eq(&own.1, &other.1) || own != other {
-                return;
-            }
-            *own = other.clone();
-        }
+fn with_states(mut outcome: Arc<Outcome>, states: Option<&States>) -> Arc<Outcome> {
+    if let Some(States { saved, leftovers, .. }) = states {
+        let whole = Arc::make_mut(&mut outcome);
+        whole.leftovers.clone_from(leftovers);
+        whole.reports_mut().zip(saved).for_each(|(report, it)| report.failure.saved.clone_from(it));
     }
+    outcome
 }
 
 impl Outcome {
@@ -169,93 +235,5 @@ impl Outcome {
 
     pub(crate) fn stored_bytes(&self) -> usize {
         outcome_bytes(self) + self.saved_bytes()
-    }
-}
-
-impl Block {
-    /// Decompression cannot fail here, because a block is checked when it is deserialised.
-    fn outcomes(&self) -> Vec<Arc<Outcome>> {
-        match self {
-            Block::Plain(outcomes) => outcomes.clone(),
-            Block::Compressed(bytes) => decompress(bytes).unwrap_or_default(),
-        }
-    }
-}
-
-fn compress(outcomes: &[Arc<Outcome>]) -> Option<Bytes> {
-    let is_small = |bytes: usize| bytes <= COMPRESSED_BLOCK_BYTES_MAX;
-    let size_bytes = postcard::experimental::serialized_size(outcomes).ok();
-    let room = Vec::with_capacity(size_bytes.filter(|bytes| is_small(*bytes))?);
-    let plain = postcard::to_io(outcomes, room).ok()?;
-    // Copying frees the capacity that the compressor reserved for the worst case.
-    Some(Bytes::copy_from_slice(&zstd::bulk::compress(&plain, COMPRESSION_LEVEL).ok()?))
-}
-
-fn decompress(bytes: &[u8]) -> Option<Vec<Arc<Outcome>>> {
-    postcard::from_bytes(&zstd::bulk::decompress(bytes, COMPRESSED_BLOCK_BYTES_MAX).ok()?).ok()
-}
-
-fn read_compressed<'de, D: Deserializer<'de>>(bytes: D) -> Result<Bytes, D::Error> {
-    let bytes = Some(Bytes::deserialize(bytes)?).filter(|it| decompress(it).is_some());
-    bytes.ok_or_else(|| serde::de::Error::custom("a block of outcomes is garbled"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn outcome(number: usize) -> Outcome {
-        let length = if number == 150 { COMPRESSED_BLOCK_BYTES_MAX } else { number * 17 % 3000 };
-        let (id, result) = (number.to_string().into(), Ok("7".repeat(length)));
-        Outcome {
-            id,
-            result,
-            output: String::new(),
-            failures: Vec::new(),
-            dead_letters: 0,
-            trace: None,
-            after_gap_bytes: 0,
-            arrival: Vec::new(),
-            has_dropped_output: false,
-            leftovers: None,
-            options: Default::default(),
-        }
-    }
-
-    fn filled(count: usize) -> Outcomes {
-        let mut outcomes = Outcomes::default();
-        (0..count).for_each(|number| _ = outcomes.push(outcome(number).into()));
-        outcomes
-    }
-
-    #[test]
-    fn every_outcome_is_found_before_and_after_a_checkpoint() {
-        let (plain, compressed) = (filled(300), filled(300));
-        let checkpoint = postcard::to_stdvec(&compressed).unwrap();
-        assert!(checkpoint.len() < COMPRESSED_BLOCK_BYTES_MAX + 3 * BLOCK_BYTES_MIN);
-        for outcomes in [&plain, &compressed, &postcard::from_bytes(&checkpoint).unwrap()] {
-            assert_eq!(outcomes, &plain);
-            for number in 0..302 {
-                let expected = (number..300).map(outcome).map(Arc::new);
-                assert_eq!(outcomes.get(&number.to_string()), expected.clone().next());
-                assert!(outcomes.starting_at(number as u64).take(70).eq(expected.take(70)));
-            }
-        }
-    }
-
-    #[test]
-    fn outcomes_count_for_less_once_compressed_but_not_for_less_than_their_checkpoint() {
-        let outcomes = filled(3000);
-        let checkpoint_bytes = postcard::to_stdvec(&outcomes).unwrap().len();
-        let plain_bytes = outcomes.plain_bytes() as usize;
-        assert!((checkpoint_bytes..plain_bytes / 2).contains(&outcomes.stored_bytes()));
-    }
-
-    #[test]
-    fn a_state_that_is_ahead_shares_the_blocks_of_the_one_behind() {
-        let (behind, mut ahead) = (filled(200), filled(300));
-        ahead.share_blocks_of(&behind);
-        assert!(behind.full_blocks.iter().all(|(_, block)| Arc::strong_count(block) == 2));
-        assert_eq!(ahead, filled(300));
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
-use super::outcomes::Outcomes;
+use super::outcomes::{OutcomeList, OutcomeStore};
 use crate::agent::launch::KnownLaunch;
 use crate::agent::report::Outcome;
 use crate::common::ledger::Ledger;
@@ -30,7 +30,7 @@ pub struct Witnessed {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CopiedList {
     /// In the order of their arrival.
-    pub outcomes: Outcomes,
+    pub outcomes: OutcomeList,
     programs: BTreeSet<ProgramHash>,
     /// How many of them the stand-in of this era has taken.
     returned: (Era, u64),
@@ -62,10 +62,10 @@ impl Witnessed {
         self.lists.range(first_of(Era::default())..first_of(era))
     }
 
-    pub fn launches(&self) -> impl Iterator<Item = KnownLaunch> {
+    pub fn launches(&self, store: &OutcomeStore) -> impl Iterator<Item = KnownLaunch> {
         self.lists.iter().flat_map(|(ListId { home, batch, .. }, list)| {
-            let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
-            list.outcomes.ids().map(move |id| KnownLaunch::new(key(id), *home))
+            let key = |id| LaunchKey { batch: batch.clone(), id };
+            store.read(list.outcomes).ids_from(0).map(move |id| KnownLaunch::new(key(id), *home))
         })
     }
 
@@ -73,18 +73,18 @@ impl Witnessed {
         self.lists.values().flat_map(|list| list.programs.iter().copied())
     }
 
-    /// Adds the outcomes that it lacks, and returns whether that filled a block.
-    pub fn add(&mut self, id: &ListId, outcomes: Vec<Arc<Outcome>>) -> bool {
-        let list = self.lists.entry(id.clone()).or_default();
-        let (old_bytes, mut has_filled) = (list.outcomes.stored_bytes(), false);
+    /// Adds the outcomes that it lacks.
+    pub fn add(&mut self, store: &mut OutcomeStore, id: &ListId, outcomes: Vec<Arc<Outcome>>) {
+        let new = || CopiedList { outcomes: store.new_list(), ..CopiedList::default() };
+        let list = self.lists.entry(id.clone()).or_insert_with(new);
+        let old_bytes = list.outcomes.stored_bytes();
         for outcome in outcomes {
-            if !list.outcomes.contains(&outcome.id) {
+            if !store.read(list.outcomes).contains(&outcome.id) {
                 list.programs.extend(outcome.program());
-                has_filled |= list.outcomes.push(outcome);
+                store.push(&mut list.outcomes, outcome);
             }
         }
         self.bytes.replace(owner_of(&id.batch), old_bytes, list.outcomes.stored_bytes());
-        has_filled
     }
 
     pub fn note_returned(&mut self, id: &ListId, era: Era, count: u64) {
@@ -93,18 +93,10 @@ impl Witnessed {
         }
     }
 
-    pub fn remove(&mut self, is_unwanted: impl Fn(&ListId) -> bool) {
+    pub fn remove(&mut self, store: &mut OutcomeStore, is_unwanted: impl Fn(&ListId) -> bool) {
         for (id, list) in self.lists.extract_if(.., |id, _| is_unwanted(id)) {
+            store.drop_list(list.outcomes);
             self.bytes.subtract(owner_of(&id.batch), list.outcomes.stored_bytes());
-        }
-    }
-
-    /// See [`Outcomes::share_blocks_of`].
-    pub fn share_blocks_of(&mut self, earlier: &Witnessed, batch: &Name) {
-        for (id, own) in self.lists.iter_mut().filter(|(id, _)| id.batch == *batch) {
-            if let Some(other) = earlier.lists.get(id) {
-                own.outcomes.share_blocks_of(&other.outcomes);
-            }
         }
     }
 }

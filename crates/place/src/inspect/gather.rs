@@ -75,14 +75,14 @@ impl<'a> Inspector<'a> {
     fn waits(self, prefix: &str, older_than: Duration, from: &Bookmark) -> View {
         let (mut groups, mut writers) = (Groups::new(), BTreeSet::new());
         let mut undelivered = Vec::new();
-        let stops = self.walk_agents(from).chain(self.walk_mailboxes(from));
+        let stops = self.walk_agents(from, None).chain(self.walk_mailboxes(from));
         let stops = stops.inspect(|(bookmark, _)| {
             undelivered.extend(self.undelivered(bookmark).filter(|(_, it)| it.length >= older_than))
         });
         let next = take_a_part(stops, |bookmark, launch, Seen { agent, place, wait, .. }| {
             // Such a resident is counted at its mailbox, or by its letter until that has arrived.
-            let is_counted_elsewhere =
-                wait.cause == Cause::Home && matches!(bookmark, Bookmark::Resident(_));
+            let is_counted_elsewhere = wait.cause == Cause::Home
+                && matches!(bookmark, Bookmark::Resident(_) | Bookmark::Parked(..));
             let is_of_note = wait.cause != Cause::Call && wait.length >= Some(older_than);
             if !is_of_note || is_counted_elsewhere || !launch.batch.starts_with(prefix) {
                 return;
@@ -125,21 +125,21 @@ impl<'a> Inspector<'a> {
         child: Option<u64>,
         from: u64,
     ) -> Result<View, Rejection> {
-        let batch = self.state.home_for(at, &key.batch)?.batch(&key.batch);
+        let home = self.state.home_for(at, &key.batch)?;
         if child == Some(InspectQuery::LEFTOVERS) {
-            let all = batch.map(|batch| batch.leftovers(&key.id)).unwrap_or_default();
+            let all = home.leftovers(key);
             let all: Vec<&Leftovers> = all.iter().map(|each| &**each).collect();
             let (part, rest) = Leftovers::encode_part(&all, from as usize, SAVED_BYTES_MAX);
             return Ok(View::Leftovers(part, rest));
         }
-        let read = |report: &Report| match report.is_state_left {
+        let read = |report: Report| match report.is_state_left {
             true => View::StateLeft(report.place, report.agent),
             false => {
-                let late = || batch?.left_state(&key.id, report.agent);
+                let late = || home.left_state(key, report.agent);
                 part_of(report.failure.saved.as_deref().cloned().or_else(late), from)
             }
         };
-        let view = batch.and_then(|it| it.read_report(&key.id, child.map(|it| it as usize), read));
+        let view = home.report(key, child.map(|it| it as usize)).map(read);
         Ok(view.unwrap_or(View::SavedState(None)))
     }
 
@@ -164,17 +164,21 @@ impl<'a> Inspector<'a> {
 
     fn agents(self, key: &LaunchKey, only: Option<u32>, from: &Bookmark) -> PendingDump {
         let mut found: Vec<(Seen, Option<(&Resident, usize)>)> = Vec::new();
-        let next = take_a_part(self.walk_agents(from), |bookmark, launch, seen| match bookmark {
-            _ if launch != *key => {}
-            Bookmark::Resident(id) => {
-                let Some(resident) = self.state.residents.get(id) else { return };
-                let agents = self.callers(resident).chain([seen]).enumerate();
-                found.extend(agents.map(|(depth, seen)| (seen, Some((resident, depth)))));
-            }
-            // Skip the letter, because the resident that waits for its answer gives more detail.
-            _ if seen.wait.cause == Cause::Home => {}
-            _ => found.push((seen, None)),
-        });
+        let next =
+            take_a_part(
+                self.walk_agents(from, Some(key)),
+                |bookmark, launch, seen| match bookmark {
+                    _ if launch != *key => {}
+                    Bookmark::Resident(id) | Bookmark::Parked(_, id) => {
+                        let Some(resident) = self.state.residents.get(id) else { return };
+                        let agents = self.callers(resident).chain([seen]).enumerate();
+                        found.extend(agents.map(|(depth, seen)| (seen, Some((resident, depth)))));
+                    }
+                    // Skip the letter, because the resident that waits for its answer gives more detail.
+                    _ if seen.wait.cause == Cause::Home => {}
+                    _ => found.push((seen, None)),
+                },
+            );
         found.retain(|(seen, _)| only.is_none_or(|tag| seen.agent.tag() == tag));
         found.sort_unstable_by_key(|(seen, _)| interest(seen));
         found.truncate(AGENTS_MAX);
@@ -215,7 +219,7 @@ impl<'a> Inspector<'a> {
         let others = launch.members_from(AgentId::FIRST).take(STOPS_MAX).filter(is_waiting);
         let others = others.take(AGENTS_MAX).filter(|agent| !agents.contains(agent));
         let all = agents.iter().copied().chain(others);
-        let waiting = all.filter_map(|agent| launch.waiter(agent, self.now)).collect();
+        let waiting = all.filter_map(|agent| launch.waiter(agent, home.clock(self.now))).collect();
         Ok(View::Running {
             live: launch.live(),
             is_cancelled: launch.is_cancelled(),

@@ -15,21 +15,30 @@ use crate::state::{Item, Queued};
 /// for this long.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(2);
 
+/// Reading this much of a launch record takes about as long as any other item of a walk.
+const BYTES_PER_STOP: usize = 1 << 10;
+
 /// One item of a walk. An item that is not an agent's wait has `None`, but still counts towards the
 /// page's limit, because it takes time to visit.
 pub type Stop = (Bookmark, Option<(LaunchKey, Seen)>);
 
 impl<'a> Inspector<'a> {
-    /// Walks the residents, then the outbox, and then the launches that wait to start.
-    pub(super) fn walk_agents(self, from: &Bookmark) -> impl Iterator<Item = Stop> + use<'a> {
+    /// Walks the active and the parked residents, the outbox, and the launches that wait to start. With `only`, it may
+    /// leave out those of other launches.
+    pub(super) fn walk_agents(
+        self,
+        from: &Bookmark,
+        only: Option<&LaunchKey>,
+    ) -> impl Iterator<Item = Stop> + use<'a> {
         let (resident, item, queued) = match *from {
             Bookmark::Start => Default::default(),
             Bookmark::Resident(id) => (id, Default::default(), Default::default()),
+            Bookmark::Parked(..) => (PAST_RESIDENTS, Default::default(), Default::default()),
             Bookmark::Outbox(to, sequence) => (PAST_RESIDENTS, (to, sequence), Default::default()),
             Bookmark::Queue(order) => (PAST_RESIDENTS, PAST_OUTBOX, order),
             Bookmark::Mailbox(..) => (PAST_RESIDENTS, PAST_OUTBOX, u64::MAX),
         };
-        let residents = self.state.residents.starting_at(resident);
+        let residents = self.state.residents.active_from(resident);
         let residents =
             residents.map(move |(id, it)| (Bookmark::Resident(id), self.resident(id, it)));
         let items = self.state.outbox.starting_at(item).map(move |(&(to, sequence), item)| {
@@ -40,7 +49,30 @@ impl<'a> Inspector<'a> {
             .queue
             .starting_at(queued)
             .map(move |(&order, queued)| (Bookmark::Queue(order), Some(self.queued(queued))));
-        residents.chain(items).chain(queue)
+        residents.chain(self.walk_parked(from, only)).chain(items).chain(queue)
+    }
+
+    fn walk_parked(
+        self,
+        from: &Bookmark,
+        only: Option<&LaunchKey>,
+    ) -> impl Iterator<Item = Stop> + use<'a> {
+        let first = match from {
+            Bookmark::Start | Bookmark::Resident(_) => {
+                Some(only.map(|it| (it.clone(), ResidentId(0))))
+            }
+            Bookmark::Parked(launch, id) => Some(Some((launch.clone(), *id))),
+            _ => None,
+        };
+        let (parked, only) = (&self.state.residents.parked, only.cloned());
+        let all =
+            first.filter(|_| !parked.is_empty()).into_iter().flat_map(|it| parked.starting_at(it));
+        all.map_while(move |(id, outline)| {
+            let launch = &outline.resident.terms.launch;
+            let stop =
+                || (Bookmark::Parked(launch.clone(), id), self.resident(id, &outline.resident));
+            only.as_ref().is_none_or(|it| it == launch).then(stop)
+        })
     }
 
     /// The agents that wait at this home, wherever they are.
@@ -52,13 +84,16 @@ impl<'a> Inspector<'a> {
         self.state.homes.range(first_home..).flat_map(move |(&id, home)| {
             let first_key = first_key.clone().filter(|_| id == first_home);
             home.running_from(first_key.clone()).flat_map(move |(key, launch)| {
-                let first = if first_key.as_ref() == Some(&key) { first_agent } else { AgentId(0) };
+                let is_resumed = first_key.as_ref() == Some(&key);
+                let first = if is_resumed { first_agent } else { AgentId(0) };
                 let itself = (Bookmark::Mailbox(id, key.clone(), first), None);
-                let members = launch.members_from(first).map(move |agent| {
-                    let seen = launch.waiter(agent, self.now).map(|seen| (key.clone(), seen));
-                    (Bookmark::Mailbox(id, key.clone(), agent), seen)
+                let weight = if is_resumed { 0 } else { 1 + launch.size_bytes() / BYTES_PER_STOP };
+                let members = Vec::from_iter(launch.members_from(first)).into_iter();
+                let members = members.map(move |agent| {
+                    let seen = launch.waiter(agent, home.clock(self.now));
+                    (Bookmark::Mailbox(id, key.clone(), agent), seen.map(|it| (key.clone(), it)))
                 });
-                std::iter::once(itself).chain(members)
+                std::iter::repeat_n(itself, weight).chain(members)
             })
         })
     }

@@ -5,6 +5,7 @@
 //! still running a second later, the home sends letters, which cost a commit at every place and cannot
 //! be lost.
 
+use std::collections::BTreeMap;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ pub struct Announcer {
     next_hint: Moment,
     /// The version of the cancellations that every place has been sent.
     announced_version: u64,
+    /// How many of its node's hints the leader has looked at.
+    hints_seen: u64,
     /// How many places there were at that announcement. A place that was added since must be sent the
     /// list too.
     announced_places: usize,
@@ -128,9 +131,13 @@ impl Leader {
     /// Wakes the sleeping agents that a hint cancels, and returns whether there were any. Every other
     /// kind of wait ends by itself, and the agent's next step then sees the hint.
     pub fn stop_hinted_sleepers(&mut self, hints: &Hints) -> bool {
-        let residents = self.draft.state().residents.iter();
-        let sleepers = residents.filter(|(_, it)| matches!(it.wait, Wait::Sleep { .. }));
-        let cancelled = Vec::from_iter(sleepers.filter_map(|(id, sleeper)| {
+        let parked = &self.draft.state().residents.parked;
+        let launches =
+            hints.launches_since(std::mem::replace(&mut self.announcer.hints_seen, hints.count));
+        let hinted = launches.flat_map(|launch| parked.of_launch(launch));
+        let cancelled = BTreeMap::from_iter(hinted.filter_map(|(id, outline)| {
+            let sleeper =
+                Some(&outline.resident).filter(|it| matches!(it.wait, Wait::Sleep { .. }))?;
             Some((id, hints.cancellation_of(sleeper).filter(|it| sleeper.is_interrupted_by(*it))?))
         }));
         if cancelled.is_empty() || self.is_halted() {

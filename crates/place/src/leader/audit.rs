@@ -51,7 +51,7 @@ impl Leader {
 fn can_skip(state: &State, forgotten: &Decided) -> bool {
     // A place that has also forgotten a loss would begin the channel again when it heard of that.
     Era::of(forgotten.sequence) == Era::of(state.outbox.floor(forgotten.to))
-        && state.residents.iter().next().is_none()
+        && state.residents.is_empty()
         && state.queue.oldest().is_none()
         && state.outbox.len() == 0
         && !state.homes.values().any(|home| home.has_running_launches())

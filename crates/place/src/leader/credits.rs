@@ -31,8 +31,7 @@ impl CreditReviews {
     pub fn new(state: &State) -> CreditReviews {
         let mut reviews = CreditReviews::default();
         for (id, home) in &state.homes {
-            let waiting = home.running_from(None).filter(|(_, it)| it.credit_waiters() > 0);
-            waiting.for_each(|(launch, _)| reviews.hasten((*id, launch)));
+            home.asking.iter().for_each(|launch| reviews.hasten((*id, launch.clone())));
         }
         reviews
     }

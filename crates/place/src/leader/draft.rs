@@ -311,11 +311,6 @@ impl Draft {
             self.step_bytes.extend((rest > 0).then_some((tenant, rest)));
         }
         oldest.changes.into_iter().for_each(|change| committed.apply(change, events));
-        for event in events {
-            if let Event::BlockFull { home, batch } = event {
-                self.state.share_outcomes_of(committed, *home, batch);
-            }
-        }
         if self.proposed.is_empty() && self.open.changes.is_empty() {
             let outline = |it: &State| (it.clock, it.residents.next_id(), it.outbox.len());
             assert_eq!(outline(&self.state), outline(committed), "the two states have diverged");

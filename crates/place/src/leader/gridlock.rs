@@ -58,9 +58,13 @@ impl Gridlock {
                 .find_map(|home| home.launch(key))
                 .map_or(0, |it| it.size_bytes() as u64)
         };
-        let mut held =
-            BTreeMap::from_iter(self.standstills.keys().map(|it| (it.clone(), of_record(it))));
-        for (_, resident) in state.residents.iter().take_while(|_| !self.standstills.is_empty()) {
+        let of_parked = |key| {
+            state.residents.parked.of_launch(key).map(|(_, it)| it.size_bytes as u64).sum::<u64>()
+        };
+        let mut held = BTreeMap::from_iter(
+            self.standstills.keys().map(|it| (it.clone(), of_record(it) + of_parked(it))),
+        );
+        for (_, resident) in state.residents.active().take_while(|_| !self.standstills.is_empty()) {
             if let Some(bytes) = held.get_mut(&resident.terms.launch) {
                 *bytes += resident.size_bytes() as u64;
             }

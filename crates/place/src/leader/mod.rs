@@ -27,6 +27,7 @@ mod rest;
 mod restore;
 mod retire;
 mod room;
+mod rouse;
 mod salvage;
 mod saving;
 mod scan;
@@ -80,6 +81,7 @@ const QUEUED_BYTES_MAX: usize = 64 << 20;
 pub struct Leader {
     draft: Draft,
     clock: Clock,
+    next_rousing: Moment,
     doubted_offers: transit::DoubtedOffers,
     /// Owners take turns. The clients' commands, and the operator's agents, together have one turn.
     inputs: FairQueue<Input>,
@@ -167,6 +169,7 @@ impl Leader {
             draft,
             doubted_offers: Default::default(),
             clock: Clock::new(committed, heard, context),
+            next_rousing: Moment(0),
             inputs: FairQueue::default(),
             input_bytes: 0,
             queued_offers: BTreeSet::new(),
@@ -363,11 +366,7 @@ impl Leader {
         }
         self.run_inspect(committed, context);
         self.snapshots.expire(context.now);
-        if self.can_work()
-            && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
-        {
-            self.draft.change(Change::Clock(self.clock.now()));
-        }
+        self.rouse(context);
         self.take_events();
         self.review_blocked(context);
         self.review_long_steps(context);
@@ -437,7 +436,7 @@ impl Leader {
             match event {
                 Event::Runnable(id) => self.scheduler.wake(id),
                 Event::CreditMayBeDue(home, launch) => self.credit_reviews.hasten((home, *launch)),
-                Event::Outbound { .. } | Event::News | Event::BlockFull { .. } => {}
+                Event::Outbound { .. } | Event::News => {}
                 Event::Ended { .. } | Event::CopiesOwed => self.copier.note_owed(),
                 Event::Cancelled(..) => {}
             }
@@ -510,7 +509,7 @@ impl Leader {
             || self.locks.has_work()
             || (self.may_run_agents() && self.has_step_to_run())
             || self.has_answer_to_give();
-        let alarm = self.draft.state().next_alarm().map(|due| self.clock.next_deadline(due));
+        let alarm = self.deadline_of_rousing();
         let work = if has_work { Some(now) } else { alarm };
         let early_steps = self.early_steps.iter().map(|(due, _)| *due);
         let watchers = self.watchers.iter().map(|watcher| watcher.due).chain(early_steps);

@@ -1,6 +1,7 @@
 //! The commands that retire a place. `state/retire.rs` explains the stages.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Leader;
 use super::command::CommandResult;
@@ -10,6 +11,8 @@ use crate::ids::PlaceId;
 use crate::record::{Change, Lifecycle};
 
 const OCCUPANTS_NAMED_MAX: usize = 10;
+/// An older letter is taken to be for a place that is down.
+const LETTER_AGE_MAX: Duration = Duration::from_secs(2);
 /// A handover leaves this much of a disk free, or a quarter of what was free. With less, a node takes no new work.
 const DISK_SPARED_BYTES: u64 = 32 << 20;
 /// A handover of this size needs no more room than any other record.
@@ -18,9 +21,10 @@ const SMALL_HANDOVER_BYTES_MAX: u64 = 1 << 20;
 impl Leader {
     pub(super) fn occupancy(&self, context: Context<'_>) -> Occupancy {
         let state = self.draft.state();
-        let named = state.residents.iter().take(OCCUPANTS_NAMED_MAX);
-        let launches: BTreeSet<_> =
-            named.map(|(_, resident)| resident.terms.launch.clone()).collect();
+        let active = state.residents.active().map(|(_, it)| it.terms.launch.clone());
+        let parked = state.residents.parked.starting_at(None);
+        let named = active.chain(parked.map(|(_, it)| it.resident.terms.launch.clone()));
+        let launches = BTreeSet::from_iter(named.take(OCCUPANTS_NAMED_MAX));
         let free_bytes = context.room.free_disk.map_or(u64::MAX, |it| it.least_bytes);
         let room_bytes = free_bytes - DISK_SPARED_BYTES.min(free_bytes / 4);
         let handover_bytes = state.handover_bytes();
@@ -28,11 +32,20 @@ impl Leader {
             agents: state.residents.agents(),
             servers: state.residents.servers(),
             rows: self.saving.unsaved_rows(self.draft.tables()),
+            has_overdue_letters: self.has_overdue_letters(context),
             handover_bytes,
             room_bytes: room_bytes.max(SMALL_HANDOVER_BYTES_MAX),
             fit: self.fit_of(handover_bytes),
             launches: launches.into_iter().collect(),
         }
+    }
+
+    fn has_overdue_letters(&self, context: Context<'_>) -> bool {
+        let age_max = LETTER_AGE_MAX * context.slowdown;
+        let mut items = self.draft.state().outbox.iter();
+        items.any(|(to, sequence, _)| {
+            self.transmitter.offered_for(context.now, to, sequence) > Some(age_max)
+        }) || self.has_overdue_copies(context)
     }
 
     /// What was last measured, unless the homes have changed since.
@@ -99,7 +112,7 @@ impl Leader {
                     return Ok(self.close(context, attempt));
                 }
                 // It would stay frozen for as long as one of those places is down.
-                if !self.has_overdue_copies(context) {
+                if !self.has_overdue_letters(context) {
                     self.draft.change(Change::Retire(Lifecycle::Frozen { successor, attempt }));
                 }
                 Err(Rejection::Busy)

@@ -500,10 +500,7 @@ impl Leader {
     fn review_favour(&mut self, context: Context<'_>) {
         if context.now >= self.shortage.next_favour {
             self.shortage.next_favour = context.now + FAVOUR_INTERVAL;
-            let mut residents = self.draft.state().residents.iter();
-            self.shortage
-                .favoured
-                .take_if(|it| !residents.any(|(_, each)| each.terms.launch == *it));
+            self.shortage.favoured.take_if(|it| !self.draft.state().residents.has_any_of(it));
         }
     }
 

@@ -213,15 +213,13 @@ impl Leader {
                 stalls.insert(terms.launch.clone(), (terms.home, stall));
             }
         }
-        for (id, resident) in residents.iter() {
+        for (id, resident) in residents.active() {
             if stalls.is_empty() {
                 break;
             }
             let Some((_, stall)) = stalls.get_mut(&resident.terms.launch) else { continue };
             let machine = (resident.outermost(), resident.letters_sent);
-            if let Wait::Home { .. } = resident.wait {
-                stall.waiting.push(machine);
-            } else if let Some(Blocked::Room(obstacle)) = self.blocked.get(id)
+            if let Some(Blocked::Room(obstacle)) = self.blocked.get(id)
                 && let Some(need) = self.need(context, resident, obstacle)
             {
                 stall.blocked.push(machine);
@@ -230,6 +228,12 @@ impl Leader {
                 stalls.remove(&resident.terms.launch);
             }
         }
+        stalls.retain(|launch, (_, stall)| {
+            residents.parked.of_launch(launch).all(|(_, parked)| {
+                stall.waiting.push((parked.resident.outermost(), parked.resident.letters_sent));
+                matches!(parked.resident.wait, Wait::Home { .. })
+            })
+        });
         stalls
     }
 

@@ -373,7 +373,11 @@ impl Leader {
         // This change is not urgent. If an agent waits for the verdict, its next step makes the record
         // urgent.
         let change = Change::Settle { to, sequence, verdict };
-        self.draft.change_without_urgency(change, context);
+        match self.draft.state().lifecycle.is_frozen() {
+            // The next part of the handover waits for it.
+            true => self.draft.change(change),
+            false => self.draft.change_without_urgency(change, context),
+        }
         self.acknowledge_witnessed(witnessed);
     }
 }

@@ -35,13 +35,15 @@ use crate::store::tables::Write;
 pub enum Change {
     /// The records from this one on are of this version. It stays the first variant in every version.
     Version(u8),
-    /// The place's steady clock has reached this time. All alarms that are due by then fire.
+    /// The place's steady clock has reached this time.
     Clock(Timestamp),
     /// The time of day is now this far ahead of the steady clock.
     WallOffset {
         micros: i64,
     },
     Anchor(Option<Anchor>),
+    /// Ends the next few waits that are overdue. See `state/rouse.rs`.
+    Rouse,
 
     // The outcome of a step.
     Write(Write),

@@ -1,5 +1,6 @@
 //! How cancellations reach the agents at this place, and are announced to other places.
 
+use super::rouse::Sweep;
 use super::{Event, Item, State};
 use crate::agent::cancellation::{Cancellation, Target};
 use crate::agent::resident::{Resident, Wait, Wakeup};
@@ -41,18 +42,11 @@ impl State {
         for launch in self.queue.remove_all(|key| key.batch == name) {
             self.abandon(&launch, reason.describe(), events);
         }
-        let mut running = Vec::new();
-        for (id, home) in &self.homes {
-            let launches =
-                home.batches.get(&name).into_iter().flat_map(|batch| batch.running.keys());
-            running.extend(
-                launches.map(|launch| (*id, LaunchKey { batch: name.clone(), id: launch.clone() })),
-            );
+        let reason = self.cancellations.of_batch(&name).unwrap_or(reason);
+        for home in self.homes.values_mut().filter(|home| home.running_in(&name) > 0) {
+            home.untold.insert(name.clone(), (reason, Name::default()));
         }
-        for (home, key) in running {
-            self.with_launch(home, &key, events, |launch, effects| launch.cancel(reason, effects));
-        }
-        self.wake_cancelled(events);
+        self.begin_sweep(Sweep::Batch(name));
     }
 
     pub(super) fn issue(&mut self, target: Target, reason: Cancellation, events: &mut Vec<Event>) {
@@ -93,14 +87,18 @@ impl State {
         resident.is_interrupted_by(cancellation).then_some(Wakeup::Cancelled(cancellation))
     }
 
-    /// Wakes the sleeping agents that are cancelled. Every other kind of wait ends by itself, and the
-    /// agent's next step then sees the cancellation.
-    pub(super) fn wake_cancelled(&mut self, events: &mut Vec<Event>) {
-        let residents = self.residents.iter();
-        let interrupted = residents.filter_map(|(id, it)| Some((id, self.interruption_of(it)?)));
-        for (id, wakeup) in interrupted.collect::<Vec<_>>() {
-            self.wake(id, wakeup, events);
+    pub(super) fn hear_of_cancellations(
+        &mut self,
+        (from, version): (PlaceId, u64),
+        predecessors: &[PlaceId],
+        cancellations: Vec<(Target, Cancellation)>,
+    ) {
+        for (target, cancellation) in &cancellations {
+            if self.cancellations.heard.get(target).is_none_or(|(it, _)| it != cancellation) {
+                self.begin_sweep(Sweep::Launch(target.launch.clone()));
+            }
         }
+        self.cancellations.hear(from, version, predecessors, cancellations);
     }
 
     /// Whether a list of cancellations is on its way to the place.

@@ -14,14 +14,14 @@ impl State {
     /// Takes the launch's id, and offers the launch to its home.
     pub(super) fn claim(&mut self, registrar: PlaceId, launch: NewLaunch, events: &mut Vec<Event>) {
         let (key, home) = (&launch.terms.launch, launch.terms.home);
-        let claims = &mut self.homes.entry(registrar).or_default().claims;
+        let claims = &mut self.home_mut(registrar).claims;
         // A leader never claims an id twice. If a false record does, the first claim still wins.
         if claims.get(key).is_some() {
             return;
         }
         // The claim outlasts the record that brought the arguments, and must not keep all of it alive.
         let arguments = Bytes::copy_from_slice(&launch.arguments);
-        claims.set(
+        claims.add(
             key,
             Claim {
                 home,
@@ -44,9 +44,8 @@ impl State {
         let key = &claimed.launch.terms.launch;
         let Some(registrar) = self.homes.get_mut(&claimed.registrar) else { return };
         // The batch may have been forgotten meanwhile, and the claim with it.
-        let Some(claim) = registrar.claims.get(key).cloned() else { return };
         match verdict {
-            Verdict::Accepted => registrar.claims.set(key, Claim { is_confirmed: true, ..claim }),
+            Verdict::Accepted => registrar.claims.confirm(key),
             Verdict::Refused(_) => registrar.claims.remove(key),
         }
     }
@@ -57,8 +56,9 @@ impl State {
         registrar: PlaceId,
         mut launches: Vec<KnownLaunch>,
     ) -> Vec<KnownLaunch> {
-        let claims = &mut self.homes.entry(registrar).or_default().claims;
-        launches.retain(|it| !self.forgotten.contains(&it.key.batch) && claims.learn(it));
+        launches.retain(|it| {
+            !self.forgotten.contains(&it.key.batch) && self.home_mut(registrar).claims.learn(it)
+        });
         launches
     }
 

@@ -25,7 +25,7 @@ impl State {
     }
 
     fn shut_out(&mut self, lost: PlaceId, era: Era, events: &mut Vec<Event>) {
-        self.homes.remove(&lost);
+        self.homes.remove(&lost).into_iter().for_each(|home| self.drop_home(home));
         self.discount_witnesses(events);
         // The lost place may have made some of these. The others are made again.
         self.homes.values_mut().for_each(|home| home.promised.clear());
@@ -52,7 +52,7 @@ impl State {
                 Item::Letter(_) | Item::Outcomes(_) => {}
             }
         }
-        let orphaned = self.residents.iter().filter_map(|(id, resident)| match resident.wait {
+        let wakeup_of = |id, wait: &Wait| match *wait {
             Wait::Home { home } if home == lost => {
                 Some((id, Wakeup::Cancelled(Cancellation::PlaceLost)))
             }
@@ -61,8 +61,11 @@ impl State {
                 Some((id, Wakeup::Answer(Answer::Error(Problem::Gone, message))))
             }
             _ => None,
-        });
-        for (id, wakeup) in orphaned.collect::<Vec<_>>() {
+        };
+        let active = self.residents.active().filter_map(|(id, it)| wakeup_of(id, &it.wait));
+        let parked = self.residents.parked.starting_at(None);
+        let parked = parked.filter_map(|(id, it)| wakeup_of(id, &it.resident.wait));
+        for (id, wakeup) in active.chain(parked).collect::<Vec<_>>() {
             self.wake(id, wakeup, events);
         }
     }

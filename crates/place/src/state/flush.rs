@@ -4,43 +4,143 @@
 //! write, on any thread. It then passes the copy and the new base to `Place::handle_flushed`. Only one
 //! flush may be under way, and one that fails is simply dropped.
 
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::Arc;
 
 use super::State;
 use crate::common::encoding::{self, FORMAT_VERSION, Malformed};
+use crate::home::Home;
 use crate::store::base::{Base, Setter};
-use crate::store::keys;
+use crate::store::collection::{Collection, Weight, listed};
+use crate::store::keys::{self, Prefix};
 use crate::store::tables::Tables;
 
+/// What one replica knows of its own store.
+#[derive(Clone, Default)]
+pub struct Storage {
+    base: Option<Arc<dyn Base>>,
+    /// The homes that the place no longer has, and whose keys have yet to be deleted.
+    dropped_homes: Vec<Home>,
+}
+
+/// Replicas agree whatever each has flushed.
+impl PartialEq for Storage {
+    fn eq(&self, _: &Storage) -> bool {
+        true
+    }
+}
+
+impl fmt::Debug for Storage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Storage").finish_non_exhaustive()
+    }
+}
+
 impl State {
+    // A home's collections are listed in `home/mod.rs`.
+    listed! { own_collections, own_collections_mut, dyn Collection:
+        ActiveResident => residents.active,
+        ParkedResident => residents.parked.all,
+        Outline => residents.parked.outlines,
+        Alarm => alarms.all,
+        Appointment => appointments.all,
+        OutboxItem => outbox.items,
+        QueuedLaunch => queue.waiting,
+    }
+
     /// About how much memory the state takes. Replicas differ in this.
     pub fn memory_bytes(&self) -> u64 {
-        self.size_bytes() - self.tables.size_bytes() + self.tables.memory_bytes()
+        let of_homes: u64 = self.homes.values().map(Home::size_bytes).sum();
+        let flushable = self.tables.size_bytes() + self.residents.parked.bytes + of_homes;
+        let in_memory = self.tables.memory_bytes() + self.weight().memory_bytes;
+        self.size_bytes().saturating_sub(flushable) + in_memory
     }
 
     /// About how much memory a flush would free. Replicas differ in this.
     pub fn unflushed_bytes(&self) -> u64 {
-        self.tables.unflushed_bytes()
+        self.tables.unflushed_bytes() + self.weight().unflushed_bytes
+    }
+
+    fn weight(&self) -> Weight {
+        let own = self.own_collections().map(|(_, it)| it.weight());
+        own.chain(self.stored_homes().chain(&self.storage.dropped_homes).map(Home::weight)).sum()
+    }
+
+    /// What [`State::flush`] gives the changes to.
+    pub fn base(&self) -> Option<Arc<dyn Base>> {
+        self.storage.base.clone()
     }
 
     /// Gives each key that has changed since the last flush.
     pub fn flush(&self, set: &mut Setter<'_>) {
         let mut header = self.clone();
         let tables = std::mem::take(&mut header.tables);
-        set(keys::HEADER, Some(&encoding::encode(FORMAT_VERSION, &(header, tables.totals()), 0)));
+        header.for_each_collection(|_, it| it.detach());
+        let dropped = Vec::from_iter(self.storage.dropped_homes.iter().map(|home| home.number));
+        set(
+            keys::HEADER,
+            Some(&encoding::encode(FORMAT_VERSION, &(header, tables.totals(), dropped), 0)),
+        );
         tables.flush(set);
+        self.collections().for_each(|(prefix, it)| it.flush(prefix, set));
     }
 
-    /// The state that was last flushed to this base. Only the header is read.
+    /// The state that was last flushed to this base. Only the header and the work under way are read.
     pub fn open(base: &Arc<dyn Base>) -> Result<State, Malformed> {
         let missing = || Malformed("they have no header".to_owned());
-        let (mut state, totals): (State, _) =
+        let (mut state, totals, dropped): (State, _, Vec<u32>) =
             encoding::decode(FORMAT_VERSION, &base.get(keys::HEADER).ok_or_else(missing)?)?;
         state.tables = Tables::flushed(totals, base);
-        Ok(state)
+        let home = |number| Home { number, ..Home::default() };
+        state.storage.dropped_homes.extend(dropped.into_iter().map(home));
+        state.storage.base = Some(base.clone());
+        let mut error = None;
+        state
+            .for_each_collection(|prefix, it| error = error.take().or(it.open(prefix, base).err()));
+        state.residents.parked.all.set_greatest_key(state.residents.next_id);
+        error.map_or(Ok(state), Err)
     }
 
     pub(crate) fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
         self.tables.rebase(&copy.tables, base);
+        self.storage.base = Some(base.clone());
+        let copies = BTreeMap::from_iter(copy.collections());
+        self.for_each_collection(|prefix, own| {
+            copies.get(&prefix).inspect(|copy| own.rebase(prefix, **copy as &dyn Any, base));
+        });
+        self.storage.dropped_homes.retain(|home| home.weight() != Weight::default());
+    }
+
+    pub(super) fn drop_home(&mut self, mut home: Home) {
+        let count = home.size_bytes() / crate::common::sizes::OUTCOME as u64;
+        home.maps_mut().for_each(|(_, map)| map.drop_all(count));
+        self.storage.dropped_homes.push(home);
+    }
+
+    /// The homes that it holds, and those that are still arriving.
+    pub(super) fn stored_homes(&self) -> impl Iterator<Item = &Home> {
+        let handovers = self.handovers.values().chain(self.partial_handovers.values());
+        self.homes.values().chain(handovers.flat_map(|it| it.homes.values()))
+    }
+
+    fn collections(&self) -> impl Iterator<Item = (Prefix, &dyn Collection)> {
+        let of_homes = self.stored_homes().chain(&self.storage.dropped_homes).flat_map(|home| {
+            home.maps().map(|(kind, map)| (kind.prefix(home.number), map as &dyn Collection))
+        });
+        self.own_collections().map(|(kind, it)| (kind.prefix(0), it)).chain(of_homes)
+    }
+
+    fn for_each_collection(&mut self, mut visit: impl FnMut(Prefix, &mut dyn Collection)) {
+        self.own_collections_mut().for_each(|(kind, it)| visit(kind.prefix(0), it));
+        let handovers = self.handovers.values_mut().chain(self.partial_handovers.values_mut());
+        let handed_over = handovers.flat_map(|it| it.homes.values_mut());
+        for home in
+            self.homes.values_mut().chain(handed_over).chain(&mut self.storage.dropped_homes)
+        {
+            let number = home.number;
+            home.maps_mut().for_each(|(kind, map)| visit(kind.prefix(number), map));
+        }
     }
 }

@@ -36,8 +36,8 @@ impl State {
         let Some(home) = self.homes.get(&at) else { return };
         for found in std::mem::take(&mut given.outcomes) {
             let key = LaunchKey { batch: given.batch.clone(), id: found.outcome.id.clone() };
-            if let Some(batch) = home.batch(&key.batch).filter(|it| it.outcomes.contains(&key.id)) {
-                if let Some(kept) = batch.outcomes.get_with_failures(&key.id) {
+            if home.outcomes(&key.batch).contains(&key.id) {
+                if let Some(kept) = home.outcomes(&key.batch).get_with_failures(&key.id) {
                     add_late_outcome(given, &found.outcome, &kept);
                 }
                 continue;
@@ -64,14 +64,14 @@ impl State {
             given.outcomes.iter().map(|it| &it.outcome).filter(|it| it.saved_bytes() > 0);
         let outcomes = outcomes.map(|outcome| {
             let kept = home.salvaged.get(&key(&outcome.id)).map(|found| found.outcome.clone());
-            let kept = kept.or_else(|| batch?.outcomes.get_with_states(&outcome.id));
+            let kept = kept.or_else(|| home.outcomes(&given.batch).get_with_states(&outcome.id));
             outcome.saved_bytes().saturating_sub(kept.map_or(0, |kept| kept.saved_bytes()))
         });
         let is_new = |id, agent| !home.newest_images.contains_key(&(key(id), agent));
         let agents = given.agents.iter().filter(|(id, it)| is_new(id, it.agent));
         let agents = agents.map(|(_, it)| it.saved_bytes());
         let left = given.left.iter().filter_map(|(id, agent, saved)| {
-            batch.and_then(|it| it.left_state(id, *agent)).is_none().then_some(saved.bytes.len())
+            home.left_state(&key(id), *agent).is_none().then_some(saved.bytes.len())
         });
         let leftovers = given.leftovers.iter().filter_map(|it| {
             let is_kept =
@@ -122,7 +122,7 @@ impl State {
             }
         }
         for (id, printed) in given.printed {
-            let outcome = || home.batch(&batch)?.outcomes.get(&id);
+            let outcome = || home.outcomes(&batch).get(&id);
             if is_in_time(home, &key(&id)) {
                 home.remains.entry(key(&id)).or_default().printed.merge(printed);
             } else if outcome().is_none_or(|it| !it.output.starts_with(&printed.text)) {
@@ -216,13 +216,13 @@ impl State {
             (self.time_of_day(), witness.filter(|it| self.counts_as_witness(*it)));
         let Some(home) = self.homes.get_mut(&at) else { return };
         if is_awaited {
-            let batch = home.batches.entry(key.batch.clone()).or_default();
-            batch.awaited.insert(key.id.clone());
-            let record = batch.running.remove(&key.id);
-            home.recount(&key.batch, record.map_or(0, |it| it.size_bytes()), 0, 0);
+            home.batch_mut(&key.batch).awaited.insert(key.id.clone());
+            home.remove_record(key);
         } else if may_have_been_shown {
             home.copies.drop_arguments(&key.batch, &key.id);
-            home.with_outcomes(&key.batch, |batch| batch.show_returned(elsewhere, now));
+            home.with_outcomes(&key.batch, |batch, store| {
+                batch.show_returned(store, elsewhere, now)
+            });
         }
     }
 
@@ -262,8 +262,7 @@ fn take_salvaged(home: &mut Home, key: &LaunchKey) -> (Option<Found>, Remains) {
 }
 
 fn is_unjudged(home: &Home, key: &LaunchKey) -> bool {
-    home.launch(key).is_none_or(Launch::is_rebuilt)
-        && home.batch(&key.batch).is_none_or(|it| !it.outcomes.contains(&key.id))
+    home.launch(key).is_none_or(Launch::is_rebuilt) && !home.outcomes(&key.batch).contains(&key.id)
 }
 
 /// Keeps an outcome until its launch is judged.
@@ -300,19 +299,18 @@ fn add_late_outcome(given: &mut Salvaged, late: &Outcome, kept: &Outcome) {
 
 /// Keeps the state of an agent whose launch has been judged, unless a report shows the agent at least as far on.
 fn keep_late_state(home: &mut Home, key: &LaunchKey, copy: &Report) {
-    let Some(batch) = home.batch(&key.batch) else { return };
     let is_its = |report: &&Report| report.agent == copy.agent;
     let is_behind = |report: &Report| {
         report.may_be_stale()
             && report.progress() <= copy.progress()
             && report.failure.saved != copy.failure.saved
     };
-    let is_news = match batch.running.get(&key.id) {
+    let is_news = match home.launch(key) {
         Some(launch) => {
             let mut reports = launch.main_failure().into_iter().chain(launch.failures());
             reports.find(is_its).map_or(!launch.knows(copy.agent), is_behind)
         }
-        None => batch.outcomes.get_with_failures(&key.id).is_some_and(|outcome| {
+        None => home.outcomes(&key.batch).get_with_failures(&key.id).is_some_and(|outcome| {
             outcome.has_suffered_a_loss() && outcome.reports().find(is_its).is_none_or(is_behind)
         }),
     };

@@ -1,12 +1,13 @@
 //! How changes apply to the launches whose home this is: each is recorded, held until there is room
 //! for it to start, and has its outcome kept until the batch is forgotten.
 
+use super::rouse::Sweep;
 use super::{Event, Item, Lifecycle, State};
 use crate::agent::cancellation::{Cancellation, Target};
 use crate::agent::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
 use crate::agent::post::{Post, Posts};
 use crate::agent::report::Report;
-use crate::agent::resident::{Alarm, Wakeup};
+use crate::agent::resident::Wakeup;
 use crate::command::{ClosedBatches, Rejection};
 use crate::common::ledger::name_bytes;
 use crate::handoff::letter::Letter;
@@ -33,6 +34,14 @@ impl State {
     /// The home `at`. A stand-in is busy until the loss recovery has told it what survives.
     pub(crate) fn counted_home(&self, at: PlaceId) -> Result<&Home, Rejection> {
         self.homes.get(&at).filter(|home| home.loss != Loss::Uncounted).ok_or(Rejection::Busy)
+    }
+
+    /// Creates the home if need be.
+    pub(super) fn home_mut(&mut self, at: PlaceId) -> &mut Home {
+        self.homes.entry(at).or_insert_with(|| {
+            self.last_home_number += 1;
+            Home { number: self.last_home_number, ..Home::default() }
+        })
     }
 
     pub(super) fn launch(&mut self, claimed: ClaimedLaunch, events: &mut Vec<Event>) {
@@ -65,11 +74,8 @@ impl State {
     /// Returns the launch's batch, or `None` if the launch has a record already.
     fn add_record(&mut self, home: PlaceId, key: &LaunchKey, record: Launch) -> Option<&mut Batch> {
         let time_of_day = self.time_of_day();
-        let home = Some(self.homes.entry(home).or_default()).filter(|it| !it.has_record_of(key))?;
-        home.bytes.add(key.owner(), record.size_bytes());
-        let batch = home.batches.entry(key.batch.clone()).or_default();
-        batch.counted_bytes += record.size_bytes();
-        batch.running.insert(key.id.clone(), record);
+        let home = Some(self.home_mut(home)).filter(|it| !it.has_record_of(key))?;
+        let batch = home.add_record(key, record);
         batch.began.get_or_insert(time_of_day);
         Some(batch)
     }
@@ -149,8 +155,7 @@ impl State {
     }
 
     pub(crate) fn is_running(&self, home: PlaceId, key: &LaunchKey) -> bool {
-        let batch = self.homes.get(&home).and_then(|home| home.batches.get(&key.batch));
-        batch.is_some_and(|batch| batch.running.contains_key(&key.id))
+        self.homes.get(&home).is_some_and(|home| home.launch(key).is_some())
     }
 
     pub(crate) fn held_until(&self, batch: &Name) -> Option<Timestamp> {
@@ -163,7 +168,7 @@ impl State {
         self.held_until(batch) == Some(Timestamp(u64::MAX))
     }
 
-    pub(super) fn forget(&mut self, batch: Name, events: &mut Vec<Event>) {
+    pub(super) fn forget(&mut self, batch: Name) {
         if self.is_closed(&batch) && !self.forgotten.contains(&batch) {
             self.closed_bytes.subtract(owner_of(&batch), name_bytes(&batch));
         }
@@ -181,9 +186,9 @@ impl State {
         self.launchers.forget(&batch);
         self.launch_holds.retain(|(held, _), _| *held != batch);
         self.witness.forget(&batch);
-        self.forgotten.insert(batch);
+        self.forgotten.insert(batch.clone());
         if self.loss_recovery.has_losses() {
-            self.wake_cancelled(events);
+            self.begin_sweep(Sweep::Batch(batch));
         }
     }
 
@@ -214,7 +219,7 @@ impl State {
         // record.
         for batch in closed.forgotten.iter() {
             if self.running_in(&batch) == 0 {
-                self.forget(batch, events);
+                self.forget(batch);
             }
         }
     }
@@ -248,19 +253,6 @@ impl State {
         self.cancellations.cancelled_batches.contains(batch) || self.forgotten.contains(batch)
     }
 
-    /// Shares the full blocks of outcomes with the committed state, so that a leader does not hold them
-    /// twice.
-    pub(crate) fn share_outcomes_of(&mut self, committed: &State, home: PlaceId, batch: &Name) {
-        if let Some((own, other)) = self.homes.get_mut(&home).zip(committed.homes.get(&home)) {
-            own.witnessed.share_blocks_of(&other.witnessed, batch);
-        }
-        let own = self.homes.get_mut(&home).and_then(|home| home.batches.get_mut(batch));
-        let other = committed.homes.get(&home).and_then(|home| home.batches.get(batch));
-        if let Some((own, other)) = own.zip(other) {
-            own.outcomes.share_blocks_of(&other.outcomes);
-        }
-    }
-
     pub(super) fn read_posts(&mut self, home: PlaceId, letter: Posts, events: &mut Vec<Event>) {
         let key = letter.launch.clone();
         let record = self.homes.get(&home).and_then(|home| home.launch(&key));
@@ -281,45 +273,32 @@ impl State {
         events: &mut Vec<Event>,
         act: impl FnOnce(&mut Launch, &mut Effects),
     ) {
-        let Some(batch) =
-            self.homes.get_mut(&home).and_then(|home| home.batches.get_mut(&key.batch))
-        else {
-            return;
-        };
-        let Some(launch) = batch.running.get_mut(&key.id) else { return };
-        let mut effects = Effects::new(self.clock);
-        let old_bytes = launch.size_bytes();
-        act(launch, &mut effects);
-        if launch.credit_waiters() > 0 {
-            events.push(Event::CreditMayBeDue(home, Box::new(key.clone())));
-        }
-        // A rebuilt launch waits to be judged, because a witness may have the outcome that it had before.
-        let has_ended = launch.has_ended() && !launch.is_rebuilt();
-        let owes_joins = launch.owed_places().next().is_some();
-        let new_bytes = if has_ended { 0 } else { launch.size_bytes() };
-        batch.note_failed_children(&key.id, &effects.failed_children);
-        let ended = has_ended.then(|| batch.running.remove(&key.id)).flatten();
-        let at = home;
-        if let Some(home) = self.homes.get_mut(&at) {
-            home.recount(&key.batch, old_bytes, new_bytes, 0);
-            if let Some(launch) = ended {
-                // Until the outcome has a second copy, the arguments must outlast the loss of the registrar.
-                let arguments = launch.arguments().clone();
-                home.copies.learn(&KnownLaunch {
-                    arguments,
-                    fingerprint: launch.fingerprint,
-                    ..KnownLaunch::new(key.clone(), at)
-                });
-                let outcome = launch.into_outcome(key.id.clone(), self.id);
-                events.push(Event::Ended { has_failed: outcome.result.is_err() });
-                if home.file(&key.batch, outcome) {
-                    events.push(Event::BlockFull { home: at, batch: key.batch.clone() });
-                }
+        let Some(held) = self.homes.get_mut(&home) else { return };
+        let mut effects = Effects::new(held.clock(self.clock));
+        let untold = held.untold.get(&key.batch).filter(|it| it.1 <= key.id).map(|it| it.0);
+        let update = |launch: &mut Launch| {
+            untold.inspect(|reason| launch.cancel(*reason, &mut effects));
+            act(launch, &mut effects);
+            if launch.credit_waiters() > 0 {
+                events.push(Event::CreditMayBeDue(home, Box::new(key.clone())));
             }
-            match owes_joins && !has_ended {
-                true => home.owing.insert(key.clone()),
-                false => home.owing.remove(key),
-            };
+            // A rebuilt launch waits to be judged, because a witness may have the outcome that it had before.
+            launch.has_ended() && !launch.is_rebuilt()
+        };
+        let Some(has_ended) = held.update_record(key, update) else { return };
+        if !effects.failed_children.is_empty() {
+            held.batch_mut(&key.batch).note_failed_children(&key.id, &effects.failed_children);
+        }
+        if has_ended && let Some(launch) = held.remove_record(key) {
+            // Until the outcome has a second copy, the arguments must outlast the loss of the registrar.
+            held.copies.learn(&KnownLaunch {
+                arguments: launch.arguments().clone(),
+                fingerprint: launch.fingerprint,
+                ..KnownLaunch::new(key.clone(), home)
+            });
+            let outcome = launch.into_outcome(key.id.clone(), self.id);
+            events.push(Event::Ended { has_failed: outcome.result.is_err() });
+            held.file(&key.batch, outcome);
         }
         if has_ended || effects.has_news {
             events.push(Event::News);
@@ -346,12 +325,12 @@ impl State {
             self.outbox.push(place, Item::letter(letter), events);
         }
         for (agent, due, is_set) in effects.alarms {
-            let alarm = (due, Alarm::Receive { home, launch: key.clone(), agent });
+            let (timeouts, alarm) =
+                (&mut self.home_mut(home).timeouts, (due, (key.clone(), agent)));
+            timeouts.clear(&alarm);
             if is_set {
-                self.alarms.insert(alarm)
-            } else {
-                self.alarms.remove(&alarm)
-            };
+                timeouts.set(alarm);
+            }
         }
         // A cancelled batch needs no announcement, because the client tells every place about it.
         for (agent, cancellation) in effects.cancellations {

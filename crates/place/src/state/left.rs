@@ -98,7 +98,8 @@ impl State {
         let Some(Resident { terms, form, .. }) = resident else { return };
         let (encoding, bytes) = (state.encoding, state.bytes.apply(form.bytes()));
         let saved = SavedState { program: terms.program, encoding, bytes };
-        self.homes.entry(self.id).or_default().keep_left(&terms.launch, state.agent, saved);
+        let key = terms.launch.clone();
+        self.home_mut(self.id).keep_left(&key, state.agent, saved);
     }
 
     /// Applies the refusal of a letter.
@@ -107,7 +108,7 @@ impl State {
         if self.forgotten.contains(&posts.launch.batch) {
             return;
         }
-        let home = self.homes.entry(self.id).or_default();
+        let home = self.home_mut(self.id);
         for (agent, saved) in posts.take_bulk(reason) {
             home.keep_left(&posts.launch, agent, saved);
         }
@@ -118,10 +119,7 @@ impl State {
     pub(super) fn left_states(&self) -> Vec<(PlaceId, LaunchKey, AgentId, SavedState)> {
         let mut all = Vec::new();
         for (at, home) in self.homes_held() {
-            for (name, batch) in &home.batches {
-                let key = |id| LaunchKey { batch: name.clone(), id };
-                all.extend(batch.left_states().map(|(id, agent, it)| (*at, key(id), agent, it)));
-            }
+            all.extend(home.left_states().map(|(key, agent, it)| (*at, key, agent, it)));
         }
         for (_, letter) in self.outbox.posts() {
             let bulk = letter.clone().take_bulk(RefusalReason::TooLarge).into_iter();
@@ -137,8 +135,7 @@ impl State {
         key: &LaunchKey,
         agent: AgentId,
     ) -> Result<Option<SavedState>, Rejection> {
-        let batch = self.home_for(at, &key.batch)?.batch(&key.batch);
-        let saved = batch.and_then(|batch| batch.left_state(&key.id, agent));
+        let saved = self.home_for(at, &key.batch)?.left_state(key, agent);
         let is_end = |post: &Post| matches!(post, Post::Ended { agent: it, .. } if *it == agent);
         let has_end = |(_, it): (_, &Posts)| it.launch == *key && it.posts.iter().any(is_end);
         match saved.is_none() && self.outbox.posts().any(has_end) {

@@ -33,7 +33,7 @@ use crate::agent::post::{LiveAgent, LiveAgents};
 use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::command::{LossRecoveryOrder, Phase};
 use crate::handoff::letter::Letter;
-use crate::home::Home;
+use crate::home::{Home, Loss};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Sequence};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -204,7 +204,7 @@ impl State {
         };
         let is_flushed =
             self.loss_recovery.marks.iter().all(|(to, mark)| self.outbox.floor(*to) >= *mark);
-        is_flushed && !self.residents.iter().any(owes_a_step)
+        is_flushed && !self.residents.active().any(owes_a_step)
     }
 
     pub(super) fn take_loss_recovery(&mut self, order: LossRecoveryOrder, events: &mut Vec<Event>) {
@@ -225,13 +225,20 @@ impl State {
 
     fn watch(&mut self, order: &LossRecoveryOrder, events: &mut Vec<Event>) {
         // Only now that every place has fenced is it safe for anyone to answer in a lost one's name.
-        for (lost, _) in order.lost.iter().filter(|(_, successor)| *successor == self.id) {
+        let here = self.id;
+        for (lost, _) in order.lost.iter().filter(|(_, successor)| *successor == here) {
             let era = self.loss_recovery.lost.get(lost).copied().unwrap_or(order.era);
-            self.homes.entry(*lost).or_insert_with(|| Home::in_place_of_a_lost_one(era));
+            if !self.homes.contains_key(lost) {
+                let home = self.home_mut(*lost);
+                (home.era, home.loss) = (era, Loss::Uncounted);
+            }
         }
         self.drop_own_copies(events);
         self.loss_recovery.seen = Some(BTreeMap::new());
-        for (_, resident) in self.residents.iter() {
+        for (_, parked) in self.residents.parked.starting_at(None) {
+            self.loss_recovery.list_live_agents(&parked.resident, parked.resident.boundaries.len());
+        }
+        for (_, resident) in self.residents.active() {
             // The callers of an agent in doubt are here whatever its verdict.
             let is_in_doubt = matches!(resident.wait, Wait::Hop { .. });
             let certain = resident.boundaries.len() - usize::from(is_in_doubt);
@@ -245,12 +252,14 @@ impl State {
         self.stop_awaiting_outcomes();
         let unstarted: BTreeSet<&LaunchKey> = self.queue.launches().collect();
         for home in self.homes.values_mut() {
-            home.for_each_running(|key, launch| launch.list_living_agents(unstarted.contains(key)));
+            for key in Vec::from_iter(home.running_from(None).map(|(key, _)| key)) {
+                home.update_record(&key, |it| it.list_living_agents(unstarted.contains(&key)));
+            }
         }
     }
 
     fn note_partings(&mut self) {
-        let parting = self.residents.iter().filter_map(|(_, resident)| {
+        let parting = self.residents.active().filter_map(|(_, resident)| {
             let agent = match resident.wait {
                 Wait::Hop { traveller: Some(_), .. } => resident.boundaries.last()?.agent,
                 Wait::Over(Wakeup::Parted(agent)) => agent,
@@ -312,7 +321,7 @@ impl State {
         let mut running = Vec::new();
         for (id, home) in &mut self.homes {
             home.learn_of_lost_batches(&doubtful);
-            home.for_each_running(|key, _| running.push((*id, key.clone())));
+            running.extend(home.running_from(None).map(|(key, _)| (*id, key)));
         }
         // The outcomes that have witnesses come first, so that they are shown at once.
         running.sort_by_cached_key(|(home, key)| {

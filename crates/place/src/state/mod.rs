@@ -9,6 +9,7 @@ mod capacity;
 mod claims;
 mod fence;
 mod flush;
+mod handover;
 mod judgement;
 mod launchers;
 mod launches;
@@ -16,9 +17,11 @@ mod left;
 pub mod loss_recovery;
 mod outbox;
 mod outcome_copies;
+mod parked;
 mod queue;
 pub mod residents;
 mod retire;
+mod rouse;
 mod salvage;
 pub mod session;
 pub mod witness;
@@ -40,7 +43,7 @@ use crate::agent::cancellation::{Cancellation, Cancellations, Target};
 use crate::agent::credit::ShareNews;
 use crate::agent::launch::KnownLaunch;
 use crate::agent::post::Address;
-use crate::agent::resident::{Alarm, Wakeup};
+use crate::agent::resident::Wakeup;
 use crate::command::Document;
 use crate::common::encoding;
 use crate::common::encoding::Malformed;
@@ -48,16 +51,17 @@ use crate::common::ledger::{Ledger, Usage};
 use crate::common::name_set::NameSet;
 use crate::common::version::Options;
 use crate::handoff::letter::{HandoverState, Letter};
-use crate::home::{Home, Launch, Verdict};
+use crate::home::{Home, Verdict};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Stamp, Timestamp};
 use crate::launchers::Launchers;
 use crate::record::{Anchor, Change, Lifecycle};
+use crate::store::alarms::Alarms;
 use crate::store::tables::Tables;
 
 /// The limit on the large answers that wait at one place for the steps of one owner's agents.
 const UNUSED_ANSWERS_BYTES_MAX: u64 = 16 << 20;
 
-/// A copy is cheap enough for every checkpoint: tables, outcomes and images are shared.
+/// A copy takes time only for the header and the work under way. See `store/mod.rs`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct State {
     /// See [`Change::Version`].
@@ -74,14 +78,22 @@ pub struct State {
     pub(crate) anchor: Option<Anchor>,
     pub(crate) tables: Tables,
     pub(crate) residents: Residents,
-    pub(crate) alarms: BTreeSet<(Timestamp, Alarm)>,
+    pub(crate) alarms: Alarms<ResidentId>,
     /// Those of `sleep_until`, which go by the time of day.
-    pub(crate) appointments: BTreeSet<(Timestamp, Alarm)>,
+    pub(crate) appointments: Alarms<ResidentId>,
+    /// Each with where it goes on.
+    pub(crate) sweeps: BTreeMap<rouse::Sweep, (LaunchKey, ResidentId)>,
     pub(crate) outbox: Outbox,
     /// The place's own home, and the homes of the retired and lost places that it answers for.
     pub(crate) homes: BTreeMap<PlaceId, Home>,
     /// What retiring places have handed over, until the map shows what has become of them.
     pub(crate) handovers: BTreeMap<PlaceId, HandoverState>,
+    /// The handovers whose last parts have yet to come.
+    pub(crate) partial_handovers: BTreeMap<PlaceId, HandoverState>,
+    /// The greatest [`Home::number`] so far.
+    pub(crate) last_home_number: u32,
+    #[serde(skip)]
+    pub(crate) storage: flush::Storage,
     pub(crate) queue: Queue,
     pub(crate) witness: Witness,
     pub(crate) cancellations: Cancellations,
@@ -123,8 +135,6 @@ pub enum Event {
     Ended { has_failed: bool },
     /// Some outcomes may have lost their second copies.
     CopiesOwed,
-    /// A block of this batch's outcomes is full.
-    BlockFull { home: PlaceId, batch: Name },
     /// This launch at this home has changed, and has machines that wait for credit.
     CreditMayBeDue(PlaceId, Box<LaunchKey>),
 }
@@ -163,11 +173,15 @@ impl State {
             anchor: None,
             tables: Tables::default(),
             residents: Residents::default(),
-            alarms: BTreeSet::new(),
-            appointments: BTreeSet::new(),
+            alarms: Alarms::default(),
+            appointments: Alarms::default(),
+            sweeps: BTreeMap::new(),
             outbox: Outbox::default(),
             homes: BTreeMap::from([(id, Home::default())]),
             handovers: BTreeMap::new(),
+            partial_handovers: BTreeMap::new(),
+            last_home_number: 0,
+            storage: Default::default(),
             queue: Queue::default(),
             witness: Witness::default(),
             cancellations: Cancellations::default(),
@@ -218,8 +232,9 @@ impl State {
 
     /// The code that a replica must have if it holds this state.
     pub fn programs(&self) -> BTreeSet<ProgramHash> {
-        let of_residents = self.residents.iter().map(|(_, resident)| resident.terms.program);
-        let of_homes = self.homes_held().flat_map(|(_, home)| home.programs());
+        let of_residents = self.residents.active().map(|(_, resident)| resident.terms.program);
+        let of_residents = of_residents.chain(self.residents.parked.programs());
+        let of_homes = self.stored_homes().flat_map(Home::programs);
         let on_their_way = self.queue.programs().chain(self.outbox.programs());
         let on_their_way = on_their_way.chain(self.witness.programs());
         of_residents.chain(of_homes).chain(on_their_way).chain(self.backup.programs()).collect()
@@ -294,19 +309,19 @@ impl State {
     /// Like `known_launches`, without the launches that their homes may still refuse.
     fn accepted_launches(&self) -> impl Iterator<Item = KnownLaunch> {
         let of_homes = self.homes_held().flat_map(|(id, home)| home.known_launches(*id));
-        let terms = self.residents.iter().map(|(_, resident)| &resident.terms);
+        let parked = self.residents.parked.starting_at(None).map(|it| it.1.resident.terms.clone());
+        let terms = self.residents.active().map(|(_, it)| it.terms.clone()).chain(parked);
         of_homes.chain(terms.map(|terms| KnownLaunch::new(terms.launch.clone(), terms.home)))
     }
 
     pub fn summary(&self) -> Summary {
-        let launches = || self.homes.values().flat_map(Home::running);
         Summary {
             capacity: self.capacity,
             agents: self.residents.agents() + self.residents.servers_in_doubt(),
             in_doubt: self.residents.in_doubt(),
             servers: self.residents.servers(),
-            mailboxes: launches().map(Launch::mailboxes).sum(),
-            launches_running: launches().count() as u64,
+            mailboxes: self.homes.values().map(|home| home.mailboxes).sum(),
+            launches_running: self.homes.values().map(Home::count_running).sum(),
             launches_waiting: self.queue.len() as u64,
             unsettled: self.outbox.len() as u64,
             rows: self.tables.rows(),
@@ -317,7 +332,8 @@ impl State {
     pub(crate) fn apply(&mut self, change: Change, events: &mut Vec<Event>) {
         match change {
             Change::Version(version) => self.version = version,
-            Change::Clock(clock) => self.advance_clock(clock, events),
+            Change::Clock(clock) => self.clock = self.clock.max(clock),
+            Change::Rouse => self.rouse(events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
             Change::Anchor(anchor) => self.anchor = anchor,
             Change::Write(write) => self.tables.write(write),
@@ -342,7 +358,7 @@ impl State {
                 }
             }
             Change::Decide { at, from, sequence, floor, verdict } => {
-                self.homes.entry(at).or_default().inbound.decide(from, sequence, floor, verdict);
+                self.home_mut(at).inbound.decide(from, sequence, floor, verdict);
             }
             Change::Read { at, from, letter } => self.read(at, from, *letter, events),
             Change::Settle { to, sequence, verdict } => match self.outbox.remove(to, sequence) {
@@ -352,7 +368,10 @@ impl State {
                     self.settle_consignment(to, *consignment, events)
                 }
                 Some(Item::Letter(letter)) => match verdict {
-                    Verdict::Accepted => self.settle_copies(to, &letter, events),
+                    Verdict::Accepted => {
+                        self.settle_copies(to, &letter, events);
+                        self.continue_handover(&letter, events)
+                    }
                     Verdict::Refused(reason) => self.keep_bulk(*letter, reason),
                 },
                 Some(Item::Outcomes(_)) | None => {}
@@ -382,7 +401,7 @@ impl State {
                 self.launch_holds.insert((batch, holder), until);
                 self.launch_holds.retain(|_, until| *until > now);
             }
-            Change::Forget(batch) => self.forget(batch, events),
+            Change::Forget(batch) => self.forget(batch),
             Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),
             Change::StopSleeper { id, cancellation } => {
@@ -478,26 +497,10 @@ impl State {
             Letter::HandoverState(handover_state) => {
                 self.receive_handover(from, *handover_state, events)
             }
+            Letter::HandoverPart(part) => self.receive_handover_part(from, *part, events),
             Letter::Launchers(launchers) => self.learn_launchers(launchers),
             Letter::Cancellations { version, predecessors, cancellations } => {
-                self.cancellations.hear(from, version, &predecessors, cancellations);
-                self.wake_cancelled(events);
-            }
-        }
-    }
-
-    fn advance_clock(&mut self, clock: Timestamp, events: &mut Vec<Event>) {
-        self.clock = self.clock.max(clock);
-        while self.next_alarm().is_some_and(|due| due <= self.clock) {
-            let is_time_of_day = self.alarms.first().is_none_or(|(due, _)| *due > self.clock);
-            match self.alarms_by(is_time_of_day).pop_first() {
-                Some((_, Alarm::Sleep(id))) => self.end_sleep(id, events),
-                Some((_, Alarm::Receive { home, launch, agent })) => {
-                    self.with_launch(home, &launch, events, |launch, effects| {
-                        launch.time_out(agent, effects)
-                    });
-                }
-                None => {}
+                self.hear_of_cancellations((from, version), &predecessors, cancellations)
             }
         }
     }
@@ -507,22 +510,10 @@ impl State {
         Timestamp(self.clock.0.saturating_add_signed(self.wall_offset_micros))
     }
 
-    /// A place that has handed over its alarms must not act on them too.
-    pub(crate) fn next_alarm(&self) -> Option<Timestamp> {
-        let is_handed_over = matches!(self.lifecycle, Lifecycle::HandedOver { .. });
-        let alarm = self.alarms.first().map(|(due, _)| *due);
-        let appointment = self.appointments.first().map(|(due, _)| self.steady_time(*due, true));
-        alarm.into_iter().chain(appointment).min().filter(|_| !is_handed_over)
-    }
-
     /// When a sleep ends, by the steady clock.
     pub(crate) fn steady_time(&self, until: Timestamp, is_time_of_day: bool) -> Timestamp {
         let offset = if is_time_of_day { self.wall_offset_micros } else { 0 };
         Timestamp(until.0.saturating_sub_signed(offset))
-    }
-
-    fn alarms_by(&mut self, time_of_day: bool) -> &mut BTreeSet<(Timestamp, Alarm)> {
-        if time_of_day { &mut self.appointments } else { &mut self.alarms }
     }
 }
 

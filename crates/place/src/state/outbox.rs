@@ -14,6 +14,7 @@ use crate::common::ledger::Ledger;
 use crate::handoff::letter::Letter;
 use crate::handoff::outcome_copies::Consignment;
 use crate::ids::{Era, LaunchKey, PlaceId, ResidentId, Sequence};
+use crate::store::mirror::Mirror;
 
 /// The limit on one owner's unsettled letters and launches towards one place. The step that crosses the
 /// limit is still committed in full.
@@ -23,7 +24,7 @@ const BACKLOG_BYTES_MAX: u64 = 2 << 20;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outbox {
     pub(crate) next: ByPlace<Sequence>,
-    pub(crate) items: BTreeMap<(PlaceId, Sequence), Item>,
+    pub(crate) items: Mirror<(PlaceId, Sequence), Item>,
     /// Only for places that have letters or launches on their way. Calls that read a row may wait for answers, so
     /// they are in no count. An agent has at most one of them.
     pub(crate) backlog_bytes: BTreeMap<(PlaceId, Backlog), Ledger>,
@@ -146,9 +147,7 @@ impl Outbox {
     /// Restarts the channel to a lost place in a new era, and returns the items that had no verdict.
     pub fn begin_again(&mut self, to: PlaceId, era: Era) -> Vec<Item> {
         *self.next.get_mut(to) = era.first_sequence();
-        let removed =
-            self.items.extract_if((to, Sequence(0))..=(to, Sequence(u64::MAX)), |_, _| true);
-        let removed: Vec<Item> = removed.map(|(_, item)| item).collect();
+        let removed = self.items.remove_if((to, Sequence(0))..=(to, Sequence(u64::MAX)), |_| true);
         removed.iter().for_each(|item| self.count(to, item, Ledger::subtract));
         removed
     }

@@ -85,10 +85,13 @@ impl State {
         Some(self.homes_held_mut().find(|(id, home)| (**id, home.era) == (list.home, list.era))?.1)
     }
 
-    fn source_of(&self, Consignment { list, purpose, .. }: &Consignment) -> Option<&Outcomes> {
+    fn source_of(&self, Consignment { list, purpose, .. }: &Consignment) -> Option<Outcomes<'_>> {
         Some(match purpose {
-            Purpose::Return { witness } => &self.homes.get(witness)?.witnessed.get(list)?.outcomes,
-            Purpose::Show | Purpose::Repair => &self.home_of(list)?.batch(&list.batch)?.outcomes,
+            Purpose::Return { witness } => {
+                let home = self.homes.get(witness)?;
+                home.outcome_store.read(home.witnessed.get(list)?.outcomes)
+            }
+            Purpose::Show | Purpose::Repair => self.home_of(list)?.outcomes(&list.batch),
         })
     }
 
@@ -147,7 +150,9 @@ impl State {
             CopyChange::ShowAlone { list, end } => {
                 let now = self.time_of_day();
                 if let Some(home) = self.home_of_mut(&list) {
-                    home.with_outcomes(&list.batch, |batch| batch.show_up_to(end, now));
+                    home.with_outcomes(&list.batch, |batch, store| {
+                        batch.show_up_to(store, end, now)
+                    });
                     events.push(Event::News);
                 }
             }
@@ -177,7 +182,9 @@ impl State {
         } else if self.counts_as_witness(to)
             && let Some(home) = self.home_of_mut(&list)
         {
-            home.with_outcomes(&list.batch, |batch| batch.note_copies(positions, to, now));
+            home.with_outcomes(&list.batch, |batch, store| {
+                batch.note_copies(store, positions, to, now)
+            });
             events.push(Event::News);
         }
     }
@@ -223,9 +230,7 @@ impl State {
                 }
                 // This place may be the witness of their claims too.
                 outcomes.iter().for_each(|it| _ = home.copies.drop_arguments(&list.batch, &it.id));
-                if home.witnessed.add(&list, outcomes) {
-                    events.push(Event::BlockFull { home: at, batch: list.batch });
-                }
+                home.witnessed.add(&mut home.outcome_store, &list, outcomes);
             }
             CopyLetter::Release { batch, ids } => {
                 ids.iter().for_each(|id| _ = home.claims.drop_arguments(&batch, id))
@@ -255,7 +260,9 @@ impl State {
         let gone: Vec<PlaceId> = lost.chain(self.homes_held().map(|(id, _)| *id)).collect();
         for (_, home) in self.homes_held_mut() {
             for name in home.batches.keys().cloned().collect::<Vec<_>>() {
-                home.with_outcomes(&name, |batch| batch.coverage.remove(|it| gone.contains(&it)));
+                home.with_outcomes(&name, |batch, _| {
+                    batch.coverage.remove(|it| gone.contains(&it))
+                });
             }
         }
         events.push(Event::CopiesOwed);
@@ -270,7 +277,7 @@ impl State {
         }
         let own: Vec<PlaceId> = self.homes.keys().copied().collect();
         for home in self.homes.values_mut() {
-            home.witnessed.remove(|list| own.contains(&list.home));
+            home.witnessed.remove(&mut home.outcome_store, |list| own.contains(&list.home));
         }
     }
 }

@@ -1,18 +1,17 @@
 //! The launches that this place has accepted as their home, and that wait for room to start here.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use crate::agent::launch::NewLaunch;
 use crate::common::ledger::Ledger;
 use crate::ids::{LaunchKey, Timestamp};
+use crate::store::mirror::Mirror;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Queue {
     /// By the order in which they were accepted.
-    pub(crate) waiting: BTreeMap<u64, Queued>,
+    pub(crate) waiting: Mirror<u64, Queued>,
     pub(crate) accepted: u64,
     pub(crate) bytes: Ledger,
 }
@@ -61,8 +60,8 @@ impl Queue {
     }
 
     pub(super) fn remove_all(&mut self, matches: impl Fn(&LaunchKey) -> bool) -> Vec<NewLaunch> {
-        let removed = self.waiting.extract_if(.., |_, queued| matches(&queued.launch.terms.launch));
-        let removed: Vec<NewLaunch> = removed.map(|(_, queued)| queued.launch).collect();
+        let removed = self.waiting.remove_if(.., |queued| matches(&queued.launch.terms.launch));
+        let removed: Vec<NewLaunch> = removed.into_iter().map(|queued| queued.launch).collect();
         for launch in &removed {
             self.bytes.subtract(launch.terms.launch.owner(), launch.arguments.len());
         }

@@ -5,16 +5,20 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, RefusalReason};
 
+use super::parked::Parked;
 use super::{Event, Item, State};
-use crate::agent::resident::{Alarm, Resident, Wait, Wakeup};
+use crate::agent::resident::{Resident, Wait, Wakeup};
 use crate::common::ledger::{Ledger, SMALL_ANSWER_BYTES_MAX};
 use crate::home::Verdict;
 use crate::ids::{LaunchKey, ResidentId};
+use crate::store::mirror::Mirror;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Residents {
-    /// Boxed, since the oldest is usually the one to leave, and the tree then moves all the others.
-    pub(crate) all: BTreeMap<ResidentId, Box<Resident>>,
+    /// Those that are not parked. Boxed, since the oldest is usually the one to leave, and the tree then moves all
+    /// the others.
+    pub(crate) active: Mirror<ResidentId, Box<Resident>>,
+    pub(crate) parked: Parked,
     pub(crate) next_id: ResidentId,
     /// No earlier resident's image is elided any more, because a failed agent's state may have been made from it.
     pub(crate) first_elidable: ResidentId,
@@ -66,15 +70,49 @@ impl Totals {
 
 impl Residents {
     pub fn get(&self, id: ResidentId) -> Option<&Resident> {
-        self.all.get(&id).map(Box::as_ref)
+        self.active.get(&id).map(Box::as_ref).or_else(|| self.parked.get(id))
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (ResidentId, &Resident)> {
-        self.all.iter().map(|(id, resident)| (*id, resident.as_ref()))
+    /// Those that can run, are in doubt, or have a short wait.
+    pub fn active(&self) -> impl Iterator<Item = (ResidentId, &Resident)> {
+        self.active.iter().map(|(id, resident)| (*id, resident.as_ref()))
     }
 
-    pub fn starting_at(&self, first: ResidentId) -> impl Iterator<Item = (ResidentId, &Resident)> {
-        self.all.range(first..).map(|(id, resident)| (*id, resident.as_ref()))
+    pub fn active_from(&self, first: ResidentId) -> impl Iterator<Item = (ResidentId, &Resident)> {
+        self.active.range(first..).map(|(id, resident)| (*id, resident.as_ref()))
+    }
+
+    /// All of them, with their images. This reads every parked one.
+    pub fn whole(&self) -> impl Iterator<Item = Resident> {
+        let parked = self.parked.all.starting_at(None).map(|(_, it)| Resident::clone(&it));
+        self.active().map(|(_, resident)| resident.clone()).chain(parked)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.active.is_empty() && self.parked.is_empty()
+    }
+
+    pub fn has_any_of(&self, launch: &LaunchKey) -> bool {
+        self.active().any(|(_, it)| it.terms.launch == *launch)
+            || self.parked.of_launch(launch).next().is_some()
+    }
+
+    /// There must be none with this id.
+    pub(crate) fn insert(&mut self, id: ResidentId, resident: Box<Resident>) {
+        self.totals.count(&resident, true);
+        match resident.wait.is_long() {
+            true => self.parked.insert(id, *resident),
+            false => self.active.insert(id, resident),
+        }
+    }
+
+    fn remove(&mut self, id: ResidentId) -> Option<Box<Resident>> {
+        if id >= self.next_id {
+            return None;
+        }
+        let resident = self.active.remove(&id).or_else(|| self.parked.remove(id).map(Box::new))?;
+        self.totals.count(&resident, false);
+        Some(resident)
     }
 
     /// The lowest id that no resident has ever had.
@@ -107,6 +145,10 @@ impl Residents {
         &self.totals.bytes
     }
 
+    pub fn active_bytes(&self) -> u64 {
+        self.totals.bytes.total().saturating_sub(self.parked.bytes)
+    }
+
     pub fn children_bytes(&self, launch: &LaunchKey) -> u64 {
         self.totals.children_bytes.get(launch).copied().unwrap_or(0)
     }
@@ -119,7 +161,10 @@ impl Residents {
 impl State {
     /// Drops the images of the residents that have left by the time of a later committed state.
     pub fn elide(&mut self, later: &State) {
-        self.hollow_out(|id| later.residents.has_left(id));
+        // What has been flushed costs nothing more to keep.
+        let Residents { active, parked, .. } = &self.residents;
+        let unflushed = active.keys().chain(parked.all.fresh_keys()).copied();
+        self.hollow_out(&Vec::from_iter(unflushed.filter(|id| later.residents.has_left(*id))));
     }
 
     /// Whether the states are equal, but for images that have been elided out of either.
@@ -127,7 +172,7 @@ impl State {
         let hollow: Vec<_> = self.hollow_residents().chain(other.hollow_residents()).collect();
         let hollowed = |state: &State| {
             let mut state = state.clone();
-            state.hollow_out(|id| hollow.contains(&id));
+            state.hollow_out(&hollow);
             state
         };
         if hollow.is_empty() { self == other } else { hollowed(self) == hollowed(other) }
@@ -140,15 +185,16 @@ impl State {
     }
 
     fn hollow_residents(&self) -> impl Iterator<Item = ResidentId> {
-        self.residents.iter().filter(|(_, resident)| resident.is_hollow()).map(|(id, _)| id)
+        let active = self.residents.active().filter(|(_, resident)| resident.is_hollow());
+        active.map(|(id, _)| id).chain(self.residents.parked.hollow())
     }
 
-    fn hollow_out(&mut self, is_chosen: impl Fn(ResidentId) -> bool) {
-        let Residents { all, totals, .. } = &mut self.residents;
-        for (_, resident) in all.iter_mut().filter(|(id, _)| is_chosen(**id)) {
-            totals.count(resident, false);
-            resident.hollow_out();
-            totals.count(resident, true);
+    fn hollow_out(&mut self, ids: &[ResidentId]) {
+        for id in ids {
+            if let Some(mut resident) = self.residents.remove(*id) {
+                resident.hollow_out();
+                self.residents.insert(*id, resident);
+            }
         }
     }
 
@@ -181,21 +227,19 @@ impl State {
             Wait::Over(_) => events.push(Event::Runnable(id)),
             Wait::Hop { to, .. } => self.outbox.push(to, Item::Hop(id), events),
             Wait::Sleep { until, is_time_of_day } => {
-                self.alarms_by(is_time_of_day).insert((until, Alarm::Sleep(id)));
+                self.alarms_by(is_time_of_day).set((until, id));
             }
             Wait::Home { .. } | Wait::Table { .. } => {}
         }
         let residents = &mut self.residents;
         residents.next_id = residents.next_id.max(ResidentId(id.0 + 1));
-        residents.totals.count(&resident, true);
-        residents.all.insert(id, resident);
+        residents.insert(id, resident);
     }
 
     pub(super) fn take(&mut self, id: ResidentId) -> Option<Box<Resident>> {
-        let resident = self.residents.all.remove(&id)?;
-        self.residents.totals.count(&resident, false);
+        let resident = self.residents.remove(id)?;
         if let Wait::Sleep { until, is_time_of_day } = resident.wait {
-            self.alarms_by(is_time_of_day).remove(&(until, Alarm::Sleep(id)));
+            self.alarms_by(is_time_of_day).clear(&(until, id));
         }
         Some(resident)
     }
@@ -205,10 +249,6 @@ impl State {
             resident.wait = Wait::Over(wakeup);
             self.put(id, resident, events);
         }
-    }
-
-    pub(super) fn end_sleep(&mut self, id: ResidentId, events: &mut Vec<Event>) {
-        self.wake(id, Wakeup::Answer(Answer::Done), events);
     }
 
     pub(super) fn wake_by_letter(
@@ -247,6 +287,9 @@ impl State {
         resident.wait = Wait::Over(wakeup);
         self.put(id, resident, events);
         // A verdict is recorded without the time, so the clock may still show when the hop began.
-        self.residents.all.entry(id).and_modify(|resident| resident.since = None);
+        if let Some(mut resident) = self.residents.active.remove(&id) {
+            resident.since = None;
+            self.residents.active.insert(id, resident);
+        }
     }
 }

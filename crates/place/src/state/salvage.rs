@@ -79,11 +79,13 @@ impl State {
         &self,
         is_wanted: impl Fn(PlaceId) -> bool,
     ) -> impl Iterator<Item = (PlaceId, &Name, Found)> {
-        let lists = self.homes_held().flat_map(|(_, home)| home.witnessed.iter());
-        lists.filter(move |(id, _)| is_wanted(id.home)).flat_map(|(id, list)| {
+        let lists = self.homes_held().flat_map(|(_, home)| {
+            home.witnessed.iter().map(|(id, list)| (id, home.outcome_store.read(list.outcomes)))
+        });
+        lists.filter(move |(id, _)| is_wanted(id.home)).flat_map(|(id, outcomes)| {
             // A home sends only what it has committed.
             let found = |outcome| Found { outcome, trust: Trust::committed(id.era) };
-            list.outcomes.with_states_from(0).map(move |it| (id.home, &id.batch, found(it)))
+            outcomes.with_states_from(0).map(move |it| (id.home, &id.batch, found(it)))
         })
     }
 
@@ -95,21 +97,22 @@ impl State {
         let (kind, message) = Cancellation::HomeLost.describe();
         let lost = Report::bare(kind, message, self.id);
         for (id, home) in &mut state.homes {
-            let sure_home = self.homes_held().find(|(own, _)| *own == id).map(|(_, home)| home);
+            let is_same = |(own, it): &(_, &Home)| (*own, it.era) == (id, home.era);
+            let sure = self.homes_held().find(is_same).map(|(_, home)| home);
+            for key in Vec::from_iter(home.running_from(None).map(|(key, _)| key)) {
+                let earlier = sure.and_then(|it| it.launch(&key));
+                home.update_record(&key, |launch| launch.take_back_output(earlier));
+            }
             for (name, batch) in &mut home.batches {
-                let sure = sure_home.and_then(|home| home.batch(name));
-                for (id, launch) in &mut batch.running {
-                    launch.take_back_output(sure.and_then(|it| it.running.get(id)));
-                }
-                let outcomes = sure.map(|it| it.outcomes.clone()).unwrap_or_default();
-                let doubtful: Vec<_> = batch.outcomes.with_states_from(outcomes.len()).collect();
-                batch.outcomes = outcomes;
+                let count = sure.and_then(|it| it.batch(name)).map_or(0, |it| it.outcomes.len());
+                let doubtful = home.outcome_store.split_off(&mut batch.outcomes, count);
                 for outcome in doubtful.into_iter().map(Arc::unwrap_or_clone) {
                     let report = match outcome.result {
                         Ok(json) => lost.clone().with_result(json),
                         Err(report) => lost.clone().with_state_of(*report),
                     };
-                    let running = sure.and_then(|it| it.running.get(&outcome.id));
+                    let key = LaunchKey { batch: name.clone(), id: outcome.id.clone() };
+                    let running = sure.and_then(|it| it.launch(&key));
                     let output = running.map_or("", Launch::output).to_owned();
                     let outcome = Outcome {
                         result: Err(report.into()),
@@ -119,12 +122,11 @@ impl State {
                         trace: None,
                         ..outcome
                     };
-                    let key = LaunchKey { batch: name.clone(), id: outcome.id.clone() };
                     let (outcome, trust) = (Arc::new(outcome), Trust::Doubtful);
                     home.salvaged.insert(key, Found { outcome, trust });
                 }
             }
-            home.salvaged.extend(sure_home.into_iter().flat_map(|it| it.salvaged.clone()));
+            home.salvaged.extend(sure.into_iter().flat_map(|it| it.salvaged.clone()));
         }
         state
     }
@@ -192,9 +194,9 @@ impl State {
     /// live here, those whose ends have yet to be delivered, and those whose ends only a lost home has.
     fn last_states(&self, is_lost: impl Fn(PlaceId) -> bool) -> Vec<(PlaceId, LaunchKey, Report)> {
         let mut all = Vec::new();
-        for (_, resident) in self.residents.iter() {
+        for resident in self.residents.whole() {
             let Terms { launch, home, .. } = &*resident.terms;
-            all.extend(self.report_as_lost(resident).map(|it| (*home, launch.clone(), it)));
+            all.extend(self.report_as_lost(&resident).map(|it| (*home, launch.clone(), it)));
         }
         for (home, letter) in self.outbox.posts() {
             for post in &letter.posts {
@@ -225,7 +227,7 @@ impl State {
         let (mut all, mut mail) = (Vec::new(), BTreeMap::<_, Vec<Leftover>>::new());
         let mut add =
             |home, key: &LaunchKey, item| mail.entry((home, key.clone())).or_default().push(item);
-        for (_, resident) in self.residents.iter() {
+        for resident in self.residents.whole() {
             let Terms { launch, home, .. } = &*resident.terms;
             for boundary in resident.boundaries.iter() {
                 boundary
@@ -329,7 +331,7 @@ fn mail_in(machine: AgentId, posts: &[Post]) -> impl Iterator<Item = Leftover> {
 fn outcomes_of(home: &Home, term: u64) -> impl Iterator<Item = (&Name, Found)> {
     let trust = Trust::Logged { era: home.era, term };
     let ended = home.batches.iter().flat_map(move |(name, batch)| {
-        batch.outcomes.with_states_from(0).zip(0..).map(move |(outcome, position)| {
+        home.outcomes(name).with_states_from(0).zip(0..).map(move |(outcome, position)| {
             let was_sent = batch.coverage.first_gap(position..position + 1).is_none();
             (
                 name,

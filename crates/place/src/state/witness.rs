@@ -153,9 +153,10 @@ impl State {
     pub(super) fn keep_copies(&mut self, at: PlaceId, launches: &[KnownLaunch]) {
         launches.iter().for_each(|launch| self.hear_of_doubt(launch));
         launches.iter().for_each(|it| self.note_launcher(&it.key.batch, it.launcher.as_deref()));
-        let copies = &mut self.homes.entry(at).or_default().copies;
-        for launch in launches.iter().filter(|it| !self.forgotten.contains(&it.key.batch)) {
-            copies.learn(launch);
+        for launch in launches {
+            if !self.forgotten.contains(&launch.key.batch) {
+                self.home_mut(at).copies.learn(launch);
+            }
         }
     }
 }

@@ -9,3 +9,43 @@ const ROW: u8 = 1;
 pub fn rows_of(table: &str) -> Vec<u8> {
     postcard::to_extend(table, vec![ROW]).expect("writing to a vector cannot fail")
 }
+
+/// The collections, whose keys are `kind | the home's number, or 0 | the typed key`. A *list* is a number that stands
+/// for a batch within one home. Numbers below 32 are for the header and the tables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// By resident.
+    ActiveResident = 32,
+    ParkedResident = 33,
+    /// By launch and resident.
+    Outline = 34,
+    /// By time and resident.
+    Alarm = 35,
+    Appointment = 36,
+    /// By destination and sequence number.
+    OutboxItem = 37,
+    /// By the order of acceptance.
+    QueuedLaunch = 38,
+    /// By list and id.
+    Claim = 39,
+    CopyOfClaim = 40,
+    LaunchRecord = 41,
+    PositionOfOutcome = 42,
+    /// By list and position.
+    Outcome = 43,
+    StatesOfOutcome = 44,
+    /// By list, id and agent.
+    LeftState = 45,
+    /// By time, launch and agent.
+    Timeout = 46,
+}
+
+/// What the keys of one collection begin with. It is also the key of the collection's list of dropped groups.
+pub type Prefix = [u8; 5];
+
+impl Kind {
+    pub fn prefix(self, home_number: u32) -> Prefix {
+        let [a, b, c, d] = home_number.to_be_bytes();
+        [self as u8, a, b, c, d]
+    }
+}

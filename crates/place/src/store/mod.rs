@@ -1,13 +1,25 @@
-//! A place's tables, and how their rows are stored.
+//! How a place's state lies in its host's ordered store, which the place reads as its *base*.
 //!
-//! The host may keep rows in an ordered store, which the place reads as its *base*. Only the changes since
-//! the last *flush* are then in memory. Replicas flush at different times, so no behaviour may depend on
-//! where a row is.
+//! A *flush* writes what has changed since the last one. The state has four kinds of part:
+//!
+//! | part | holds | in memory |
+//! |---|---|---|
+//! | a [`table::Table`] | rows | the changes since the last flush |
+//! | a [`map::Map`] | parked agents, alarms, launch records, claims and outcomes | the same, and what was read since |
+//! | a [`mirror::Mirror`] | the work under way: active agents, the outbox and the queue | everything |
+//! | the *header* | the rest, such as clocks, channels and counters | everything |
+//!
+//! Replicas flush at different times, so no behaviour may depend on where a value is.
 
+pub mod alarms;
 pub mod base;
 pub mod clauses;
+pub mod collection;
+pub mod compressed;
 pub mod footprint;
 pub mod keys;
+pub mod map;
+pub mod mirror;
 pub mod rows;
 pub mod table;
 pub mod tables;

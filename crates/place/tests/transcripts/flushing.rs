@@ -1,19 +1,44 @@
-//! Every transcript's leaders flush their states as they go, and its followers never do.
+//! Every transcript's leaders flush their states as they go, and its followers never do. A new leader opens its state
+//! from the store.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use waypoint_place::{Base, MemoryBase, Place, State};
+use waypoint_place::{Base, MemoryBase, Place, State, Visitor};
 
-/// After this many records, flushes grow rare, because each copies the header.
+/// After this many records, flushes grow rare, because each is checked against the whole state.
 const EAGER_RECORDS: usize = 16;
 
 /// The store of one replica.
 #[derive(Default)]
 pub struct Flushing {
-    stored: MemoryBase,
+    stored: CountingBase,
     /// Each flush lasts until the next begins, so that records are applied during it.
     under_way: Option<State>,
     records: usize,
+    pub written_bytes: usize,
+}
+
+#[derive(Clone, Default)]
+struct CountingBase {
+    keys: MemoryBase,
+    reads: Arc<AtomicUsize>,
+}
+
+impl Base for CountingBase {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.reads.fetch_add(1, Relaxed);
+        self.keys.get(key)
+    }
+
+    fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {
+        self.reads.fetch_add(1, Relaxed);
+        self.keys.scan(prefix, from, &mut |key, value| {
+            self.reads.fetch_add(1, Relaxed);
+            visit(key, value)
+        })
+    }
 }
 
 impl Flushing {
@@ -23,11 +48,48 @@ impl Flushing {
             return;
         }
         if let Some(copy) = self.under_way.take() {
-            copy.flush(&mut |key, value| self.stored.set(key, value));
-            let base: Arc<dyn Base> = Arc::new(self.stored.clone());
-            assert!(State::open(&base).unwrap() == copy, "the store has another state");
-            place.handle_flushed(&copy, &base);
+            place.handle_flushed(&copy, &self.write(&copy));
         }
         self.under_way = place.state().current().cloned();
+    }
+
+    /// Flushes until nothing is left to flush, as a node does for an idle place.
+    pub fn flush_all(&mut self, place: &mut Place) {
+        self.under_way = None;
+        while place.state().unflushed_bytes() > 0 {
+            let copy = place.state().current().unwrap().clone();
+            place.handle_flushed(&copy, &self.write(&copy));
+        }
+    }
+
+    /// Flushes the state, and returns it as a node would have it after a restart.
+    pub fn reopen(&mut self, state: &State) -> State {
+        (self.under_way, self.records) = (None, 0);
+        State::open(&self.write(state)).unwrap()
+    }
+
+    fn write(&mut self, copy: &State) -> Arc<dyn Base> {
+        copy.flush(&mut |key, value| {
+            self.written_bytes += key.len() + value.map_or(0, <[u8]>::len);
+            self.stored.keys.set(key, value)
+        });
+        let (reads, base) = (self.reads(), Arc::new(self.stored.clone()) as Arc<dyn Base>);
+        assert!(State::open(&base).unwrap() == *copy, "the store has another state");
+        self.stored.reads.store(reads, Relaxed);
+        base
+    }
+
+    /// How many keys the place has asked for or been given.
+    pub fn reads(&self) -> usize {
+        self.stored.reads.load(Relaxed)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let mut bytes = 0;
+        self.stored.keys.scan(&[], &[], &mut |key, value| {
+            bytes += key.len() + value.len();
+            ControlFlow::Continue(())
+        });
+        bytes
     }
 }

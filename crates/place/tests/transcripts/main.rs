@@ -22,6 +22,7 @@ mod leftovers;
 mod messages;
 mod outcome_copies;
 mod output;
+mod parking;
 mod reads;
 mod reports;
 mod retirement;

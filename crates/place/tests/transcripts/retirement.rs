@@ -52,7 +52,7 @@ def main():
 }
 
 #[test]
-fn a_place_is_not_sealed_while_its_handover_is_too_large_to_send() {
+fn a_handover_may_be_larger_than_any_agent() {
     let mut world = World::new();
     let source = "
 def fail():
@@ -70,14 +70,9 @@ def main():
     let [first, .., last] = &outcome.failures[..] else { panic!() };
     assert_eq!([first, last].map(|report| report.failure.message.len()), [16_000, 80]);
 
-    let freeze = Command::Freeze { attempt: 1, successor: A, drops_tables: true };
-    let Reply::Occupancy(occupancy) = world.ask(HOME, freeze) else { panic!("it was frozen") };
-    assert!(occupancy.handover_bytes > Occupancy::HANDOVER_BYTES_MAX);
-    assert_eq!(world.ask(HOME, Command::Forget("batch".into())), Reply::Done);
-    let freeze = Command::Freeze { attempt: 2, successor: A, drops_tables: true };
-    world.ask(HOME, freeze.clone());
-    world.pass(5.0);
-    assert_eq!(world.ask(HOME, freeze), Reply::Done);
+    assert!(world.state(HOME).size_bytes() > 256 << 20);
+    world.retire(HOME, A);
+    assert!(world.finish() == outcome);
 }
 
 /// Both places have long been idle by then, so neither's last record says what time it is.
@@ -173,7 +168,6 @@ fn a_successor_knows_which_batches_an_earlier_loss_has_put_in_doubt() {
 }
 
 #[test]
-#[should_panic = "K3u"]
 fn a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down() {
     let mut world = World::new();
     launch(&mut world, A, "launch", "def main(_):\n    travel('b')\n    sleep(2)\n");
@@ -183,5 +177,5 @@ fn a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down() 
     let freeze = Command::Freeze { attempt: 1, successor: HOME, drops_tables: true };
     assert_eq!(world.ask(B, freeze), Reply::Rejected(Rejection::Busy));
     world.pass(30.0);
-    assert_eq!(world.ask(B, Command::CreateTable("more".into())), Reply::Done, "K3u");
+    assert_eq!(world.ask(B, Command::CreateTable("more".into())), Reply::Done);
 }

@@ -156,15 +156,41 @@ fn an_outcome_for_which_the_stand_in_has_no_room_is_not_reported_as_lost() {
     assert!(!is_lost, "a launch that ended is reported as lost");
 }
 
-/// This is an open bug, which the README lists among the known issues.
 #[test]
-#[should_panic = "a successor offers more room than its memory has"]
-fn a_successor_is_not_handed_more_than_its_memory_can_take() {
-    let mut world = World::new();
-    world.room = little_memory;
-    let room_bytes = occupancy(&mut world, B, Command::GetOccupancy).room_bytes;
-    assert!(
-        room_bytes < Occupancy::HANDOVER_BYTES_MAX,
-        "a successor offers more room than its memory has"
-    );
+fn a_handover_goes_in_small_parts_and_outlasts_the_leaders_at_both_ends() {
+    let mut world = with_results(&[1_100_000; 12]);
+    let before = outcomes(&mut world);
+    world.peak_uncommitted_bytes = 0;
+    let freeze = Command::Freeze { attempt: 1, successor: B, drops_tables: true };
+    for _ in 0..3 {
+        assert_eq!(world.ask(A, freeze.clone()), Reply::Rejected(Rejection::Busy));
+        for (from, to) in [(A, B), (B, A), (A, B)] {
+            let message = world.intercept(from, to);
+            world.deliver(&message);
+        }
+        [A, B].into_iter().for_each(|place| world.fail_over(place));
+    }
+    world.retire(A, B);
+    assert!(world.peak_uncommitted_bytes < 4 << 20);
+    assert!(outcomes(&mut world) == before);
+}
+
+#[test]
+fn a_handover_that_is_given_up_halfway_is_replaced_by_the_next() {
+    let mut world = with_results(&[20_000; 12]);
+    let before = outcomes(&mut world);
+    let freeze = |attempt| Command::Freeze { attempt, successor: B, drops_tables: true };
+    world.ask(A, freeze(1));
+    for _ in 0..2 {
+        let message = world.intercept(A, B);
+        world.deliver(&message);
+    }
+    let late_part = world.intercept(A, B);
+    world.ask(A, Command::Thaw { attempt: 1, successor_room_bytes: None });
+    world.ask(A, freeze(2));
+    world.deliver(&late_part);
+    world.pass(5.0);
+    assert_eq!(world.ask(A, freeze(2)), Reply::Done);
+    world.set_standing(A, Standing::Retired { successor: B });
+    assert!(outcomes(&mut world) == before);
 }

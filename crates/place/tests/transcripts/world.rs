@@ -30,7 +30,7 @@ pub struct World {
     places: Vec<Place>,
     /// Each applies its leader's records, and must come to the same state.
     followers: Vec<Place>,
-    stores: [crate::flushing::Flushing; 3],
+    pub stores: [crate::flushing::Flushing; 3],
     /// Whether long steps wait for `unpark`.
     pub parks_steps: bool,
     pub parked: Vec<Step>,
@@ -267,11 +267,20 @@ impl World {
 
     /// A new leader takes over, with the committed state alone, as it would read it from a disk.
     pub fn fail_over(&mut self, at: PlaceId) {
+        let [place, follower] = [&self.places, &self.followers].map(|all| &all[at.0 as usize]);
+        assert!(place.state() == follower.state(), "the replicas differ");
+        self.restart(at);
+    }
+
+    pub fn flush(&mut self, at: PlaceId) {
+        self.stores[at.0 as usize].flush_all(&mut self.places[at.0 as usize]);
+    }
+
+    /// Like `fail_over`, without reading the whole state.
+    pub fn restart(&mut self, at: PlaceId) {
         self.counter += 1;
         let place = &mut self.places[at.0 as usize];
-        assert!(place.state() == self.followers[at.0 as usize].state(), "the replicas differ");
-        *place = Place::new(State::decode(&place.state().encode()).unwrap());
-        self.stores[at.0 as usize] = Default::default();
+        *place = Place::new(self.stores[at.0 as usize].reopen(place.state().current().unwrap()));
         place.lead(self.around.context(at), [self.counter as u8; 32], None);
     }
 
@@ -370,6 +379,7 @@ impl World {
             }
             replicas[at.0 as usize] = replica;
         }
+        self.stores[at.0 as usize] = Default::default();
         self.fail_over(at);
         self.work(at);
     }

@@ -22,7 +22,6 @@ pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> 
     let map = call.edit_map(Edit::Nothing).await?;
     if map.standing(place) == Some(Standing::Open) {
         let occupancy = occupancy(&call, place, Command::GetOccupancy).await?;
-        check_handover(&name, &occupancy, "it stays open")?;
         let rows = occupancy.rows;
         if rows > 0 && !request.drop_tables && !request.save_tables {
             let message = format!("the tables of {name} hold rows ({rows}), so it stays open");
@@ -52,7 +51,6 @@ async fn progress(
     }
     // The coordinator closes it too, but may be busy with another place's handover.
     let occupancy = occupancy(call, place, Command::Close).await?;
-    check_handover(directory.name(place), &occupancy, "it refuses arrivals, but cannot end yet")?;
     let drops_tables = map.places[place.0 as usize].drops_tables;
     if occupancy.allows_freezing(drops_tables)
         && let Ok(successor) = map.successor_for(place)
@@ -92,18 +90,6 @@ async fn save(call: &Call, place: PlaceId, saved: Option<&str>) -> Result<Retire
         Err(problem) if problem.code == Code::PlaceRetired => Ok(Retirement::Releasing),
         Err(problem) => Err(problem),
     }
-}
-
-fn check_handover(name: &str, occupancy: &Occupancy, consequence: &str) -> Result<(), Problem> {
-    if !occupancy.is_handover_too_large() {
-        return Ok(());
-    }
-    let [held, most] = [occupancy.handover_bytes, Occupancy::HANDOVER_BYTES_MAX]
-        .map(|bytes| bytes.div_ceil(1 << 20));
-    let message = format!(
-        "{name} holds {held} MiB of results and messages and can hand over {most}, so {consequence}"
-    );
-    Err(Problem::new(Code::HoldsResults, message))
 }
 
 fn check_room(name: &str, occupancy: &Occupancy, successor: &str) -> Result<(), Problem> {

@@ -80,7 +80,7 @@ impl Scheduler {
     pub fn new(committed: &State, seed: [u8; 32]) -> Scheduler {
         let runnable = committed
             .residents
-            .iter()
+            .active()
             .filter(|(_, resident)| matches!(resident.wait, Wait::Over(_)));
         Scheduler {
             tenure: u64::from_le_bytes(*seed.first_chunk().expect("a seed is 32 bytes")),

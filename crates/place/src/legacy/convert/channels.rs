@@ -8,6 +8,7 @@ use crate::agent::post::{Address, Awaited, End, Post, Posts};
 use crate::command::ClosedBatches;
 use crate::common::by_place::ByPlace;
 use crate::common::ledger::Ledger;
+use crate::handoff::handover::HandoverPart;
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::home::inbound::{Inbound, Verdict, Window};
 use crate::ids::Stamp;
@@ -20,7 +21,7 @@ impl Convert for v10::state::outbox::Outbox {
     fn convert(self) -> Outbox {
         let mut outbox = Outbox {
             next: self.next,
-            items: BTreeMap::new(),
+            items: Default::default(),
             backlog_bytes: BTreeMap::new(),
             bytes: Ledger::default(),
         };
@@ -86,8 +87,8 @@ impl Convert for v10::letter::HandoverState {
     fn convert(self) -> HandoverState {
         HandoverState {
             attempt: self.attempt,
-            homes: self.homes.convert(),
-            alarms: self.alarms.convert(),
+            homes: super::homes::with_timeouts(self.homes.convert(), &self.alarms),
+            first_part: HandoverPart { attempt: self.attempt, ..HandoverPart::default() },
             clock: self.clock,
             cancellations: self.cancellations.convert(),
             batches: self.batches,

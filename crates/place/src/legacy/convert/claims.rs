@@ -84,7 +84,7 @@ impl Convert for v10::home::claims::Claims {
         let mut claims = Claims::default();
         for (batch, of_batch) in self.0 {
             for (id, claim) in of_batch.0 {
-                claims.set(&LaunchKey { batch: batch.clone(), id }, claim.convert());
+                claims.add(&LaunchKey { batch: batch.clone(), id }, claim.convert());
             }
         }
         claims
@@ -133,7 +133,7 @@ impl Convert for v10::state::queue::Queue {
         for Queued { launch, .. } in waiting.values() {
             bytes.add(launch.terms.launch.owner(), launch.arguments.len());
         }
-        Queue { waiting, accepted: self.accepted, bytes }
+        Queue { waiting: waiting.into(), accepted: self.accepted, bytes }
     }
 }
 

@@ -1,18 +1,19 @@
 //! The agents that are at a place, and what they wait for.
 
 use super::Convert;
-use crate::agent::resident::{Alarm, Backoff, Boundary, Form, Refusals, Resident, Wait, Wakeup};
+use crate::agent::resident::{Backoff, Boundary, Form, Refusals, Resident, Wait, Wakeup};
 use crate::common::version::Options;
 use crate::legacy::v10;
-use crate::state::residents::{Residents, Totals};
+use crate::state::residents::Residents;
 
 impl Convert for v10::state::residents::Residents {
     type New = Residents;
 
     fn convert(self) -> Residents {
-        let (all, mut totals) = (self.all.convert(), Totals::default());
-        all.values().for_each(|resident| totals.count(resident, true));
-        Residents { all, next_id: self.next_id, first_elidable: self.first_elidable, totals }
+        let (next_id, first_elidable) = (self.next_id, self.first_elidable);
+        let mut residents = Residents { next_id, first_elidable, ..Residents::default() };
+        self.all.into_iter().for_each(|(id, resident)| residents.insert(id, resident.convert()));
+        residents
     }
 }
 
@@ -117,17 +118,6 @@ impl Convert for v10::agent::resident::Backoff {
             Self::None => Backoff::None,
             Self::Once { calls } => Backoff::Once { calls },
             Self::Again { calls } => Backoff::Again { calls },
-        }
-    }
-}
-
-impl Convert for v10::agent::resident::Alarm {
-    type New = Alarm;
-
-    fn convert(self) -> Alarm {
-        match self {
-            Self::Sleep(it) => Alarm::Sleep(it),
-            Self::Receive { home, launch, agent } => Alarm::Receive { home, launch, agent },
         }
     }
 }

@@ -29,10 +29,14 @@ impl Convert for v10::state::State {
             appointments: Default::default(),
             tables: self.tables.convert(),
             residents: self.residents.convert(),
-            alarms: self.alarms.convert(),
+            alarms: Default::default(),
+            sweeps: Default::default(),
             outbox: self.outbox.convert(),
-            homes: self.homes.convert(),
+            homes: super::homes::with_timeouts(self.homes.convert(), &self.alarms),
             handovers: self.handovers.convert(),
+            partial_handovers: Default::default(),
+            last_home_number: 0,
+            storage: Default::default(),
             queue: self.queue.convert(),
             witness: self.witness.convert(),
             cancellations: self.cancellations.convert(),
@@ -51,6 +55,15 @@ impl Convert for v10::state::State {
             backup: Default::default(),
             options: Options,
         };
+        for (due, alarm) in self.alarms {
+            if let v10::agent::resident::Alarm::Sleep(id) = alarm {
+                state.alarms.set((due, id));
+            }
+        }
+        let handed_over = state.handovers.values_mut().flat_map(|it| it.homes.values_mut());
+        for (home, number) in state.homes.values_mut().chain(handed_over).zip(0..) {
+            (home.number, state.last_home_number) = (number, number);
+        }
         let cancelled = state.cancellations.cancelled_batches.iter();
         for batch in cancelled.filter(|it| !state.forgotten.contains(it)) {
             state.closed_bytes.add(owner_of(batch), name_bytes(batch));

@@ -1,0 +1,104 @@
+//! What a flush needs from each typed collection, and how their keys and values become bytes.
+
+use std::any::Any;
+use std::iter::Sum;
+use std::ops::{AddAssign, SubAssign};
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::base::{Base, Setter};
+use super::keys::Prefix;
+use crate::common::encoding::{self, FORMAT_VERSION, Malformed};
+
+/// A part of a state that has keys of its own.
+pub trait Collection: Any {
+    /// Gives the changes that make the base equal to it.
+    fn flush(&self, prefix: Prefix, set: &mut Setter<'_>);
+
+    /// That of the values which a flush would take out of memory.
+    fn weight(&self) -> Weight;
+
+    /// Leaves only what a header holds of it.
+    fn detach(&mut self);
+
+    /// Makes a detached collection the one that was flushed to this base.
+    fn open(&mut self, prefix: Prefix, base: &Arc<dyn Base>) -> Result<(), Malformed>;
+
+    /// Moves onto the base that the flush of `copy` has made.
+    fn rebase(&mut self, prefix: Prefix, copy: &dyn Any, base: &Arc<dyn Base>);
+}
+
+/// Its encoding must sort as it does, which holds for a derived `Ord`.
+pub trait Key: Ord + Clone + std::hash::Hash + Serialize + DeserializeOwned + 'static {}
+
+impl<K: Ord + Clone + std::hash::Hash + Serialize + DeserializeOwned + 'static> Key for K {}
+
+/// What some values take in memory, and how much of that makes a flush due.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Weight {
+    pub memory_bytes: u64,
+    pub unflushed_bytes: u64,
+}
+
+impl AddAssign for Weight {
+    fn add_assign(&mut self, other: Weight) {
+        self.memory_bytes += other.memory_bytes;
+        self.unflushed_bytes += other.unflushed_bytes;
+    }
+}
+
+impl SubAssign for Weight {
+    fn sub_assign(&mut self, other: Weight) {
+        self.memory_bytes -= other.memory_bytes;
+        self.unflushed_bytes -= other.unflushed_bytes;
+    }
+}
+
+impl Sum for Weight {
+    fn sum<I: Iterator<Item = Weight>>(all: I) -> Weight {
+        let mut sum = Weight::default();
+        all.for_each(|each| sum += each);
+        sum
+    }
+}
+
+/// The stored form of a key, or of the first fields of some keys.
+pub fn encode_key(prefix: &[u8], key: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(64);
+    bytes.extend(prefix);
+    key.serialize(&mut memcomparable::Serializer::new(&mut bytes)).expect("keys are plain data");
+    bytes
+}
+
+pub fn decode_key<K: Key>(stored: &[u8]) -> Result<K, Malformed> {
+    memcomparable::from_slice(stored.get(size_of::<Prefix>()..).unwrap_or_default())
+        .map_err(|error| Malformed(error.to_string()))
+}
+
+pub fn encode_value(value: &impl Serialize, size_hint: usize) -> Vec<u8> {
+    encoding::encode(FORMAT_VERSION, value, size_hint)
+}
+
+pub fn decode_value<V: DeserializeOwned>(stored: &[u8]) -> Result<V, Malformed> {
+    encoding::decode(FORMAT_VERSION, stored)
+}
+
+/// Defines two methods that list some fields as trait objects, one of them for changing the fields.
+macro_rules! listed {
+    ($name:ident, $name_mut:ident, $object:ty: $($kind:ident => $($field:ident).+,)+) => {
+        #[inline]
+        pub(crate) fn $name(&self) -> impl Iterator<Item = ($crate::store::keys::Kind, &$object)> {
+            [$(($crate::store::keys::Kind::$kind, &self.$($field).+ as &$object)),+].into_iter()
+        }
+
+        pub(crate) fn $name_mut(
+            &mut self,
+        ) -> impl Iterator<Item = ($crate::store::keys::Kind, &mut $object)> {
+            [$(($crate::store::keys::Kind::$kind, &mut self.$($field).+ as &mut $object)),+].into_iter()
+        }
+    };
+}
+
+pub(crate) use listed;

@@ -1,0 +1,95 @@
+//! Writing a map's overlay to the base, and then dropping it.
+//!
+//! The map goes on changing during a flush, and a leader has two of it. So what has been flushed is found by comparison
+//! with the copy that was.
+
+use std::any::Any;
+use std::sync::Arc;
+
+use super::beneath::{Beneath, Rest};
+use super::{ENTRY_BYTES, Entry, Map, Value, dropped};
+use crate::common::encoding::Malformed;
+use crate::store::base::{Base, Setter};
+use crate::store::collection::{Collection, Key, Weight, encode_key, encode_value};
+use crate::store::keys::Prefix;
+
+impl<K: Key, V: Value> Collection for Map<K, V> {
+    fn flush(&self, prefix: Prefix, set: &mut Setter<'_>) {
+        if let Some(beneath) = &self.beneath {
+            assert_eq!(beneath.prefix, prefix, "a map has moved to other keys");
+            dropped::flush(&self.dropped, prefix, &*beneath.base, set);
+            beneath.removed.keys().for_each(|key| set(&encode_key(&prefix, key), None));
+        }
+        for (key, Entry { value, .. }) in &self.changed {
+            set(&encode_key(&prefix, key), Some(&encode_value(value, value.memory_bytes())));
+        }
+    }
+
+    #[inline]
+    fn weight(&self) -> Weight {
+        let mut weight = self.weight;
+        self.beneath.iter().for_each(|it| weight += it.weight());
+        weight.unflushed_bytes += (self.dropped.len() * ENTRY_BYTES) as u64;
+        weight
+    }
+
+    fn detach(&mut self) {
+        *self = Map::default();
+    }
+
+    fn open(&mut self, prefix: Prefix, base: &Arc<dyn Base>) -> Result<(), Malformed> {
+        self.beneath = Some(Beneath::new(prefix, base));
+        self.dropped = dropped::open(prefix, &**base);
+        Ok(())
+    }
+
+    fn rebase(&mut self, prefix: Prefix, copy: &dyn Any, base: &Arc<dyn Base>) {
+        let copy: &Self = copy.downcast_ref().expect("a kind of key has one type");
+        self.dropped.retain(|own| copy.dropped.iter().all(|it| it.head != own.head));
+        let Some(mut beneath) = copy.beneath_after_flush(prefix, base) else { return };
+        if !copy.dropped.is_empty() {
+            self.dropped.extend(dropped::open(prefix, &**base));
+        }
+        let was_deleted = |key: &K| copy.beneath.iter().any(|it| it.removed.contains_key(key));
+        let removed = self.beneath.take().map(|it| it.removed).unwrap_or_default();
+        beneath.removed.extend(removed.into_iter().filter(|(key, _)| !was_deleted(key)));
+        // These were removed during the flush, when the base may not have had them yet.
+        let gone = copy.changed.iter().filter(|(key, _)| !self.changed.contains_key(*key));
+        beneath.removed.extend(gone.map(|(key, it)| (key.clone(), it.value.memory_bytes())));
+        (self.beneath, self.weight) = (Some(beneath), Default::default());
+        for (key, Entry { value, stored_bytes }) in &std::mem::take(&mut self.changed) {
+            let stored_bytes = match copy.changed.get(key) {
+                Some(flushed) if flushed.value.is_same(value) => continue,
+                Some(flushed) => Some(flushed.value.memory_bytes()),
+                None => stored_bytes.filter(|_| !was_deleted(key)),
+            };
+            self.put(key.clone(), Entry { value: value.clone(), stored_bytes });
+        }
+    }
+}
+
+impl<K: Key, V: Value> Map<K, V> {
+    /// `None` if the base has nothing of the map.
+    fn beneath_after_flush(
+        &self,
+        prefix: Prefix,
+        base: &Arc<dyn Base>,
+    ) -> Option<Box<Beneath<K, V>>> {
+        let [least, greatest] =
+            [self.changed.get_min(), self.changed.get_max()].map(|it| Some(it?.0.clone()));
+        let start = least.map_or(Rest::None, |key| Rest::From(Some(key)));
+        let (start, greatest) = match &self.beneath {
+            None => (start, Some(greatest?)),
+            Some(old) => {
+                let is_known = old.greatest.is_some();
+                (
+                    start.min(old.front.start()),
+                    greatest.max(old.greatest.clone()).filter(|_| is_known),
+                )
+            }
+        };
+        let mut beneath = Beneath::new(prefix, base);
+        (beneath.front.rest, beneath.greatest) = (start, greatest);
+        Some(beneath)
+    }
+}

@@ -1,0 +1,208 @@
+//! A typed, ordered map of any size: an *overlay* of decoded changes above the base.
+//!
+//! A copy is cheap. Values are encoded only at a flush, so one that comes and goes between two flushes never reaches
+//! the base. A read of the base takes microseconds even if it finds nothing, so the map remembers the greatest key that
+//! it has flushed, and its callers say when they know that a key is new.
+//!
+//! A *group* is the keys with one first field. It can be dropped at once, however large it is (`dropped.rs`).
+
+mod beneath;
+mod dropped;
+mod flush;
+#[cfg(test)]
+mod tests;
+mod whole;
+
+use std::borrow::Cow;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::beneath::Beneath;
+use self::dropped::Dropped;
+pub use self::whole::{Page, Paged};
+use super::collection::{Key, Weight, encode_key};
+
+/// What an entry of the overlay takes besides its value's contents.
+const ENTRY_BYTES: usize = 128;
+/// Reading or changing a large value of the base counts for only this much, and for its growth. Otherwise a value that
+/// is in constant use would make a flush due as soon as one had ended.
+const TOUCH_BYTES_MAX: usize = 256 << 10;
+
+pub trait Value: Clone + PartialEq + Serialize + DeserializeOwned + 'static {
+    /// About how much memory it takes.
+    fn memory_bytes(&self) -> usize;
+
+    fn is_same(&self, other: &Self) -> bool {
+        self == other
+    }
+}
+
+impl<V: Value> Value for Arc<V> {
+    fn memory_bytes(&self) -> usize {
+        V::memory_bytes(self)
+    }
+
+    fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(self, other) || self == other
+    }
+}
+
+impl Value for () {
+    fn memory_bytes(&self) -> usize {
+        0
+    }
+}
+
+#[derive(Clone)]
+pub struct Map<K: Key, V: Value> {
+    changed: OrdMap<K, Entry<V>>,
+    /// That of `changed`.
+    weight: Weight,
+    /// `None` while nothing of the map has been flushed.
+    beneath: Option<Box<Beneath<K, V>>>,
+    dropped: Vec<Dropped>,
+}
+
+#[derive(Clone)]
+struct Entry<V> {
+    value: V,
+    /// The size of the value that it hides in the base, if there is one.
+    stored_bytes: Option<usize>,
+}
+
+fn weigh(bytes: usize, stored_bytes: Option<usize>) -> Weight {
+    let excused = stored_bytes.unwrap_or(0).saturating_sub(TOUCH_BYTES_MAX);
+    Weight {
+        memory_bytes: (ENTRY_BYTES + bytes) as u64,
+        unflushed_bytes: (ENTRY_BYTES + bytes.saturating_sub(excused)) as u64,
+    }
+}
+
+impl<V: Value> Entry<V> {
+    fn weight(&self) -> Weight {
+        weigh(self.value.memory_bytes(), self.stored_bytes)
+    }
+}
+
+impl<K: Key, V: Value> Default for Map<K, V> {
+    fn default() -> Self {
+        Map { changed: OrdMap::new(), weight: Weight::default(), beneath: None, dropped: vec![] }
+    }
+}
+
+impl<K: Key, V: Value> Map<K, V> {
+    /// A value from the base stays in memory until the next flush.
+    pub fn get(&self, key: &K) -> Option<&V> {
+        let changed = self.changed.get(key).map(|entry| &entry.value);
+        changed.or_else(|| self.beneath.as_ref()?.get(key))
+    }
+
+    /// Whether the key has been given a value since the last flush. Use it only to choose the quicker way to read.
+    pub fn is_fresh(&self, key: &K) -> bool {
+        self.changed.contains_key(key)
+    }
+
+    /// The keys that have been given values since the last flush.
+    pub fn fresh_keys(&self) -> impl Iterator<Item = &K> {
+        self.changed.keys()
+    }
+
+    /// The key must not be in the map.
+    pub fn insert_new(&mut self, key: K, value: V) {
+        let stored_bytes = self.beneath.as_mut().and_then(|it| it.removed.remove(&key));
+        self.put(key, Entry { value, stored_bytes });
+    }
+
+    fn put(&mut self, key: K, entry: Entry<V>) {
+        self.weight += entry.weight();
+        assert!(self.changed.insert(key, entry).is_none(), "a new key is in the map already");
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let Entry { value, stored_bytes } = match self.changed.remove(key) {
+            Some(entry) => {
+                self.weight -= entry.weight();
+                entry
+            }
+            None => self.beneath.as_mut()?.take(key)?,
+        };
+        if let Some((beneath, stored_bytes)) = self.beneath.as_mut().zip(stored_bytes) {
+            beneath.removed.insert(key.clone(), stored_bytes);
+        }
+        Some(value)
+    }
+
+    /// Changes a value, if there is one.
+    pub fn update<T>(&mut self, key: &K, change: impl FnOnce(&mut V) -> T) -> Option<T> {
+        if !self.changed.contains_key(key) {
+            let entry = self.beneath.as_mut()?.take(key)?;
+            self.put(key.clone(), entry);
+        }
+        let entry = self.changed.get_mut(key)?;
+        self.weight -= entry.weight();
+        let result = change(&mut entry.value);
+        self.weight += entry.weight();
+        Some(result)
+    }
+
+    /// The entries in order, from this key on. They do not stay in memory.
+    pub fn starting_at(&self, from: Option<K>) -> impl Iterator<Item = (K, Cow<'_, V>)> {
+        self.scan(&(), from, |_| true)
+    }
+
+    /// The same for the keys whose first fields are `head`, which `has_head` must recognise.
+    pub fn scan<'a, H: Serialize, F: Fn(&K) -> bool>(
+        &'a self,
+        head: &H,
+        from: Option<K>,
+        has_head: F,
+    ) -> impl Iterator<Item = (K, Cow<'a, V>)> + use<'a, K, V, H, F> {
+        let stored = self.beneath.as_ref().map(|it| it.scan(head, from.as_ref(), &self.dropped));
+        let is_shown = |key: &K| {
+            !self.changed.contains_key(key) && self.beneath.iter().all(|it| it.may_have(key))
+        };
+        let mut stored = stored.into_iter().flatten().filter(move |it| is_shown(&it.0)).peekable();
+        let later = (from.map_or(Bound::Unbounded, Bound::Included), Bound::Unbounded);
+        let mut changed = self.changed.range(later).take_while(move |it| has_head(it.0)).peekable();
+        std::iter::from_fn(move || {
+            match stored.next_if(|(key, _)| changed.peek().is_none_or(|other| key < other.0)) {
+                Some((key, value)) => Some((key, Cow::Owned(beneath::read(&value)))),
+                None => changed.next().map(|(key, it)| (key.clone(), Cow::Borrowed(&it.value))),
+            }
+        })
+    }
+
+    /// Unlike a scan, this passes over each deleted key only once, so the map can serve as a queue.
+    pub fn first_key(&mut self) -> Option<K> {
+        let stored = self.beneath.as_mut().and_then(|it| it.first_key(&self.dropped));
+        stored.into_iter().chain(self.changed.get_min().map(|(key, _)| key)).min().cloned()
+    }
+
+    /// Tells a map that has just been opened that none of its keys is greater than this.
+    pub fn set_greatest_key(&mut self, key: K) {
+        self.beneath.iter_mut().for_each(|it| it.greatest = Some(key.clone()));
+    }
+}
+
+impl<K: Key + Default, V: Value> Map<(u64, K), V> {
+    /// The entries of one group in order, from this key on.
+    pub fn group(&self, group: u64, from: K) -> impl Iterator<Item = (K, Cow<'_, V>)> {
+        let entries = self.scan(&group, Some((group, from)), move |key| key.0 == group);
+        entries.map(|((_, key), value)| (key, value))
+    }
+
+    /// Drops a group of about `count` keys. Its number must never be used again, even to read.
+    pub fn drop_group(&mut self, group: u64, count: u64) {
+        let keys = self.changed.range((group, K::default())..(group + 1, K::default()));
+        for key in Vec::from_iter(keys.map(|(key, _)| key.clone())) {
+            self.remove(&key);
+        }
+        if count > 0 {
+            self.dropped.push(Dropped::new(encode_key(&[], &group), count));
+        }
+    }
+}
