@@ -30,11 +30,6 @@ pub trait Collection: Any {
     fn rebase(&mut self, prefix: Prefix, copy: &dyn Any, base: &Arc<dyn Base>);
 }
 
-/// Its encoding must sort as it does, which holds for a derived `Ord`.
-pub trait Key: Ord + Clone + std::hash::Hash + Serialize + DeserializeOwned + 'static {}
-
-impl<K: Ord + Clone + std::hash::Hash + Serialize + DeserializeOwned + 'static> Key for K {}
-
 /// What some values take in memory, and how much of that makes a flush due.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Weight {
@@ -64,18 +59,7 @@ impl Sum for Weight {
     }
 }
 
-/// The stored form of a key, or of the first fields of some keys.
-pub fn encode_key(prefix: &[u8], key: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(64);
-    bytes.extend(prefix);
-    key.serialize(&mut memcomparable::Serializer::new(&mut bytes)).expect("keys are plain data");
-    bytes
-}
 
-pub fn decode_key<K: Key>(stored: &[u8]) -> Result<K, Malformed> {
-    memcomparable::from_slice(stored.get(size_of::<Prefix>()..).unwrap_or_default())
-        .map_err(|error| Malformed(error.to_string()))
-}
 
 pub fn encode_value(value: &impl Serialize, size_hint: usize) -> Vec<u8> {
     encoding::encode(FORMAT_VERSION, value, size_hint)

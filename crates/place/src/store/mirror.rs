@@ -11,9 +11,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::base::{Base, Setter};
-use super::collection::{
-    Collection, Key, Weight, decode_key, decode_value, encode_key, encode_value,
-};
+use super::collection::{Collection, Weight, decode_value, encode_value};
+use super::key::{Key, decode_key, encode_key};
 use super::keys::Prefix;
 use crate::common::encoding::Malformed;
 

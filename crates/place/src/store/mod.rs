@@ -17,6 +17,7 @@ pub mod clauses;
 pub mod collection;
 pub mod compressed;
 pub mod footprint;
+pub mod key;
 pub mod keys;
 pub mod map;
 pub mod mirror;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use waypoint_place::{
-    Command, Era, Limits, LossRecoveryOrder, Occupancy, Phase, Rejection, Reply, Standing,
+    Command, Era, Limits, LossRecoveryOrder, Phase, Rejection, Reply, Standing,
 };
 
 use crate::launches::launch;

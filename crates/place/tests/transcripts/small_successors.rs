@@ -7,7 +7,6 @@ use waypoint_place::{
 };
 
 use crate::launches::{launch, lose_with, salvage};
-use crate::room::little_memory;
 use crate::world::{A, B, World};
 
 fn free_disk<const MIB: u64>(_: PlaceId, _: u64) -> Room {

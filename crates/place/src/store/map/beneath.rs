@@ -7,13 +7,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use elsa::sync::FrozenMap;
 use imbl::OrdMap;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::dropped::Dropped;
 use super::{ENTRY_BYTES, Entry, Value, weigh};
 use crate::store::base::Base;
-use crate::store::collection::{Key, Weight, decode_key, decode_value, encode_key};
+use crate::store::collection::{Weight, decode_value};
+use crate::store::key::{Key, decode_key, encode_key};
 use crate::store::keys::Prefix;
 
 /// A scan first reads one entry, since that is often all that is wanted, and then ever more, up to these.
@@ -126,7 +126,7 @@ impl<K: Key, V: Value> Beneath<K, V> {
     }
 
     /// The base's entries whose keys begin with `head`, removed ones included, with their values still encoded.
-    pub fn scan<'a, H: Serialize>(
+    pub fn scan<'a, H: Key>(
         &'a self,
         head: &H,
         from: Option<&K>,
@@ -175,6 +175,11 @@ impl<K: Key, V: Value> Beneath<K, V> {
 }
 
 impl<K: Clone> Front<K> {
+    /// Has the keys read again.
+    pub fn rewind(&mut self) {
+        *self = Front { keys: VecDeque::new(), rest: self.start() };
+    }
+
     pub fn start(&self) -> Rest<K> {
         self.keys.front().map_or_else(|| self.rest.clone(), |key| Rest::From(Some(key.clone())))
     }

@@ -10,7 +10,8 @@ use super::beneath::{Beneath, Rest};
 use super::{ENTRY_BYTES, Entry, Map, Value, dropped};
 use crate::common::encoding::Malformed;
 use crate::store::base::{Base, Setter};
-use crate::store::collection::{Collection, Key, Weight, encode_key, encode_value};
+use crate::store::collection::{Collection, Weight, encode_value};
+use crate::store::key::{Key, encode_key};
 use crate::store::keys::Prefix;
 
 impl<K: Key, V: Value> Collection for Map<K, V> {

@@ -24,7 +24,8 @@ use serde::de::DeserializeOwned;
 use self::beneath::Beneath;
 use self::dropped::Dropped;
 pub use self::whole::{Page, Paged};
-use super::collection::{Key, Weight, encode_key};
+use super::collection::{Weight};
+use super::key::{Key, encode_key};
 
 /// What an entry of the overlay takes besides its value's contents.
 const ENTRY_BYTES: usize = 128;
@@ -155,7 +156,7 @@ impl<K: Key, V: Value> Map<K, V> {
     }
 
     /// The same for the keys whose first fields are `head`, which `has_head` must recognise.
-    pub fn scan<'a, H: Serialize, F: Fn(&K) -> bool>(
+    pub fn scan<'a, H: Key, F: Fn(&K) -> bool>(
         &'a self,
         head: &H,
         from: Option<K>,
@@ -201,6 +202,7 @@ impl<K: Key + Default, V: Value> Map<(u64, K), V> {
         for key in Vec::from_iter(keys.map(|(key, _)| key.clone())) {
             self.remove(&key);
         }
+        self.beneath.iter_mut().for_each(|it| it.front.rewind());
         if count > 0 {
             self.dropped.push(Dropped::new(encode_key(&[], &group), count));
         }

@@ -3,13 +3,14 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::*;
+use crate::ids::Name;
 use crate::store::base::{Base, MemoryBase, Visitor};
-use crate::store::collection::Collection;
+use crate::store::collection::{Collection};
 use crate::store::keys::Prefix;
 
 const PREFIX: Prefix = [40, 0, 0, 0, 1];
 
-type Texts = Map<(u64, String), String>;
+type Texts = Map<(u64, Name), String>;
 
 impl Value for String {
     fn memory_bytes(&self) -> usize {
@@ -58,8 +59,8 @@ impl Store {
     }
 }
 
-fn key(number: u64) -> (u64, String) {
-    (0, format!("{number:05}"))
+fn key(number: u64) -> (u64, Name) {
+    (0, format!("{number:05}").into())
 }
 
 fn flushed(count: u64) -> (Texts, Store) {
@@ -84,7 +85,7 @@ fn it_agrees_with_a_tree_through_flushes_that_overlap_changes_or_fail_and_throug
                 match random.u8(..100) {
                     0 => {
                         let count =
-                            tree.extract_if(..(first_group + 1, String::new()), |_, _| true);
+                            tree.extract_if(..(first_group + 1, Name::default()), |_, _| true);
                         map.drop_group(first_group, count.count() as u64);
                         first_group += 1;
                         continue;
@@ -103,7 +104,7 @@ fn it_agrees_with_a_tree_through_flushes_that_overlap_changes_or_fail_and_throug
                         }
                     }
                 }
-                let later = tree.range(key.clone()..(group + 1, String::new()));
+                let later = tree.range(key.clone()..(group + 1, Name::default()));
                 let later = later.map(|(key, value)| (key.1.clone(), Cow::Borrowed(value)));
                 assert!(map.group(group, key.1).eq(later));
             }

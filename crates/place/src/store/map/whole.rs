@@ -8,7 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::dropped::Dropped;
 use super::{ENTRY_BYTES, Map, Value};
 use crate::common::encoding::Malformed;
-use crate::store::collection::{Collection, Key, decode_value, encode_value};
+use crate::store::collection::{Collection, decode_value, encode_value};
+use crate::store::key::{Key};
 
 /// Some consecutive entries of a map. Every replica cuts them at the same keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
