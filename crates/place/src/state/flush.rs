@@ -90,8 +90,10 @@ impl State {
     /// The state that was last flushed to this base. Only the header and the work under way are read.
     pub fn open(base: &Arc<dyn Base>) -> Result<State, Malformed> {
         let missing = || Malformed("they have no header".to_owned());
-        let (mut state, totals, dropped): (State, _, Vec<u32>) =
-            encoding::decode(FORMAT_VERSION, &base.get(keys::HEADER).ok_or_else(missing)?)?;
+        let (mut state, totals, dropped): (State, _, Vec<u32>) = encoding::decode(
+            FORMAT_VERSION,
+            &crate::store::header::read(&**base).ok_or_else(missing)?,
+        )?;
         state.tables = Tables::flushed(totals, base);
         let home = |number| Home { number, ..Home::default() };
         state.storage.dropped_homes.extend(dropped.into_iter().map(home));

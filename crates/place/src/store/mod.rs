@@ -18,6 +18,7 @@ pub mod collection;
 pub mod compressed;
 pub mod footprint;
 pub mod key;
+pub mod header;
 pub mod keys;
 pub mod map;
 pub mod mirror;

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use serde_json::json;
-use waypoint_place::{
-    Command, Era, Limits, LossRecoveryOrder, Phase, Rejection, Reply, Standing,
-};
+use waypoint_place::{Command, Era, Limits, LossRecoveryOrder, Phase, Rejection, Reply, Standing};
 
 use crate::launches::launch;
 use crate::world::{A, B, HOME, World, failures, result, the_launch};

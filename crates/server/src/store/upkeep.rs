@@ -1,0 +1,155 @@
+//! What the store needs apart from flushes and compactions.
+//!
+//! - A *purge* rewrites every file that has garbage. Compactions go by how much has been written, and so would
+//!   never give back the space of a large row that a small deletion has freed.
+//! - A *reserve* file holds the room for that. Otherwise a disk that others have filled could not be emptied.
+//! - A *scrub* reads and checks the files in turn, so that damage is repaired before another replica has some too.
+
+use std::fs::{self, File};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use rustix::fs::{FallocateFlags, fallocate};
+
+use super::DiskStore;
+
+/// How often to look again whether readers have let go of old files.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// One file is scrubbed in this time. A store that has had no flush for as long is idle.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+/// Unless the disk is tight, a purge is followed by a pause of this many times its length.
+const PAUSE_PER_PURGE: u32 = 4;
+const GARBAGE_BYTES_MIN: u64 = 1 << 20;
+
+const RESERVE_FILE: &str = "reserve";
+/// The reserve is made only if it leaves this much free, which is more than the log asks for.
+const UNRESERVED_BYTES_MIN: u64 = 64 << 20;
+
+/// A flush has ended, or has found no room.
+pub struct News {
+    /// The size of the node's states.
+    pub live_bytes: u64,
+    pub has_forgotten: bool,
+}
+
+pub struct Upkeep {
+    store: DiskStore,
+    live_bytes: u64,
+    /// The most that was live since the last purge.
+    peak_live_bytes: u64,
+    /// The size of the store after the last purge.
+    purged_bytes: u64,
+    /// Whether something has been freed, which is worth a purge once the store is idle.
+    has_garbage: bool,
+    flushed_at: Instant,
+    next_purge: Instant,
+    next_scrub: Instant,
+    scrub_position: u64,
+}
+
+impl Upkeep {
+    pub fn new(store: DiskStore) -> Upkeep {
+        let now = Instant::now();
+        Upkeep {
+            store,
+            live_bytes: 0,
+            peak_live_bytes: 0,
+            purged_bytes: 0,
+            has_garbage: false,
+            flushed_at: now,
+            next_purge: now,
+            next_scrub: now + SCRUB_INTERVAL,
+            scrub_position: 0,
+        }
+    }
+
+    /// Returns when the channel is closed.
+    pub fn run(mut self, news: &Receiver<News>) {
+        loop {
+            let pause = if self.store.note_change() { RECHECK_INTERVAL } else { SCRUB_INTERVAL };
+            match news.recv_timeout(pause) {
+                Ok(first) => {
+                    [first].into_iter().chain(news.try_iter()).for_each(|it| self.hear(it));
+                    if self.needs_purge() {
+                        self.purge();
+                    }
+                    self.keep_reserve();
+                }
+                Err(RecvTimeoutError::Timeout) => {
+                    let is_idle = self.flushed_at.elapsed() >= SCRUB_INTERVAL;
+                    if is_idle && std::mem::take(&mut self.has_garbage) {
+                        self.purge();
+                        self.keep_reserve();
+                    }
+                }
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if self.next_scrub <= Instant::now() {
+                self.scrub();
+            }
+        }
+    }
+
+    fn hear(&mut self, News { live_bytes, has_forgotten }: News) {
+        (self.live_bytes, self.flushed_at) = (live_bytes, Instant::now());
+        self.peak_live_bytes = self.peak_live_bytes.max(live_bytes);
+        self.has_garbage |= has_forgotten || self.has_shrunk_by(16) || self.is_mostly_garbage();
+    }
+
+    fn has_shrunk_by(&self, fraction: u64) -> bool {
+        self.peak_live_bytes - self.live_bytes > self.peak_live_bytes / fraction + GARBAGE_BYTES_MIN
+    }
+
+    fn is_mostly_garbage(&self) -> bool {
+        self.store.disk_bytes() > 3 * self.live_bytes + self.store.compaction_bytes()
+    }
+
+    fn needs_purge(&self) -> bool {
+        let (free_bytes, disk_bytes) = (self.store.free_bytes(), self.store.disk_bytes());
+        let new_bytes = disk_bytes.saturating_sub(self.purged_bytes + GARBAGE_BYTES_MIN);
+        let is_tight = free_bytes < disk_bytes + UNRESERVED_BYTES_MIN;
+        let is_wasteful = self.has_shrunk_by(2) || self.is_mostly_garbage();
+        (is_tight && (new_bytes > free_bytes / 2 || self.has_shrunk_by(16)))
+            || (is_wasteful && self.next_purge <= Instant::now())
+    }
+
+    fn purge(&mut self) {
+        let (store, began) = (&self.store, Instant::now());
+        if store.free_bytes() < store.compaction_bytes() {
+            let _ = fs::remove_file(store.path.join(RESERVE_FILE));
+        }
+        // Flushes go on making garbage, so this must end by itself. If one file has no room, the next may free some.
+        let files = self.peak_live_bytes.max(store.disk_bytes()) / store.file_bytes;
+        for _ in 0..=2 * files {
+            let purged = store.unless_full(store.engine.purge());
+            store.note_change();
+            if let Ok(false) = purged {
+                break;
+            }
+        }
+        (self.peak_live_bytes, self.purged_bytes) = (self.live_bytes, store.disk_bytes());
+        self.next_purge = Instant::now() + began.elapsed() * PAUSE_PER_PURGE;
+    }
+
+    /// If the file system cannot preallocate space, the store does without.
+    fn keep_reserve(&self) {
+        let (store, path) = (&self.store, self.store.path.join(RESERVE_FILE));
+        let wanted_bytes = (store.disk_bytes() / 4).min(store.compaction_bytes()) >> 20 << 20;
+        let held_bytes = fs::metadata(&path).map_or(0, |it| it.len());
+        let has_room = || store.free_bytes() > wanted_bytes + UNRESERVED_BYTES_MIN;
+        let open = || File::options().append(true).create(true).open(&path);
+        if wanted_bytes < held_bytes / 2 {
+            let _ = open().and_then(|file| file.set_len(wanted_bytes));
+        } else if wanted_bytes > held_bytes && has_room() {
+            let _ = open().map(|file| fallocate(file, FallocateFlags::empty(), 0, wanted_bytes));
+        }
+    }
+
+    fn scrub(&mut self) {
+        match self.store.engine.snapshot().scrub_from(self.scrub_position) {
+            Ok(next) => self.scrub_position = next.unwrap_or(0),
+            Err(error) => self.store.failure.handle_failed_scrub(error),
+        }
+        self.next_scrub = Instant::now() + SCRUB_INTERVAL;
+    }
+}
