@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::key::{Key};
+use super::key::Key;
 use super::map::Map;
 use crate::ids::Timestamp;
 

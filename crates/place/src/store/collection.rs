@@ -59,8 +59,6 @@ impl Sum for Weight {
     }
 }
 
-
-
 pub fn encode_value(value: &impl Serialize, size_hint: usize) -> Vec<u8> {
     encoding::encode(FORMAT_VERSION, value, size_hint)
 }

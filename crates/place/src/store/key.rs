@@ -7,7 +7,9 @@ use crate::common::encoding::Malformed;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
 
 /// No key's bytes are the start of another's, so a key's first fields select exactly the keys that have those.
-pub trait Key: Ord + Clone + Hash + serde::Serialize + serde::de::DeserializeOwned + 'static {
+pub trait Key:
+    Ord + Clone + Hash + serde::Serialize + serde::de::DeserializeOwned + 'static
+{
     fn write(&self, bytes: &mut Vec<u8>);
 
     fn read(bytes: &mut &[u8]) -> Option<Self>;

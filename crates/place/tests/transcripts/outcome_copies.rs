@@ -275,8 +275,6 @@ fn a_launch_that_has_ended_costs_little_more_than_two_compressed_outcomes() {
     const LAUNCHES: u64 = 3000;
     let source = "def main(route): return [[*stop, n * stop[2] % 9973, 1000 + n] for n, stop in enumerate(route)]";
     let mut world = World::new();
-    world.room = |at, size_bytes| little_memory(at, size_bytes + (7 << 20));
-    world.shares_nodes = true;
     let first = world.new_launch(Limits::default(), source, "[]");
     for id in 0..LAUNCHES {
         let stop = |n: u64| (format!("depot-{}", n % 600), format!("night-{}", n % 997), n % 101);
@@ -289,9 +287,12 @@ fn a_launch_that_has_ended_costs_little_more_than_two_compressed_outcomes() {
     }
     world.pass(1.0);
     assert_eq!(results(&mut world).ended, LAUNCHES);
-    let [registrar, home, witness] = [HOME, A, B].map(|at| world.state(at).size_bytes() / LAUNCHES);
+    let [registrar, home, witness] = [HOME, A, B].map(|at| {
+        world.flush(at);
+        let stored_bytes = world.stores[at.0 as usize].size_bytes() as u64;
+        assert!(stored_bytes <= world.state(at).size_bytes());
+        assert!(world.state(at).memory_bytes() < LAUNCHES);
+        stored_bytes / LAUNCHES
+    });
     assert!(registrar < 128 && home < 700 && witness < 600, "{registrar}, {home}, {witness}");
-    for at in [HOME, A, B] {
-        assert!(world.state(at).encode().len() as u64 <= world.state(at).size_bytes());
-    }
 }

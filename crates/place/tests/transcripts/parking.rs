@@ -59,8 +59,7 @@ fn waiting_agents_take_no_memory_and_a_new_leader_reads_none_of_them() {
 #[test]
 fn an_agent_that_passes_among_sleepers_reads_nothing_from_the_store() {
     let mut world = with_waiters(SLEEPER);
-    let source =
-        "def main():\n    sleep(5)\n    for _ in range(50): go('home'); go('a')\n    sleep(20)";
+    let source = "def main():\n    sleep(5)\n    for _ in range(50): travel('home'); travel('a')\n    sleep(20)";
     world.launch(Limits::default(), source);
     world.pass(1.0);
     let reads = world.stores[0].reads();

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::beneath::{read, successor};
 use crate::store::base::{Base, Setter};
-use crate::store::collection::{encode_value};
+use crate::store::collection::encode_value;
 use crate::store::keys::Prefix;
 
 /// A group is deleted over this many flushes, within the two bounds that follow.

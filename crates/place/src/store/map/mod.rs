@@ -24,7 +24,7 @@ use serde::de::DeserializeOwned;
 use self::beneath::Beneath;
 use self::dropped::Dropped;
 pub use self::whole::{Page, Paged};
-use super::collection::{Weight};
+use super::collection::Weight;
 use super::key::{Key, encode_key};
 
 /// What an entry of the overlay takes besides its value's contents.

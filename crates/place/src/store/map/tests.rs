@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use super::*;
 use crate::ids::Name;
 use crate::store::base::{Base, MemoryBase, Visitor};
-use crate::store::collection::{Collection};
+use crate::store::collection::Collection;
 use crate::store::keys::Prefix;
 
 const PREFIX: Prefix = [40, 0, 0, 0, 1];

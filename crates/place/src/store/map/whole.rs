@@ -9,7 +9,7 @@ use super::dropped::Dropped;
 use super::{ENTRY_BYTES, Map, Value};
 use crate::common::encoding::Malformed;
 use crate::store::collection::{Collection, decode_value, encode_value};
-use crate::store::key::{Key};
+use crate::store::key::Key;
 
 /// Some consecutive entries of a map. Every replica cuts them at the same keys.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
