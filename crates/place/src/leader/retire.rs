@@ -1,7 +1,6 @@
 //! The commands that retire a place. `state/retire.rs` explains the stages.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use super::Leader;
 use super::command::CommandResult;
@@ -11,8 +10,6 @@ use crate::ids::PlaceId;
 use crate::record::{Change, Lifecycle};
 
 const OCCUPANTS_NAMED_MAX: usize = 10;
-/// An older letter is taken to be for a place that is down.
-const LETTER_AGE_MAX: Duration = Duration::from_secs(2);
 /// A handover leaves this much of a disk free, or a quarter of what was free. With less, a node takes no new work.
 const DISK_SPARED_BYTES: u64 = 32 << 20;
 /// A handover of this size needs no more room than any other record.
@@ -40,12 +37,9 @@ impl Leader {
         }
     }
 
+    /// A frozen place takes no launch, and hands over only once its outbox is empty.
     fn has_overdue_letters(&self, context: Context<'_>) -> bool {
-        let age_max = LETTER_AGE_MAX * context.slowdown;
-        let mut items = self.draft.state().outbox.iter();
-        items.any(|(to, sequence, _)| {
-            self.transmitter.offered_for(context.now, to, sequence) > Some(age_max)
-        }) || self.has_overdue_copies(context)
+        self.draft.state().outbox.iter().any(|(to, ..)| !self.answers(context, to))
     }
 
     /// What was last measured, unless the homes have changed since.

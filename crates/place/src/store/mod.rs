@@ -13,6 +13,7 @@
 
 pub mod alarms;
 pub mod base;
+mod beneath;
 pub mod clauses;
 pub mod collection;
 pub mod compressed;
