@@ -115,6 +115,7 @@ fn halt_if_stale(kept: std::io::Result<()>) {
 
 pub struct Driver {
     pub node: Node,
+    pub handle: crate::handle::NodeHandle,
     pub cluster: Cluster,
     pub data_path: PathBuf,
     pub clock: Clock,
@@ -315,6 +316,7 @@ impl Driver {
                     );
                     process::restart([])
                 }
+                Output::Exchange(it) => self.handle.exchanges().start(self.handle.clone(), it),
                 Output::Removed => self.removed.notify_one(),
                 Output::OutOfReach { detoured, silent } => {
                     logging::tell_of_reach(self.node.map(), detoured, silent)

@@ -59,6 +59,7 @@ mod keepalive;
 mod log;
 mod logging;
 mod memory_limit;
+mod outside;
 mod pace;
 mod pings;
 mod pool;

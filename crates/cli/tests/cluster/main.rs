@@ -38,6 +38,8 @@ mod restarts;
 mod retire;
 mod saved_tables;
 mod scripts;
+mod sends;
+mod services;
 mod stale_maps;
 mod storm;
 mod strangers;

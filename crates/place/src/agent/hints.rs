@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::agent::cancellation::{Cancellation, Target};
 use crate::agent::resident::Resident;
-use crate::ids::{LaunchKey, Moment, Stamp};
+use crate::ids::{AgentId, LaunchKey, Moment, Stamp};
 
 const HINT_LIFETIME: Duration = Duration::from_secs(5);
 pub const HINTS_MAX: usize = 4096;
@@ -41,8 +41,15 @@ impl Hints {
     }
 
     pub(crate) fn cancellation_of(&self, resident: &Resident) -> Option<Cancellation> {
-        Target::find(&self.cancellations, &resident.terms.launch, resident.innermost())
-            .map(|it| it.0)
+        self.cancellation_of_agent(&resident.terms.launch, resident.innermost())
+    }
+
+    pub(crate) fn cancellation_of_agent(
+        &self,
+        launch: &LaunchKey,
+        agent: Option<AgentId>,
+    ) -> Option<Cancellation> {
+        Target::find(&self.cancellations, launch, agent).map(|it| it.0)
     }
 
     pub(crate) fn launches_since(&self, count: u64) -> impl Iterator<Item = &LaunchKey> {

@@ -55,6 +55,8 @@ pub struct Batch {
     pub(crate) children_of_running: BTreeMap<Name, Vec<Arc<Failed>>>,
     /// The first few failed children of the launches that have ended.
     pub(crate) children_of_ended: Vec<Arc<Failed>>,
+    /// How many of [`Home::senders`](super::Home) are its own.
+    pub(crate) senders: u64,
 }
 
 impl Batch {

@@ -13,6 +13,7 @@ pub mod mailbox;
 pub mod outcomes;
 mod records;
 mod saved;
+mod sent;
 mod witnessed;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -65,6 +66,8 @@ pub struct Home {
     /// Likewise: the whole states that other homes had no room for (`state/left.rs`), and those that came after their
     /// outcomes.
     pub(crate) left: Map<(u64, (Name, AgentId)), SavedState>,
+    /// Likewise: the number of the last message from outside, for each launch and sender. See `leader/send.rs`.
+    pub(crate) senders: Map<(u64, u128), u64>,
     /// Those of the agents that wait for messages, by the home's clock.
     pub timeouts: Alarms<(LaunchKey, AgentId)>,
     /// How far the home's clock is ahead of the steady clock of the place that holds it. Only a handover changes that.
@@ -128,6 +131,7 @@ impl Home {
         StatesOfOutcome => outcome_store.states,
         LeftState => left,
         Timeout => timeouts.all,
+        Sender => senders,
     }
 
     /// The home's clock, given that of the place.
@@ -252,6 +256,7 @@ impl Home {
         let Some(batch) = self.batches.remove(name) else { return };
         self.outcome_store.drop_list(batch.outcomes);
         self.records.drop_group(batch.outcomes.number, batch.running);
+        self.senders.drop_group(batch.outcomes.number, batch.senders);
         self.left.drop_group(batch.outcomes.number, batch.left);
         self.bytes.subtract(owner_of(name), batch.counted_bytes);
         self.saved_bytes.subtract(owner_of(name), batch.saved_bytes);

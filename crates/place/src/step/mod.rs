@@ -8,6 +8,7 @@ mod cancel;
 mod clock;
 mod failure;
 mod notes;
+mod outside;
 mod run;
 mod size;
 
@@ -40,6 +41,7 @@ pub struct AgentStep {
     pub(crate) program: Arc<Program>,
     pub(crate) directory: Arc<Directory>,
     pub(crate) tables: Tables,
+    pub(crate) bindings: crate::outside::Bindings,
     /// The place's steady clock.
     pub(crate) clock: Timestamp,
     pub(crate) time_of_day: Timestamp,

@@ -46,6 +46,7 @@ macro_rules! numbers {
 
 numbers! {
     u64 => u64::from_be_bytes;
+    u128 => u128::from_be_bytes;
     AgentId.0 => u128::from_be_bytes;
     PlaceId.0 => u32::from_be_bytes;
     ResidentId.0 => u64::from_be_bytes;

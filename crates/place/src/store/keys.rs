@@ -38,6 +38,8 @@ pub enum Kind {
     LeftState = 45,
     /// By time, launch and agent.
     Timeout = 46,
+    /// By list, and a hash of the launch and the sender.
+    Sender = 47,
 }
 
 /// What the keys of one collection begin with. It is also the key of the collection's list of dropped groups.

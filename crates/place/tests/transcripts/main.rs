@@ -28,6 +28,8 @@ mod reports;
 mod retirement;
 mod room;
 mod scans;
+mod sends;
+mod services;
 mod sharing;
 mod small_successors;
 mod stale_maps;

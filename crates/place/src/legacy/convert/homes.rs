@@ -65,6 +65,7 @@ fn add_batch(home: &mut Home, name: &Name, old: v10::home::batch::Batch, is_own:
         judged: 0,
         awaited: Default::default(),
         left: 0,
+        senders: 0,
         salvaged: old.salvaged.convert(),
         counted_bytes: 0,
         saved_bytes: 0,

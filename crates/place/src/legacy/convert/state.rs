@@ -53,6 +53,7 @@ impl Convert for v10::state::State {
             stamp: Stamp::NONE,
             standstill_bytes: 0,
             backup: Default::default(),
+            outside: Default::default(),
             options: Options,
         };
         for (due, alarm) in self.alarms {
