@@ -27,7 +27,7 @@ use crate::keepalive::{self, Keepalive};
 use crate::log::LogWriter;
 use crate::logging::{self, EventLog};
 use crate::pace::Pace;
-use crate::pool::Pool;
+use crate::pool::{Order, Pool};
 use crate::process;
 use crate::set_aside::set_aside;
 use crate::store::StoreThreads;
@@ -44,32 +44,49 @@ const CHECKPOINT_THREADS_MAX: usize = 2;
 
 /// The thread pools that run the node's jobs.
 ///
-/// Replicas, long steps and checkpoints have separate pools, so that agents in endless loops can
+/// Replicas, short steps, long steps and checkpoints have separate pools, so that agents in endless loops can
 /// neither delay commits nor keep the log from being trimmed. Isolated steps (see `backstop`) have their own thread, because each one may
 /// hang for some seconds.
 pub struct Workers {
     supervisor: &'static Supervisor,
     replicas: Pool,
+    short_steps: Pool,
     steps: Pool,
     isolated_steps: Pool,
     checkpoints: Pool,
     lost_replicas: Pool,
 }
 
+/// How many threads of each kind may run steps.
+pub struct StepThreads {
+    short: usize,
+    long: usize,
+    spare: usize,
+}
+
+impl StepThreads {
+    pub fn new(cores: usize, node_bytes: u64) -> StepThreads {
+        let (long, spare) = crate::memory_limit::steps_max(node_bytes);
+        // A short step holds little, but may take its whole budget for a moment before it is stopped.
+        StepThreads { short: (3 * long - 2).min(cores), long: long.min(cores), spare }
+    }
+}
+
 impl Workers {
     pub fn new(
         replica_threads: usize,
-        (step_threads_max, spare_step_threads): (usize, usize),
+        step_threads: StepThreads,
         supervisor: &'static Supervisor,
     ) -> Workers {
-        let checkpoint_threads_max = step_threads_max.min(CHECKPOINT_THREADS_MAX);
+        let checkpoint_threads_max = step_threads.long.min(CHECKPOINT_THREADS_MAX);
         Workers {
             supervisor,
             replicas: Pool::new("replicas", replica_threads, 0),
+            short_steps: Pool::new("short step", step_threads.short, 0),
             steps: Pool::with_spare_threads(
                 "step",
-                step_threads_max,
-                spare_step_threads,
+                step_threads.long,
+                step_threads.spare,
                 STEP_NICENESS,
             ),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
@@ -92,8 +109,11 @@ impl Workers {
             return self.isolated_steps.run(run);
         }
         let pool = if job.is_step() { &self.steps } else { &self.checkpoints };
-        let tenant = job.owners_work().map_or("", |(launch, _)| launch.tenant()).to_owned();
-        pool.run_for(tenant, move || hand_in(supervisor.run_watched(job), inbox));
+        let pool = if job.is_short_step() { &self.short_steps } else { pool };
+        let tenant = job.owners_work().map_or("", |(launch, _)| launch.tenant()).into();
+        let order =
+            if job.is_short_step() && job.holds_lock() { Order::Urgent } else { Order::Usual };
+        pool.run_for(tenant, order, move || hand_in(supervisor.run_watched(job), inbox));
     }
 }
 
@@ -115,6 +135,7 @@ fn halt_if_stale(kept: std::io::Result<()>) {
 
 pub struct Driver {
     pub node: Node,
+    pub handle: crate::handle::NodeHandle,
     pub cluster: Cluster,
     pub data_path: PathBuf,
     pub clock: Clock,
@@ -315,6 +336,7 @@ impl Driver {
                     );
                     process::restart([])
                 }
+                Output::Exchange(it) => self.handle.exchanges().start(self.handle.clone(), it),
                 Output::Removed => self.removed.notify_one(),
                 Output::OutOfReach { detoured, silent } => {
                     logging::tell_of_reach(self.node.map(), detoured, silent)
@@ -376,7 +398,7 @@ mod tests {
                         first_map =
                             cluster.map().founded_on(&[(NodeId(0), disk)].into()).map(Arc::new);
                     }
-                    Output::Job(job) if job.is_step() => return job,
+                    Output::Job(job) if job.is_step() && !job.is_short_step() => return job,
                     Output::Job(job) => node.handle_job_done(now, job.run()),
                     Output::Respond {
                         response: Response::ProgramStored { program, .. }, ..
@@ -421,7 +443,7 @@ mod tests {
         let step_that_keeps = |bytes: usize| {
             first_long_step(&format!(
                 "from waypoint import sleep\n\
-                 def main():\n    for _ in range(200_000): pass\n    \
+                 def main():\n    for _ in range(10_000): bytes(32_000)\n    \
                  cargo = 'x' * {bytes}\n    sleep(1)\n    return len(cargo)\n"
             ))
         };

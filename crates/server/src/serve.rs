@@ -17,7 +17,7 @@ use crate::bookmark::{BookmarkFile, SHARED_MEMORY};
 use crate::clock::Clock;
 use crate::configuration::Configuration;
 use crate::data_directory::{self, Copies, DataDirectory, Identity};
-use crate::driver::{Driver, Workers};
+use crate::driver::{Driver, StepThreads, Workers};
 use crate::error::ServeError;
 use crate::handle::{NodeHandle, Parts};
 use crate::http::Api;
@@ -36,7 +36,6 @@ use crate::watermark::WatermarkFile;
 
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
-const STEP_THREADS_MAX: usize = 8;
 /// After a reboot or a move, a cluster's only node keeps its clients waiting for this long. Its
 /// files may date from before the cluster grew, and the other nodes call within that time if they can reach it.
 const WAIT_FOR_UNKNOWN_PEERS: Duration = Duration::from_secs(3);
@@ -67,7 +66,10 @@ pub fn serve(
 
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
-    let (settings, nodes) = (Settings::for_cores(cores), nodes_on_host(cluster.map(), id));
+    // Nodes that share a machine are not equally busy, so any of them may run steps on the cores that are free.
+    let step_cores = configuration.cores.map_or_else(machine_cores, |_| cores);
+    let (settings, nodes) =
+        (Settings { step_cores, ..Settings::for_cores(cores) }, nodes_on_host(cluster.map(), id));
     let settings = configuration.apply(crate::memory_limit::divide(settings, nodes, cache_bytes));
     configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
@@ -101,6 +103,7 @@ async fn run(
         let _ = stopped.send(());
     })?;
 
+    let exchanges = Arc::clone(handle.exchanges());
     let api = tokio::spawn(async move {
         if may_have_grown && handle.map().nodes.len() == 1 {
             tokio::time::sleep(WAIT_FOR_UNKNOWN_PEERS).await;
@@ -112,6 +115,7 @@ async fn run(
         () = removed.notified() => (Input::Stop, Err(StartError::Removed(id).into())),
     };
     tracing::info!(event = "stopping", node = name, "handing over the places that it leads");
+    exchanges.drain().await;
     // The network keeps running meanwhile, because the node needs it to transfer its leaderships.
     inbox.push(input);
     let _ = has_stopped.await;
@@ -175,11 +179,11 @@ fn assemble(
         transport: Arc::clone(&transport),
         data_path: data.path().to_owned(),
         release: release.to_owned(),
+        exchanges: Arc::new(crate::outside::Exchanges::new(cores)),
         cores,
     });
-    let (steps_max, spare_steps) =
-        crate::memory_limit::steps_max(settings.memory_bytes.unwrap_or(u64::MAX));
-    let step_threads = (steps_max.min(cores).min(STEP_THREADS_MAX), spare_steps);
+    let step_threads =
+        StepThreads::new(settings.step_cores, settings.memory_bytes.unwrap_or(u64::MAX));
     let pinger = Arc::clone(&transport);
     let ping = move |to, packet| {
         pinger.send(to, waypoint_node::Lane::Control, waypoint_node::Encoded::of(packet))
@@ -188,6 +192,7 @@ fn assemble(
         keepalive: Keepalive::new(settings.ping_interval, ping),
         removed: Arc::default(),
         bookmark,
+        handle: handle.clone(),
         maps,
         is_map_confirmed: confirmation,
         node,
@@ -207,10 +212,13 @@ fn assemble(
     Ok((driver, handle, api))
 }
 
+fn machine_cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
 /// This machine's cores, divided among the cluster's nodes that run on it.
 fn share_of_cores(map: &ClusterMap, id: NodeId) -> usize {
-    let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    (cores / nodes_on_host(map, id)).max(1)
+    (machine_cores() / nodes_on_host(map, id)).max(1)
 }
 
 fn nodes_on_host(map: &ClusterMap, id: NodeId) -> usize {

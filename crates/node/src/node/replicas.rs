@@ -47,6 +47,9 @@ impl Node {
             pressure: Pressure {
                 disk: self.room,
                 load_percent: self.load_percent(),
+                is_thread_busy: false,
+                is_full_of_paused_steps: self.scheduler.load().paused_bytes
+                    >= self.settings.paused_bytes_max,
                 is_short_of_room: self.is_short_of_room(),
                 holds_starts: self.scheduler.load().agent_bytes > self.settings.load_bytes_max,
                 share_bytes: self
@@ -213,6 +216,7 @@ impl Node {
             Output::Job(work) => self.outputs.start_job(work),
             Output::Flush(part) => self.flusher.add(self.now.moment, id, part),
             Output::Forget(generation) => self.forget_once_synced(Space { group: id, generation }),
+            Output::Exchange(exchange) => self.outputs.push(interface::Output::Exchange(exchange)),
             Output::Park(hash, from, item) => self.park(hash, from, *item),
             Output::ConfirmMap => self.freshness.want_confirmation(self.now.moment),
             Output::WantPermit(permit) => self.scheduler.want_permit(id, permit),

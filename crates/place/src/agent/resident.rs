@@ -14,7 +14,7 @@ use crate::agent::launch::{NewLaunch, Terms};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
 use crate::common::version::Options;
-use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Timestamp};
+use crate::ids::{AgentId, PlaceId, Timestamp};
 
 /// Two hosts' clocks are taken to agree if they are no further apart than this.
 const SKEW_MAX_MICROS: u64 = 2_000_000;
@@ -83,6 +83,7 @@ pub struct Boundary {
     pub inbox: VecDeque<Bytes>,
     /// The cancellation for which `Cancelled` has been raised in it, or after which a server was born.
     pub cancellation: Option<Cancellation>,
+    pub outside_calls: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,13 +111,16 @@ pub enum Wait {
     Home { home: PlaceId },
     /// The machine waits for exactly one letter from the place of a remote table.
     Table { place: PlaceId },
+    /// The machine waits for exactly one answer from the place that calls a resource outside the cluster.
+    Outside(Box<super::outside::OutsideWait>),
 }
 
-/// A wait that ends at a set time.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Alarm {
-    Sleep(ResidentId),
-    Receive { home: PlaceId, launch: LaunchKey, agent: AgentId },
+impl Wait {
+    /// Whether a resident with this wait is *parked* (`state/parked.rs`). A new leader does not look at those, so
+    /// nothing that only a leader does may end the wait.
+    pub fn is_long(&self) -> bool {
+        matches!(self, Wait::Sleep { .. } | Wait::Home { .. })
+    }
 }
 
 /// How a step begins.
@@ -175,6 +179,7 @@ impl Boundary {
             trail: Trail::default(),
             children: 0,
             inbox: VecDeque::new(),
+            outside_calls: 0,
             cancellation: None,
         }
     }
@@ -192,7 +197,7 @@ impl Wakeup {
 
 pub fn answer_bytes(answer: &Answer) -> usize {
     match answer {
-        Answer::Parcel(parcel) => parcel.len(),
+        Answer::Parcel(bytes) | Answer::Bytes(bytes) => bytes.len(),
         Answer::Failed(text, parting) => text.len() + parting.len(),
         Answer::Json(text) | Answer::Error(_, text) => text.len(),
         Answer::Rows(rows) => rows.size_bytes(),
@@ -262,6 +267,7 @@ impl Resident {
     pub fn size_bytes(&self) -> usize {
         let traveller = match &self.wait {
             Wait::Hop { traveller: Some(image), .. } => image.len(),
+            Wait::Outside(wait) => wait.call.as_ref().map_or(0, |call| call.size_bytes()),
             _ => 0,
         };
         let inboxes = self.boundaries.iter().flat_map(|boundary| &boundary.inbox);

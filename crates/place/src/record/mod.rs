@@ -7,9 +7,11 @@
 //! whole the first time, and as a [`ResidentDelta`] after that.
 
 mod backup;
+mod outside;
 pub mod stored;
 
 pub use backup::{BackupChange, CutStage};
+pub use outside::OutsideChange;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -35,13 +37,15 @@ use crate::store::tables::Write;
 pub enum Change {
     /// The records from this one on are of this version. It stays the first variant in every version.
     Version(u8),
-    /// The place's steady clock has reached this time. All alarms that are due by then fire.
+    /// The place's steady clock has reached this time.
     Clock(Timestamp),
     /// The time of day is now this far ahead of the steady clock.
     WallOffset {
         micros: i64,
     },
     Anchor(Option<Anchor>),
+    /// Ends the next few waits that are overdue. See `state/rouse.rs`.
+    Rouse,
 
     // The outcome of a step.
     Write(Write),
@@ -190,6 +194,11 @@ pub enum Change {
         to: PlaceId,
         next: Sequence,
     },
+    Send {
+        home: PlaceId,
+        message: Box<crate::agent::sent::OwnerMessage>,
+    },
+    Outside(Box<OutsideChange>),
 }
 
 /// How a leader finds the steady clock if no replica knows it. See `leader/clock.rs`.
@@ -224,6 +233,8 @@ impl Change {
             Change::PutDelta { resident_delta, .. } => resident_delta.size_bytes(),
             Change::KeepState { state, .. } => state.bytes.size_bytes(),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => letter.size_bytes(),
+            Change::Outside(change) => change.size_bytes(),
+            Change::Send { message, .. } => message.json.len(),
             Change::Claim { launch, .. } => launch.size_bytes(),
             Change::Launch(claimed) => claimed.launch.size_bytes(),
             Change::SalvageOutcomes { salvaged, .. } => salvaged.size_bytes(),

@@ -41,9 +41,11 @@ mod preconditions;
 mod probes;
 mod programs;
 mod recent;
+mod resources;
 mod restore;
 mod results;
 mod retire;
+mod send;
 mod status;
 mod tables;
 mod tokens;
@@ -110,6 +112,7 @@ fn routes() -> Vec<Route> {
         routes!(launches::launch),
         routes!(launches::follow),
         routes!(launches::cancel),
+        routes!(send::send),
         routes!(launchers::report),
         routes!(launchers::list),
         routes!(launchers::settle),
@@ -128,6 +131,9 @@ fn routes() -> Vec<Route> {
         routes!(tables::get),
         routes!(tables::put),
         routes!(tables::delete),
+        routes!(resources::bind),
+        routes!(resources::unbind),
+        routes!(resources::list),
         routes!(members::add_node),
         routes!(members::remove_node),
         routes!(members::add_place),
