@@ -1,6 +1,6 @@
 //! Counts of the bytes that a place holds, by owner. `leader/room.rs` uses them to decide what may grow.
 //!
-//! The counts are estimates of memory. They are never much below the size of a checkpoint.
+//! The counts are about what the things take in memory, and never much below what they take in the store.
 
 use std::collections::BTreeMap;
 
@@ -64,12 +64,13 @@ impl Ledger {
 /// What one owner, or all of them together, hold at a place. Rows belong to tables, and not to owners.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
+    /// The agents that are not parked.
     pub agent_bytes: u64,
     /// The arguments of launches that have not started.
     pub waiting_bytes: u64,
     /// The states of failed agents, in outcomes.
     pub saved_bytes: u64,
-    /// All of the above, and launch records, mailboxes, outcomes, claims and letters.
+    /// All of the above, and parked agents, launch records, mailboxes, outcomes, claims and letters.
     pub total_bytes: u64,
     /// The part of that which stays in memory.
     pub working_bytes: u64,

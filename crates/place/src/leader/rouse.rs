@@ -16,6 +16,9 @@ const ACTIVE_BYTES_MAX: u64 = 1 << 20;
 /// That pause, for each byte that was woken and each `ACTIVE_BYTES_MAX` that are active.
 const PAUSE_NANOS_PER_BYTE: u64 = 32;
 const PAUSE_MAX: Duration = Duration::from_millis(200);
+/// While the nodes have no memory left, there is also this pause for each byte.
+const SHORT_PAUSE_NANOS_PER_BYTE: u64 = 500;
+const SHORT_PAUSE_MAX: Duration = Duration::from_secs(3);
 
 impl Leader {
     pub(super) fn rouse(&mut self, context: Context<'_>) {
@@ -36,6 +39,10 @@ impl Leader {
         if self.is_any_overdue() {
             let nanos = PAUSE_NANOS_PER_BYTE * bytes * (active_bytes / ACTIVE_BYTES_MAX);
             self.next_rousing = context.now + Duration::from_nanos(nanos).min(PAUSE_MAX);
+        }
+        if context.room.memory.is_some_and(|it| it.free_mib < 0) {
+            let pause = Duration::from_nanos(SHORT_PAUSE_NANOS_PER_BYTE * bytes);
+            self.next_rousing = self.next_rousing.max(context.now + pause.min(SHORT_PAUSE_MAX));
         }
     }
 

@@ -53,7 +53,7 @@ impl State {
     /// About how much memory the state takes. Replicas differ in this.
     pub fn memory_bytes(&self) -> u64 {
         let of_homes: u64 = self.homes.values().map(Home::size_bytes).sum();
-        let flushable = self.tables.size_bytes() + self.residents.parked.bytes + of_homes;
+        let flushable = self.tables.size_bytes() + self.residents.parked.bytes.total() + of_homes;
         let in_memory = self.tables.memory_bytes() + self.weight().memory_bytes;
         self.size_bytes().saturating_sub(flushable) + in_memory
     }

@@ -271,12 +271,13 @@ impl State {
         let of_claims = |home: &Home| read(home.claims.bytes()) + read(home.copies.bytes());
         let of_records = |home: &Home| read(&home.bytes) + read(home.witnessed.bytes());
         let of_homes: u64 = homes().map(|home| of_records(home) + of_claims(home)).sum();
+        let active_bytes = agent_bytes.saturating_sub(read(&self.residents.parked.bytes));
         Usage {
-            agent_bytes,
+            agent_bytes: active_bytes,
             waiting_bytes,
             saved_bytes: homes().map(|home| read(&home.saved_bytes)).sum(),
             total_bytes: agent_bytes + waiting_bytes + of_homes + read(self.outbox.bytes()),
-            working_bytes: agent_bytes + waiting_bytes + of_homes + read(self.outbox.bytes()),
+            working_bytes: active_bytes + waiting_bytes + read(self.outbox.bytes()),
             name_bytes: read(self.launchers.bytes())
                 + read(self.forgotten.bytes())
                 + read(&self.closed_bytes),

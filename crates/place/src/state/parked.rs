@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use crate::agent::resident::Resident;
+use crate::common::ledger::Ledger;
 use crate::ids::{LaunchKey, ResidentId};
 use crate::store::map::{Map, Value};
 
@@ -22,7 +23,7 @@ pub struct Parked {
     /// How many run each program. None is zero.
     programs: BTreeMap<ProgramHash, u64>,
     hollow: BTreeSet<ResidentId>,
-    pub(super) bytes: u64,
+    pub(super) bytes: Ledger,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,7 +57,7 @@ impl Parked {
 
     pub(super) fn insert(&mut self, id: ResidentId, resident: Resident) {
         *self.programs.entry(resident.terms.program).or_default() += 1;
-        self.bytes += resident.size_bytes() as u64;
+        self.bytes.add(resident.terms.launch.owner(), resident.size_bytes());
         self.hollow.extend(resident.is_hollow().then_some(id));
         let mut outline = Outline { resident: resident.clone(), size_bytes: resident.size_bytes() };
         *outline.resident.form.bytes_mut() = Bytes::new();
@@ -68,7 +69,7 @@ impl Parked {
     pub(super) fn remove(&mut self, id: ResidentId) -> Option<Resident> {
         let resident = if self.is_empty() { None } else { self.all.remove(&id) }?;
         self.outlines.remove(&(resident.terms.launch.clone(), id));
-        self.bytes = self.bytes.saturating_sub(resident.size_bytes() as u64);
+        self.bytes.subtract(resident.terms.launch.owner(), resident.size_bytes());
         self.hollow.remove(&id);
         match self.programs.get_mut(&resident.terms.program) {
             Some(count @ 2..) => *count -= 1,

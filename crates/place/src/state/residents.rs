@@ -146,7 +146,7 @@ impl Residents {
     }
 
     pub fn active_bytes(&self) -> u64 {
-        self.totals.bytes.total().saturating_sub(self.parked.bytes)
+        self.totals.bytes.total().saturating_sub(self.parked.bytes.total())
     }
 
     pub fn children_bytes(&self, launch: &LaunchKey) -> u64 {
