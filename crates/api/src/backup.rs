@@ -15,7 +15,8 @@ pub struct BackupCut {
 pub struct PieceHead {
     /// Pieces fit together only if they agree on this number.
     pub encoding: u64,
-    pub total_bytes: u64,
+    /// Whether no piece follows.
+    pub last: bool,
     /// The BLAKE3 hash of the piece.
     pub checksum: String,
     /// With a place's first piece: the programs that it needs.

@@ -23,7 +23,7 @@ use crate::request::{Request, RetryReason};
 use crate::route::Route;
 use crate::{Client, Result};
 
-/// Each node encodes only one of them at a time.
+/// Each node reads only one of them at a time.
 const PLACES_AT_ONCE: usize = 16;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A backup that is not ended expires by itself.
@@ -221,7 +221,7 @@ impl Attempt<'_> {
             route.succeed();
             self.tally.add(0, piece.len());
             (offset, tries) = (offset + piece.len() as u64, 0);
-            let is_last = offset >= head.total_bytes;
+            let is_last = head.last;
             file = on_a_thread(move || {
                 file.append(&piece, head.checksum)?;
                 if is_last { file.sync().map(|()| file) } else { Ok(file) }

@@ -4,19 +4,17 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
-use tokio::time::sleep;
 use waypoint_config::{Backup, Part};
-use waypoint_machine::Module;
 use waypoint_place::PlaceId;
 
-use crate::api::{Code, Loaded};
+use crate::api::Loaded;
 use crate::backup::{Copied, Tally, on_a_thread};
 use crate::request::Request;
 use crate::route::Route;
-use crate::{Client, Error, Program, Result};
+use crate::{Client, Result};
 
 const PLACES_AT_ONCE: usize = 8;
 
@@ -34,10 +32,8 @@ impl Client {
             }
         }
         for (hash, places) in needed_at {
-            let modules = split_modules(backup.file(Part::Program(&hash))?.read_all()?.into());
-            let unreadable = || Error::Directory(format!("the program {hash} cannot be read"));
-            let program = self.put_program(&modules.ok_or_else(unreadable)?).await?;
-            let give = |place| self.load_program(place, &program);
+            let file = Bytes::from(backup.file(Part::Program(&hash))?.read_all()?);
+            let give = |place| self.load_program(place, &hash, &file);
             stream::iter(places).map(Ok).try_for_each_concurrent(PLACES_AT_ONCE, give).await?;
         }
         let tally = Tally::new(backup.map(), report);
@@ -46,22 +42,15 @@ impl Client {
         self.tell(Route::anywhere(), Request::new(Method::POST, &["restore", "finish"])).await
     }
 
-    async fn load_program(&self, place: PlaceId, program: &Program) -> Result<()> {
-        let (directory, mut route) = (self.directory(), Route::to(place));
-        let path = ["restore", "places", directory.name(place), "programs", program.hash()];
+    /// Sends the program's file only if the node that is asked lacks it.
+    async fn load_program(&self, place: PlaceId, hash: &str, file: &Bytes) -> Result<()> {
+        let (directory, mut route) = (self.directory(), Route::to(place).for_a_large_answer());
+        let path = ["restore", "places", directory.name(place), "programs", hash];
         let request = Request::new(Method::PUT, &path);
-        loop {
-            let node = route.pick(self);
-            let trying = async {
-                program.make_known_at(self, node, route.timeout()).await?;
-                self.nodes.send(node, &request, route.timeout()).await?.whole::<Loaded>().await
-            };
-            let Err(reason) = trying.await else { return Ok(()) };
-            if reason.code() == Some(Code::UnknownProgram) {
-                program.note_unknown_at(node).await;
-            }
-            sleep(route.handle_failure(self, node, reason)?).await;
+        if self.nodes.send(route.pick(self), &request, route.timeout()).await.is_err() {
+            let Loaded { .. } = self.call(&mut route, &Request { body: file.clone(), ..request }).await?;
         }
+        Ok(())
     }
 
     async fn load_state(&self, place: PlaceId, backup: &Backup, tally: &Tally<'_>) -> Result<()> {
@@ -85,14 +74,4 @@ impl Client {
     pub async fn resume(&self) -> Result<()> {
         self.tell(Route::anywhere(), Request::new(Method::POST, &["restore", "resume"])).await
     }
-}
-
-fn split_modules(mut bytes: Bytes) -> Option<Vec<Module>> {
-    let mut modules = Vec::new();
-    while !bytes.is_empty() {
-        let length = bytes.try_get_u64_le().ok()?;
-        let module = (length <= bytes.len() as u64).then(|| bytes.split_to(length as usize))?;
-        modules.push(Module::from_bytes(module).ok()?);
-    }
-    Some(modules)
 }

@@ -84,8 +84,8 @@ fn visit_strings(packet: &mut Packet, mut visit: impl FnMut(&mut Bytes)) {
             Item::Raft { message: RaftMessage::Append { entries, .. }, .. } => {
                 entries.iter_mut().for_each(|entry| visit(&mut entry.data));
             }
-            Item::Raft { message: RaftMessage::Snapshot(snapshot), .. } => {
-                visit(&mut snapshot.data)
+            Item::Raft { message: RaftMessage::Snapshot(part), .. } => {
+                part.page.iter_mut().for_each(|page| visit(&mut page.bytes));
             }
             Item::Place {
                 message: Message { body: Body::Offer { cargo: Cargo::Agent(traveller), .. }, .. },

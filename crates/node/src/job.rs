@@ -1,19 +1,15 @@
 //! Jobs: work that takes too long for the node's own thread, and that the host runs on worker threads.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use waypoint_machine::{Module, ModuleError, Program, ProgramHash};
-use waypoint_map::NodeId;
-use waypoint_place::{Fault, LaunchKey, Step, Stepped, VersionedState};
+use waypoint_place::{Fault, LaunchKey, Step, Stepped};
 
 use crate::disk::GroupId;
 use crate::linker::Linker;
-use crate::packet::{Incarnation, Snapshot};
-use crate::recovery::Position;
+use crate::pages::PageRead;
 use crate::request_id::RequestId;
 
 pub struct Job(pub(crate) Work);
@@ -22,38 +18,14 @@ pub struct JobDone(pub(crate) Done);
 
 pub enum Work {
     Step(GroupId, Box<Step>),
-    Encode { group: GroupId, purpose: Purpose, position: Position, state: Box<VersionedState> },
-    Decode { group: GroupId, origin: Origin, snapshot: Snapshot },
+    ReadPages(Box<PageRead>),
     Link { linker: Linker, hash: ProgramHash, modules: Vec<Module>, request: Option<RequestId> },
 }
 
 pub enum Done {
     Stepped(GroupId, Box<Stepped>),
-    Encoded { group: GroupId, purpose: Purpose, snapshot: Snapshot },
-    Decoded { group: GroupId, origin: Origin, decoded: Option<Box<Decoded>> },
+    PagesRead(Box<PageRead>),
     Linked(Linked),
-}
-
-#[derive(Clone, Copy)]
-pub enum Purpose {
-    Snapshot { to: NodeId },
-    Backup { encoding: u64 },
-}
-
-/// The leader that sent a snapshot.
-#[derive(Clone, Copy)]
-pub struct Origin {
-    pub node: NodeId,
-    pub incarnation: Option<Incarnation>,
-    pub epoch: u64,
-    pub term: u64,
-}
-
-pub struct Decoded {
-    pub position: Position,
-    pub data: Bytes,
-    pub state: VersionedState,
-    pub programs: BTreeSet<ProgramHash>,
 }
 
 pub struct Linked {
@@ -68,16 +40,9 @@ impl Job {
     pub fn run(self) -> JobDone {
         JobDone(match self.0 {
             Work::Step(group, step) => Done::Stepped(group, Box::new(step.run())),
-            Work::Encode { group, purpose, position, state } => {
-                let programs = state.programs().into_iter().collect();
-                let snapshot = Snapshot { position, data: state.encode().into(), programs };
-                Done::Encoded { group, purpose, snapshot }
-            }
-            Work::Decode { group, origin, snapshot: Snapshot { position, data, .. } } => {
-                let decoded = VersionedState::decode(&data).ok().map(|state| {
-                    Box::new(Decoded { position, data, programs: state.programs(), state })
-                });
-                Done::Decoded { group, origin, decoded }
+            Work::ReadPages(mut read) => {
+                read.run();
+                Done::PagesRead(read)
             }
             Work::Link { linker, hash, modules, request } => {
                 let program = linker.link(&modules);
@@ -117,8 +82,7 @@ impl fmt::Debug for Job {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.0 {
             Work::Step(group, _) => write!(formatter, "Step({group:?})"),
-            Work::Encode { group, .. } => write!(formatter, "Encode({group:?})"),
-            Work::Decode { group, .. } => write!(formatter, "Decode({group:?})"),
+            Work::ReadPages(read) => write!(formatter, "ReadPages({:?})", read.group),
             Work::Link { hash, .. } => write!(formatter, "Link({hash:?})"),
         }
     }

@@ -19,7 +19,6 @@
 //! | `scheduler` | which replicas run, and on which thread |
 //! | `recovery` | when a replica whose disk may have lost data can take part again |
 //! | `net` | which neighbours are alive, which node leads each place, and how items get there |
-//! | `replica_sender` | when a snapshot is sent, and whether it was lost |
 //! | `writer` | what waits for the disk |
 //! | `flush` | what goes to the store together, and what it may delete |
 //! | `health` | whether the node is healthy, slow or overloaded, and which neighbours are slow |
@@ -56,7 +55,7 @@
 //! - `health/`: Says whether the node is healthy, slow or overloaded, and which neighbours are slow, by comparing their
 //!   times. `disk.rs` notices that the disk has hung, and the node then counts as down until the disk responds.
 //!   `cpu.rs` notices that the node is short of CPU, and its timeouts then grow.
-//! - `replica_sender.rs`: Sends snapshots, a limited number of bytes at a time, and finds out whether they were lost.
+//! - `pages.rs`: Reads a pinned state in *pages*, for snapshots (`replica/snapshot/`) and backups.
 //! - `replica/progress.rs`, `net/flows.rs`: Progress decides, and not a ping. A leader that commits nothing steps down,
 //!   a move that stalls is cancelled, and nothing is sent again while its bytes are still moving.
 //! - `code/`: The cache of programs, and fetching them from other nodes.
@@ -103,12 +102,12 @@ mod node;
 mod now;
 mod outputs;
 mod packet;
+mod pages;
 mod permits;
 pub mod provenance;
 mod random;
 pub mod recovery;
 mod replica;
-mod replica_sender;
 mod request_id;
 mod requests;
 mod scheduler;

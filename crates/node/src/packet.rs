@@ -12,6 +12,7 @@ use waypoint_place::{
 use crate::disk::{Entry, GroupId};
 use crate::exclusion::{Pledge, Stance};
 use crate::metrics::{NodeMetrics, Status};
+use crate::pages::Page;
 use crate::provenance::History;
 use crate::recovery::{Answer, Position};
 use crate::request_id::RequestId;
@@ -268,13 +269,6 @@ pub enum Item {
     WantMap,
     Map(Bytes),
 
-    /// Follows a snapshot in the bulk lane. See `replica_sender`.
-    WantReceipt {
-        group: GroupId,
-        number: u64,
-    },
-    /// The transfer with this number has been handled, or will never arrive.
-    Receipt(u64),
     /// Asks the coordinator to survey the nodes, because one has been down for long or has returned.
     WantSurvey,
     WantReport,
@@ -345,7 +339,7 @@ pub enum RaftMessage {
         commit: u64,
         round: u64,
     },
-    Snapshot(Snapshot),
+    Snapshot(Box<SnapshotPart>),
     WantVote {
         is_pre_vote: bool,
         last: Position,
@@ -356,12 +350,22 @@ pub enum RaftMessage {
     },
     /// The leader tells the transferee to campaign at once.
     TimeoutNow,
+    WantPages(WantedPages),
+}
+
+impl RaftMessage {
+    pub fn is_heartbeat_or_probe(&self) -> bool {
+        match self {
+            RaftMessage::Snapshot(part) => part.page.is_none(),
+            other => matches!(other, RaftMessage::Heartbeat { .. }),
+        }
+    }
 }
 
 /// What replicas tell each other about their progress. See `replica/progress.rs`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Notice {
-    /// The follower has yet to decode or sync what it was sent, or to fetch its code.
+    /// The follower has yet to store what it was sent, or to fetch its code.
     Working,
     /// The leader cannot fill some follower.
     HandingOver,
@@ -396,11 +400,28 @@ pub struct Ticket {
     pub refusals: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Snapshot {
+/// A page of a snapshot, or a probe. See `replica/snapshot/`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SnapshotPart {
+    /// Names the transfer, which began at that time by the leader's clock.
+    pub source: u64,
+    pub began_at: Moment,
     pub position: Position,
-    pub data: Bytes,
     pub programs: Vec<ProgramHash>,
+    pub pass: u32,
+    /// How many pages come before this part.
+    pub number: u64,
+    pub page: Option<Page>,
+}
+
+/// The follower has the pages before `received`, and room for those before `until`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WantedPages {
+    pub source: u64,
+    pub received: u64,
+    pub until: u64,
+    /// The pass in which a page was lost. Many answers may say so, and only the first begins another pass.
+    pub gap_in_pass: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -482,7 +503,9 @@ impl Item {
             Item::Place { message: Message { body: Body::Offer { cargo, .. }, .. }, .. } => {
                 HEADER_BYTES + cargo.size_bytes()
             }
-            Item::Raft { message: RaftMessage::Snapshot(snapshot), .. } => snapshot.data.len(),
+            Item::Raft { message: RaftMessage::Snapshot(part), .. } => {
+ HEADER_BYTES + part.page.as_ref().map_or(0, |page| page.bytes.len())
+}
             Item::Raft { .. } | Item::Place { .. } => HEADER_BYTES,
             _ => self.size_bytes(),
         }
@@ -533,7 +556,7 @@ impl Item {
             // Appends of all sizes share a lane, because one that overtook another would be rejected.
             Item::Raft { message: RaftMessage::Append { .. }, .. } => Lane::Normal,
             Item::Raft { message: RaftMessage::Snapshot(_), .. } => Lane::Bulk,
-            Item::WantReceipt { .. } | Item::CommandProbe { .. } => Lane::Bulk,
+            Item::CommandProbe { .. } => Lane::Bulk,
             Item::Mark { lane, .. } | Item::Sample { lane, .. } => *lane,
             Item::Place { message, .. } => match message.body {
                 Body::Offer { .. } | Body::Probe { .. } => by_size(message.cargo_bytes()),

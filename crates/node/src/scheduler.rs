@@ -50,7 +50,7 @@ pub struct Scheduler {
     timers: Timers<GroupId>,
     /// Indexed by [`Permit`].
     permits: [Permits; Permit::ALL.len()],
-    /// The replicas that have applied entries in memory, oldest first.
+    /// The replicas that have applied entries in memory, in the order in which those expire.
     retained: VecDeque<Retained>,
     /// The sum of all the replicas' loads.
     load: Totals,
@@ -79,12 +79,12 @@ struct InputQueue {
     last_write: WriteNumber,
 }
 
-/// The replica's entries up to `index` had been applied by `since`, and its log then had this size.
+/// The replica's entries up to `index` have been applied, and its log then had this size.
 struct Retained {
     group: GroupId,
     index: u64,
     bytes: usize,
-    since: Moment,
+    until: Moment,
 }
 
 /// Some replicas with their inputs. Clones refer to the same batch.
@@ -139,6 +139,8 @@ impl Scheduler {
     pub fn new(settings: Arc<Settings>) -> Scheduler {
         let permits = Permit::ALL.map(|permit| match permit {
             Permit::Snapshot => Permits::new(settings.snapshots_max),
+            // A receiver holds twice as many pages as a sender.
+            Permit::Receive => Permits::new(settings.snapshots_max.div_ceil(2)),
             Permit::Transfer => Permits::new(settings.transfers_max),
         });
         Scheduler {
@@ -317,15 +319,12 @@ impl Scheduler {
     /// Wakes the replicas whose timers are due, and those that must free memory.
     ///
     /// Applied entries are useful only to a replica that lacks them. While there may be such a replica,
-    /// they are kept until the node's limit on their size or their age is reached.
+    /// they are kept for a limited time. If they take too much memory, those that are worth least go first.
     pub fn advance(&mut self, now: Moment) {
         while let Some(id) = self.timers.pop_due(now) {
             self.wake(id);
         }
-        while let Some(Retained { group, index, bytes, .. }) = self.retained.pop_front_if(|it| {
-            self.load.retained_bytes > self.settings.retained_bytes_max
-                || it.since + self.settings.retained_age_max <= now
-        }) {
+        while let Some(Retained { group, index, bytes, .. }) = self.pop_needless_entries(now) {
             let queue = self.queue(group).expect("a removed replica retains nothing");
             queue.is_in_retained = false;
             // This estimate stands until the replica has run.
@@ -336,8 +335,21 @@ impl Scheduler {
         }
     }
 
+    fn pop_needless_entries(&mut self, now: Moment) -> Option<Retained> {
+        if self.load.retained_bytes <= self.settings.retained_bytes_max {
+            return self.retained.pop_front_if(|it| it.until <= now);
+        }
+        // A byte of entries is worth the bytes of snapshot that it may save.
+        let worth = |retained: &Retained| {
+            let RunSummary { leading_term, load, .. } = &self.queues[retained.group.slot()].as_ref()?.summary;
+            Some((leading_term.is_some(), load.state_bytes / load.retained_bytes.max(1)))
+        };
+        let (least, _) = self.retained.iter().enumerate().min_by_key(|(_, it)| worth(it))?;
+        self.retained.remove(least)
+    }
+
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
-        let expiry = self.retained.front().map(|it| it.since + self.settings.retained_age_max);
+        let expiry = self.retained.front().map(|it| it.until);
         let ready = self.can_start_batch().then_some(now);
         [ready, self.timers.next_deadline(), expiry].into_iter().flatten().min()
     }
@@ -475,7 +487,9 @@ impl Scheduler {
             && !replace(&mut queue.is_in_retained, true)
         {
             let bytes = summary.load.retained_bytes;
-            self.retained.push_back(Retained { group: id, index, bytes, since: now });
+            let until = now + self.settings.retention(summary.load.state_bytes);
+            let at = self.retained.partition_point(|it| it.until <= until);
+            self.retained.insert(at, Retained { group: id, index, bytes, until });
         }
         if !summary.has_caught_up {
             self.recovering.insert(id, None);

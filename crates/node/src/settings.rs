@@ -33,7 +33,7 @@ pub struct Settings {
     pub busy_load: u64,
     /// Nor does a node with fewer agents under way than this, because it is keeping up.
     pub busy_agents: usize,
-    /// How often an unanswered recovery question, or a request for code, status or a receipt, is
+    /// How often an unanswered recovery question, or a request for code or status, is
     /// repeated.
     pub ask_again_after: Duration,
     /// How long a node that is leaving must stay silent before its replicas move without its help.
@@ -59,7 +59,7 @@ pub struct Settings {
     pub append_bytes_max: usize,
     /// No append goes to a follower that has this many bytes of one group unacknowledged.
     pub group_flight_bytes_max: usize,
-    /// The same limit for all the groups that one peer follows. It applies separately to snapshots.
+    /// The same limit for all the groups that one peer follows.
     pub peer_flight_bytes_max: usize,
     /// Anything larger goes by the bulk lane.
     pub bulk_bytes_min: usize,
@@ -89,9 +89,11 @@ pub struct Settings {
 
     /// Applied entries stay in memory for followers that lag, up to this size for the whole node.
     pub retained_bytes_max: usize,
-    /// Applied entries stay in memory for no longer than this.
+    /// Applied entries stay in memory for no longer than this, unless their place is large.
     pub retained_age_max: Duration,
     pub snapshots_max: usize,
+    /// The size of the pages of snapshots and backups. Only the simulator changes it.
+    pub page_bytes: usize,
     /// A busy group does not checkpoint before its log is this large.
     pub checkpoint_log_bytes_min: usize,
     /// A group that has applied nothing for this long is quiet.
@@ -177,6 +179,15 @@ impl Settings {
         settings
     }
 
+    /// How long a place of this size keeps entries for a replica that lacks them. A large one keeps them for as long
+    /// as that replica may return, because its snapshot is dear.
+    pub(crate) fn retention(&self, state_bytes: usize) -> Duration {
+        match state_bytes > waypoint_place::PAGE_BYTES {
+            true => self.retained_age_max.max(self.replace_after),
+            false => self.retained_age_max,
+        }
+    }
+
     /// The default settings for a node that has this many cores to itself. With one or two, the node's
     /// own thread runs all replicas, and the log and the network use the rest.
     pub fn for_cores(cores: usize) -> Settings {
@@ -239,6 +250,7 @@ impl Default for Settings {
             retained_bytes_max: 256 << 20,
             retained_age_max: Duration::from_secs(20),
             snapshots_max: 8,
+            page_bytes: waypoint_place::PAGE_BYTES,
             checkpoint_log_bytes_min: 2 << 20,
             quiet_after: Duration::from_secs(5),
             quiet_log_bytes_min: 16 << 10,

@@ -50,7 +50,7 @@ impl Place {
 
     /// Frees the memory of all that the flush of `copy` has put in `base`. See `state/flush.rs`.
     pub fn handle_flushed(&mut self, copy: &State, base: &Arc<dyn Base>) {
-        self.committed.current_mut().expect("the copy came from it").rebase(copy, base);
+        self.committed.current_mut().expect("the copy came from it").handle_flushed(copy, base);
         if let Some(leader) = &mut self.leader {
             leader.rebase(copy, base);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waypoint_machine::TableOperation;
-use waypoint_node::{ClusterMap, Edit, Lane, NodeId, Request, Response, Stored};
+use waypoint_node::{ClusterMap, Edit, Lane, NodeId, Request, Response, Store, Stored};
 use waypoint_place::{Command, Once, PlaceId, Reply};
 
 use crate::check::{Checked, require};
@@ -177,5 +177,63 @@ fn a_replica_that_is_lost_on_its_way_to_a_new_node_is_sent_again_soon() {
         lose_bulk_packets(sim, add_node(sim).await?).await;
         require!(sim.map().needs_arranging(), "the new node needed no replica");
         wait_for(sim, "the move", 2 * SECOND, || !sim.map().needs_arranging()).await
+    });
+}
+
+#[test]
+fn a_snapshot_goes_on_where_it_was_after_lost_pages_and_a_pause_of_its_receiver() {
+    run(1, async |sim| {
+        fill(sim, PLACE, 48).await?;
+        sim.world().network.bytes_per_second = 4 * SLOW_BYTES_PER_SECOND;
+        let before = megabytes_sent(sim);
+        restart_with_an_empty_disk(sim, FOLLOWERS[1])?;
+        sim.sleep(6 * SECOND).await;
+        lose_bulk_packets(sim, FOLLOWERS[1]).await;
+        sim.sleep(2 * SECOND).await;
+        require!(!has_recovered(sim, FOLLOWERS[1]), "the faults came too late");
+        sim.world().pause(FOLLOWERS[1], 3 * SECOND);
+        wait_for(sim, "the recovery", 10 * SECOND, || has_recovered(sim, FOLLOWERS[1])).await?;
+        let sent = megabytes_sent(sim) - before;
+        require!(sent <= 53, "{sent} MB were sent for a place of 48 MB");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_snapshot_outlasts_a_kill_of_each_end_and_leaves_nothing_behind() {
+    run(1, async |sim| {
+        fill(sim, PLACE, 24).await?;
+        sim.world().network.bytes_per_second = 4 * SLOW_BYTES_PER_SECOND;
+        restart_with_an_empty_disk(sim, FOLLOWERS[1])?;
+        for node in [FOLLOWERS[1], LEADER] {
+            sim.sleep(2 * SECOND).await;
+            require!(!has_recovered(sim, FOLLOWERS[1]), "the kill came too late");
+            sim.world().stop(node, Stop::PowerLost)?;
+            sim.world().start(node)?;
+        }
+        wait_for(sim, "the recovery", 10 * SECOND, || has_recovered(sim, FOLLOWERS[1])).await?;
+        sim.sleep(2 * SECOND).await;
+        let state = |node| sim.world().host(node).node()?.with_replica(PLACE, |_, it| it.clone());
+        require!(state(LEADER) == state(FOLLOWERS[1]), "the copy differs");
+        let spaces = sim.world().host(FOLLOWERS[1]).disk.durable.store.spaces();
+        let copies = spaces.iter().filter(|it| it.group == PLACE.into() && it.generation.0 > 0);
+        require!(copies.count() == 1, "its store has {spaces:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_large_place_needs_no_snapshot_for_a_node_that_was_down_for_minutes() {
+    run(1, async |sim| {
+        fill(sim, PLACE, 24).await?;
+        sim.world().stop(FOLLOWERS[1], Stop::PowerLost)?;
+        ask(sim, PLACE, Command::OpenSession).await?;
+        sim.sleep(180 * SECOND).await;
+        let before = megabytes_sent(sim);
+        sim.world().start(FOLLOWERS[1])?;
+        wait_for(sim, "the recovery", 3 * SECOND, || has_recovered(sim, FOLLOWERS[1])).await?;
+        let sent = megabytes_sent(sim) - before;
+        require!(sent <= 1, "{sent} MB were sent for one small entry");
+        Ok(())
     });
 }

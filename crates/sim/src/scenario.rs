@@ -347,6 +347,7 @@ fn draw_settings(random: &mut Random) -> Settings {
         (&mut settings.bulk_bytes_min, 256..=8192),
         (&mut settings.retained_bytes_max, 1024..=262_144),
         (&mut settings.snapshots_max, 1..=2),
+        (&mut settings.page_bytes, 256..=16_384),
         (&mut settings.checkpoint_log_bytes_min, 256..=65_536),
         (&mut settings.quiet_log_bytes_min, 1..=1024),
         (&mut settings.flush_bytes, 4096..=1 << 20),

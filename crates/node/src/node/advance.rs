@@ -38,8 +38,6 @@ impl Node {
     fn end_round(&mut self) {
         let now = self.now.moment;
         self.code.link_fetched(&mut self.outputs);
-        self.replica_sender.forget(&self.topology.removed);
-        self.replica_sender.advance(now, &self.settings, &mut self.peers);
         self.bookmarks.mark(&mut self.writer, &mut self.scheduler.intact);
         let probe_at = self.health.disk.probe_at(&self.settings, &self.writer);
         if self.writer.has_open_batch() || probe_at.is_some_and(|due| due <= now) {
@@ -67,7 +65,6 @@ impl Node {
             self.stop_deadline(),
             self.is_recovering_or_has_no_replicas().then_some(self.ask_at),
             self.peers.next_deadline(),
-            self.replica_sender.next_deadline(),
             self.router.next_deadline(now),
             self.code.next_fetch_retry(),
             self.next_sweep(),

@@ -61,7 +61,6 @@ use crate::outputs::Outputs;
 use crate::packet::{Call, Incarnation, Item};
 use crate::random::Random;
 use crate::replica::Input;
-use crate::replica_sender::ReplicaSender;
 use crate::request_id::RequestId;
 use crate::requests::{RequestBody, Requests, Target};
 use crate::scheduler::Scheduler;
@@ -92,7 +91,6 @@ pub struct Node {
     uptimes: uptimes::UptimeExchange,
     router: Router,
     requests: Requests,
-    replica_sender: ReplicaSender,
     early: EarlyPackets,
 
     // The disk.
@@ -198,7 +196,6 @@ impl Node {
             ),
             router: Router::new(settings.search_interval),
             requests: Requests::default(),
-            replica_sender: ReplicaSender::default(),
             early: EarlyPackets::default(),
             writer,
             room: Room::Plenty,
@@ -344,12 +341,7 @@ impl Node {
         self.note_input(now);
         match done.0 {
             Done::Stepped(group, stepped) => self.scheduler.post(group, Input::Stepped(stepped)),
-            Done::Encoded { group, purpose, snapshot } => {
-                self.scheduler.post(group, Input::Encoded(purpose, snapshot));
-            }
-            Done::Decoded { group, origin, decoded } => {
-                self.scheduler.post(group, Input::Decoded(origin, decoded));
-            }
+            Done::PagesRead(read) => self.scheduler.post(read.group, Input::PagesRead(read)),
             Done::Linked(ref linked @ crate::job::Linked { request: Some(id), .. })
                 if !self.has_room_for(linked) =>
             {

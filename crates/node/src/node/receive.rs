@@ -249,12 +249,6 @@ impl Node {
                 if self.topology.map.is_placeholder() => {}
             Item::WantMap => self.peers.send(from, Item::Map(self.topology.map.encode())),
             Item::Map(bytes) => self.handle_map(&bytes),
-            Item::WantReceipt { group, number } => self.handle_want_receipt(from, group, number),
-            Item::Receipt(number) => {
-                if let Some(group) = self.replica_sender.handle_receipt(from, number) {
-                    self.report_if_settled(group, from);
-                }
-            }
             Item::WantSurvey => self.handle_want_survey(),
             Item::WantReport => self.handle_want_report(from),
             Item::Report(report) => self.handle_report(from, report),
@@ -276,15 +270,6 @@ impl Node {
             Item::Metrics(call, metrics) => {
                 self.handle_response(call, Response::NodeMetrics(metrics));
             }
-        }
-    }
-
-    /// The sender asks again if the replica is still busy with the snapshot.
-    fn handle_want_receipt(&mut self, from: NodeId, id: GroupId, number: u64) {
-        if self.scheduler.contains(id) {
-            self.scheduler.post(id, Input::WantReceipt { from, number });
-        } else {
-            self.peers.send(from, Item::Receipt(number));
         }
     }
 

@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use waypoint_map::NodeId;
-
 use super::Node;
 use crate::account::{Account, DiskSpace, Holdings, TIGHT_THIRTY_SECONDS};
 use crate::disk::{GroupId, Room};
@@ -193,13 +191,6 @@ impl Node {
                     self.peers.send(to, Item::Place { term, message });
                 }
             }
-            Output::SendSnapshot(to, item) => {
-                self.replica_sender.send(id, to, item);
-            }
-            Output::CancelSnapshot(to) => {
-                self.replica_sender.cancel(id, to);
-                self.report_if_settled(id, to);
-            }
             Output::Broadcast(hint) => {
                 for node in self.topology.members() {
                     self.peers.send(node, Item::Hint(hint.clone()));
@@ -216,12 +207,6 @@ impl Node {
             Output::WantPermit(permit) => self.scheduler.want_permit(id, permit),
             Output::ReturnPermit(permit) => self.scheduler.return_permit(id, permit),
             Output::Event(event) => self.count(event),
-        }
-    }
-
-    pub(super) fn report_if_settled(&mut self, id: GroupId, to: NodeId) {
-        if !self.replica_sender.is_sending(id, to) {
-            self.scheduler.post(id, Input::SnapshotSettled(to));
         }
     }
 

@@ -15,9 +15,7 @@
 //! A home may have no room for the whole states of step 2, or even for the outcomes. Loss recovery goes on without those,
 //! and the node keeps the replica, and offers them again now and then, until they fit or their batch is forgotten.
 //!
-//! Meanwhile the replica stays on the disk as it is. To copy a large state would silence the node for
-//! seconds, just when loss recovery must hear from it. But a closed replica keeps the log from being
-//! reclaimed, so if the work lasts long, its state is moved into a blob after all.
+//! Meanwhile the replica stays on the disk as it is, so its size does not matter.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -32,8 +30,6 @@ use crate::disk::{BlobKey, GroupId, Tail, Write};
 use crate::interface::Output;
 use crate::now::Now;
 
-/// How long a lost place's replica may stay in the log.
-const MOVE_AFTER: Duration = Duration::from_secs(30);
 /// How long to wait before states are offered again to a home that had no room for them.
 const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
@@ -59,8 +55,6 @@ struct Remains {
     /// That of its last credible entry, or the highest if all its entries are known to be committed.
     term: u64,
     is_set_aside: bool,
-    /// When to move it into a blob, unless it is in one.
-    move_at: Option<Moment>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -70,13 +64,14 @@ enum Stage {
 }
 
 impl Salvage {
+    /// The first release moved such replicas into blobs.
     pub fn recover(blobs: &BTreeMap<BlobKey, Bytes>) -> Salvage {
         let decode = |(key, data): (&BlobKey, &Bytes)| {
             let BlobKey::Salvage(place) = *key else { return None };
             let (term, state) = data.split_first_chunk()?;
             let (term, state) =
                 (u64::from_le_bytes(*term), VersionedState::decode(state).ok()?.into_current());
-            Some((place, Remains { state, term, is_set_aside: false, move_at: None }))
+            Some((place, Remains { state, term, is_set_aside: false }))
         };
         Salvage { remains: blobs.iter().filter_map(decode).collect(), ..Salvage::default() }
     }
@@ -108,7 +103,7 @@ impl Node {
     pub(super) fn salvage_deadline(&self) -> Option<Moment> {
         let Salvage { remains, stage, commands, awaited, due, .. } = &self.salvage;
         let has_work = awaited.len() < commands.len() || (stage.is_none() && !remains.is_empty());
-        remains.values().filter_map(|it| it.move_at).chain(has_work.then_some(*due)).min()
+        has_work.then_some(*due)
     }
 
     /// Deletes a replica from the disk, or begins to salvage it. The tail is what `state` does not
@@ -121,10 +116,9 @@ impl Node {
             let later = sure.clone().with_records(tail.doubtful.iter().map(|entry| &entry.data));
             let state = sure.into_current().with_doubtful_records(later.into_current());
             let term = tail.credible.last().map_or(u64::MAX, |entry| entry.term);
-            let move_at = Some(self.now.moment + MOVE_AFTER);
             self.salvage
                 .remains
-                .insert(place, Remains { state, term, is_set_aside: false, move_at });
+                .insert(place, Remains { state, term, is_set_aside: false });
             self.salvage.stage = None;
         } else {
             self.delete_group(group);
@@ -136,14 +130,6 @@ impl Node {
             return;
         }
         let mut needless = Vec::new();
-        for (place, remains) in &mut self.salvage.remains {
-            if remains.move_at.take_if(|due| *due <= self.now.moment).is_some() {
-                let data =
-                    [&remains.term.to_le_bytes()[..], &remains.state.encode()].concat().into();
-                self.writer.write(Write::PutBlob { key: BlobKey::Salvage(*place), data });
-                needless.push(*place);
-            }
-        }
         if self.salvage.stage.is_none_or(|(_, era)| era != self.topology.directory.era()) {
             self.begin_salvage_stage(Stage::Outcomes);
         }
@@ -159,10 +145,8 @@ impl Node {
                 }
             }
             let is_saved = |_: &PlaceId, it: &mut Remains| it.is_set_aside && commands.is_empty();
-            for (place, saved) in remains.extract_if(.., is_saved) {
-                if saved.move_at.is_some() {
-                    needless.push(place);
-                }
+            for (place, _) in remains.extract_if(.., is_saved) {
+                needless.push(place);
                 self.writer.write(Write::DropBlob { key: BlobKey::Salvage(place) });
             }
         }

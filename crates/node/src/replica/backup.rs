@@ -1,29 +1,27 @@
 //! Serving the state that a replica has pinned for a backup, piece by piece.
 //!
-//! The first read has the state encoded on a worker thread. The bytes are kept until their last piece has been
-//! read, so a client that reads one place at a time costs the node one encoded place.
+//! The first read begins a source of pages, and each later one releases the pages before it. So a backup costs the
+//! node a few pages for each place that is being read.
 
 use std::time::Duration;
 
 use waypoint_machine::ProgramHash;
-use waypoint_place::{BackupReply, Moment, PIECE_BYTES, Piece, PlaceId, Rejection, Reply};
+use waypoint_place::{BackupReply, Moment, Piece, PlaceId, Rejection, Reply};
 
 use super::Replica;
 use super::interface::Output;
 use super::view::View;
-use crate::job::{Purpose, Work};
-use crate::packet::Snapshot;
+use crate::job::Work;
+use crate::pages::PageSource;
 
-/// An encoding that nobody reads for so long is dropped, because its client has turned to another replica.
+/// Pages that nobody reads for so long are dropped, because their client has turned to another replica.
 const UNREAD_MAX: Duration = Duration::from_secs(60);
 
-/// The encoding of the state that was pinned for a backup.
+/// The pages of the state that was pinned for a backup.
 pub struct Export {
     number: u64,
-    /// See [`Piece::encoding`].
-    encoding: u64,
-    /// With the time at which it was last read. It is `None` until the worker is done.
-    encoded: Option<(Snapshot, Moment)>,
+    pub source: PageSource,
+    read_at: Moment,
 }
 
 impl Replica {
@@ -44,49 +42,43 @@ impl Replica {
         let Some((_, pinned)) = state.pinned().filter(|(pinned, _)| *pinned == number) else {
             return Reply::Backup(BackupReply::NoCopy);
         };
-        let Some(export) = self.export.as_mut().filter(|it| it.number == number) else {
-            let encoding = u32::from_le_bytes(self.random.bytes()).into();
-            self.export = Some(Box::new(Export { number, encoding, encoded: None }));
-            self.outputs.push(Output::Job(Work::Encode {
-                group: self.outputs.group,
-                purpose: Purpose::Backup { encoding },
-                position: self.raft.applied(),
-                state: Box::new(pinned.clone().into()),
-            }));
-            return Reply::Rejected(Rejection::Busy);
-        };
-        let Some((Snapshot { data, programs, .. }, read_at)) = &mut export.encoded else {
-            return Reply::Rejected(Rejection::Busy);
+        let wanted = offset / view.settings.page_bytes as u64;
+        self.export.take_if(|it| it.number != number || (wanted == 0 && it.source.first() > 0));
+        if self.export.is_none() && wanted == 0 {
+            // A JSON reader may take the id for a float.
+            let id = u32::from_le_bytes(self.random.bytes()).into();
+            let source = PageSource::new(id, pinned.clone().into());
+            self.export = Some(Box::new(Export { number, source, read_at: view.now }));
+        }
+        let Some(Export { source, read_at, .. }) =
+            self.export.as_deref_mut().filter(|it| it.source.first() <= wanted)
+        else {
+            return Reply::Backup(BackupReply::Released);
         };
         *read_at = view.now;
-        let start = offset.min(data.len() as u64) as usize;
-        let end = data.len().min(start + PIECE_BYTES);
-        let piece = Piece {
-            encoding: export.encoding,
-            total_bytes: data.len() as u64,
-            programs: if offset == 0 { programs.clone() } else { Vec::new() },
-            bytes: data.slice(start..end),
-        };
-        if end == data.len() {
-            self.export = None;
-        }
-        Reply::Backup(BackupReply::Piece(Box::new(piece)))
+        source.release_before(wanted);
+        let Some(page) = source.page(wanted) else { return Reply::Rejected(Rejection::Busy) };
+        Reply::Backup(BackupReply::Piece(Box::new(Piece {
+            encoding: source.id,
+            is_last: page.is_last,
+            programs: if wanted == 0 { source.programs.clone() } else { Vec::new() },
+            bytes: page.bytes.clone(),
+        })))
     }
 
-    pub(super) fn handle_backup_encoded(&mut self, view: &View, encoding: u64, snapshot: Snapshot) {
-        if let Some(export) = self.export.as_mut().filter(|it| it.encoding == encoding) {
-            export.encoded = Some((snapshot, view.now));
-        }
-    }
-
-    /// Frees an encoding that is no longer wanted, and ends a leadership that began while the cluster was
+    /// Reads ahead, frees pages that are no longer wanted, and ends a leadership that began while the cluster was
     /// loading a backup (`place/src/leader/restore.rs`).
     pub(super) fn advance_backup(&mut self, view: &View) {
         self.export.take_if(|export| {
             let pinned = self.place.state().current().and_then(|state| state.pinned());
             pinned.is_none_or(|(number, _)| number != export.number)
-                || export.encoded.as_ref().is_some_and(|(_, at)| view.now.since(*at) > UNREAD_MAX)
+                || view.now.since(export.read_at) > UNREAD_MAX
         });
+        if let Some(export) = &mut self.export
+            && let Some(read) = export.source.poll_read(self.outputs.group, view.settings.page_bytes)
+        {
+            self.outputs.push(Output::Job(Work::ReadPages(read)));
+        }
         if self.place.is_loading() && !view.topology.map.is_loading() {
             self.raft.step_down();
         }

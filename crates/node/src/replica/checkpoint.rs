@@ -100,26 +100,19 @@ impl Checkpoints {
         self.last_generation
     }
 
-    /// Goes on from a whole state of this size, which the caller has just written to the log.
-    pub fn restart_at(
-        &mut self,
-        outputs: &mut OutputQueue,
-        index: u64,
-        whole_bytes: usize,
-        programs: BTreeSet<ProgramHash>,
-    ) {
-        outputs.push(Output::Forget(self.generation));
-        let last_generation = self.last_generation;
-        *self = Checkpoints { last_generation, index, whole_bytes, programs, ..Self::default() };
-    }
-
     /// Replaces the replica's whole log, and its generation, by one that has been staged.
-    #[expect(dead_code, reason = "snapshots are not staged yet")]
     pub fn install(&mut self, outputs: &mut OutputQueue, generation: Generation, opened: &Opened) {
         let space = Space { group: outputs.group, generation };
         outputs.push(Output::Write(Write::checkpoint(space, opened.position, true)));
-        self.restart_at(outputs, opened.position.index, 0, opened.programs.clone());
-        (self.generation, self.header_bytes) = (generation, opened.header_bytes);
+        outputs.push(Output::Forget(self.generation));
+        *self = Checkpoints {
+            generation,
+            last_generation: self.last_generation,
+            index: opened.position.index,
+            header_bytes: opened.header_bytes,
+            programs: opened.programs.clone(),
+            ..Checkpoints::default()
+        };
     }
 
     pub fn note_logged(&mut self, entries: &[Entry]) {
@@ -271,6 +264,9 @@ impl Replica {
     }
 
     pub(super) fn handle_flushed(&mut self, view: &View, Flushed { generation, outcome }: Flushed) {
+        if self.receiver.as_ref().is_some_and(|receiver| receiver.generation == generation) {
+            return self.handle_staged(view, outcome);
+        }
         // A snapshot may have superseded the checkpoint, or an earlier replica on this node may have begun it.
         let is_current = generation == self.checkpoints.generation;
         match outcome {

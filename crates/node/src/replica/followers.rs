@@ -5,50 +5,42 @@
 //! the commit index, and to which no append has been sent recently. The follower's answer makes Raft
 //! send whatever is missing.
 //!
-//! A follower that needs entries which the leader no longer has in memory gets a snapshot. That is the
-//! leader's committed state as it is now, not its last checkpoint. Other threads encode and decode it,
-//! and the follower stores the same bytes as its own checkpoint.
+//! A follower that needs entries which the leader no longer has gets a snapshot (`snapshot/`).
 
-use waypoint_machine::ProgramHash;
 use waypoint_map::{METADATA_GROUP, NodeId};
 use waypoint_place::{Moment, Place};
 
-use super::interface::{Event, Output, OutputQueue, Permit};
+use super::interface::{Event, OutputQueue, Permit};
 use super::lazy_follower::LazyFollower;
 use super::progress::Watch;
 use super::raft::{Flow, Raft};
+use super::snapshot::Sender;
 use super::view::View;
 use crate::health::{SAMPLE_MAX, Stopwatch};
-use crate::job::{Purpose, Work};
-use crate::packet::{Item, Lane, RaftMessage, Snapshot};
+use crate::packet::{Lane, WantedPages};
+use crate::pages::PageSource;
+use crate::random::Random;
 use crate::timers::backoff;
 
 /// Nothing depends on the partner learning the commit index quickly. The leader therefore waits this
 /// many heartbeat intervals, in case the next append carries it.
 const COMMIT_NEWS_FACTOR: u32 = 5;
 
+/// The entries that follow a snapshot wait in memory. It begins again if they exceed this, and all that the node may retain.
+const BACKLOG_BYTES_MAX: usize = 256 << 20;
+
 /// Another replica of the group, as this one sees it while it leads.
 pub struct Follower {
     pub node: NodeId,
     pub watch: Watch,
-    /// The programs of the snapshot that is being sent, which the follower may have to fetch from here.
-    pub programs: Vec<ProgramHash>,
     sent_at: Moment,
     /// How many heartbeats have been sent since the follower last made progress.
     stalls: u32,
     /// The follower's match index and commit index when it last made progress.
     progress: (u64, u64),
     stopwatch: Stopwatch,
-    /// The snapshot that the follower waits for. It holds one of the node's snapshot permits.
-    snapshot: Option<Sending>,
-    /// Whether a snapshot, perhaps an abandoned one, may still arrive. No other is sent meanwhile.
-    is_snapshot_in_flight: bool,
-}
-
-#[derive(Clone, Copy)]
-struct Sending {
-    index: u64,
-    is_encoded: bool,
+    /// The snapshot that the follower waits for.
+    pub snapshot: Option<Box<Sender>>,
 }
 
 impl Follower {
@@ -56,13 +48,11 @@ impl Follower {
         Follower {
             node,
             watch: Watch::default(),
-            programs: Vec::new(),
             sent_at: Moment::default(),
             stalls: 0,
             progress: (0, 0),
             stopwatch: Stopwatch::default(),
             snapshot: None,
-            is_snapshot_in_flight: false,
         }
     }
 
@@ -77,28 +67,30 @@ impl Follower {
 
     /// The index of the snapshot that is being sent. The follower will need the entries after it.
     pub fn snapshot_index(&self) -> Option<u64> {
-        self.snapshot.map(|sending| sending.index)
+        self.snapshot.as_ref().map(|sender| sender.position.index)
     }
 
     /// The lane by which the follower gets what it is waiting for.
     pub fn awaited_lane(&self) -> Lane {
-        if self.is_snapshot_in_flight { Lane::Bulk } else { Lane::Normal }
+        if self.snapshot.is_some() { Lane::Bulk } else { Lane::Normal }
     }
 
-    /// Whether the follower needs a snapshot that this node has yet to make.
-    pub fn awaits_encoding(&self, raft: &mut Raft) -> bool {
-        match self.snapshot {
-            Some(sending) => !sending.is_encoded,
-            None => !self.is_snapshot_in_flight && raft.needs_snapshot(self.node),
+    /// Whether the follower needs pages that this node has yet to read.
+    pub fn awaits_pages(&self, raft: &mut Raft) -> bool {
+        match &self.snapshot {
+            Some(sender) => sender.is_held_up_here(),
+            None => raft.needs_snapshot(self.node),
         }
     }
 
-    /// Times the follower's acknowledgements, and gives up on its snapshot if it cannot take one now.
-    /// Returns whether it is a living follower of this replica.
-    pub fn observe(&mut self, view: &View, raft: &mut Raft, outputs: &mut OutputQueue) -> bool {
+    pub fn pages_received(&self) -> u64 {
+        self.snapshot.as_ref().map_or(0, |sender| sender.source.first())
+    }
+
+    /// Times the follower's acknowledgements. Returns whether it is a living follower of this replica.
+    pub fn observe(&mut self, view: &View, raft: &Raft, outputs: &mut OutputQueue) -> bool {
         if !raft.is_leader() || !view.is_alive(self.node) {
             self.stopwatch = Stopwatch::default();
-            self.abandon_snapshot(raft, outputs);
             return false;
         }
         let progress = raft.progress(self.node);
@@ -147,77 +139,57 @@ impl Follower {
         self.sent_at = view.now;
     }
 
-    /// Starts, ends or abandons a snapshot.
-    pub fn advance_snapshot(&mut self, raft: &mut Raft, outputs: &mut OutputQueue, place: &Place) {
-        let applied = raft.applied();
-        match self.snapshot {
-            None => {}
-            Some(_) if raft.progress(self.node).flow != Flow::Snapshot => {
-                self.end_snapshot(outputs)
-            }
-            // The follower has given a receipt but no acknowledgement, so the snapshot was lost.
-            Some(Sending { is_encoded: true, .. }) if !self.is_snapshot_in_flight => {
-                self.abandon_snapshot(raft, outputs);
-            }
-            Some(_) => return,
+    /// Starts, continues or ends a snapshot, and returns when to call it again.
+    pub fn advance_snapshot(
+        &mut self,
+        view: &View,
+        raft: &mut Raft,
+        outputs: &mut OutputQueue,
+        (place, random): (&Place, &mut Random),
+    ) -> Option<Moment> {
+        if self.snapshot.is_some() && raft.progress(self.node).flow != Flow::Snapshot {
+            self.end_snapshot(outputs);
         }
-        if raft.needs_snapshot(self.node)
-            && !self.is_snapshot_in_flight
+        if self.snapshot.is_none()
+            && raft.is_leader()
+            && raft.needs_snapshot(self.node)
+            && view.is_alive(self.node)
             && outputs.take_permit(Permit::Snapshot)
         {
-            self.snapshot = Some(Sending { index: applied.index, is_encoded: false });
-            raft.await_snapshot(self.node, applied.index);
-            outputs.push(Output::Job(Work::Encode {
-                group: outputs.group,
-                purpose: Purpose::Snapshot { to: self.node },
-                position: applied,
-                state: Box::new(place.state().clone()),
-            }));
-        }
-    }
-
-    pub fn handle_snapshot_encoded(
-        &mut self,
-        raft: &Raft,
-        outputs: &mut OutputQueue,
-        snapshot: Snapshot,
-    ) {
-        let Some(sending) = self.snapshot.as_mut().filter(|_| raft.is_leader()) else { return };
-        if sending.index == snapshot.position.index && !sending.is_encoded {
-            (sending.is_encoded, self.is_snapshot_in_flight) = (true, true);
-            self.programs.clone_from(&snapshot.programs);
-            let (group, message) = (outputs.group, RaftMessage::Snapshot(snapshot));
-            let item = Item::Raft {
-                group,
-                epoch: outputs.epoch,
-                term: raft.term(),
-                message,
-                clock: None,
-                history: outputs.provenance.history,
-            };
-            outputs.push(Output::SendSnapshot(self.node, item));
+            let source = PageSource::new(u64::from_le_bytes(random.bytes()), place.state().clone());
+            self.snapshot = Some(Box::new(Sender::new(view.now, self.node, raft.applied(), source)));
+            raft.await_snapshot(self.node, raft.applied().index);
             outputs.note(Event::SnapshotSent);
         }
+        let is_outrun = self.snapshot_index().is_some_and(|index| index < raft.applied().index)
+            && raft.log().size_bytes() > view.settings.retained_bytes_max.max(BACKLOG_BYTES_MAX);
+        let deadline = self.snapshot.as_mut()?.advance(view, raft.term(), outputs);
+        if deadline.is_none() || is_outrun {
+            self.abandon_snapshot(raft, outputs);
+        }
+        deadline
     }
 
-    pub fn handle_snapshot_settled(&mut self) {
-        self.is_snapshot_in_flight = false;
+    pub fn handle_wanted_pages(
+        &mut self,
+        now: Moment,
+        raft: &mut Raft,
+        outputs: &mut OutputQueue,
+        wanted: WantedPages,
+    ) {
+        if self.snapshot.as_mut().is_some_and(|sender| !sender.handle_wanted(now, wanted)) {
+            self.abandon_snapshot(raft, outputs);
+        }
     }
 
     pub fn end_snapshot(&mut self, outputs: &mut OutputQueue) {
-        if self.snapshot.take().is_some() {
-            self.programs = Vec::new();
-            outputs.push(Output::ReturnPermit(Permit::Snapshot));
-            outputs.push(Output::CancelSnapshot(self.node));
-        }
+        self.snapshot.take().into_iter().for_each(|mut sender| sender.return_permit(outputs));
     }
 
     /// Gives up on a snapshot. It may have arrived anyway, so the follower is probed before another is
     /// sent.
     fn abandon_snapshot(&mut self, raft: &mut Raft, outputs: &mut OutputQueue) {
-        if self.snapshot.is_some() {
-            self.end_snapshot(outputs);
-            raft.probe_again(self.node);
-        }
+        self.end_snapshot(outputs);
+        raft.probe_again(self.node);
     }
 }

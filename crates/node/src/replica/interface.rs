@@ -13,12 +13,13 @@ use waypoint_place::{
 use crate::disk::{GroupId, Write};
 use crate::exclusion::Stance;
 use crate::flush::{Flushed, Generation, Part};
-use crate::job::{Decoded, Origin, Purpose, Work};
-use crate::packet::{Call, ExclusionMessage, Item, Lane, Notice, RaftMessage, Snapshot};
+use crate::job::Work;
+use crate::packet::{Call, ExclusionMessage, Item, Lane, Notice, RaftMessage};
+use crate::pages::PageRead;
 use crate::provenance::{History, Provenance};
 use crate::recovery::Answer;
 
-/// The variants up to `WantReceipt` come from other nodes, and [`Item`] explains them.
+/// The variants up to `WhoLeads` come from other nodes, and [`Item`] explains them.
 pub enum Input {
     /// The message must have been addressed to this incarnation of the node.
     Raft {
@@ -81,20 +82,13 @@ pub enum Input {
         from: NodeId,
         is_redirect: bool,
     },
-    WantReceipt {
-        from: NodeId,
-        number: u64,
-    },
 
     /// Answers [`Output::AwaitSync`].
     Synced(u64),
     /// Answers [`Output::WantPermit`].
     Permit(Permit),
-    /// The snapshot that was sent to this node has been handled, or will never arrive.
-    SnapshotSettled(NodeId),
     Stepped(Box<Stepped>),
-    Encoded(Purpose, Snapshot),
-    Decoded(Origin, Option<Box<Decoded>>),
+    PagesRead(Box<PageRead>),
 
     /// See [`Node::handle_suspended`](crate::Node::handle_suspended).
     Suspended,
@@ -132,10 +126,6 @@ pub enum Output {
         message: Message,
         is_retry: bool,
     },
-    /// Send this when there is room on the link, and answer with [`Input::SnapshotSettled`].
-    SendSnapshot(NodeId, Item),
-    /// The snapshot for this node need not be sent any more.
-    CancelSnapshot(NodeId),
     Broadcast(Hint),
     Write(Write),
     /// A write that [`Output::SendOnceSynced`] and [`Output::AwaitSync`] need not wait for.
@@ -158,12 +148,15 @@ pub enum Output {
 /// Work that only a few of a node's replicas may do at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Permit {
+    /// Sending a snapshot.
     Snapshot,
+    /// Receiving one.
+    Receive,
     Transfer,
 }
 
 impl Permit {
-    pub const ALL: [Permit; 2] = [Permit::Snapshot, Permit::Transfer];
+    pub const ALL: [Permit; 3] = [Permit::Snapshot, Permit::Receive, Permit::Transfer];
 }
 
 /// Something for the node to count or to average.

@@ -94,7 +94,7 @@ impl LazyFollower {
             Some(_) => {}
         }
         let timeout_ends_at = self.watch_partner(view, raft, outputs, place);
-        if self.tick_at.take_if(|due| *due <= view.now).is_some() && raft.is_leader() {
+        if self.tick_at.take_if(|due| *due <= view.now).is_some() {
             self.tick(view, raft, outputs, place);
         }
         self.plan_tick(view, raft);
@@ -144,13 +144,13 @@ impl LazyFollower {
     }
 
     /// Entries are also elided while a follower is down, so that its backlog takes little memory and is
-    /// quick to send when it returns.
+    /// quick to send when it returns. Replicas that do not lead do that only once their node retains much.
     fn plan_tick(&mut self, view: &View, raft: &Raft) {
         let is_behind = |Roles { lazy, .. }| {
             let progress = raft.progress(lazy);
             progress.matched < raft.last_index() || progress.commit < raft.commit()
         };
-        let has_work = raft.is_leader()
+        let has_work = (raft.is_leader() || view.pressure.retains_much)
             && (self.roles.is_some_and(is_behind)
                 || self.elided.max(raft.held_by_all()) < raft.applied().index);
         if has_work {

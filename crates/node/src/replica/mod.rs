@@ -30,6 +30,7 @@ mod readmission;
 mod reads;
 mod receive;
 mod slots;
+mod snapshot;
 mod tenure;
 #[cfg(test)]
 mod tests;
@@ -62,7 +63,6 @@ use crate::balance::{self, Lead};
 use crate::disk::{Entry, GroupId, Room, StoredGroup, Write};
 use crate::exclusion::Exclusion;
 use crate::halt::Halt;
-use crate::job::Decoded;
 use crate::metrics::{LedPlace, PlaceMetrics};
 use crate::packet::Item;
 use crate::provenance::History;
@@ -101,7 +101,7 @@ pub struct Replica {
     /// The barrier that this replica last proposed in its epoch.
     barrier: Option<Position>,
 
-    /// Questions that are answered once everything before them has been handed to the disk.
+    /// Recovery's questions, which are answered once everything before them has been handed to the disk.
     questions: Vec<(NodeId, Question)>,
     /// The nodes to notify as soon as there is a leader.
     askers: BTreeSet<NodeId>,
@@ -109,15 +109,15 @@ pub struct Replica {
     announced: Option<(NodeId, u64)>,
     /// The program for which a Raft message was parked, and when. Later appends queue behind it.
     awaited_program: Option<(ProgramHash, Moment)>,
-    is_decoding: bool,
+    receiver: Option<Box<snapshot::Receiver>>,
     /// A snapshot that Raft has accepted, until its next `Ready`.
-    installing: Option<Box<Decoded>>,
+    installing: Option<snapshot::Staged>,
     export: Option<Box<backup::Export>>,
 }
 
-enum Question {
-    Recovery { epoch: u64, nonce: Incarnation },
-    Receipt(u64),
+struct Question {
+    epoch: u64,
+    nonce: Incarnation,
 }
 
 impl Replica {
@@ -189,7 +189,7 @@ impl Replica {
             askers: BTreeSet::new(),
             announced: None,
             awaited_program: None,
-            is_decoding: false,
+            receiver: None,
             installing: None,
             export: None,
             slots,
@@ -221,6 +221,7 @@ impl Replica {
         let turn = self.end_turn(view);
         let reads = self.confirm_reads(view);
         let followers = self.advance_followers(view);
+        let snapshot = self.advance_receiver(view);
 
         let applied = self.raft.applied();
         let checkpoint =
@@ -234,7 +235,7 @@ impl Replica {
 
         let more = self.raft.has_ready().then_some(view.now);
         let deadlines =
-            [recovery, election, transfer, tick, turn, reads, followers, checkpoint, more];
+            [recovery, election, transfer, tick, turn, reads, followers, snapshot, checkpoint, more];
         self.outputs.counted_bytes = self.place.size_bytes();
         let usage = self.place.state().usage();
         RunSummary {
@@ -298,33 +299,22 @@ impl Replica {
         Some(self.ask_at)
     }
 
-    /// The answers wait for the disk, so they report only what is durable. A receipt also follows
-    /// Raft's acknowledgement of its snapshot that way.
+    /// The answers wait for the disk, so they report only what is durable.
     fn answer_questions(&mut self, view: &View) {
-        for (from, question) in std::mem::take(&mut self.questions) {
-            let is_busy = self.is_decoding || self.awaited_program(view).is_some();
-            let answer = match question {
-                // The peer must not count as recovered while it is still ignored, because somebody might
-                // then stop a node that is needed for its readmission.
-                Question::Recovery { .. }
-                    if !self.listens_to(from) && self.is_readmitting(view) =>
-                {
-                    self.questions.retain(|(earlier, _)| *earlier != from);
-                    self.questions.push((from, question));
-                    continue;
-                }
-                Question::Recovery { epoch, nonce } if epoch == self.outputs.epoch => {
-                    let is_learner = self.slots.configuration.learner() == Some(view.me);
-                    let answer = self.own_answer(view);
-                    let stance = self.exclusion.stance_towards(from, is_learner);
-                    self.talks.void_proposals();
-                    Item::Answer { group: self.outputs.group, epoch, nonce, answer, stance }
-                }
-                Question::Receipt(number) if !is_busy => Item::Receipt(number),
-                // The sender will ask again.
-                _ => continue,
-            };
-            self.outputs.push(Output::SendOnceSynced(from, answer));
+        for (from, question @ Question { epoch, nonce }) in std::mem::take(&mut self.questions) {
+            // The peer must not count as recovered while it is still ignored, because somebody might
+            // then stop a node that is needed for its readmission.
+            if !self.listens_to(from) && self.is_readmitting(view) {
+                self.questions.retain(|(earlier, _)| *earlier != from);
+                self.questions.push((from, question));
+            } else if epoch == self.outputs.epoch {
+                let is_learner = self.slots.configuration.learner() == Some(view.me);
+                let answer = self.own_answer(view);
+                let stance = self.exclusion.stance_towards(from, is_learner);
+                self.talks.void_proposals();
+                let answer = Item::Answer { group: self.outputs.group, epoch, nonce, answer, stance };
+                self.outputs.push(Output::SendOnceSynced(from, answer));
+            }
         }
     }
 
@@ -361,20 +351,6 @@ impl Replica {
     fn write_hard_state(&mut self, HardState { term, vote, commit, led_term }: HardState) {
         let group = self.outputs.group;
         self.outputs.push(Output::Write(Write::HardState { group, term, vote, commit, led_term }));
-    }
-
-    fn install_snapshot(&mut self, index: u64) {
-        let decoded = self.installing.take().filter(|decoded| decoded.position.index == index);
-        let Decoded { position, data, state, programs } =
-            *decoded.expect("Raft sees only snapshots that are decoded");
-        assert!(self.tenure.is_none(), "only a follower takes a snapshot");
-        self.place = Place::new(state);
-        self.record_term = position.term;
-        let (group, term, bytes) = (self.outputs.group, position.term, data.len());
-        let write = Write::Checkpoint { group, index, term, data, discards_log: true };
-        self.outputs.push(Output::Write(write));
-        self.checkpoints.restart_at(&mut self.outputs, index, bytes, programs);
-        self.outputs.note(Event::SnapshotInstalled);
     }
 
     fn apply(&mut self, view: &View, entries: Vec<(Position, Bytes)>) {
@@ -444,13 +420,14 @@ impl Replica {
     }
 
     fn advance_followers(&mut self, view: &View) -> Option<Moment> {
-        let Replica { raft, outputs, place, lazy_follower, .. } = self;
-        let heartbeats = self.followers.iter_mut().filter_map(|follower| {
-            follower.observe(view, raft, outputs).then_some(())?;
-            follower.advance_snapshot(raft, outputs, place);
-            follower.advance_heartbeat(view, raft, outputs, lazy_follower)
+        let Replica { raft, outputs, place, lazy_follower, random, .. } = self;
+        let deadlines = self.followers.iter_mut().flat_map(|follower| {
+            let snapshot = follower.advance_snapshot(view, raft, outputs, (place, random));
+            let heartbeat = (follower.observe(view, raft, outputs))
+                .then(|| follower.advance_heartbeat(view, raft, outputs, lazy_follower));
+            [snapshot, heartbeat.flatten()]
         });
-        heartbeats.min()
+        deadlines.flatten().min()
     }
 
     fn follower(&mut self, node: NodeId) -> Option<&mut Follower> {
@@ -598,7 +575,9 @@ impl Replica {
 
     /// The code that the node must keep for this replica's sake.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
-        let sent = self.followers.iter().flat_map(|follower| &follower.programs).copied();
+        let senders = self.followers.iter().flat_map(|follower| &follower.snapshot);
+        let received = self.receiver.iter().flat_map(|receiver| receiver.programs());
+        let sent = senders.flat_map(|sender| &sender.source.programs).chain(received).copied();
         let stored = self.checkpoints.programs().chain(self.pinned_programs());
         stored.chain(self.place.programs_not_proposed()).chain(sent)
     }

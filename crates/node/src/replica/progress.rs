@@ -56,8 +56,8 @@ pub struct Watch {
     /// For how long it has been alive and behind, with no sign of progress.
     stalled_for: Duration,
     was_awaited: bool,
-    /// Its match index, when it last said that bytes were arriving, and its last round if only reads wait for it.
-    signs: (u64, Option<Moment>, Option<u64>),
+    /// Its match index, its pages of a snapshot, when it last said that bytes were arriving, and its last round if only reads wait for it.
+    signs: (u64, u64, Option<Moment>, Option<u64>),
 }
 
 /// What is wrong with a move, as its leader or its newcomer sees it.
@@ -80,13 +80,14 @@ impl Replica {
             let (follower, matched) =
                 (&mut self.followers[index], self.raft.progress(node).matched);
             let is_behind = self.raft.is_leader() && matched < self.raft.last_index();
-            let is_held_up_here = is_behind && follower.awaits_encoding(&mut self.raft);
+            let is_held_up_here = is_behind && follower.awaits_pages(&mut self.raft);
             // Small packets may pass where entries do not, so they are no sign of progress with those.
             let tenure = self.tenure.as_ref().filter(|_| !is_behind);
             let round = tenure.and_then(|tenure| tenure.reads.awaited_after(node));
             let is_behind = is_behind || round.is_some();
             let receiving_at = view.node(node).receiving_at[follower.awaited_lane() as usize];
-            let (watch, signs) = (&mut follower.watch, (matched, receiving_at, round));
+            let signs = (matched, follower.pages_received(), receiving_at, round);
+            let watch = &mut follower.watch;
             watch.dead_since = watch.dead_since.or(Some(view.now)).filter(|_| !is_alive);
             if std::mem::replace(&mut watch.signs, signs) != signs || !is_behind {
                 watch.stalled_for = Duration::ZERO;
@@ -251,9 +252,10 @@ impl Replica {
         }
     }
 
-    /// Tells the leader that this follower is not stalled, if it has yet to decode or sync what it was sent.
+    /// Tells the leader that this follower is not stalled, if it has yet to store what it was sent.
     pub(super) fn tell_if_working(&mut self, view: &View, leader: NodeId) {
-        if self.is_decoding || self.awaited_program(view).is_some() || !self.raft.is_synced() {
+        let is_storing = self.receiver.as_ref().is_some_and(|it| it.is_held_up_here());
+        if is_storing || self.awaited_program(view).is_some() || !self.raft.is_synced() {
             let item = Item::Notice { group: self.outputs.group, notice: Notice::Working };
             self.outputs.push(Output::Send(leader, item));
         }

@@ -16,7 +16,7 @@ use waypoint_map::{Configuration, NodeId, Position};
 
 use super::log::Log;
 use crate::disk::{Entry, StoredGroup, Tail};
-use crate::packet::{RaftMessage, Snapshot};
+use crate::packet::RaftMessage;
 use crate::settings::Settings;
 
 /// An upper bound on terms and indexes. No correct peer comes near it, and below it Raft's sums cannot
@@ -261,14 +261,7 @@ impl Raft {
             RaftMessage::Appended { index, .. } => acknowledged = Some(index),
             _ => {}
         }
-        let mut message = to_raft(message);
-        (message.from, message.to, message.term) = (raft_id(from), self.raw.raft.id, term);
-        if message.has_snapshot() {
-            let voters = self.raw.raft.prs().conf().to_conf_state();
-            message.mut_snapshot().mut_metadata().set_conf_state(voters);
-        }
-        // `step` fails only for a message that Raft has no use for.
-        let _ = self.raw.step(message);
+        to_raft(message).into_iter().for_each(|message| self.step(from, term, message));
 
         // Raft ends a probe only if the match index rises, which need not happen after an empty probe.
         if term == self.term()
@@ -278,6 +271,20 @@ impl Raft {
             self.progress_mut(from).become_replicate();
             self.raw.raft.send_append(raft_id(from));
         }
+    }
+
+    fn step(&mut self, from: NodeId, term: u64, message: Message) {
+        // This fails only for a message that Raft has no use for.
+        let _ = self.raw.step(Message { from: raft_id(from), to: self.raw.raft.id, term, ..message });
+    }
+
+    /// Takes the node as the leader of this term. If the term is over, tells the node so, and returns false.
+    pub fn follow(&mut self, leader: NodeId, term: u64) -> bool {
+        if (self.leader(), self.term()) != (Some(leader), term) {
+            let heartbeat = Message { msg_type: MessageType::MsgHeartbeat, ..Default::default() };
+            self.step(leader, term, heartbeat);
+        }
+        (self.leader(), self.term()) == (Some(leader), term)
     }
 
     /// Returns whether the vote or the pre-vote was granted.
@@ -297,8 +304,11 @@ impl Raft {
 
     /// Returns whether the snapshot is accepted, and so will be in the next [`Ready`].
     pub fn handle_snapshot(&mut self, from: NodeId, term: u64, position: Position) -> bool {
-        let snapshot = Snapshot { position, ..Default::default() };
-        self.handle_message(from, term, RaftMessage::Snapshot(snapshot));
+        let mut message = Message { msg_type: MessageType::MsgSnapshot, ..Default::default() };
+        let metadata = message.mut_snapshot().mut_metadata();
+        (metadata.index, metadata.term) = (position.index, position.term);
+        metadata.set_conf_state(self.raw.raft.prs().conf().to_conf_state());
+        self.step(from, term, message);
         let is_accepted =
             self.raw.snap().is_some_and(|it| it.get_metadata().index == position.index);
         if is_accepted {
@@ -605,7 +615,7 @@ impl raft::Storage for Storage {
         Ok(self.log.last_index())
     }
 
-    /// The replica sends snapshots itself, once another thread has encoded them.
+    /// The replica sends snapshots itself.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }
@@ -672,10 +682,10 @@ fn from_raft(message: Message, held_by_all: u64) -> Option<RaftMessage> {
     })
 }
 
-/// Converts a received message. The caller fills in the sender, receiver, term and a snapshot's voters.
-fn to_raft(message: RaftMessage) -> Message {
+/// Converts a received message. Returns `None` for those that the replica handles itself.
+fn to_raft(message: RaftMessage) -> Option<Message> {
     let of = |msg_type| Message { msg_type, ..Default::default() };
-    match message {
+    Some(match message {
         RaftMessage::Append { after, entries, commit, .. } => Message {
             index: after.index,
             log_term: after.term,
@@ -702,12 +712,7 @@ fn to_raft(message: RaftMessage) -> Message {
         RaftMessage::HeartbeatHeard { commit, .. } => {
             Message { commit, ..of(MessageType::MsgHeartbeatResponse) }
         }
-        RaftMessage::Snapshot(snapshot) => {
-            let mut message = of(MessageType::MsgSnapshot);
-            let metadata = message.mut_snapshot().mut_metadata();
-            (metadata.index, metadata.term) = (snapshot.position.index, snapshot.position.term);
-            message
-        }
+        RaftMessage::Snapshot(_) | RaftMessage::WantPages(_) => return None,
         RaftMessage::WantVote { is_pre_vote, last } => {
             let kind = match is_pre_vote {
                 true => MessageType::MsgRequestPreVote,
@@ -723,7 +728,7 @@ fn to_raft(message: RaftMessage) -> Message {
             Message { reject: !is_granted, ..of(kind) }
         }
         RaftMessage::TimeoutNow => of(MessageType::MsgTimeoutNow),
-    }
+    })
 }
 
 /// Whether the entries could follow that position in a log of this term.

@@ -9,8 +9,8 @@ use super::interface::{Input, Output};
 use super::raft::NUMBER_MAX;
 use super::view::View;
 use super::{Question, Replica};
-use crate::job::{Decoded, Origin, Purpose, Work};
 use crate::packet::{Call, Item, RaftMessage};
+use crate::pages::PageRead;
 use crate::provenance::History;
 
 impl Replica {
@@ -28,7 +28,7 @@ impl Replica {
             }
             Input::Question { from, epoch, nonce } => {
                 self.expect_progress(from);
-                self.questions.push((from, Question::Recovery { epoch, nonce }));
+                self.questions.push((from, Question { epoch, nonce }));
             }
             Input::Answer { answer, .. } if answer.term >= NUMBER_MAX => {}
             Input::Answer { from, answer, stance, .. } => {
@@ -72,16 +72,9 @@ impl Replica {
             Input::Notice { from, notice } => self.handle_notice(view, from, notice),
             Input::Sample { from, lane } => self.transfer.handle_sample(from, lane),
             Input::WhoLeads { from, is_redirect } => self.tell_leader(view, from, is_redirect),
-            Input::WantReceipt { from, number } => {
-                self.tell_if_working(view, from);
-                self.questions.push((from, Question::Receipt(number)));
-            }
 
             Input::Synced(number) => self.raft.handle_synced(number),
             Input::Permit(permit) => self.outputs.handle_permit(permit),
-            Input::SnapshotSettled(node) => {
-                self.follower(node).into_iter().for_each(|it| it.handle_snapshot_settled());
-            }
             Input::Stepped(stepped) => {
                 self.place.handle_stepped(
                     view.context_at(self.outputs.group.place(), self.outputs.counted_bytes),
@@ -89,15 +82,7 @@ impl Replica {
                 );
                 self.request_turn();
             }
-            Input::Encoded(Purpose::Snapshot { to }, snapshot) => {
-                if let Some(follower) = self.followers.iter_mut().find(|it| it.node == to) {
-                    follower.handle_snapshot_encoded(&self.raft, &mut self.outputs, snapshot);
-                }
-            }
-            Input::Encoded(Purpose::Backup { encoding }, snapshot) => {
-                self.handle_backup_encoded(view, encoding, snapshot)
-            }
-            Input::Decoded(origin, decoded) => self.handle_decoded(view, origin, decoded),
+            Input::PagesRead(read) => self.handle_pages_read(*read),
 
             Input::PeerRestarted(peer) => self.forget_peer(peer),
             Input::PeerRevived(peer) => {
@@ -143,6 +128,9 @@ impl Replica {
     fn forget_peer(&mut self, peer: NodeId) {
         let Some(follower) = self.followers.iter_mut().find(|it| it.node == peer) else { return };
         follower.end_snapshot(&mut self.outputs);
+        if self.receiver.as_ref().is_some_and(|receiver| receiver.is_from(peer)) {
+            self.abandon_snapshot();
+        }
         self.recovery.handle_peer_restarted(peer);
         self.other_histories.remove(&peer);
         self.raft.forget_peer(peer);
@@ -182,7 +170,7 @@ impl Replica {
         self.outputs.push(Output::Park(hash, from, Box::new(item)));
     }
 
-    fn handle_raft(
+    pub(super) fn handle_raft(
         &mut self,
         view: &View,
         from: NodeId,
@@ -200,7 +188,7 @@ impl Replica {
             return;
         }
         self.hear_clock(view, term, &message, clock);
-        if matches!(message, RaftMessage::Heartbeat { .. }) {
+        if message.is_heartbeat_or_probe() {
             self.tell_if_working(view, from);
         }
         if let Some(hash) = self.missing_program(view, &message) {
@@ -220,16 +208,10 @@ impl Replica {
                 let candidate = Candidate { node: from, term, is_pre_vote, last };
                 self.election.handle_want_vote(view, &mut self.raft, &self.recovery, candidate);
             }
-            RaftMessage::Snapshot(snapshot) => {
-                if !std::mem::replace(&mut self.is_decoding, true) {
-                    let (group, epoch) = (self.outputs.group, self.outputs.epoch);
-                    let origin = Origin {
-                        node: from,
-                        incarnation: view.node(from).incarnation,
-                        epoch,
-                        term,
-                    };
-                    self.outputs.push(Output::Job(Work::Decode { group, origin, snapshot }));
+            RaftMessage::Snapshot(part) => self.handle_snapshot_part(view, (from, term), *part),
+            RaftMessage::WantPages(wanted) => {
+                if let Some(follower) = self.followers.iter_mut().find(|it| it.node == from) {
+                    follower.handle_wanted_pages(view.now, &mut self.raft, &mut self.outputs, wanted);
                 }
             }
             RaftMessage::HeartbeatHeard { round: round @ 1.., .. } => {
@@ -284,18 +266,13 @@ impl Replica {
         (is_coming && !view.has_program(hash)).then_some(hash)
     }
 
-    /// Passes a decoded snapshot to Raft. To Raft, the time spent decoding is just a delay in the
-    /// network.
-    fn handle_decoded(&mut self, view: &View, origin: Origin, decoded: Option<Box<Decoded>>) {
-        self.is_decoding = false;
-        if let Some(decoded) = decoded
-            && origin.incarnation == view.node(origin.node).incarnation
-            && origin.epoch == self.outputs.epoch
-            && self.listens_to(origin.node)
-            && decoded.programs.iter().all(|hash| view.has_program(*hash))
-            && self.raft.handle_snapshot(origin.node, origin.term, decoded.position)
-        {
-            self.installing = Some(decoded);
+    /// The snapshot or the backup that wanted the pages may have ended meanwhile.
+    fn handle_pages_read(&mut self, read: PageRead) {
+        let senders = self.followers.iter_mut().flat_map(|follower| &mut follower.snapshot);
+        let exported = self.export.as_mut().map(|export| &mut export.source);
+        let mut sources = senders.map(|sender| &mut sender.source).chain(exported);
+        if let Some(source) = sources.find(|source| source.id == read.source) {
+            source.handle_read(read);
         }
     }
 }

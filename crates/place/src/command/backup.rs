@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 /// A backup is sent, checksummed and stored in pieces of this size.
-pub const PIECE_BYTES: usize = 2 << 20;
+pub const PIECE_BYTES: usize = crate::store::pages::PAGE_BYTES;
 
 /// A backup is named by its number. Each variant's comment begins with its reply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub enum BackupCommand {
     Renew(u64),
     /// `Done` once the backup has not been renewed for a while, and `Busy` until then.
     AwaitSilence(u64),
-    /// `Piece`, `Behind` or `NoCopy`, and `Busy` while the copy is being encoded. The replica that gets
+    /// `Piece`, `Behind`, `NoCopy` or `Released`, and `Busy` while the piece is being read. The replica that gets
     /// this answers it, whether or not it leads.
     Read { number: u64, offset: u64 },
     /// `Wants`, or `Done` once the place has its whole state.
@@ -47,14 +47,16 @@ pub enum BackupReply {
     NoCopy,
     /// The next piece to load begins at this offset.
     Wants(u64),
+    /// The replica no longer has this piece, so its copy must be read from the start.
+    Released,
 }
 
-/// A part of a place's encoded state.
+/// A page of a place's state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Piece {
     /// Replicas may encode one state differently, so pieces fit together only if they agree on this.
     pub encoding: u64,
-    pub total_bytes: u64,
+    pub is_last: bool,
     /// The programs that the state needs. Only the first piece lists them.
     pub programs: Vec<ProgramHash>,
     pub bytes: Bytes,

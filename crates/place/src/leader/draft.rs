@@ -205,7 +205,7 @@ impl Draft {
     }
 
     pub fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
-        self.state.rebase(copy, base);
+        self.state.handle_flushed(copy, base);
     }
 
     pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {

@@ -15,6 +15,9 @@ use crate::host::Context;
 use crate::ids::{Moment, PlaceId};
 use crate::record::{BackupChange, Change};
 
+/// A place takes no more pieces while this much of them waits for a flush.
+const UNFLUSHED_BYTES_MAX: u64 = 256 << 20;
+
 /// The metadata group, which no directory lists, is not restored.
 pub(super) fn restoration_of(place: PlaceId, context: Context<'_>) -> Option<Restoration> {
     context.directory.restoration.filter(|_| context.directory.listing(place).is_some())
@@ -47,6 +50,7 @@ impl Leader {
         let invalid = |reason: &str| Err(Rejection::Invalid(reason.to_owned()));
         let backup = &self.draft.state().backup;
         let wanted = backup.loading_bytes();
+        let unflushed_bytes = self.draft.state().loaded_pages().memory_bytes();
         match load {
             _ if backup.is_loaded => return Ok(Reply::Done),
             _ if !self.is_loading() => return invalid("the cluster is not being restored"),
@@ -56,6 +60,7 @@ impl Leader {
             Load::Piece { .. } if context.room.memory.is_some_and(|it| it.free_mib < 0) => {
                 return Err(Rejection::ShortOfMemory);
             }
+            Load::Piece { .. } if unflushed_bytes > UNFLUSHED_BYTES_MAX => return Err(Rejection::Busy),
             Load::Program(_) | Load::Piece { .. } => {
                 self.draft.change(Change::Backup(BackupChange::Load(load)))
             }

@@ -3,10 +3,13 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::{Version, VersionedState, is_v10};
 use crate::common::encoding::Malformed;
 use crate::state::State;
 use crate::store::base::{Base, Setter};
+use crate::store::pages::{Layered, PageReader};
 use crate::store::{header, keys};
 
 impl VersionedState {
@@ -22,9 +25,21 @@ impl VersionedState {
         };
         match &self.0 {
             Version::V10(state) => set(keys::HEADER, Some(&state.encode())),
-            Version::Current(state) => state.flush(&mut set),
+            Version::Current(state) => {
+ state.loaded_pages().flush(&mut set);
+ state.flush(&mut set);
+}
         }
         header_bytes
+    }
+
+    /// This encodes all that has changed since the last flush, so call it on a worker thread.
+    pub fn pages(&self) -> PageReader {
+        let mut whole = Layered::on(self.current().and_then(State::base));
+        self.flush(&*whole.beneath, &mut |key, value| {
+            whole.changes.insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
+        });
+        PageReader::new(whole)
     }
 
     /// The state that was last flushed to this base, and the size of its header.

@@ -157,7 +157,7 @@ impl VersionedState {
 
     /// See [`State::unflushed_bytes`].
     pub fn unflushed_bytes(&self) -> u64 {
-        self.current().map_or(0, State::unflushed_bytes)
+        self.current().map_or(0, |it| it.unflushed_bytes() + it.loaded_pages().memory_bytes())
     }
 
     /// What all owners together hold. An old state counts as nothing, since its place has no leader to give it work.

@@ -1,18 +1,16 @@
-//! What a place keeps for a backup, and how a backup's state replaces that of a new place.
+//! What a place keeps for a backup.
 //!
 //! Every replica *pins* a copy of its state when it applies the cut. The copy is only in memory, and shares
 //! whatever has not changed since. A replica that restarts from a later checkpoint has none, and the client
 //! then reads another's.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use super::State;
-use crate::command::Load;
+use super::restore::Loading;
 use crate::record::{BackupChange, CutStage};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,7 +19,7 @@ pub struct BackupState {
     pub reached: (u64, CutStage),
     #[serde(skip)]
     pinned: Pinned,
-    loading: Loading,
+    pub(super) loading: Loading,
     /// Whether the place began from a backup, and has all of it.
     pub is_loaded: bool,
 }
@@ -34,13 +32,6 @@ impl PartialEq for Pinned {
     fn eq(&self, _: &Pinned) -> bool {
         true
     }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Loading {
-    programs: BTreeSet<ProgramHash>,
-    pieces: Vec<Bytes>,
-    size_bytes: u64,
 }
 
 impl BackupState {
@@ -69,14 +60,7 @@ impl State {
                 self.reach(number, stage);
                 self.backup.pinned.0 = (stage == CutStage::Cut).then(|| Arc::new(self.clone()));
             }
-            BackupChange::Load(Load::Program(program)) => {
-                self.backup.loading.programs.insert(program);
-            }
-            BackupChange::Load(Load::Piece { bytes, .. }) => {
-                self.backup.loading.size_bytes += bytes.len() as u64;
-                self.backup.loading.pieces.push(bytes);
-            }
-            BackupChange::Load(Load::Finish { .. }) => self.finish_loading(),
+            BackupChange::Load(load) => self.load(load),
         }
     }
 
@@ -86,20 +70,6 @@ impl State {
         if stage == CutStage::Cut {
             // A replica that gets the earlier records late must still get these residents' images.
             self.residents.first_elidable = self.residents.next_id();
-        }
-    }
-
-    /// Pieces that are not a whole state of this place are dropped.
-    fn finish_loading(&mut self) {
-        let Loading { programs, pieces, size_bytes } = std::mem::take(&mut self.backup.loading);
-        let mut bytes = Vec::with_capacity(size_bytes as usize);
-        pieces.into_iter().for_each(|piece| bytes.extend_from_slice(&piece));
-        if let Ok(mut state) = State::decode(&bytes)
-            && state.id == self.id
-            && state.programs().is_subset(&programs)
-        {
-            state.backup = BackupState { is_loaded: true, ..BackupState::default() };
-            *self = state;
         }
     }
 }

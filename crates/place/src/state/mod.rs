@@ -18,6 +18,7 @@ mod outbox;
 mod outcome_copies;
 mod queue;
 pub mod residents;
+mod restore;
 mod retire;
 mod salvage;
 pub mod session;
@@ -82,6 +83,8 @@ pub struct State {
     pub(crate) homes: BTreeMap<PlaceId, Home>,
     /// What retiring places have handed over, until the map shows what has become of them.
     pub(crate) handovers: BTreeMap<PlaceId, HandoverState>,
+    #[serde(skip)]
+    pub(crate) storage: flush::Storage,
     pub(crate) queue: Queue,
     pub(crate) witness: Witness,
     pub(crate) cancellations: Cancellations,
@@ -168,6 +171,7 @@ impl State {
             outbox: Outbox::default(),
             homes: BTreeMap::from([(id, Home::default())]),
             handovers: BTreeMap::new(),
+            storage: Default::default(),
             queue: Queue::default(),
             witness: Witness::default(),
             cancellations: Cancellations::default(),

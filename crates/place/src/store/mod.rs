@@ -10,6 +10,7 @@ pub mod clauses;
 pub mod footprint;
 pub mod header;
 pub mod keys;
+pub mod pages;
 pub mod rows;
 pub mod table;
 pub mod tables;

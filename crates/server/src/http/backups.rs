@@ -68,7 +68,7 @@ pub struct Source {
 
 /// Read a piece of a place's copy.
 ///
-/// A line of JSON comes first, with `encoding`, `total_bytes`, `checksum` and `programs`.
+/// A line of JSON comes first, with `encoding`, `last`, `checksum` and `programs`.
 #[utoipa::path(get, path = "/v1/backups/{backup}/places/{place}", operation_id = "read_backup",
     tag = "backups", params(Source), responses((status = OK, body = Binary, content_type = OCTETS)))]
 pub async fn read_place(
@@ -81,6 +81,9 @@ pub async fn read_place(
     let no_copy = || called_off(&format!("{node:.80} has no copy of {name} from the backup's cut"));
     let node = map.find_node(&node).filter(|node| map.members(place).any(|it| it == *node));
     let node = node.ok_or_else(no_copy)?;
+    if !offset.is_multiple_of(PIECE_BYTES as u64) {
+        Err(Problem::new(Code::Invalid, format!("`offset` must be a multiple of {PIECE_BYTES}")))?;
+    }
     let deadline = Instant::now() + call.timeout;
     loop {
         let request = Request::ReadBackup { node, place, number, offset };
@@ -90,7 +93,11 @@ pub async fn read_place(
             }
             Ok(Response::Reply(Reply::Backup(BackupReply::NoCopy))) => return Err(no_copy().into()),
             Ok(Response::Reply(Reply::Rejected(Rejection::Busy))) => {
-                Problem::new(Code::Busy, format!("{node} is encoding its copy"))
+                Problem::new(Code::Busy, format!("{node} is reading its copy"))
+            }
+            Ok(Response::Reply(Reply::Backup(BackupReply::Released))) => {
+                let message = format!("{node} no longer has this piece: read its copy from the start");
+                Err(Problem::new(Code::Unavailable, message))?
             }
             Ok(Response::Reply(_)) => {
                 Problem::new(Code::Unavailable, format!("{node} has yet to reach the backup's cut"))
@@ -133,14 +140,15 @@ pub async fn read_program(
             total_bytes += part.len() as u64;
         }
     }
-    respond(Piece { encoding: 0, total_bytes, programs: Vec::new(), bytes: bytes.into() }).await
+    let is_last = offset.saturating_add(bytes.len() as u64) >= total_bytes;
+    respond(Piece { encoding: 0, is_last, programs: Vec::new(), bytes: bytes.into() }).await
 }
 
-async fn respond(Piece { encoding, total_bytes, programs, bytes }: Piece) -> Answered {
+async fn respond(Piece { encoding, is_last: last, programs, bytes }: Piece) -> Answered {
     let body = in_proportion(bytes.len(), move || {
         let programs = programs.iter().map(|it| blake3::Hash::from(it.0).to_string()).collect();
         let checksum = blake3::hash(&bytes).to_string();
-        Ok([&line(&PieceHead { encoding, total_bytes, checksum, programs })[..], &bytes].concat())
+        Ok([&line(&PieceHead { encoding, last, checksum, programs })[..], &bytes].concat())
     });
     Ok(([(CONTENT_TYPE, OCTETS)], body.await?).into_response())
 }

@@ -231,7 +231,7 @@ pub fn parse_name(call: &Call, text: &str) -> Result<ProgramHash, Problem> {
     Ok(ProgramHash(hash.into()))
 }
 
-async fn store(call: &Call, modules: Vec<Module>) -> Answered {
+pub async fn store(call: &Call, modules: Vec<Module>) -> Answered {
     call.gateway.uploads.admit(&call.caller, &modules)?;
     let manifest = Manifest { modules: modules.iter().map(Module::hash).collect() };
     let modules = modules.iter().map(|module| module.bytes().clone()).collect();

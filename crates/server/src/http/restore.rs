@@ -1,6 +1,8 @@
 //! Loading a backup into the places of a restored cluster, and letting its agents run.
 
 use axum::extract::{Path, Query};
+use bytes::{Buf, Bytes};
+use waypoint_machine::Module;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{Code, Loaded, Problem};
@@ -12,13 +14,36 @@ use super::body::{Done, Payload, done, in_proportion, json};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::openapi::Binary;
-use super::programs::parse_name;
+use super::programs::{parse_name, store};
 
-/// Give a place a program that its state needs, once this node has it.
+/// Give a place a program that its state needs.
+///
+/// The body is the program's file in the backup. It may be empty if this node has the program.
 #[utoipa::path(put, path = "/v1/restore/places/{place}/programs/{program}",
-    operation_id = "load_program", tag = "backups", responses((status = OK, body = Loaded)))]
-pub async fn program(call: Call, Path((place, program)): Path<(String, String)>) -> Answered {
-    load(&call, &place, Load::Program(parse_name(&call, &program)?)).await
+    operation_id = "load_program", tag = "backups", request_body(content = Binary, content_type = OCTETS),
+    responses((status = OK, body = Loaded)))]
+pub async fn program(
+    call: Call,
+    Path((place, program)): Path<(String, String)>,
+    payload: Payload,
+) -> Answered {
+    let (program, file) = (parse_name(&call, &program)?, payload.bytes.clone());
+    if !file.is_empty() {
+        let invalid = || Problem::new(Code::Invalid, "the body is not a program's file");
+        let modules = in_proportion(file.len(), move || split_modules(file).ok_or_else(invalid));
+        store(&call, modules.await?).await?;
+    }
+    load(&call, &place, Load::Program(program)).await
+}
+
+fn split_modules(mut bytes: Bytes) -> Option<Vec<Module>> {
+    let mut modules = Vec::new();
+    while !bytes.is_empty() {
+        let length = bytes.try_get_u64_le().ok()?;
+        let module = (length <= bytes.len() as u64).then(|| bytes.split_to(length as usize))?;
+        modules.push(Module::from_bytes(module).ok()?);
+    }
+    Some(modules)
 }
 
 #[derive(Default, Deserialize, IntoParams)]

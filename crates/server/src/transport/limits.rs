@@ -10,7 +10,7 @@ type ByLane = [usize; Lane::ALL.len()];
 
 pub(super) struct Limits {
     /// The largest packet. It is close to the most that a frame's header can express, because a
-    /// snapshot is sent as one frame.
+    /// record is sent as one frame.
     pub packet_bytes: usize,
     /// The bytes that may be queued for one connection, not counting the largest queued packet. The
     /// same amount again may be in the middle of being written.

@@ -146,7 +146,7 @@ async fn read_replica(sim: &Sim, node: NodeId, place: PlaceId, number: u64) -> O
             (sim.random().pick(&sim.nodes()), Request::ReadBackup { node, place, number, offset });
         let piece = match sim.ask(gateway, read, SECOND).await {
             Some(Response::Reply(Reply::Backup(BackupReply::Piece(piece)))) => piece,
-            Some(Response::Reply(Reply::Backup(BackupReply::NoCopy))) => return None,
+            Some(Response::Reply(Reply::Backup(BackupReply::NoCopy | BackupReply::Released))) => return None,
             _ => {
                 sim.sleep(SECOND / 50).await;
                 continue;
@@ -158,7 +158,7 @@ async fn read_replica(sim: &Sim, node: NodeId, place: PlaceId, number: u64) -> O
         }
         offset += piece.bytes.len() as u64;
         copy.pieces.push(piece.bytes);
-        if offset == piece.total_bytes {
+        if piece.is_last {
             return Some(copy);
         }
     }
@@ -187,9 +187,8 @@ async fn load(sim: &Sim, backup: &Backup) -> Checked {
             let load = command(Load::Program(code.manifest.hash()));
             client.command_with_code(place, load, Some(code)).await;
         }
-        // The states here are small, so they are divided further.
-        for piece in copy.pieces.iter().flat_map(|piece| piece.chunks(piece.len().div_ceil(3))) {
-            let bytes = Bytes::copy_from_slice(piece);
+        for piece in &copy.pieces {
+            let bytes = piece.clone();
             client.command(place, command(Load::Piece { offset, bytes })).await;
             offset += piece.len() as u64;
         }

@@ -349,10 +349,6 @@ impl Group {
         }
         match output {
             Output::Send(to, item) | Output::SendOnceSynced(to, item) => self.send(id, to, item),
-            Output::SendSnapshot(to, item) => {
-                self.send(id, to, item);
-                self.give(to.0, Input::WantReceipt { from: id, number: 0 });
-            }
             Output::Write(write @ Write::Provenance { .. }) => self.disk(id.0).apply(write),
             // What a leader stores of its own term matters only to a salvage.
             Output::Write(write @ Write::HardState { term, led_term, .. }) if term == led_term => {
@@ -371,12 +367,7 @@ impl Group {
                 self.give(id.0, Input::Flushed(Box::new(Flushed { generation, outcome })));
             }
             Output::Job(work) => match Job(work).run().0 {
-                Done::Encoded { purpose, snapshot, .. } => {
-                    self.give(id.0, Input::Encoded(purpose, snapshot));
-                }
-                Done::Decoded { origin, decoded, .. } => {
-                    self.give(id.0, Input::Decoded(origin, decoded));
-                }
+                Done::PagesRead(read) => self.give(id.0, Input::PagesRead(read)),
                 _ => panic!("these tests run no agents"),
             },
             _ => {}
@@ -408,7 +399,6 @@ impl Group {
             Item::Notice { notice, .. } if notice != Notice::Working => {
                 (format!("{notice:?}"), Input::Notice { from, notice })
             }
-            Item::Receipt(_) => ("receipt".to_owned(), Input::SnapshotSettled(from)),
             Item::Reply { call, reply: Reply::KnowsBatch(_) } => {
                 return self.note(from, &format!("answers read {}", call.id.0));
             }
@@ -475,7 +465,14 @@ fn describe_message(term: u64, message: &RaftMessage) -> String {
         RaftMessage::HeartbeatHeard { round: round @ 1.., .. } => format!("heard round {round}"),
         RaftMessage::Heartbeat { commit, .. } => format!("heartbeat, commit {commit}"),
         RaftMessage::HeartbeatHeard { .. } => "heard".to_owned(),
-        RaftMessage::Snapshot(snapshot) => format!("snapshot at {}", at(snapshot.position)),
+        RaftMessage::Snapshot(part) => {
+            let kind = if part.page.is_some() { "page" } else { "probe before page" };
+            format!("snapshot at {}, {kind} {}", at(part.position), part.number)
+        }
+        RaftMessage::WantPages(wanted) => {
+            let gap = if wanted.gap_in_pass.is_some() { ", and a gap" } else { "" };
+            format!("has {} pages{gap}", wanted.received)
+        }
         RaftMessage::WantVote { is_pre_vote, last } => {
             format!("wants {} in term {term}, log ends at {}", vote(is_pre_vote), at(*last))
         }

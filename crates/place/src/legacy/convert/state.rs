@@ -33,6 +33,7 @@ impl Convert for v10::state::State {
             outbox: self.outbox.convert(),
             homes: self.homes.convert(),
             handovers: self.handovers.convert(),
+            storage: Default::default(),
             queue: self.queue.convert(),
             witness: self.witness.convert(),
             cancellations: self.cancellations.convert(),

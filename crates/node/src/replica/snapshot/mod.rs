@@ -1,0 +1,26 @@
+//! Snapshots: how a follower gets the leader's committed state, when it needs entries that are gone.
+//!
+//! ```text
+//! leader                                          follower
+//! pins its state     ── page 0 ─────────────────► takes a new generation
+//!                    ◄─ has 1, wants up to 17 ──
+//! reads a few ahead  ── pages 1, 2, 3, 4 ───────► flushes them, and asks for more
+//!                    ── the last page ──────────► opens the state, and only now tells Raft
+//!                    ◄─ Raft's acknowledgement ─  once its log names the new generation
+//! ```
+//!
+//! So each end holds a few pages, and the follower's old state stays whole until the new one is.
+//!
+//! A page may take a millisecond or a minute, so no timeout can tell whether it was lost. Instead the leader keeps
+//! sending *probes* in the same ordered lane. A probe has the number of the next page, and so shows the follower any
+//! gap. The leader then begins another *pass* from there. A transfer thus outlasts lost packets, broken connections
+//! and pauses. After a restart of either end, or an election, it begins again.
+
+mod receiver;
+mod sender;
+
+pub use self::receiver::{Receiver, Staged};
+pub use self::sender::Sender;
+
+/// A transfer is given up when its other end has been silent for this many times `Settings::stall_after`.
+const ABANDON_AFTER: u32 = 6;

@@ -1,0 +1,193 @@
+//! *Pages*: a place's whole state as a stream of bytes, which is how snapshots and backups carry it.
+//!
+//! ```text
+//! for each key    length of the key | length of the value | key | value
+//! ```
+//!
+//! The keys come in order, except that the header's come last. The stream may be cut into pages anywhere, so
+//! each end holds a page and one value, however large the state is.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+
+use super::base::{Base, MemoryBase, Visitor};
+use super::keys::HEADER;
+
+pub const PAGE_BYTES: usize = 1 << 20;
+const LENGTHS_BYTES: usize = 2 * size_of::<u32>();
+
+/// A key and its value.
+pub type Pair = (Bytes, Bytes);
+
+/// A base, as it would be after a flush.
+pub struct Layered {
+    /// With `None` for a key that is deleted.
+    pub changes: BTreeMap<Bytes, Option<Bytes>>,
+    pub beneath: Arc<dyn Base>,
+}
+
+impl Layered {
+    pub fn on(beneath: Option<Arc<dyn Base>>) -> Layered {
+        let beneath = beneath.unwrap_or_else(|| Arc::new(MemoryBase::default()));
+        Layered { changes: BTreeMap::new(), beneath }
+    }
+}
+
+impl Base for Layered {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        match self.changes.get(key) {
+            Some(changed) => changed.as_deref().map(<[u8]>::to_vec),
+            None => self.beneath.get(key),
+        }
+    }
+
+    fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {
+        let later = (Bound::Included(from.max(prefix)), Bound::Unbounded);
+        let changes = self.changes.range::<[u8], _>(later);
+        let mut changes = changes.take_while(|(key, _)| key.starts_with(prefix)).peekable();
+        let mut flow = ControlFlow::Continue(());
+        let mut give = |key: &[u8], value: Option<&[u8]>| {
+            if let Some(value) = value.filter(|_| flow.is_continue()) {
+                flow = visit(key, value);
+            }
+            flow
+        };
+        self.beneath.scan(prefix, from, &mut |key, value| {
+            while let Some((earlier, value)) = changes.next_if(|(changed, _)| changed[..] < *key) {
+                give(earlier, value.as_deref())?;
+            }
+            let changed = changes.next_if(|(changed, _)| changed[..] == *key);
+            give(key, changed.map_or(Some(value), |(_, value)| value.as_deref()))
+        });
+        let _ = changes.try_for_each(|(key, value)| give(key, value.as_deref()));
+    }
+}
+
+/// Makes the pages of one state, whose base it pins until it is dropped.
+pub struct PageReader {
+    state: Layered,
+    /// The prefix of the keys that are being read, and the next one. It is `None` once all have been.
+    cursor: Option<(&'static [u8], Vec<u8>)>,
+    unread: BytesMut,
+}
+
+impl PageReader {
+    pub(crate) fn new(state: Layered) -> PageReader {
+        let after_header = vec![HEADER[0] + 1];
+        PageReader { state, cursor: Some((&[], after_header)), unread: BytesMut::new() }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.cursor.is_none() && self.unread.is_empty()
+    }
+
+    /// Only the last page is shorter than `page_bytes`. This may wait for the disk.
+    pub fn next_page(&mut self, page_bytes: usize) -> Bytes {
+        while self.unread.len() <= page_bytes
+            && let Some((prefix, from)) = self.cursor.take()
+        {
+            self.cursor = prefix.is_empty().then(|| (HEADER, Vec::new()));
+            self.state.scan(prefix, &from, &mut |key, value| {
+                if self.unread.len() > page_bytes {
+                    self.cursor = Some((prefix, key.to_vec()));
+                    return ControlFlow::Break(());
+                }
+                for part in [key, value] {
+                    self.unread.put_u32_le(part.len().try_into().expect("no value has 4 GiB"));
+                }
+                self.unread.put_slice(key);
+                self.unread.put_slice(value);
+                ControlFlow::Continue(())
+            });
+        }
+        // A page that shared the buffer would keep all of that in memory.
+        let page = Bytes::copy_from_slice(&self.unread[..page_bytes.min(self.unread.len())]);
+        self.unread.advance(page.len());
+        page
+    }
+}
+
+/// Turns pages back into keys and values. A copy is cheap.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PageSplitter {
+    /// The beginning of a pair that is not whole yet.
+    rest: Vec<Bytes>,
+    missing_bytes: u64,
+}
+
+impl PageSplitter {
+    /// Returns the pairs that end in this page.
+    pub fn split(&mut self, mut page: Bytes) -> Vec<Pair> {
+        let mut pairs = Vec::new();
+        while !page.is_empty() {
+            if self.rest.is_empty() {
+                pairs.extend(self.take_pair(&mut page));
+                continue;
+            }
+            let more = page.split_to(self.missing_bytes.min(page.len() as u64) as usize);
+            self.missing_bytes -= more.len() as u64;
+            self.rest.push(more);
+            if self.missing_bytes == 0 {
+                let joined = std::mem::take(&mut self.rest).concat();
+                pairs.extend(self.take_pair(&mut joined.into()));
+            }
+        }
+        pairs
+    }
+
+    /// Whether the pages so far end with a whole pair.
+    pub fn is_whole(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    /// Takes the first pair, or keeps all the bytes for later if they are too few.
+    fn take_pair(&mut self, bytes: &mut Bytes) -> Option<Pair> {
+        let lengths = bytes.get(..LENGTHS_BYTES).map(|mut it| [it.get_u32_le(), it.get_u32_le()]);
+        let [key_bytes, value_bytes] = lengths.unwrap_or_default().map(|length| length as usize);
+        let needed_bytes = LENGTHS_BYTES + key_bytes + value_bytes;
+        if bytes.len() < needed_bytes {
+            self.missing_bytes = (needed_bytes - bytes.len()) as u64;
+            self.rest.push(std::mem::take(bytes));
+            return None;
+        }
+        bytes.advance(LENGTHS_BYTES);
+        Some((bytes.split_to(key_bytes), bytes.split_to(value_bytes)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pages_of_any_size_carry_the_base_with_its_changes_and_the_header_last() {
+        let mut random = fastrand::Rng::with_seed(0);
+        for page_bytes in 1..300 {
+            let (mut base, mut changes) = (MemoryBase::default(), BTreeMap::new());
+            let mut expected = BTreeMap::new();
+            for step in 0..40 {
+                let key = Bytes::from_iter((0..random.u8(1..4)).map(|_| random.u8(..3)));
+                let value = (random.u8(..4) > 0).then(|| Bytes::from(vec![step; random.usize(..50)]));
+                match step < 20 {
+                    true => base.set(&key, value.as_deref()),
+                    false => drop(changes.insert(key.clone(), value.clone())),
+                }
+                expected.insert((key.starts_with(HEADER), key), value);
+            }
+            let mut reader = PageReader::new(Layered { changes, beneath: Arc::new(base) });
+            let (mut splitter, mut pairs) = (PageSplitter::default(), Vec::new());
+            while !reader.is_done() {
+                let page = reader.next_page(page_bytes);
+                assert!(page.len() == page_bytes || (reader.is_done() && !page.is_empty()));
+                pairs.extend(splitter.split(page));
+            }
+            let expected = expected.into_iter().filter_map(|((_, key), value)| Some((key, value?)));
+            assert_eq!(pairs, Vec::from_iter(expected));
+            assert!(splitter.is_whole());
+        }
+    }
+}
