@@ -48,7 +48,8 @@ impl Client {
         let path = ["restore", "places", directory.name(place), "programs", hash];
         let request = Request::new(Method::PUT, &path);
         if self.nodes.send(route.pick(self), &request, route.timeout()).await.is_err() {
-            let Loaded { .. } = self.call(&mut route, &Request { body: file.clone(), ..request }).await?;
+            let Loaded { .. } =
+                self.call(&mut route, &Request { body: file.clone(), ..request }).await?;
         }
         Ok(())
     }

@@ -92,8 +92,7 @@ impl fmt::Debug for JobDone {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.0 {
             Done::Stepped(group, _) => write!(formatter, "Stepped({group:?})"),
-            Done::Encoded { group, .. } => write!(formatter, "Encoded({group:?})"),
-            Done::Decoded { group, .. } => write!(formatter, "Decoded({group:?})"),
+            Done::PagesRead(read) => write!(formatter, "PagesRead({:?})", read.group),
             Done::Linked(linked) => write!(formatter, "Linked({:?})", linked.hash),
         }
     }

@@ -504,8 +504,8 @@ impl Item {
                 HEADER_BYTES + cargo.size_bytes()
             }
             Item::Raft { message: RaftMessage::Snapshot(part), .. } => {
- HEADER_BYTES + part.page.as_ref().map_or(0, |page| page.bytes.len())
-}
+                HEADER_BYTES + part.page.as_ref().map_or(0, |page| page.bytes.len())
+            }
             Item::Raft { .. } | Item::Place { .. } => HEADER_BYTES,
             _ => self.size_bytes(),
         }

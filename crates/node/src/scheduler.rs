@@ -341,7 +341,8 @@ impl Scheduler {
         }
         // A byte of entries is worth the bytes of snapshot that it may save.
         let worth = |retained: &Retained| {
-            let RunSummary { leading_term, load, .. } = &self.queues[retained.group.slot()].as_ref()?.summary;
+            let RunSummary { leading_term, load, .. } =
+                &self.queues[retained.group.slot()].as_ref()?.summary;
             Some((leading_term.is_some(), load.state_bytes / load.retained_bytes.max(1)))
         };
         let (least, _) = self.retained.iter().enumerate().min_by_key(|(_, it)| worth(it))?;

@@ -129,6 +129,6 @@ pub use legacy::VersionedState;
 pub use place::Place;
 pub use record::stored::Elided;
 pub use state::{State, Summary};
-pub use store::pages::{PAGE_BYTES, PageReader, PageSplitter, Pair};
 pub use store::base::{Base, MemoryBase, Visitor};
 pub use store::clauses::entity_tag;
+pub use store::pages::{PAGE_BYTES, PageReader, PageSplitter, Pair};

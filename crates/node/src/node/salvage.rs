@@ -116,9 +116,7 @@ impl Node {
             let later = sure.clone().with_records(tail.doubtful.iter().map(|entry| &entry.data));
             let state = sure.into_current().with_doubtful_records(later.into_current());
             let term = tail.credible.last().map_or(u64::MAX, |entry| entry.term);
-            self.salvage
-                .remains
-                .insert(place, Remains { state, term, is_set_aside: false });
+            self.salvage.remains.insert(place, Remains { state, term, is_set_aside: false });
             self.salvage.stage = None;
         } else {
             self.delete_group(group);

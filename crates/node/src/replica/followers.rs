@@ -157,7 +157,8 @@ impl Follower {
             && outputs.take_permit(Permit::Snapshot)
         {
             let source = PageSource::new(u64::from_le_bytes(random.bytes()), place.state().clone());
-            self.snapshot = Some(Box::new(Sender::new(view.now, self.node, raft.applied(), source)));
+            self.snapshot =
+                Some(Box::new(Sender::new(view.now, self.node, raft.applied(), source)));
             raft.await_snapshot(self.node, raft.applied().index);
             outputs.note(Event::SnapshotSent);
         }

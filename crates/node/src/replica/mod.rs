@@ -234,8 +234,9 @@ impl Replica {
         self.outputs.return_unused_permits();
 
         let more = self.raft.has_ready().then_some(view.now);
-        let deadlines =
-            [recovery, election, transfer, tick, turn, reads, followers, snapshot, checkpoint, more];
+        let deadlines = [
+            recovery, election, transfer, tick, turn, reads, followers, snapshot, checkpoint, more,
+        ];
         self.outputs.counted_bytes = self.place.size_bytes();
         let usage = self.place.state().usage();
         RunSummary {
@@ -312,7 +313,8 @@ impl Replica {
                 let answer = self.own_answer(view);
                 let stance = self.exclusion.stance_towards(from, is_learner);
                 self.talks.void_proposals();
-                let answer = Item::Answer { group: self.outputs.group, epoch, nonce, answer, stance };
+                let answer =
+                    Item::Answer { group: self.outputs.group, epoch, nonce, answer, stance };
                 self.outputs.push(Output::SendOnceSynced(from, answer));
             }
         }

@@ -275,7 +275,8 @@ impl Raft {
 
     fn step(&mut self, from: NodeId, term: u64, message: Message) {
         // This fails only for a message that Raft has no use for.
-        let _ = self.raw.step(Message { from: raft_id(from), to: self.raw.raft.id, term, ..message });
+        let _ =
+            self.raw.step(Message { from: raft_id(from), to: self.raw.raft.id, term, ..message });
     }
 
     /// Takes the node as the leader of this term. If the term is over, tells the node so, and returns false.

@@ -211,7 +211,12 @@ impl Replica {
             RaftMessage::Snapshot(part) => self.handle_snapshot_part(view, (from, term), *part),
             RaftMessage::WantPages(wanted) => {
                 if let Some(follower) = self.followers.iter_mut().find(|it| it.node == from) {
-                    follower.handle_wanted_pages(view.now, &mut self.raft, &mut self.outputs, wanted);
+                    follower.handle_wanted_pages(
+                        view.now,
+                        &mut self.raft,
+                        &mut self.outputs,
+                        wanted,
+                    );
                 }
             }
             RaftMessage::HeartbeatHeard { round: round @ 1.., .. } => {

@@ -60,7 +60,9 @@ impl Leader {
             Load::Piece { .. } if context.room.memory.is_some_and(|it| it.free_mib < 0) => {
                 return Err(Rejection::ShortOfMemory);
             }
-            Load::Piece { .. } if unflushed_bytes > UNFLUSHED_BYTES_MAX => return Err(Rejection::Busy),
+            Load::Piece { .. } if unflushed_bytes > UNFLUSHED_BYTES_MAX => {
+                return Err(Rejection::Busy);
+            }
             Load::Program(_) | Load::Piece { .. } => {
                 self.draft.change(Change::Backup(BackupChange::Load(load)))
             }

@@ -26,9 +26,9 @@ impl VersionedState {
         match &self.0 {
             Version::V10(state) => set(keys::HEADER, Some(&state.encode())),
             Version::Current(state) => {
- state.loaded_pages().flush(&mut set);
- state.flush(&mut set);
-}
+                state.loaded_pages().flush(&mut set);
+                state.flush(&mut set);
+            }
         }
         header_bytes
     }

@@ -171,7 +171,8 @@ mod tests {
             let mut expected = BTreeMap::new();
             for step in 0..40 {
                 let key = Bytes::from_iter((0..random.u8(1..4)).map(|_| random.u8(..3)));
-                let value = (random.u8(..4) > 0).then(|| Bytes::from(vec![step; random.usize(..50)]));
+                let value =
+                    (random.u8(..4) > 0).then(|| Bytes::from(vec![step; random.usize(..50)]));
                 match step < 20 {
                     true => base.set(&key, value.as_deref()),
                     false => drop(changes.insert(key.clone(), value.clone())),

@@ -96,7 +96,8 @@ pub async fn read_place(
                 Problem::new(Code::Busy, format!("{node} is reading its copy"))
             }
             Ok(Response::Reply(Reply::Backup(BackupReply::Released))) => {
-                let message = format!("{node} no longer has this piece: read its copy from the start");
+                let message =
+                    format!("{node} no longer has this piece: read its copy from the start");
                 Err(Problem::new(Code::Unavailable, message))?
             }
             Ok(Response::Reply(_)) => {

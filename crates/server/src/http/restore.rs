@@ -2,10 +2,10 @@
 
 use axum::extract::{Path, Query};
 use bytes::{Buf, Bytes};
-use waypoint_machine::Module;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{Code, Loaded, Problem};
+use waypoint_machine::Module;
 use waypoint_node::{BackupEdit, Edit};
 use waypoint_place::{BackupCommand, BackupReply, Command, Load, PIECE_BYTES, Reply};
 

@@ -146,7 +146,9 @@ async fn read_replica(sim: &Sim, node: NodeId, place: PlaceId, number: u64) -> O
             (sim.random().pick(&sim.nodes()), Request::ReadBackup { node, place, number, offset });
         let piece = match sim.ask(gateway, read, SECOND).await {
             Some(Response::Reply(Reply::Backup(BackupReply::Piece(piece)))) => piece,
-            Some(Response::Reply(Reply::Backup(BackupReply::NoCopy | BackupReply::Released))) => return None,
+            Some(Response::Reply(Reply::Backup(BackupReply::NoCopy | BackupReply::Released))) => {
+                return None;
+            }
             _ => {
                 sim.sleep(SECOND / 50).await;
                 continue;

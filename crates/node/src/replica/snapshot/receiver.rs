@@ -1,6 +1,6 @@
 //! The follower's end of a snapshot.
 
-use waypoint_map::{NodeId, Position};
+use waypoint_map::NodeId;
 use waypoint_place::{Moment, PageSplitter, Pair, Place};
 
 use super::ABANDON_AFTER;
@@ -71,7 +71,8 @@ impl Receiver {
         if self.received > 0 && !self.has_last_page {
             self.has_permit = self.has_permit || outputs.take_permit(Permit::Receive);
         }
-        if self.flushing == self.stored && self.stored < self.received && self.retry_at <= view.now {
+        if self.flushing == self.stored && self.stored < self.received && self.retry_at <= view.now
+        {
             self.flushing = self.received;
             let completes = self.has_last_page.then_some(self.probe.position);
             let content = Content::Keys { keys: self.unstored.concat(), completes };
@@ -150,7 +151,8 @@ impl Replica {
         let Some(receiver) = &mut self.receiver else { return };
         match outcome {
             Outcome::DiskFull => {
-                (receiver.flushing, receiver.retry_at) = (receiver.stored, view.now + RETRY_INTERVAL);
+                (receiver.flushing, receiver.retry_at) =
+                    (receiver.stored, view.now + RETRY_INTERVAL);
             }
             Outcome::Staged => {
                 receiver.unstored.drain(..(receiver.flushing - receiver.stored) as usize);
@@ -159,7 +161,8 @@ impl Replica {
             Outcome::Completed(opened @ Some(_)) => {
                 (receiver.opened, receiver.unstored) = (opened, Vec::new());
                 let (from, term, probe) = (receiver.from, receiver.term, receiver.probe.clone());
-                let (probe, history) = (RaftMessage::Snapshot(probe.into()), self.outputs.provenance.history);
+                let (probe, history) =
+                    (RaftMessage::Snapshot(probe.into()), self.outputs.provenance.history);
                 self.handle_raft(view, from, term, probe, None, history);
             }
             Outcome::Completed(None) | Outcome::Checkpointed(..) => self.abandon_snapshot(),

@@ -36,7 +36,19 @@ impl Sender {
     pub fn new(now: Moment, to: NodeId, position: Position, source: PageSource) -> Sender {
         let (began_at, sent_at, heard_at) = (now, now, now);
         let (pass, next, until, total, has_permit) = (0, 0, 1, None, true);
-        Sender { source, position, to, began_at, pass, next, until, total, sent_at, heard_at, has_permit }
+        Sender {
+            source,
+            position,
+            to,
+            began_at,
+            pass,
+            next,
+            until,
+            total,
+            sent_at,
+            heard_at,
+            has_permit,
+        }
     }
 
     /// Whether the follower waits for this node, and not for the network or its own disk.

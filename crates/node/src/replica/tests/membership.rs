@@ -79,7 +79,8 @@ fn a_learner_is_filled_by_a_snapshot_while_the_three_voters_go_on() {
         4100 ms: n3 -> n0: heard
         4100 ms: n0 -> n3: append [1.2] after 1.1, commit 2
         4100 ms: n3 -> n0: lacks 1
-        4100 ms: n0 -> n3: snapshot at 1.2
+        4100 ms: n0 -> n3: snapshot at 1.2, page 0
+        4100 ms: n3 -> n0: has 1 pages
         4100 ms: n3 has recovered
         4100 ms: n3 syncs a checkpoint at 1.2
         4100 ms: n3 -> n0: has 2
@@ -105,7 +106,6 @@ fn a_learner_does_not_help_to_commit_and_never_campaigns() {
         5000 ms: n3 syncs [1.3]
         5000 ms: n3 -> n0: has 3
         5675 ms: n0 steps down
-        6400 ms: n3 syncs a checkpoint at 1.2
     "#]]);
 }
 
@@ -253,7 +253,8 @@ fn a_dead_replica_is_replaced_by_the_other_two_and_the_newcomer_is_filled_last()
         4200 ms: n3 -> n0: heard
         4200 ms: n0 -> n3: append [] after 1.4, commit 4
         4200 ms: n3 -> n0: lacks 4
-        4200 ms: n0 -> n3: snapshot at 1.4
+        4200 ms: n0 -> n3: snapshot at 1.4, page 0
+        4200 ms: n3 -> n0: has 1 pages
         4200 ms: n3 has recovered
         4200 ms: n3 syncs a checkpoint at 1.4
         4200 ms: n3 -> n0: has 4

@@ -73,7 +73,8 @@ fn a_replica_with_an_empty_disk_recovers_from_a_snapshot() {
         5100 ms: n2 -> n0: heard
         5100 ms: n0 -> n2: append [] after 1.2, commit 2
         5100 ms: n2 -> n0: lacks 2
-        5100 ms: n0 -> n2: snapshot at 1.2
+        5100 ms: n0 -> n2: snapshot at 1.2, page 0
+        5100 ms: n2 -> n0: has 1 pages
         5100 ms: n2 has recovered
         5100 ms: n2 syncs a checkpoint at 1.2
         5100 ms: n2 -> n0: has 2

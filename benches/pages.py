@@ -1,0 +1,161 @@
+#!/usr/bin/env python3
+"""Times the snapshot, the backup and the restore of large depots, on three nodes of this machine.
+
+    benches/pages.py --gigabytes 2 --depots 1 snapshot
+    benches/pages.py --gigabytes 10 --depots 5 backup
+
+`snapshot` wipes a node during a night, and kills each end once while it catches up. `backup` also
+restores the backup. Both check every answer of the night, or the number of rows.
+"""
+
+import argparse
+import base64
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from typing import Any
+
+NODES = ["n0", "n1", "n2"]
+LOADERS = 8
+ROWS_PER_WRITE = 1000
+
+
+class Cluster:
+    def __init__(self, directory: Path, stack: contextlib.ExitStack) -> None:
+        self.directory = directory
+        self.nodes: dict[str, subprocess.Popen[bytes]] = {}
+        stack.callback(self.kill, *NODES)
+        for node in NODES:
+            self.start(node)
+
+    def start(self, node: str) -> None:
+        command = [options.binary, "serve", self.directory, node]
+        self.nodes[node] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+    def kill(self, *nodes: str) -> None:
+        for node in nodes:
+            self.nodes[node].kill()
+            self.nodes[node].wait()
+
+    def status(self, *flags: str) -> Any:
+        return json.loads(waypoint("status", "--cluster", self.directory, "--json", *flags))
+
+    def rows(self) -> list[int]:
+        return [place["rows"] for place in self.status("--wait-healthy")["places"]]
+
+    def peak_megabytes(self) -> list[int]:
+        texts = [Path(f"/proc/{it.pid}/status").read_text() for it in self.nodes.values()]
+        return [int(text.split("VmHWM:")[1].split()[0]) // 1000 for text in texts]
+
+
+def waypoint(*words: object) -> str:
+    ran = subprocess.run([options.binary, *map(str, words)], capture_output=True, text=True)
+    if ran.returncode:
+        raise SystemExit(f"{words} failed: {ran.stderr[-1000:]}")
+    return ran.stdout
+
+
+@contextlib.contextmanager
+def timed(what: str) -> Iterator[None]:
+    began = time.monotonic()
+    yield
+    seconds = time.monotonic() - began
+    print(f"{what}: {seconds:.1f} s, {options.gigabytes * 1000 / seconds:.0f} MB/s", flush=True)
+
+
+def load(directory: Path, loader: int) -> None:
+    command = [options.binary, "table", "load", "manifests", "--cluster", directory]
+    size = options.row_bytes
+    writes = int(options.gigabytes * 1e9) // size // ROWS_PER_WRITE
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+        assert process.stdin
+        for write in range(loader, writes, LOADERS):
+            noise = base64.b64encode(os.urandom(size * ROWS_PER_WRITE * 3 // 4))
+            line = b'{"place":"depot-%d","key":"%07d%%03d","value":"%%s"}\n'
+            line %= (write % options.depots, write)
+            rows = (
+                line % (k, noise[k * size : (k + 1) * size - 12]) for k in range(ROWS_PER_WRITE)
+            )
+            process.stdin.write(b"".join(rows))
+    assert process.returncode == 0, "a load failed"
+
+
+def snapshot(cluster: Cluster) -> None:
+    def wipe() -> None:
+        cluster.kill("n2")
+        shutil.rmtree(cluster.directory / "n2")
+        cluster.start("n2")
+
+    night = [options.binary, "night", "--cluster", cluster.directory, "--json"]
+    night += ["--rate", "5000", "--state", "4KiB", "--seconds", str(options.night_seconds)]
+    with subprocess.Popen(night, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+        time.sleep(3)
+        with timed("a wiped node catches up"):
+            wipe()
+            cluster.status("--wait-healthy")
+        print(f"peak memory in MB: {cluster.peak_megabytes()}")
+        with timed("the same, through a kill of each end"):
+            wipe()
+            for node in "n2", None:
+                time.sleep(2)
+                node = node or cluster.status()["places"][0]["leader"]
+                cluster.kill(node)
+                cluster.start(node)
+            cluster.status("--wait-healthy")
+        figures = json.loads(process.communicate()[0])
+    print({key: figures[key] for key in ("violations", "failures", "hop_times")})
+
+
+def backup(cluster: Cluster, stack: contextlib.ExitStack) -> None:
+    rows, copy = cluster.rows(), cluster.directory.with_name("backup")
+    with timed("backup"):
+        waypoint("backup", copy, "--cluster", cluster.directory)
+    print(f"peak memory in MB: {cluster.peak_megabytes()}")
+    cluster.kill(*NODES)
+    shutil.rmtree(cluster.directory)
+    with timed("restore"):
+        shape = ["--nodes", 3, "--base-port", options.base_port]
+        waypoint("cluster", "restore", cluster.directory, "--from", copy, *shape)
+        restored = Cluster(cluster.directory, stack)
+        restored.status("--wait")
+    print(f"peak memory in MB: {restored.peak_megabytes()}")
+    assert restored.rows() == rows, "the restored places have other numbers of rows"
+
+
+def main() -> None:
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster"
+        shape = ["--nodes", 3, "--places", 24, "--base-port", options.base_port]
+        waypoint("cluster", "init", directory, *shape)
+        cluster = Cluster(directory, stack)
+        cluster.status("--wait-healthy")
+        with timed("load"), ProcessPoolExecutor(LOADERS) as pool:
+            list(pool.map(load, [directory] * LOADERS, range(LOADERS)))
+        # The peaks of memory must not be those of the load.
+        cluster.kill(*NODES)
+        cluster = Cluster(directory, stack)
+        cluster.status("--wait-healthy")
+        if "snapshot" in options.trials:
+            snapshot(cluster)
+        if "backup" in options.trials:
+            backup(cluster, stack)
+
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("trials", nargs="+", choices=["snapshot", "backup"])
+parser.add_argument("--binary", default="target/release/waypoint")
+parser.add_argument("--gigabytes", type=float, default=2)
+parser.add_argument("--depots", type=int, default=1)
+parser.add_argument("--row-bytes", type=int, default=120)
+parser.add_argument("--night-seconds", type=int, default=30)
+parser.add_argument("--base-port", type=int, default=16400)
+options = parser.parse_args()
+if __name__ == "__main__":
+    main()
