@@ -56,7 +56,9 @@ class Cluster:
 
 
 def waypoint(*words: object) -> str:
-    ran = subprocess.run([options.binary, *map(str, words)], capture_output=True, text=True)
+    ran = subprocess.run(
+        [options.binary, *map(str, words)], capture_output=True, text=True, check=False
+    )
     if ran.returncode:
         raise SystemExit(f"{words} failed: {ran.stderr[-1000:]}")
     return ran.stdout

@@ -133,7 +133,7 @@ class Night:
             network(),
         )
         print(f"night {options}")
-        self.out, self.errors = tempfile.TemporaryFile("w+"), tempfile.TemporaryFile("w+")
+        self.out, self.errors = tempfile.TemporaryFile("w+"), tempfile.TemporaryFile("w+")  # noqa: SIM115
         self.process = subprocess.Popen(
             [WAYPOINT, *f"night --json --seed 1 --skew 0 {options}".split()],
             stdout=self.out,
@@ -212,7 +212,7 @@ class Heavies:
     def finish(self) -> None:
         oracle: dict[str, Any] = {}
         times: list[float] = []
-        exec(HEAVY.replace("from waypoint", "#"), oracle)
+        exec(HEAVY.replace("from waypoint", "#"), oracle)  # noqa: S102
         outcomes = [
             json.loads(line) for line in output(WAYPOINT, "results", "heavy", "--wait").splitlines()
         ]
@@ -280,7 +280,6 @@ TRIALS: dict[str, Callable[[Cluster], object]] = {
 }
 
 if __name__ == "__main__":
-    sys.stdout.reconfigure(line_buffering=True)
     me, rest = Path(__file__).resolve(), sys.argv[1:]
     names = rest.pop(0).split(",") if rest and not rest[0].startswith("-") else list(TRIALS)
     if set(names) - set(TRIALS) or {"-h", "--help"} & set(rest):

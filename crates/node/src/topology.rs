@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use waypoint_map::{ClusterMap, Incarnation, METADATA_GROUP, NodeId};
+use waypoint_map::{ClusterMap, METADATA_GROUP, NodeId};
 use waypoint_place::{Directory, Moment};
 
 use crate::packet::Lane;
@@ -28,7 +28,6 @@ pub struct Topology {
 /// What the failure detector says of one node.
 #[derive(Clone, Copy, Default)]
 pub struct NodeState {
-    pub incarnation: Option<Incarnation>,
     /// `None` while the node counts as dead. A node always counts itself as alive.
     pub alive_since: Option<Moment>,
     /// Whether its machine has refused a connection since its last packet. A firewall can do that too, so

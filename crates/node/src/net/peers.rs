@@ -189,7 +189,6 @@ impl Peers {
     /// The states of this node and its neighbours, in order of id.
     pub fn states(&self) -> Vec<(NodeId, NodeState)> {
         let own = NodeState {
-            incarnation: Some(self.incarnation),
             alive_since: Some(Moment::default()),
             has_crashed: false,
             is_stopping: self.is_stopping,
@@ -199,7 +198,6 @@ impl Peers {
             receiving_at: Default::default(),
         };
         let state_of = |id, neighbour: &Neighbour| NodeState {
-            incarnation: neighbour.incarnation,
             alive_since: neighbour.confirmed_at.is_some().then_some(neighbour.alive_since),
             has_crashed: neighbour.has_crashed,
             is_stopping: neighbour.is_stopping,

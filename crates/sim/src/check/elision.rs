@@ -49,9 +49,6 @@ impl Elision {
                 let elided = entries.iter().filter(|entry| self.is_elided(*group, entry));
                 log.count("payload elision: elided entry stored", elided.count() as u64);
             }
-            Write::Checkpoint { group, index, data, discards_log: true, .. } => {
-                self.note_checkpoint(group.place(), *index, VersionedState::decode(data));
-            }
             Write::HardState { group, term, vote, .. } => {
                 let place = PlaceId(group.0);
                 self.hollow_candidates.remove(&(id, place));

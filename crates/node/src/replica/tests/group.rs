@@ -273,15 +273,9 @@ impl Group {
 
     fn view(&self, me: NodeId) -> View {
         let state_of = |id: NodeId, host: &Host| {
-            let incarnation = host.process.as_ref().map(|process| process.incarnation);
-            let is_alive = id == me || (incarnation.is_some() && !self.cuts.contains(&(me, id)));
+            let is_alive = id == me || (host.process.is_some() && !self.cuts.contains(&(me, id)));
             let alive_since = is_alive.then_some(Moment::default());
-            NodeState {
-                incarnation,
-                alive_since,
-                has_crashed: host.has_crashed,
-                ..NodeState::default()
-            }
+            NodeState { alive_since, has_crashed: host.has_crashed, ..NodeState::default() }
         };
         let nodes: Vec<_> =
             self.hosts.iter().map(|(id, host)| (*id, state_of(*id, host))).collect();
@@ -289,7 +283,11 @@ impl Group {
         let wall_clock = Timestamp(if self.has_wall_clocks { self.now.0 } else { 0 });
         View {
             me,
-            incarnation: nodes[me.0 as usize].1.incarnation.unwrap_or_default(),
+            incarnation: self.hosts[&me]
+                .process
+                .as_ref()
+                .map(|it| it.incarnation)
+                .unwrap_or_default(),
             nonce: Incarnation::default(),
             now: self.now,
             wall_clock,
