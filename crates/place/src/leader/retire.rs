@@ -18,9 +18,10 @@ const SMALL_HANDOVER_BYTES_MAX: u64 = 1 << 20;
 impl Leader {
     pub(super) fn occupancy(&self, context: Context<'_>) -> Occupancy {
         let state = self.draft.state();
-        let named = state.residents.iter().take(OCCUPANTS_NAMED_MAX);
-        let launches: BTreeSet<_> =
-            named.map(|(_, resident)| resident.terms.launch.clone()).collect();
+        let active = state.residents.active().map(|(_, it)| it.terms.launch.clone());
+        let parked = state.residents.parked.starting_at(None);
+        let named = active.chain(parked.map(|(_, it)| it.resident.terms.launch.clone()));
+        let launches = BTreeSet::from_iter(named.take(OCCUPANTS_NAMED_MAX));
         let free_bytes = context.room.free_disk.map_or(u64::MAX, |it| it.least_bytes);
         let room_bytes = free_bytes - DISK_SPARED_BYTES.min(free_bytes / 4);
         let handover_bytes = state.handover_bytes();
@@ -29,11 +30,17 @@ impl Leader {
             agents: state.residents.agents().max(state.outside.calls.len() as u64),
             servers: state.residents.servers(),
             rows: self.saving.unsaved_rows(self.draft.tables()),
+            has_overdue_letters: self.has_overdue_letters(context),
             handover_bytes,
             room_bytes: room_bytes.max(SMALL_HANDOVER_BYTES_MAX),
             fit: self.fit_of(handover_bytes),
             launches: launches.into_iter().collect(),
         }
+    }
+
+    /// A frozen place takes no launch, and hands over only once its outbox is empty.
+    fn has_overdue_letters(&self, context: Context<'_>) -> bool {
+        self.draft.state().outbox.iter().any(|(to, ..)| !self.answers(context, to))
     }
 
     /// What was last measured, unless the homes have changed since.
@@ -100,8 +107,7 @@ impl Leader {
                     return Ok(self.close(context, attempt));
                 }
                 // It would stay frozen for as long as one of those places is down.
-                // A frozen place takes no launch, and hands over only once its outbox is empty.
-                if self.draft.state().outbox.iter().all(|(to, ..)| self.answers(context, to)) {
+                if !self.has_overdue_letters(context) {
                     self.draft.change(Change::Retire(Lifecycle::Frozen { successor, attempt }));
                 }
                 Err(Rejection::Busy)
