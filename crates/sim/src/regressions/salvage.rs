@@ -1,7 +1,7 @@
 //! A replica of a lost place survives.
 
 use futures_util::future::join;
-use waypoint_node::{BlobKey, Request};
+use waypoint_node::Request;
 use waypoint_place::{InspectQuery, State, View};
 
 use super::*;
@@ -263,13 +263,12 @@ fn a_batch_that_only_a_replica_names_is_in_doubt_after_two_losses_and_not_after_
     run(|| cluster(3, 5), script);
 }
 
-fn has_copied_its_replica(sim: &Sim, node: NodeId) -> bool {
-    sim.world().host(node).disk.durable.blobs.contains_key(&BlobKey::Salvage(DOOMED))
+fn has_its_replica(sim: &Sim, node: NodeId) -> bool {
+    sim.world().host(node).disk.durable.groups.contains_key(&DOOMED.into())
 }
 
-/// Copying a large state takes so long that loss recovery would give the node up as silent.
 #[test]
-fn a_replica_is_copied_only_if_its_salvage_lasts_and_its_outcomes_survive_restarts() {
+fn a_replica_stays_on_disk_while_its_salvage_lasts_and_its_outcomes_survive_restarts() {
     run(
         || cluster(9, 5),
         async |sim| {
@@ -279,11 +278,10 @@ fn a_replica_is_copied_only_if_its_salvage_lasts_and_its_outcomes_survive_restar
             let holders = [LEADER, NodeId(5), NodeId(6)];
             [N1, N2].into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
             edit(sim, Edit::DeclareLost(DOOMED)).await?;
-            for (seconds, is_copied) in [(5, false), (60, true)] {
+            for seconds in [5, 60] {
                 sim.sleep(seconds * SECOND).await;
                 for node in holders {
-                    let has_copied = has_copied_its_replica(sim, node);
-                    require!(has_copied == is_copied, "after {seconds} s, copied: {has_copied}");
+                    require!(has_its_replica(sim, node), "after {seconds} s, {node} has none");
                     sim.world().stop(node, Stop::PowerLost)?;
                     sim.world().start(node)?;
                 }
@@ -294,7 +292,7 @@ fn a_replica_is_copied_only_if_its_salvage_lasts_and_its_outcomes_survive_restar
             let reply = Client::new(sim).command(DOOMED, results).await;
             let is_kept = matches!(&reply, Reply::Results(it) if it.outcomes == [real]);
             require!(is_kept, "its results are {reply:?}");
-            wait_until(sim, "the copy is deleted", || !has_copied_its_replica(sim, LEADER)).await
+            wait_until(sim, "the copy is deleted", || !has_its_replica(sim, LEADER)).await
         },
     );
 }
@@ -374,9 +372,9 @@ fn a_replica_is_kept_until_the_stand_in_has_room_for_its_states() {
         sim.sleep(60 * SECOND).await;
         require!(results_of(sim, DOOMED).await == [real.clone()], "the outcome has changed");
         require!(!has_state().await, "the stand-in took a state that it had no room for");
-        require!(has_copied_its_replica(sim, LEADER), "the replica was deleted");
+        require!(has_its_replica(sim, LEADER), "the replica was deleted");
         Client::new(sim).command(stand_in, Command::Forget("other".into())).await;
-        let is_kept = || (4..7).any(|node| has_copied_its_replica(sim, NodeId(node)));
+        let is_kept = || (4..7).any(|node| has_its_replica(sim, NodeId(node)));
         wait_until(sim, "the copies are deleted", || !is_kept()).await?;
         require!(has_state().await, "the state is lost");
         require!(results_of(sim, DOOMED).await == [real], "the outcome has changed");
