@@ -111,7 +111,7 @@ impl Content {
 
 impl Flush {
     #[cfg(test)]
-    pub(crate) fn of(group: crate::GroupId, Part { generation, content }: Part) -> Flush {
+    pub(crate) fn of(group: crate::disk::GroupId, Part { generation, content }: Part) -> Flush {
         Flush { parts: vec![(Space { group, generation }, Some(content))], live_bytes: 0 }
     }
 
