@@ -1,23 +1,44 @@
-//! What the steps of `examples/reconcile.py` cost the machine alone, on one core:
+//! What the steps of the night's agents cost the machine alone, on one core:
 //! `cargo bench --bench visit`, or for one case `cargo bench --bench visit -- records 4096`.
+//! The case `money` is a blob whose visits each value 200 rows, with no computing.
 //!
 //! Many agents take turns, so that each finds its image out of the caches, as at a real node.
 
 use std::error::Error;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use waypoint_compiler::{Sources, build};
-use waypoint_machine::{Answer, Budget, Machine, Program, Request, Stop, TableOperation};
+use waypoint_conformance::repository_path;
+use waypoint_machine::{Answer, Budget, Machine, Program, Request, Rows, Stop, TableOperation};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const AGENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/reconcile.py");
 const SIZES: [usize; 3] = [4 << 10, 128 << 10, 4 << 20];
 const CARGO_BYTES_IN_ALL: usize = 64 << 20;
 const STOPS: usize = 35;
+
+static AISLE: LazyLock<Arc<Rows>> = LazyLock::new(|| {
+    let (mut rows, mut random) = (Rows::default(), fastrand::Rng::with_seed(1));
+    for row in 0..200 {
+        let numbers = format!(
+            r#""qty":{},"rev":0,"price":{}.{:02}"#,
+            random.u16(..1000),
+            random.u16(..1000),
+            random.u8(..100)
+        );
+        let date =
+            format!("202{}-{:02}-{:02}", random.u8(4..8), random.u8(1..=12), random.u8(1..=28));
+        let lot = String::from_iter((0..40).map(|_| random.alphanumeric()));
+        rows.push(
+            &format!("a17/{row:05}"),
+            &format!(r#"{{{numbers},"date":"{date}","lot":"{lot}"}}"#),
+        );
+    }
+    Arc::new(rows)
+});
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -31,14 +52,15 @@ struct Figures {
 }
 
 fn main() -> Result<()> {
-    let built = build(&Sources::at(AGENT), Budget::default())?;
-    let program = Arc::new(Program::link(&built.modules)?);
     let wanted: Vec<String> = std::env::args().skip(1).filter(|it| !it.starts_with('-')).collect();
     println!("| cargo | first step, µs | visit: mean | median | p99.9 | last step | image bytes |");
     println!("|---|--:|--:|--:|--:|--:|--:|");
     for size in SIZES {
-        for shape in ["blob", "records"] {
+        for shape in ["blob", "records", "money"] {
             if wanted.iter().all(|word| word == shape || *word == size.to_string()) {
+                let name = if shape == "money" { "revalue" } else { "reconcile" };
+                let agent = Sources::at(repository_path(&format!("examples/{name}.py")));
+                let program = Arc::new(Program::link(&build(&agent, Budget::default())?.modules)?);
                 let agents = CARGO_BYTES_IN_ALL / size;
                 let row = measure(&program, shape, size, agents)?.row(agents);
                 println!("| {shape} {size} | {row} |");
@@ -52,7 +74,10 @@ fn measure(program: &Arc<Program>, shape: &str, size: usize, agents: usize) -> R
     let mut figures = Figures::default();
     let mut images = Vec::new();
     for seed in 0..agents {
-        let arguments = format!("[{}, \"{shape}\", {size}, {seed}]", route(seed));
+        let arguments = match shape {
+            "money" => format!(r#"[{}, "blob", {size}, "{seed}", "money"]"#, route(seed, ",7,0")),
+            _ => format!(r#"[{}, "{shape}", {size}, {seed}]"#, route(seed, "")),
+        };
         let start = Instant::now();
         let machine = Machine::launch(program.clone(), &arguments, &[0; 8], Budget::default());
         images.extend(step(machine.map_err(|failure| format!("{failure:?}"))?)?);
@@ -75,11 +100,11 @@ fn measure(program: &Arc<Program>, shape: &str, size: usize, agents: usize) -> R
     Ok(figures)
 }
 
-fn route(seed: usize) -> String {
+fn route(seed: usize, more: &str) -> String {
     let mut random = fastrand::Rng::with_seed(seed as u64);
     let mut stop = || {
         let (depot, sku) = (random.u32(..600), random.u32(..1000));
-        format!("[\"depot-{depot:03}\",\"sku-{sku:03}\",{}]", random.i32(-9..=9))
+        format!("[\"depot-{depot:03}\",\"sku-{sku:03}\",{}{more}]", random.i32(-9..=9))
     };
     format!("[{}]", (0..STOPS).map(|_| stop()).collect::<Vec<_>>().join(","))
 }
@@ -94,6 +119,9 @@ fn step(mut machine: Machine) -> Result<Option<Bytes>> {
             Stop::Request(Request::Now) => Answer::Number(1.8e9),
             Stop::Request(Request::Table { operation: TableOperation::Get { .. }, .. }) => {
                 Answer::Json(r#"{"qty":1234,"rev":56}"#.to_owned())
+            }
+            Stop::Request(Request::Table { operation: TableOperation::Scan { .. }, .. }) => {
+                Answer::Rows(AISLE.clone())
             }
             Stop::Request(Request::Table { .. }) => Answer::Done,
             other => return Err(format!("the agent stopped with {other:?}").into()),

@@ -254,6 +254,11 @@ impl Value {
         (self.tag() == tag::TYPE).then(|| Type::ALL[self.payload as usize])
     }
 
+    #[inline]
+    pub fn as_native(self) -> Option<NativeId> {
+        (self.tag() == tag::NATIVE).then_some(NativeId(self.payload as u16))
+    }
+
     /// The UTF-8 of a short string.
     #[inline]
     pub fn as_short_bytes(&self) -> Option<&[u8]> {

@@ -88,8 +88,12 @@ impl Heap {
     }
 
     #[inline(always)]
-    pub fn new_tuple(&mut self, items: impl Into<Box<[Value]>>) -> Result<Value> {
-        self.allocate(Object::Tuple(items.into()))
+    pub fn new_tuple(&mut self, items: impl AsRef<[Value]> + Into<Box<[Value]>>) -> Result<Value> {
+        let items = match *items.as_ref() {
+            [first, second] => [first.by_words(), second.by_words()].into(),
+            _ => items.into().into_vec().into(),
+        };
+        self.allocate(Object::Tuple(items))
     }
 
     pub fn new_dict(&mut self) -> Result<Value> {
@@ -132,7 +136,7 @@ impl Heap {
         self.new_str(String::from_utf8(text).map_err(|_| fault("a string is not UTF-8"))?)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn append(&mut self, list: Value, item: Value) -> Result<()> {
         self.grow(VALUE_BYTES)?;
         self.list_mut(list)?.push(item);

@@ -220,6 +220,13 @@ impl Heap {
 
     #[inline(never)]
     fn get_in_any_region(&self, id: Id) -> Result<&Object> {
+        if id.region() == Region::Frozen
+            && !self.module_state.may_have_copy(id)
+            && let Some(object) = self.program.objects.get(id.index())
+            && !matches!(object, Object::Moved)
+        {
+            return Ok(object);
+        }
         match self.get_or_tombstone(id)? {
             Object::Moved => Err(moved()),
             object => Ok(object),
@@ -264,8 +271,15 @@ impl Heap {
         // A young object's address is its index, and any other address is out of bounds.
         match self.young.get(id.to_bits() as usize) {
             Some(object) => Some(object),
-            None if id >= self.module_state.first_shared => self.program.objects.get(id.index()),
-            None => self.peek_restored(id),
+            None => self.peek_old(id),
+        }
+    }
+
+    #[inline(always)]
+    fn peek_old(&self, id: Id) -> Option<&Object> {
+        match id.region() == Region::Frozen && !self.module_state.may_have_copy(id) {
+            true => self.program.objects.get(id.index()),
+            false => self.peek_restored(id),
         }
     }
 

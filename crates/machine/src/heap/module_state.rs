@@ -20,9 +20,15 @@ pub(super) struct ModuleState {
     globals: Vec<Value>,
     /// The address of the agent's copy of each frozen object that it has changed.
     copies: HashMap<Id, Id>,
-    /// Every address from here up is frozen and has no copy. One comparison therefore finds a shared
-    /// object, and an agent without copies never looks for one.
-    pub(super) first_shared: Id,
+    /// The [`filter_bit`] of each object that has a copy, so that most others are known to have none at once.
+    filter: [u64; FILTER_WORDS],
+}
+
+const FILTER_WORDS: usize = 16;
+
+#[inline(always)]
+fn filter_bit(frozen: Id) -> (usize, u64) {
+    (frozen.index() / 64 % FILTER_WORDS, 1 << (frozen.index() % 64))
 }
 
 /// What an agent has changed.
@@ -36,7 +42,7 @@ pub enum Changed {
 
 impl Default for ModuleState {
     fn default() -> ModuleState {
-        ModuleState { globals: Vec::new(), copies: HashMap::default(), first_shared: Id::frozen(0) }
+        ModuleState { globals: Vec::new(), copies: HashMap::default(), filter: [0; FILTER_WORDS] }
     }
 }
 
@@ -48,7 +54,13 @@ impl ModuleState {
 
     #[inline]
     pub(super) fn copy_of(&self, frozen: Id) -> Option<Id> {
-        if frozen >= self.first_shared { None } else { self.copies.get(&frozen).copied() }
+        if self.may_have_copy(frozen) { self.copies.get(&frozen).copied() } else { None }
+    }
+
+    #[inline(always)]
+    pub(super) fn may_have_copy(&self, frozen: Id) -> bool {
+        let (word, bit) = filter_bit(frozen);
+        self.filter[word] & bit != 0
     }
 }
 
@@ -178,7 +190,8 @@ impl Heap {
         }
         let state = &mut self.module_state;
         state.copies.insert(frozen, copy);
-        state.first_shared = state.first_shared.max(Id::from_bits(frozen.to_bits() + 1));
+        let (word, bit) = filter_bit(frozen);
+        state.filter[word] |= bit;
         Ok(copy)
     }
 

@@ -38,7 +38,8 @@ pub enum Object {
     MemoryView(MemoryView),
     Complex(Complex),
     List(Vec<Value>),
-    Tuple(Box<[Value]>),
+    /// Most are pairs, which need no allocation of their own.
+    Tuple(smallvec::SmallVec<[Value; 2]>),
     Dict(Dict),
     /// The members are the keys, and every value is `None`.
     Set(Dict),

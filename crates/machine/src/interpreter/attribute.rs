@@ -167,6 +167,10 @@ impl Machine {
         if let Some(attribute) = inherited
             && self.is_data_descriptor(attribute)?
         {
+            if let Some(field) = super::common::tuple_field(&self.heap, attribute, instance.payload)
+            {
+                return Ok(Found::Value(field));
+            }
             return self.bind(attribute, Some(object), instance.class);
         }
         if let Some(dict) = self.heap.instance_dict(&instance)?

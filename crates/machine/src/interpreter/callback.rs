@@ -30,8 +30,18 @@ const COMPARISONS: [&str; 6] = ["__eq__", "__ne__", "__lt__", "__le__", "__gt__"
 /// The name of a helper or of a special method, as a value that is the same on every host.
 #[inline]
 pub(super) fn topic(name: &str) -> Value {
-    let digest = || name.bytes().fold(0i64, |sum, byte| sum.wrapping_mul(131) ^ i64::from(byte));
-    Value::short_str(name).unwrap_or_else(|| Value::int(digest()))
+    Value::short_str(name).unwrap_or_else(|| constant_topic(name))
+}
+
+pub(super) const fn constant_topic(name: &str) -> Value {
+    if name.len() <= crate::value::SHORT_STR_BYTES_MAX {
+        return Value::name(name);
+    }
+    let (mut digest, mut rest) = (0i64, name.as_bytes());
+    while let [byte, later @ ..] = rest {
+        (digest, rest) = (digest.wrapping_mul(131) ^ *byte as i64, later);
+    }
+    Value::int(digest)
 }
 
 impl Machine {
@@ -61,6 +71,13 @@ impl Machine {
             return Ok(None);
         }
         let question = [topic(name), receiver];
+        // These give the same however often the instruction runs, so they need not be kept as answers.
+        if self.heap.packed(receiver).is_some_and(|(_, it)| it.is_self_contained())
+            && matches!(name, "__str__" | "__bool__" | "__int__" | "__float__")
+            && let Some(value) = self.heap.special_shortcut(receiver, question[0])
+        {
+            return Ok(Some(value));
+        }
         if let Some(answer) = self.answer_to(question) {
             return Ok(Some(answer));
         }

@@ -229,7 +229,10 @@ def _isinstance(value, classes):
     if _class_of(value) is classes:
         return True
     if _inherits(_class_of(classes), tuple):
-        return any(isinstance(value, each) for each in _plain(classes))
+        for each in _plain(classes):
+            if isinstance(value, each):
+                return True
+        return False
     check = _special(classes, "__instancecheck__")
     if check is None:
         _refuse_posing_class(classes)

@@ -5,13 +5,12 @@
 
 use super::attribute::Found;
 use super::stand_in::is_same_object;
-use super::{Flow, Resumption};
+use super::{Flow, Resumption, common};
 use crate::bytecode::{Code, Op};
 use crate::error::{Interrupt, Result, fault, raise, value_error};
 use crate::heap::{Dict, Function, Object};
-use crate::library::packed;
 use crate::machine::Machine;
-use crate::program::{Routine, RoutineId};
+use crate::program::{Program, Routine, RoutineId};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -73,10 +72,10 @@ impl Machine {
 
             Op::Unary(operator) => self.unary(operator, self.peek(0))?,
             Op::Not => Value::bool(!self.truth(self.peek(0))?),
-            Op::Binary(_) | Op::InPlace(_) | Op::Compare(_)
+            Op::Binary(_) | Op::InPlace(_) | Op::Compare(_) | Op::Contains(_) | Op::GetItem
                 if self.answers.is_empty()
                     && let (left, right) = (self.peek(1), self.peek(0))
-                    && let Some(value) = packed::operate(&mut self.heap, op, left, right) =>
+                    && let Some(value) = common::with_two(&mut self.heap, op, left, right) =>
             {
                 value
             }
@@ -167,7 +166,11 @@ impl Machine {
             Op::Call(_) | Op::CallMethod(_) | Op::CallKeywords(_) | Op::CallSpread => {
                 return self.call_operands(op);
             }
-            Op::MakeFunction(routine) => self.make_function(RoutineId(routine), base)?,
+            Op::MakeFunction(routine) => self.heap.allocate(function_in(
+                self.heap.program(),
+                routine,
+                &self.stack[base..],
+            ))?,
             Op::Shortcut(target) => match routine.try_shortcut(&mut self.heap, &self.stack[base..])
             {
                 Some(value) => value,
@@ -245,11 +248,11 @@ impl Machine {
 
     fn unpack_exactly(&mut self, count: usize) -> Result<Flow> {
         let mut source = self.peek(0);
-        if !matches!(self.heap.object(source)?, Some(Object::List(_) | Object::Tuple(_))) {
+        if !self.answers.is_empty() || common::unpacked(&self.heap, source).is_none() {
             // One item too many is proof enough, and the iterable may be endless.
             source = self.ask("_take", &[source, Value::count(count + 1)])?;
         }
-        let items = self.heap.items(source)?;
+        let items = self.heap.items(self.heap.plain(source)?)?;
         if items.len() > count {
             return Err(value_error(format!("too many values to unpack (expected {count})")));
         }
@@ -273,18 +276,24 @@ impl Machine {
         self.stack.extend(items.iter().rev().copied());
         self.finish(0, [])
     }
+}
 
-    fn make_function(&mut self, routine: RoutineId, base: usize) -> Result<Value> {
-        let captures = &self.heap.program().routine(routine).code.captures;
-        let function = Function {
-            routine,
-            defaults: self.peek(1),
-            keyword_defaults: self.peek(0),
-            cells: captures.iter().map(|slot| self.stack[base + *slot as usize]).collect(),
-            attributes: Value::NONE,
-        };
-        self.heap.allocate(Object::Function(Box::new(function)))
-    }
+/// What [`Op::MakeFunction`] makes in a frame that has these slots.
+pub(super) fn function_in(program: &Program, routine: u32, slots: &[Value]) -> Object {
+    let routine = RoutineId(routine);
+    Object::Function(Box::new(Function {
+        routine,
+        defaults: slots[slots.len() - 2],
+        keyword_defaults: slots[slots.len() - 1],
+        cells: program
+            .routine(routine)
+            .code
+            .captures
+            .iter()
+            .map(|it| slots[*it as usize])
+            .collect(),
+        attributes: Value::NONE,
+    }))
 }
 
 fn bound(value: Value, routine: &Routine, pc: usize, slot: u32) -> Result<Value> {

@@ -11,6 +11,7 @@ mod attribute;
 mod call;
 mod callback;
 mod class;
+mod common;
 mod descriptor;
 mod dispatch;
 mod dropping;

@@ -31,8 +31,23 @@ impl<'a> Args<'a> {
     /// Matches the arguments to required and optional parameters. An empty name makes a parameter
     /// positional-only, and a leading `*` makes it keyword-only. So `sorted` has
     /// `bind([""], ["*key", "*reverse"])`.
-    #[inline]
+    #[inline(always)]
     pub fn bind<const R: usize, const O: usize>(
+        self,
+        required: [&str; R],
+        optional: [&str; O],
+    ) -> Result<([Value; R], [Option<Value>; O])> {
+        let is_positional = |name: &&str| name.as_bytes().first() != Some(&b'*');
+        if let (Some((first, rest)), []) = (self.positional.split_first_chunk(), self.keywords)
+            && required.iter().all(is_positional)
+            && optional.get(..rest.len()).is_some_and(|given| given.iter().all(is_positional))
+        {
+            return Ok((*first, std::array::from_fn(|at| rest.get(at).copied())));
+        }
+        self.bind_by_name(required, optional)
+    }
+
+    fn bind_by_name<const R: usize, const O: usize>(
         self,
         required: [&str; R],
         optional: [&str; O],

@@ -50,6 +50,12 @@ macro_rules! known {
 
 // A program may replace a module's public names, so most of these are private ones for the same objects.
 known! {
+    NextByFunction "builtins" "_next_by_function",
+    NextOfFilter "builtins" "_next_of_filter",
+    NextOfMap "builtins" "_next_of_map",
+    NextOr "builtins" "_next_or",
+    FieldGetter "_records" "_FIELD_GETTER",
+    Registrations "_abc" "_registrations",
     Decimal "_pydecimal" "_decimal_class",
     DecimalTable "waypoint" "_DecimalTable",
     Date "datetime" "_packed_date",
@@ -83,12 +89,15 @@ impl Heap {
         self.fuel.spend(fuel as u64).then_some(())
     }
 
-    /// What an instance has in its own table under a short name.
+    /// What an instance has in its own table.
     #[inline(always)]
     pub fn slot(&self, instance: Value, name: &str) -> Option<Value> {
         let Object::Instance(instance) = self.peek(instance)? else { return None };
         let Object::Dict(table) = self.peek(instance.attributes)? else { return None };
-        self.lookup_bits(table, Value::short_str(name)?)
+        match Value::short_str(name) {
+            Some(name) => self.lookup_bits(table, name),
+            None => self.lookup_str(table, name).ok()?,
+        }
     }
 
     /// Changes a slot that is set. It declines if the instance is frozen, so only the first change can.

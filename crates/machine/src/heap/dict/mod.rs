@@ -115,6 +115,11 @@ impl Dict {
     }
 
     #[inline]
+    pub fn has_only_simple_keys(&self) -> bool {
+        !self.has_complex_keys
+    }
+
+    #[inline]
     pub fn has_custom_keys(&self) -> bool {
         self.custom_keys() > 0
     }

@@ -3,6 +3,8 @@
 use super::call::Entry;
 use super::{Sprint, bound, require};
 use crate::heap::{Access, BYTES_PER_FUEL, Dict, Heap, Instance, Object, Storage};
+use crate::interpreter::call::binds_as_method;
+use crate::interpreter::common;
 use crate::library;
 use crate::stack::Role;
 use crate::types::Type;
@@ -35,7 +37,6 @@ impl Sprint<'_> {
                 self.enter(getter, entry, Role::Call)
             }
             Attribute::Method(function) => {
-                function.as_object()?;
                 self.make(1, |heap| heap.allocate(Object::Method { function, receiver: object }))
             }
         }
@@ -77,7 +78,11 @@ fn of_instance(heap: &Heap, instance: &Instance, name: Value) -> Option<Attribut
         };
     };
     match (heap.peek(inherited), own) {
-        (Some(Object::Property { get, .. }), _) => Some(Attribute::Property(*get)),
+        (Some(Object::Property { get, .. }), _) => {
+            let field = common::tuple_field(heap, inherited, instance.payload);
+            Some(field.map_or(Attribute::Property(*get), Attribute::Value))
+        }
+        (Some(&Object::StaticMethod(inner)), None) => Some(Attribute::Value(inner)),
         (Some(Object::Function(function)), None) => {
             require(!heap.program().is_builtin_routine(function.routine))?;
             Some(Attribute::Method(inherited))
@@ -140,10 +145,21 @@ fn of_class(heap: &Heap, class: Value, name: Value) -> Option<Attribute> {
             matches!(heap.peek(inner)?, Object::Function(_)).then_some(Attribute::Method(inner))
         }
         Some(&Object::StaticMethod(inner)) => Some(Attribute::Value(inner)),
-        Some(Object::Instance(it)) => it.packed().map(|_| Attribute::Value(found)),
+        Some(Object::Instance(it)) => heap
+            .lacks(it.class, const { Value::name("__get__") })
+            .then_some(Attribute::Value(found)),
         Some(Object::Class(_) | Object::Moved) => None,
         _ => Some(Attribute::Value(found)),
     }
+}
+
+/// A method along a chain of single bases.
+fn of_super(heap: &Heap, class: Value, receiver: Value, name: Value) -> Option<[Value; 2]> {
+    let Object::Instance(instance) = heap.peek(receiver)? else { return None };
+    require(name.is_short_str() && heap.class(instance.class).ok()??.lineage.is_none())?;
+    require(heap.is_subclass(instance.class, class).ok()?)?;
+    let method = heap.inherited(heap.class(class).ok()??.base, name).ok()??;
+    binds_as_method(heap, method).then_some([method, receiver])
 }
 
 fn of_module(heap: &Heap, module: Value, name: Value) -> Option<Value> {
@@ -167,6 +183,9 @@ pub(super) fn replace_attribute(
 /// The two operands that `LoadMethod` leaves.
 #[inline(never)]
 pub(super) fn method(heap: &Heap, object: Value, name: Value) -> Option<[Value; 2]> {
+    if let Some(&Object::Super { class, receiver }) = heap.peek(object) {
+        return of_super(heap, class, receiver, name);
+    }
     match find_attribute(heap, object, name)? {
         Attribute::Method(function) => Some([function.by_words(), object]),
         Attribute::Value(value) => Some([value.by_words(), Value::UNBOUND]),
@@ -182,9 +201,14 @@ fn find_attribute(heap: &Heap, object: Value, name: Value) -> Option<Attribute> 
         Some(Object::Dict(_)) => Type::Dict,
         Some(Object::Set(_)) => Type::Set,
         Some(Object::Str { .. } | Object::StrPrefix { .. }) => Type::Str,
-        Some(Object::Class(class)) if class.metaclass().is_none() => {
+        Some(Object::Class(class)) => {
+            require(
+                class.metaclass().is_none_or(|it| heap.inherited_directly(it, name) == Some(None)),
+            )?;
             return of_class(heap, object, name);
         }
+        Some(Object::Tuple(_)) => Type::Tuple,
+        Some(Object::Bytes(_)) => Type::Bytes,
         None if object.is_short_str() => Type::Str,
         _ => return of_module(heap, object, name).map(Attribute::Value),
     };

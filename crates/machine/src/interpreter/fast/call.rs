@@ -1,8 +1,9 @@
 //! Entering and leaving frames: calls with positional arguments, and generators.
 
+use super::question::special_function;
 use super::{FUEL_MARGIN, Sprint, require};
 use crate::bytecode::{Code, Op};
-use crate::heap::{Function, GeneratorState, Heap, OBJECT_BYTES, Object, VALUE_BYTES};
+use crate::heap::{Class, Function, GeneratorState, Heap, OBJECT_BYTES, Object, VALUE_BYTES};
 use crate::interpreter::call::{binds_as_method, sole_constructor};
 use crate::program::{Routine, RoutineId};
 use crate::stack::{Frame, Role, SLOTS_PER_FUEL};
@@ -45,7 +46,7 @@ impl<'a> Sprint<'a> {
         let callee = *self.stack.get(anchor_at)?;
         let entry = Entry { anchor_at, first, receiver: None, keywords };
         let Some(object) = self.heap.peek(callee) else {
-            return self.call_common_native(callee, anchor_at, first);
+            return self.call_next(callee, entry);
         };
         match *object {
             Object::Function(ref function) => {
@@ -63,9 +64,8 @@ impl<'a> Sprint<'a> {
             Object::Method { function, receiver } => {
                 self.enter(function, Entry { receiver: Some(receiver), ..entry }, Role::Call)
             }
-            Object::Class(ref class)
-                if class.builtin == Type::Object && class.metaclass().is_none() =>
-            {
+            Object::Class(ref class) if class.builtin == Type::Object => {
+                require(class.metaclass().is_none() || is_plainly_concrete(self.heap, class))?;
                 self.instantiate(callee, entry)
             }
             Object::Instance(ref instance) => {
@@ -200,11 +200,24 @@ impl<'a> Sprint<'a> {
     /// Ends an instruction by popping its frame, and finishing the caller's with this value.
     #[inline(always)]
     pub(super) fn return_to(&mut self, caller: Frame, pops: usize, value: Value) -> Option<()> {
+        self.pop_frame(caller);
+        self.give(pops, value)
+    }
+
+    #[inline(always)]
+    pub(super) fn pop_frame(&mut self, caller: Frame) {
         self.frames.pop();
         self.top = self.base - 1;
         self.routine = self.program.routine(caller.routine);
         (self.base, self.pc) = (caller.base as usize, caller.pc as usize);
-        self.give(pops, value)
+    }
+
+    /// Hands an instruction to a special method of its first operand, which has so many operands above it.
+    #[inline(never)]
+    pub(super) fn enter_special(&mut self, others: usize, name: Value) -> Option<()> {
+        let (instance, first) = (self.peek(others)?, self.top - others);
+        let entry = Entry { anchor_at: first - 1, first, receiver: Some(instance), keywords: 0 };
+        self.enter(special_function(self.heap, instance, name)?, entry, Role::Call)
     }
 
     #[inline(always)]
@@ -229,7 +242,10 @@ impl<'a> Sprint<'a> {
         use Op::*;
         let (frame, caller, waiting) = self.frame_and_caller()?;
         if frame.role == Role::Answer {
-            return self.answer_overload(caller, waiting);
+            return match waiting {
+                ForIter(end) => self.answer_with_item(caller, end),
+                _ => self.answer_overload(caller, waiting),
+            };
         }
         require(matches!(
             waiting,
@@ -257,7 +273,8 @@ impl<'a> Sprint<'a> {
     #[inline(always)]
     pub(super) fn resume(&mut self, pops: usize, value: Value, sent: Value) -> Option<()> {
         let Object::Generator(generator) = self.heap.peek(value)? else { return None };
-        require(generator.state == GeneratorState::Suspended)?;
+        let has_yet_to_start = generator.state == GeneratorState::Created && sent.is_none();
+        require(generator.state == GeneratorState::Suspended || has_yet_to_start)?;
         let (anchor_at, count) = (self.top - pops, generator.slots.len());
         let cost = self.cost_of_frame(anchor_at, count)?;
         let room = self.stack.get_mut(anchor_at..anchor_at + count + 2)?;
@@ -288,6 +305,16 @@ impl<'a> Sprint<'a> {
         generator.state = GeneratorState::Suspended;
         self.return_to(caller, 0, yielded)
     }
+}
+
+/// Whether a class's metaclass has no say in calling it.
+#[inline(never)]
+fn is_plainly_concrete(heap: &Heap, class: &Class) -> bool {
+    let is_empty = |names| matches!(heap.peek(names), Some(Object::FrozenSet(it)) if it.is_empty());
+    class.metaclass().is_some_and(|it| heap.lacks(it, const { Value::name("__call__") }))
+        && heap
+            .lookup_str(&class.attributes, "__abstractmethods__")
+            .is_ok_and(|it| it.is_none_or(is_empty))
 }
 
 /// The defaults that complete a call with so many positional arguments, if that is all it takes.

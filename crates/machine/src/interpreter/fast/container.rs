@@ -3,8 +3,10 @@
 use std::ops::Range;
 
 use super::{Sprint, bound, require};
+use crate::bytecode::Op;
 use crate::error::Result;
 use crate::heap::{Heap, Object};
+use crate::interpreter::common;
 use crate::library::container::position;
 use crate::library::text::part;
 use crate::value::Value;
@@ -45,6 +47,14 @@ impl Sprint<'_> {
         if let Some(range) = ascii_slice(self.heap, container, key) {
             return self.make(2, |heap| part::<str>(heap, container, range));
         }
+        let method = const { Value::name("__getitem__") };
+        match self.heap.peek(container) {
+            Some(Object::List(_)) => return self.common_case(Op::GetItem),
+            Some(Object::Instance(it)) if !self.heap.lacks(it.class, method) => {
+                return self.enter_special(1, method);
+            }
+            _ => {}
+        }
         self.heap.fuel.slice.set(self.fuel - 1);
         let rest = self.heap.fuel.rest.get();
         let Some(item) = other_item(self.heap, container, key) else {
@@ -75,22 +85,8 @@ impl Sprint<'_> {
     }
 
     #[inline(always)]
-    pub(super) fn contains(&mut self, negated: bool) -> Option<()> {
-        let (item, container) = (self.peek(1)?, self.peek(0)?);
-        require(self.heap.is_free_key(item))?;
-        let (Object::Dict(table) | Object::Set(table)) = self.heap.peek(container)? else {
-            return None;
-        };
-        self.decide(2, self.heap.find(table, item).ok()?.is_some() != negated)
-    }
-
-    #[inline(always)]
     pub(super) fn unpack(&mut self, count: usize) -> Option<()> {
-        let items: &[Value] = match self.heap.peek(self.peek(0)?)? {
-            Object::List(items) => items,
-            Object::Tuple(items) => items,
-            _ => return None,
-        };
+        let items = common::unpacked(self.heap, self.peek(0)?)?;
         require(items.len() == count)?;
         let slots = self.stack.get_mut(self.top - 1..self.top - 1 + count)?;
         slots.iter_mut().zip(items.iter().rev()).for_each(|(slot, item)| *slot = item.by_words());
@@ -141,17 +137,11 @@ pub fn item(heap: &Heap, container: Value, key: Value) -> Option<Value> {
 /// The bytes that a slice with no step selects from ASCII text, if there are some.
 #[inline(always)]
 fn ascii_slice(heap: &Heap, text: Value, key: Value) -> Option<Range<usize>> {
-    let Object::Slice { start, stop, step: Value::NONE } = *heap.peek(key)? else { return None };
     let length = match heap.peek(text) {
         Some(Object::Str { text, chars }) if *chars == text.len() => text.len(),
         _ => text.as_short_bytes().filter(|_| text.is_short_ascii())?.len(),
     };
-    let clamp = |bound: Value, default: usize| match bound.as_int() {
-        Some(index @ 0..) => Some(index.min(length as i64) as usize),
-        Some(index) => Some((index + length as i64).max(0) as usize),
-        None => bound.is_none().then_some(default),
-    };
-    Some(clamp(start, 0)?..clamp(stop, length)?).filter(|range| !range.is_empty())
+    common::selected(heap, key, length).filter(|range| !range.is_empty())
 }
 
 /// A character of ASCII text, or a dict's value for any key. It may spend fuel, but changes nothing.

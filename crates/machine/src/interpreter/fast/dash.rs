@@ -1,4 +1,4 @@
-//! The inner loop: it runs the register form, stays in one frame, and allocates nothing.
+//! The inner loop: it runs the register form, stays in one frame, and makes no object.
 //!
 //! It is a loop of its own so that its few variables stay in the host's registers. In one loop with
 //! calls and allocation, the compiler kept even `pc` in memory.
@@ -6,18 +6,20 @@
 use super::attribute::{method, plain_attribute, replace_attribute};
 use super::container::{item, replace_item};
 use super::iterate::take_next;
+use super::native::{COMMON_CALL_FUEL_MAX, append, common_call};
 use super::operator::{arithmetic, compare, field, truth};
 use super::registers::{Instruction, Jump, NO_ENTRY, Slot};
 use super::{FUEL_MARGIN, Sprint, bound, require};
 use crate::bytecode::BinaryOp;
 use crate::heap::{Heap, Object};
+use crate::interpreter::stand_in::is_same_object;
 use crate::value::Value;
 
 /// The stack must have room for so many slots above the frame's base. Then no [`Slot`] is out of bounds.
 pub(super) const WINDOW_SLOTS: usize = 1 << Slot::BITS;
 
 /// The most that one op costs here.
-const OP_FUEL_MAX: u64 = 2;
+const OP_FUEL_MAX: u64 = 1 + COMMON_CALL_FUEL_MAX as u64;
 
 struct Dash<'a> {
     slots: &'a mut [Value; WINDOW_SLOTS],
@@ -149,6 +151,23 @@ impl Dash<'_> {
                 let [one, other] = **items else { return None };
                 self.slots[usize::from(first)] = one.by_words();
                 self.set(second, other.by_words())
+            }
+            Append(list, item) => {
+                append(heap, self.get(list), self.bound(item)?).and_then(|()| self.pass())
+            }
+            Call(to, callee, last) => {
+                require(self.get(callee).as_object().is_none())?;
+                // `LoadMethod` leaves a gap if there is no receiver.
+                let has_gap = self.get(callee.wrapping_add(1)).is_unbound();
+                let first = usize::from(callee) + 1 + usize::from(has_gap);
+                let arguments = self.slots.get(first..=usize::from(last))?;
+                let (value, fuel) = common_call(heap, self.get(callee), arguments)?;
+                self.credit -= fuel as i64;
+                self.set(to, value.by_words())
+            }
+            Not(to, a) => self.set(to, Value::bool(!truth(heap, self.get(a))?)),
+            IfSame(when, a, b, jump) => {
+                self.jump_if(is_same_object(heap, self.get(a), self.get(b)).ok()? == when, jump)
             }
             Leave => None,
         }

@@ -29,9 +29,23 @@ impl Sprint<'_> {
         let iterator = self.peek(0)?;
         match self.heap.peek(iterator)? {
             Object::Generator(_) => self.resume(0, iterator, Value::NONE),
-            Object::Instance(_) => self.attempt(0, |heap| heap.special_shortcut(iterator, NEXT)),
+            Object::Instance(_) => self.advance_instance(iterator),
             _ => self.advance_builtin(iterator),
         }
+    }
+
+    #[inline(never)]
+    fn advance_instance(&mut self, iterator: Value) -> Option<()> {
+        let (fuel, rest) = (self.fuel, self.heap.fuel.rest.get());
+        self.stack.get(self.top)?;
+        if let Some(item) = self.paying(|heap| Ok(heap.special_shortcut(iterator, NEXT)))? {
+            self.give(0, item);
+        } else if self.ask_for_item(iterator).is_none() {
+            self.fuel = fuel;
+            self.heap.fuel.rest.set(rest);
+            return None;
+        }
+        self.unless_collection_is_due()
     }
 
     #[inline(never)]
@@ -52,7 +66,7 @@ impl Sprint<'_> {
             Step::NeedsProgram => {
                 self.fuel = fuel;
                 self.heap.fuel.rest.set(rest);
-                None
+                self.ask_for_item(iterator)
             }
         }?;
         self.unless_collection_is_due()
@@ -107,7 +121,7 @@ fn take_pair(heap: &mut Heap, iterator: Value) -> Option<(Value, Value, u64)> {
 pub fn take_next(heap: &mut Heap, iterator: Value) -> Option<Value> {
     let (item, position) = look_ahead(heap, iterator)?;
     changeable(heap, iterator)?.position = position;
-    Some(item)
+    Some(item.by_words())
 }
 
 #[inline(always)]
@@ -127,6 +141,7 @@ pub fn look_ahead(heap: &Heap, iterator: Value) -> Option<(Value, i64)> {
         return Some((Value::int(at), at.checked_add(step)?));
     }
     if !matches!(state.class, Type::ListIterator | Type::TupleIterator) {
+        require(!matches!(state.class, Type::Itertool | Type::Zip | Type::Enumerate | Type::Map))?;
         return look_ahead_in_table(heap, state);
     }
     match heap.peek(state.source)? {

@@ -20,6 +20,7 @@ mod dash;
 mod iterate;
 mod native;
 mod operator;
+mod question;
 mod registers;
 
 use std::ops::ControlFlow;
@@ -34,6 +35,8 @@ pub use operator::arithmetic as plain_arithmetic;
 pub use registers::Registers;
 
 use self::dash::WINDOW_SLOTS;
+use super::common;
+use super::dispatch::function_in;
 use super::stand_in::is_same_object;
 use crate::bytecode::{BinaryOp, Op};
 use crate::error::{Interrupt, Result};
@@ -124,8 +127,7 @@ impl Sprint<'_> {
     fn run(&mut self) -> Option<Infallible> {
         loop {
             self.dash()?;
-            require(self.fuel >= FUEL_MARGIN)?;
-            match *self.routine.code.ops.get(self.pc)? {
+            match self.load_operands()? {
                 Op::Call(count) => self.call(count as usize),
                 Op::CallMethod(count) => self.call_method(count as usize),
                 Op::Return => self.leave(),
@@ -133,7 +135,32 @@ impl Sprint<'_> {
                 Op::ForIter(_) => self.for_iter(),
                 op => self.instruction(op),
             }?;
+            // A store is part of the group before it, so the inner loop cannot begin there.
+            if let Op::StoreLocal(slot) = *self.routine.code.ops.get(self.pc)?
+                && self.fuel > 0
+            {
+                self.store(slot)?;
+            }
         }
+    }
+
+    /// Runs the loads with which a group begins, and returns the op after them.
+    #[inline(always)]
+    fn load_operands(&mut self) -> Option<Op> {
+        loop {
+            require(self.fuel >= FUEL_MARGIN)?;
+            match *self.routine.code.ops.get(self.pc)? {
+                Op::Const(index) => self.give(0, self.constant(index)?)?,
+                Op::LoadLocal(slot) => self.give(0, bound(self.local(slot)?)?)?,
+                op => return Some(op),
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn store(&mut self, slot: u32) -> Option<()> {
+        *self.stack.get_mut(self.base + slot as usize)? = self.peek(0)?;
+        self.finish(1)
     }
 
     #[inline(never)]
@@ -146,15 +173,22 @@ impl Sprint<'_> {
                     operator::truth(self.heap, self.peek(0)?)? == matches!(op, Op::JumpIfTrue(_));
                 if is_taken { self.jump(1, target) } else { self.finish(1) }
             }
-            Op::StoreLocal(slot) => {
-                *self.stack.get_mut(self.base + slot as usize)? = self.peek(0)?;
-                self.finish(1)
-            }
-            Op::Const(index) => self.give(0, self.constant(index)?),
-            Op::LoadLocal(slot) => self.give(0, bound(self.local(slot)?)?),
+            Op::StoreLocal(slot) => self.store(slot),
             Op::ClearLocal(slot) => {
                 *self.stack.get_mut(self.base + slot as usize)? = Value::UNBOUND;
                 self.finish(0)
+            }
+            Op::MakeCell(slot) => {
+                let held = self.local(slot)?;
+                self.stack[self.base + slot as usize] =
+                    self.paying(|heap| heap.allocate(Object::Cell(held)))?;
+                self.finish(0);
+                self.unless_collection_is_due()
+            }
+            Op::MakeFunction(routine) => {
+                let function =
+                    function_in(self.program, routine, self.stack.get(self.base..self.top)?);
+                self.make(2, |heap| heap.allocate(function))
             }
             Op::LoadCell(slot) => match self.heap.peek(self.local(slot)?)? {
                 Object::Cell(value) => self.give(0, bound(*value)?),
@@ -171,7 +205,7 @@ impl Sprint<'_> {
                 self.finish(1)
             }
 
-            Op::Unary(op) => self.give(1, operator::unary(op, self.peek(0)?)?),
+            Op::Unary(op) => self.unary(op),
             Op::Not => self.decide(1, !operator::truth(self.heap, self.peek(0)?)?),
             Op::Binary(BinaryOp::Add) | Op::InPlace(BinaryOp::Add) if self.has_two_strings() => {
                 self.concatenate()
@@ -181,7 +215,7 @@ impl Sprint<'_> {
                 let is_same = is_same_object(self.heap, self.peek(1)?, self.peek(0)?).ok()?;
                 self.decide(2, is_same != negated)
             }
-            Op::Contains(negated) => self.contains(negated),
+            Op::Contains(_) => self.common_case(op),
 
             Op::GetItem => self.get_item(),
             Op::SetItem => self.set_item(),
@@ -315,6 +349,12 @@ impl Sprint<'_> {
         };
         self.give(pops, value);
         self.unless_collection_is_due()
+    }
+
+    #[inline(always)]
+    fn common_case(&mut self, op: Op) -> Option<()> {
+        let (left, right) = (self.peek(1)?, self.peek(0)?);
+        self.attempt(2, |heap| common::with_two(heap, op, left, right))
     }
 
     /// An instruction that changes the heap, and leaves no value.

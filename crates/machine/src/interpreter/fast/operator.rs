@@ -6,7 +6,7 @@ use crate::bytecode::{BinaryOp, Comparison, Op, UnaryOp};
 use crate::heap::{BYTES_PER_FUEL, Heap, Object};
 use crate::interpreter::SEQUENCE_MARK;
 use crate::interpreter::callback::QUESTION_SLOTS;
-use crate::interpreter::operator::SPELLINGS;
+use crate::interpreter::operator::{SPELLINGS, unary_spelling};
 use crate::library::modules::length_of_deque;
 use crate::library::number::small_binary;
 use crate::library::packed;
@@ -44,12 +44,20 @@ impl Sprint<'_> {
         self.make(2, |heap| heap.concatenate(left, right))
     }
 
+    #[inline(always)]
+    pub(super) fn unary(&mut self, op: UnaryOp) -> Option<()> {
+        match unary(op, self.peek(0)?) {
+            Some(value) => self.give(1, value),
+            None => self.enter_special(0, Value::short_str(unary_spelling(op).1)?),
+        }
+    }
+
     /// Enters the special method of an operator, whose operands stay where they are.
     #[inline(never)]
     pub(super) fn ask_overload(&mut self, op: Op) -> Option<()> {
         let (left, right) = (self.peek(1)?, self.peek(0)?);
         if self.heap.packed(left).is_some() || self.heap.packed(right).is_some() {
-            return self.attempt(2, |heap| packed::operate(heap, op, left, right));
+            return self.common_case(op);
         }
         if let Op::Binary(op) | Op::InPlace(op) = op
             && let Some(value) = arithmetic(op, left, right)
@@ -142,7 +150,7 @@ fn real(value: Value) -> Option<f64> {
 }
 
 #[inline(always)]
-pub(super) fn unary(op: UnaryOp, operand: Value) -> Option<Value> {
+fn unary(op: UnaryOp, operand: Value) -> Option<Value> {
     match (op, operand.as_int()) {
         (UnaryOp::Negative, Some(number)) => number.checked_neg().map(Value::int),
         (UnaryOp::Invert, Some(number)) => Some(Value::int(!number)),

@@ -83,6 +83,12 @@ pub(super) enum Instruction {
     /// A field of an f-string, with its spec.
     Field(Slot, Slot, Constant),
     UnpackPair(Slot, Slot, Slot),
+    /// The list, and the item.
+    Append(Slot, Slot),
+    /// The callee and the last argument. The outer loop makes all but the commonest calls of natives.
+    Call(Slot, Slot, Slot),
+    Not(Slot, Slot),
+    IfSame(bool, Slot, Slot, Jump),
     /// The op is for the outer loop.
     Leave,
 }
@@ -124,6 +130,7 @@ impl Registers {
             if let Jump(jump)
             | If(.., jump)
             | IfNone(.., jump)
+            | IfSame(.., jump)
             | IfCompare(.., jump)
             | IfCompareInt(.., jump)
             | IfCompareConstant(.., jump) = &mut code[at]
@@ -293,6 +300,16 @@ impl Group<'_> {
                 Move(self.result()?, copied)
             }
             (Op::Swap(depth), _) => Swap(top?, self.operand(depth as usize)?),
+            (Op::ListAppend(depth), _) => Append(self.operand(depth as usize)?, top?),
+            (Op::Call(_) | Op::CallMethod(_), _) => {
+                let callee = self.operand(0)?;
+                Call(self.result()?, callee, top?)
+            }
+            (Op::Not, _) => Not(self.result()?, top?),
+            (Op::Is(negated), _) => {
+                let (when, jump) = self.branch()?;
+                IfSame(when != negated, top? - 1, top?, jump)
+            }
             (Op::Jump(to), _) => Jump(self.jump(to)?),
             (Op::ForIter(_), _) => Next(self.result()?, top?),
             (Op::Unpack(2), [Op::StoreLocal(..256), ..]) => {

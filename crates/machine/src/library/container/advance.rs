@@ -64,8 +64,16 @@ fn is_native_within(heap: &Heap, iterator: Value, nesting: u32) -> Result<bool> 
 }
 
 /// The next item of an iterator that [`is_native`].
+#[inline]
 pub fn next_native(heap: &mut Heap, iterator: Value) -> Result<Option<Value>> {
     heap.charge(1)?;
+    match crate::interpreter::take_next(heap, iterator) {
+        None => next_of_any_kind(heap, iterator),
+        item => Ok(item),
+    }
+}
+
+fn next_of_any_kind(heap: &mut Heap, iterator: Value) -> Result<Option<Value>> {
     let state = state(heap, iterator)?.clone();
     let found = match state.class {
         Type::RangeIterator if state.extra.is_none() => {
@@ -92,11 +100,13 @@ pub fn next_native(heap: &mut Heap, iterator: Value) -> Result<Option<Value>> {
         | Type::StrAsciiIterator => item_after(heap, &state)?,
         Type::Itertool => {
             let item = next_of_itertool(heap, &state)?;
-            if item.is_none() && !heap.items(state.extra)?.is_empty() {
+            if item.is_some() {
+                return Ok(item);
+            } else if !heap.items(state.extra)?.is_empty() {
                 // It lets go of its sources, which may have items left.
                 state_mut(heap, iterator)?.extra = heap.new_tuple([])?;
             }
-            item.map(|item| (item, state.position))
+            None
         }
         Type::MemoryIterator => {
             let item = memory_view::item_at(heap, state.source, state.position)?;

@@ -60,9 +60,11 @@ def _next_of_map(function, source):
 
 
 def _next_of_wide_map(function, sources):
-    row = _next_of_zip(sources, False)
-    if row is _EXHAUSTED:
-        return row
+    row = []
+    for source in sources:
+        if (item := next(source, _EXHAUSTED)) is _EXHAUSTED:
+            return item
+        row.append(item)
     try:
         return function(*row)
     except StopIteration:

@@ -115,6 +115,7 @@ pub fn plain_iterable(heap: &Heap, value: Value) -> Result<Option<Value>> {
 
 /// A native iterator over the value, or `None` if only the program can iterate over it.
 pub fn native_iterator(machine: &mut Machine, iterable: Value) -> Result<Option<Value>> {
+    let iterable = inner_iterator(&machine.heap, iterable).unwrap_or(iterable);
     let Some(plain) = plain_iterable(&machine.heap, iterable)? else { return Ok(None) };
     let iterator = builtin_iter(machine, plain)?;
     let iterator = iterator.ok_or_else(|| not_iterable(&machine.heap, iterable))?;

@@ -125,7 +125,9 @@ pub fn extend(machine: &mut Machine, list: Value, iterable: Value, result: Value
 /// CPython asks an iterable for its length before it makes a sequence of it, which can be seen.
 fn has_own_length(heap: &Heap, iterable: Value) -> Result<bool> {
     let has = |name| heap.special(iterable, name).map(|method| method.is_some());
-    Ok(heap.may_override(iterable)? && (has("__len__")? || has("__length_hint__")?))
+    Ok(heap.may_override(iterable)?
+        && crate::library::modules::itertools::inner_iterator(heap, iterable).is_none()
+        && (has("__len__")? || has("__length_hint__")?))
 }
 
 pub fn remove_at(heap: &mut Heap, list: Value, index: usize) -> Result<Value> {

@@ -13,6 +13,7 @@ use super::compare::{Order, order};
 use super::iterate::drain;
 use crate::error::{Interrupt, Result, type_error};
 use crate::heap::{Heap, VALUE_BYTES, View};
+use crate::library::modules::datetime;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::value::Value;
@@ -90,6 +91,12 @@ fn sort_natively(
     }
     if let Some(texts) = keys.iter().map(|key| key.short_str_rank()).collect() {
         return sort_totally::<u128>(heap, items, texts, reverse).map(Some);
+    }
+    if let Some((first, _)) = keys.first().and_then(|key| heap.packed(*key))
+        && let Some(moments) =
+            keys.iter().map(|key| datetime::rank(heap, *key, first.kind)).collect()
+    {
+        return sort_totally::<i128>(heap, items, moments, reverse).map(Some);
     }
     if let Some(texts) = keys.iter().map(|key| plain_text(heap, key)).collect::<Option<Vec<_>>>() {
         let bytes = texts.iter().fold(0, |bytes: usize, text| bytes.saturating_add(text.len()));

@@ -2,6 +2,7 @@
 
 _native_iterator = _native("itertools.native")
 
+_with_slots = _native("records.instance")
 _new = object.__new__
 _ABSENT = object()
 # The kinds of native iterator in itertools.rs. A class that may have one keeps it, or `None`, as `_inner__`.
@@ -155,9 +156,12 @@ class islice(_Iterator):
         if self._inner__ is not None:
             return next(self._inner__)
         # Any exception ends it for good.
-        source, self._source__ = self._source__, iter(())
-        for _ in range(self._wanted__ - self._taken__):
+        source, self._source__ = self._source__, None
+        if source is None:
+            raise StopIteration
+        while self._taken__ < self._wanted__:
             next(source)
+            self._taken__ += 1
         if self._stop__ is not None and self._wanted__ >= self._stop__:
             raise StopIteration
         item = next(source)
@@ -243,10 +247,10 @@ class compress(_Iterator):
         return self
 
     def __next__(self):
-        while True:
-            item, is_selected = next(self._pairs__)
+        for item, is_selected in self._pairs__:
             if is_selected:
                 return item
+        raise StopIteration
 
 
 class pairwise(_Iterator):
@@ -281,13 +285,15 @@ class zip_longest(_Iterator):
 
     def __next__(self):
         sources, self._sources__ = self._sources__, []
-        row = []
+        row, has_item = [], False
         for index, source in enumerate(sources):
             item = _ABSENT if source is None else next(source, _ABSENT)
             if item is _ABSENT:
                 sources[index], item = None, self._fill__
+            else:
+                has_item = True
             row.append(item)
-        if all([source is None for source in sources]):
+        if not has_item:
             raise StopIteration
         self._sources__ = sources
         return tuple(row)
@@ -314,7 +320,7 @@ class groupby(_Iterator):
         while self._key__ is _ABSENT or self._group_key__ is not _ABSENT and _same(self._group_key__, self._key__):
             self._advance__()
         self._group_key__ = self._key__
-        return self._key__, _grouper(self)
+        return self._key__, _with_slots(_grouper, {"_parent__": self, "_number__": self._group__})
 
 
 def _same(left, right):
@@ -335,7 +341,7 @@ class _grouper(_Iterator):
             raise StopIteration
         if parent._item__ is _ABSENT:
             parent._advance__()
-        if not _same(parent._group_key__, parent._key__):
+        if not (parent._group_key__ is parent._key__ or parent._group_key__ == parent._key__):
             raise StopIteration
         item = parent._item__
         parent._item__ = parent._key__ = _ABSENT
@@ -354,7 +360,8 @@ class _tee(_Iterator):
     def __next__(self):
         link = self._link__
         if not link:
-            link += next(self._source__), []
+            link.append(next(self._source__))
+            link.append([])
         item, self._link__ = link
         return item
 

@@ -34,8 +34,16 @@ def _field_names(given, rename):
     return tuple(names)
 
 
+def _record(cls, fields):
+    return tuple.__new__(cls, fields)
+
+
 def _field(index):
     return property(lambda self: _plain(self)[index])
+
+
+# The machine knows the getters of fields by this one's code, and reads their index from their cell.
+_FIELD_GETTER = _field(0).fget
 
 
 def namedtuple(typename, field_names, *, rename=False, defaults=None, module=None):
@@ -58,7 +66,7 @@ def namedtuple(typename, field_names, *, rename=False, defaults=None, module=Non
     def __new__(cls, /, *args, **kwargs):
         # A program may have assigned other defaults.
         given = own["__defaults__"]
-        return tuple.__new__(cls, _bind(signature if given is defaults else signature_with(given), args, kwargs))
+        return _record(cls, _bind(signature if given is defaults else signature_with(given), args, kwargs))
 
     def parameters():
         """What `inspect.signature` shows."""
@@ -72,7 +80,7 @@ def namedtuple(typename, field_names, *, rename=False, defaults=None, module=Non
     own.update(__defaults__=defaults, _parameters__=parameters)
 
     def _make(cls, iterable):
-        record = tuple.__new__(cls, iterable)
+        record = _record(cls, iterable)
         if len(record) != len(names):
             raise TypeError(f"Expected {len(names)} arguments, got {len(record)}")
         return record

@@ -1,10 +1,19 @@
 //! Calls into the library's Python that are so common that they are answered natively where that is easy.
 //! Each gives `None`, having changed nothing, if the Python must run.
 
+use super::collections::ring;
 use crate::error::Result;
-use crate::heap::{Heap, Object};
+use crate::heap::{Dict, Heap, Object};
+use crate::library::shortcut::{Known, Shortcuts, require};
 use crate::types::Type;
 use crate::value::Value;
+
+pub const RECORD_SHORTCUTS: Shortcuts = ("_records", &[("_record", record)]);
+pub const ABC_SHORTCUTS: Shortcuts = ("_abc", &[("_abc_instancecheck", remembered_instance_check)]);
+pub const COLLECTION_SHORTCUTS: Shortcuts = (
+    "_collections",
+    &[("defaultdict.__missing__", fill_in_default), ("deque.__getitem__", ring::item)],
+);
 
 const FUEL: usize = 6;
 
@@ -63,4 +72,41 @@ pub fn named_tuple(heap: &mut Heap, class: Value, arguments: &[Value]) -> Result
     heap.charge(FUEL)?;
     let fields = heap.new_tuple(arguments)?;
     heap.new_instance(class, fields).map(Some)
+}
+
+fn record(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let &[class, fields] = args else { return None };
+    require(heap.class(class).ok()??.builtin == Type::Tuple)?;
+    let fields = heap.new_tuple(heap.items(fields).ok()?.to_vec()).ok()?;
+    heap.new_instance(class, fields).ok()
+}
+
+fn remembered_instance_check(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let &[wanted, instance] = args else { return None };
+    let class = heap.class_of(instance).ok()?;
+    let hooks = const { [Value::name("__class__"), Value::name("__stand_in__")] };
+    require(hooks.iter().all(|name| heap.inherited_directly(class, *name) == Some(None)))?;
+    heap.pay(FUEL)?;
+    let key =
+        if heap.may_override(class).ok()? { Value::int(heap.id_of(class).ok()?) } else { class };
+    let data = heap.inherited(wanted, const { Value::name("_abc_impl") }).ok()??;
+    let answer = heap.lookup_bits(heap.dict(heap.slot(data, "answers")?).ok()?, key)?;
+    let denial = *heap.items(heap.known(Known::Registrations)?).ok()?.first()?;
+    (answer == Value::TRUE || answer == denial).then_some(Value::bool(answer == Value::TRUE))
+}
+
+fn fill_in_default(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let &[mapping, key] = args else { return None };
+    let Object::Instance(instance) = *heap.peek(mapping)? else { return None };
+    require(matches!(heap.peek(instance.payload)?, Object::Dict(_)))?;
+    require(heap.lacks(instance.class, const { Value::name("__setitem__") }))?;
+    let value = match heap.slot(mapping, "_factory__")?.as_type()? {
+        Type::Int => Value::int(0),
+        Type::Float => Value::float(0.0),
+        Type::List => heap.new_list(Vec::new()).ok()?,
+        Type::Dict => heap.new_dict().ok()?,
+        Type::Set => heap.allocate(Object::Set(Dict::default())).ok()?,
+        _ => return None,
+    };
+    heap.insert(instance.payload, key, value).ok().and(Some(value))
 }

@@ -97,6 +97,14 @@ fn list_of(heap: &Heap, deque: Value) -> Result<Value> {
     list.ok_or_else(|| heap.expected("a deque", deque))
 }
 
+/// The shortcut of `deque[index]`.
+pub fn item(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let &[deque, index] = args else { return None };
+    let ring = Ring::of(heap, heap.slot(deque, "_ring__")?).ok()?;
+    let index = crate::library::container::position(index.as_int()?, ring.length)?;
+    heap.items(ring.list).ok()?.get(HEADER_VALUES + (ring.head + index) % ring.capacity).copied()
+}
+
 /// The length of a `deque` whose class has not overridden `__len__`.
 #[inline]
 pub fn length_of_deque(heap: &Heap, value: Value) -> Result<Option<usize>> {

@@ -115,6 +115,11 @@ pub fn order(heap: &Heap, left: Value, right: Value) -> Option<Ordering> {
     (order.is_ne() || is_clear(one) && is_clear(other)).then_some(order)
 }
 
+/// A number that orders as the naive values of this kind do.
+pub fn rank(heap: &Heap, value: Value, kind: Kind) -> Option<i128> {
+    Some(read_as(heap, value, kind).filter(|it| it.zone.is_none())?.total())
+}
+
 pub fn key(heap: &Heap, packed: Packed, zone: Value) -> Option<Packed> {
     if zone.is_none() {
         return Some(Packed { small: 0, ..packed });

@@ -10,7 +10,7 @@ mod zones;
 
 use time::{Date, Month};
 
-pub use self::arithmetic::{hash, key, operate, order};
+pub use self::arithmetic::{hash, key, operate, order, rank};
 pub use self::format::to_str;
 pub use self::zones::SHORTCUTS as ZONE_SHORTCUTS;
 use crate::bytecode::BinaryOp;

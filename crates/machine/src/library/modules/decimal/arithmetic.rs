@@ -181,6 +181,17 @@ impl<C: Coefficient> Finite<C> {
         Some((number.rounded(precision)?.0, loss))
     }
 
+    /// The same number with no zeros at the end of its coefficient.
+    pub fn normalized(mut self) -> Self {
+        if self.coefficient.is_zero() {
+            return Finite { exponent: 0, ..self };
+        }
+        while self.coefficient.is_multiple_of(&C::from(10)) {
+            (self.coefficient, self.exponent) = (self.coefficient / C::from(10), self.exponent + 1);
+        }
+        self
+    }
+
     /// The exact sum. The rounding decides only the sign of a zero.
     #[inline(always)]
     pub fn sum(&self, other: &Self, rounding: Rounding) -> Option<Self> {

@@ -11,8 +11,6 @@ _multiply = _native("decimal.multiply")
 _divide = _native("decimal.divide")
 _divide_int = _native("decimal.divide_int")
 _remainder = _native("decimal.remainder")
-_plus = _native("decimal.plus")
-_minus = _native("decimal.minus")
 _copy = _native("decimal.parse")
 _compare = _native("decimal.compare")
 
@@ -47,17 +45,6 @@ def _reflected(native):
         def method(self, other, context=None):
             result = native(other, self, context)
             return general(self, other, context) if result is None else result
-
-        return method
-
-    return make
-
-
-def _unary(native):
-    def make(general):
-        def method(self, context=None):
-            result = native(self, 0, context)
-            return general(self, context) if result is None else result
 
         return method
 
@@ -110,6 +97,36 @@ class _Quick:
     def __float__(self):
         return _general["__float__"](self)
 
+    def __neg__(self, context=None):
+        return _general["__neg__"](self, context)
+
+    def __pos__(self, context=None):
+        return _general["__pos__"](self, context)
+
+    def __abs__(self, round=True, context=None):
+        return _general["__abs__"](self, round, context)
+
+    def __divmod__(self, other, context=None):
+        return _general["__divmod__"](self, other, context)
+
+    def __pow__(self, other, modulo=None, context=None):
+        return _general["__pow__"](self, other, modulo, context)
+
+    def __repr__(self):
+        return "Decimal('" + _to_str(self) + "')"
+
+    def normalize(self, context=None):
+        return _general["normalize"](self, context)
+
+    def scaleb(self, other, context=None):
+        return _general["scaleb"](self, other, context)
+
+    def to_integral_value(self, rounding=None, context=None):
+        return _general["to_integral_value"](self, rounding, context)
+
+
+_to_str = _Quick.__str__
+
 
 def accelerate(Decimal, Context, Inexact, Rounded, context_variable):
     Decimal._shared__ = Context._shared__ = (Decimal, Inexact, Rounded, _contextvars._current, context_variable)
@@ -117,8 +134,6 @@ def accelerate(Decimal, Context, Inexact, Rounded, context_variable):
     for name, native in operators.items():
         _replaces(Decimal, f"__{name}__")(_forward(native))
         _replaces(Decimal, f"__r{name}__")(_reflected(native))
-    _replaces(Decimal, "__pos__")(_unary(_plus))
-    _replaces(Decimal, "__neg__")(_unary(_minus))
     _replaces(Decimal, "__eq__")(_comparison(True, False, False))
     _replaces(Decimal, "__ne__")(_comparison(False, True, True))
     _replaces(Decimal, "__lt__")(_comparison(False, False, True))
@@ -126,15 +141,7 @@ def accelerate(Decimal, Context, Inexact, Rounded, context_variable):
     _replaces(Decimal, "__gt__")(_comparison(False, True, False))
     _replaces(Decimal, "__ge__")(_comparison(True, True, False))
 
-    @_replaces(Decimal)
-    def __abs__(general):
-        def method(self, round=True, context=None):
-            result = (_minus if self._sign__ else _plus)(self, 0, context) if round else None
-            return general(self, round, context) if result is None else result
-
-        return method
-
-    for name in "__new__ quantize __round__ __str__ __format__ __hash__ __int__ __float__".split():
+    for name in [name for name, member in _class_table(_Quick).items() if callable(member)]:
         _general[name] = getattr(Decimal, name)
         _replaces(Decimal, name)(lambda _, name=name: getattr(_Quick, name))
 
@@ -194,6 +201,12 @@ class SignalDict(dict):
         raise TypeError("cannot pickle 'SignalDict' object")
 
     pop = popitem = clear = __delitem__
+
+
+def _signal_dict(model):
+    table = dict.__new__(SignalDict)
+    _plain(table).update(_plain(model))
+    return table
 
 
 def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, getcontext):
@@ -316,7 +329,7 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
     @_replaces(Context)
     def __setattr__(general):
         def method(self, name, value):
-            if name not in Context.__c_slots__:
+            if name not in Context.__c_slots__ or name == "prec" and type(value) is int and 0 < value <= _EXPONENT_MAX:
                 return object.__setattr__(self, name, value)
             if name in ("prec", "Emin", "Emax") and isinstance(value, int) and abs(value) > _EXPONENT_MAX:
                 raise (ValueError if abs(value) < 2**63 else OverflowError)(f"{name} is out of range")
@@ -340,6 +353,16 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
             twin = object.__new__(Context)
             _slots_of(twin).update(_slots_of(self))
             return twin
+
+        return method
+
+    @_replaces(Context)
+    def copy(general):
+        def method(self):
+            if len(_slots_of(self)) != len(Context.__c_slots__) or type(self) is not Context:
+                return general(self)
+            tables = {"flags": _signal_dict(self.flags), "traps": _signal_dict(self.traps), "_pending": None}
+            return _native("records.instance")(Context, _slots_of(self) | tables)
 
         return method
 

@@ -27,7 +27,7 @@ use crate::machine::Machine;
 use crate::value::Value;
 
 /// These give `None` where a shortcut would decline. An operator's instruction does not need them for packed
-/// operands. Only programs that an earlier release built call the last five.
+/// operands. Only programs that an earlier release built call the last seven.
 pub const NATIVES: &[Native] = &[
     Native::function("decimal.add", |m, args| native(m, args, |h, it| calculate(h, Add, it))),
     Native::function("decimal.subtract", |m, args| {
@@ -43,10 +43,10 @@ pub const NATIVES: &[Native] = &[
     Native::function("decimal.remainder", |m, args| {
         native(m, args, |h, it| calculate(h, Remainder, it))
     }),
-    Native::function("decimal.plus", |m, args| native(m, args, |h, it| calculate(h, Plus, it))),
-    Native::function("decimal.minus", |m, args| native(m, args, |h, it| calculate(h, Minus, it))),
     Native::function("decimal.compare", |m, args| native(m, args, compare)),
     Native::function("decimal.parse", |m, args| native(m, args, new)),
+    Native::function("decimal.plus", |m, args| native(m, args, |h, it| calculate(h, Plus, it))),
+    Native::function("decimal.minus", |m, args| native(m, args, |h, it| calculate(h, Minus, it))),
     Native::function("decimal.quantize", |m, args| {
         native(m, args, |h, it| calculate(h, Quantize, it))
     }),
@@ -74,6 +74,23 @@ pub const SHORTCUTS: Shortcuts = (
         ("_Quick.__hash__", hash_method),
         ("_Quick.__int__", |heap, args| to_int(heap, *args.first()?, Rounding::Down)),
         ("_Quick.__float__", to_float),
+        ("_Quick.__neg__", |heap, args| of_one(heap, Minus, args)),
+        ("_Quick.__pos__", |heap, args| of_one(heap, Plus, args)),
+        ("_Quick.__abs__", |heap, args| {
+            let &[number, Value::TRUE, _] = args else { return None };
+            of_one(heap, if read::<u128>(heap, number)?.is_negative { Minus } else { Plus }, args)
+        }),
+        ("_Quick.normalize", |heap, args| of_one(heap, Normalize, args)),
+        ("_Quick.scaleb", |heap, args| calculate(heap, Scale, args)),
+        ("_Quick.__pow__", |heap, args| {
+            let &[base, power, Value::NONE, context] = args else { return None };
+            calculate(heap, Power, &[base, power, context])
+        }),
+        ("_Quick.__divmod__", |heap, args| {
+            let pair = [calculate(heap, DivideInt, args)?, calculate(heap, Remainder, args)?];
+            heap.new_tuple(pair).ok()
+        }),
+        ("_Quick.to_integral_value", to_integral),
     ],
 );
 
@@ -81,6 +98,9 @@ pub const GENERAL_SHORTCUTS: Shortcuts = (
     "_pydecimal",
     &[
         ("_dec_from_triple", from_triple),
+        ("Decimal.is_zero", |heap, args| {
+            Some(Value::bool(read_small(heap, *args.first()?)?.coefficient == 0))
+        }),
         ("Decimal.__bool__", |heap, args| {
             Some(Value::bool(read_small(heap, *args.first()?)?.coefficient != 0))
         }),
@@ -102,6 +122,7 @@ const MAGNITUDE_MAX: i64 = 1 << 60;
 const EXPONENT_MAX: i64 = 999_999_999_000_000_000;
 /// Only so many of the first attributes are searched.
 const ATTRIBUTES_MAX: usize = 16;
+const FACTORS_MAX: u8 = 12;
 const SMALL_FUEL: usize = 5;
 /// The price of an operation on large coefficients, before their digits are counted.
 const LARGE_FUEL: usize = 200;
@@ -121,6 +142,10 @@ enum Operation {
     Quantize,
     /// It quantizes to as many places as the second operand says.
     Round,
+    Normalize,
+    /// The second operand of these two is a small integer. A power must be exact.
+    Scale,
+    Power,
 }
 
 fn native(machine: &mut Machine, args: Args<'_>, shortcut: Shortcut) -> Result<Value> {
@@ -300,7 +325,7 @@ fn calculate(heap: &mut Heap, operation: Operation, args: &[Value]) -> Option<Va
     if let Some(name) = rounding.first().filter(|it| !it.is_none()) {
         context.precision.rounding = context::rounding(name)?;
     }
-    require(operation != Round || right.as_int().is_some())?;
+    require(!matches!(operation, Round | Scale | Power) || right.as_int().is_some())?;
     if let (Some(one), Some(other)) = (read::<u128>(heap, left), read(heap, right))
         && let Some(result) = result_of(operation, [one, other], &context)
     {
@@ -308,6 +333,21 @@ fn calculate(heap: &mut Heap, operation: Operation, args: &[Value]) -> Option<Va
     }
     let numbers = read_large(heap, [left, right], context.precision.digits)?;
     finish(heap, &context, result_of(operation, numbers, &context)?)
+}
+
+/// The first argument is the operand, and the last a context.
+fn of_one(heap: &mut Heap, operation: Operation, args: &[Value]) -> Option<Value> {
+    calculate(heap, operation, &[*args.first()?, Value::int(0), *args.last()?])
+}
+
+fn to_integral(heap: &mut Heap, args: &[Value]) -> Option<Value> {
+    let [value, name, context] = *args.first_chunk()?;
+    let (number, context) =
+        (read_small(heap, value)?, Context::of(heap, context, class_of(heap, value)?)?);
+    let rounding =
+        if name.is_none() { context.precision.rounding } else { context::rounding(&name)? };
+    heap.pay(SMALL_FUEL)?;
+    number.rescaled(number.exponent.max(0), rounding)?.0.store(heap, context.class)
 }
 
 /// Also pays for an operation on them.
@@ -344,6 +384,20 @@ fn result_of<C: Coefficient>(
         Remainder => one.whole_quotient(&other, digits).map(|[_, rest]| rest)?,
         Plus => zero().sum(&one, rounding)?,
         Minus => zero().sum(&one.negated(), rounding)?,
+        Normalize => Some(one).filter(|it| it.coefficient.has_at_most(digits))?.normalized(),
+        Scale => {
+            let shift = other.coefficient.to_i64().filter(|it| *it <= digits)?;
+            Finite {
+                exponent: one.exponent + if other.is_negative { -shift } else { shift },
+                ..one
+            }
+        }
+        Power => {
+            let factors = other.coefficient.to_u8().filter(|it| (1..=FACTORS_MAX).contains(it))?;
+            require(!other.is_negative && !one.coefficient.is_zero() && one.packed().is_some())?;
+            let power = (1..factors).try_fold(one.clone(), |power, _| power.product(&one))?;
+            Some(power).filter(|it| it.coefficient.has_at_most(digits))?
+        }
         Quantize | Round => {
             let places = || other.coefficient.to_i64().filter(|it| *it < MAGNITUDE_MAX);
             let sign = if other.is_negative { 1 } else { -1 };

@@ -1,5 +1,7 @@
 //! Sets of characters, categories such as `\w`, and case.
 
+use std::sync::LazyLock;
+
 use super::{Code, op};
 use crate::library::text::unicode;
 
@@ -55,8 +57,21 @@ pub fn is_word(code: u32, is_unicode: bool) -> bool {
 }
 
 /// The categories are numbered as `CHCODES` is in `re._constants`. Each odd one negates the one before it.
-#[inline]
+#[inline(always)]
 fn in_category(category: u32, code: u32) -> bool {
+    /// For each ASCII character, a bit for each category.
+    static OF_ASCII: LazyLock<[u32; 128]> = LazyLock::new(|| {
+        let bit = |category, code| u32::from(look_up_category(category, code)) << category;
+        std::array::from_fn(|code| (0..u32::BITS).map(|category| bit(category, code as u32)).sum())
+    });
+    match OF_ASCII.get(code as usize) {
+        Some(categories) => categories.rotate_right(category) & 1 == 1,
+        None => look_up_category(category, code),
+    }
+}
+
+#[inline(never)]
+fn look_up_category(category: u32, code: u32) -> bool {
     let character = char::from_u32(code).unwrap_or_default();
     let is_in = match category / 2 {
         0 => character.is_ascii_digit(),
@@ -72,8 +87,16 @@ fn in_category(category: u32, code: u32) -> bool {
 }
 
 /// Whether the set that starts at `pc` has the character. It adds a step for each further part that it reads.
-#[inline]
-pub fn in_set(code: Code, mut pc: usize, character: u32, steps: &mut usize) -> bool {
+#[inline(always)]
+pub fn in_set(code: Code, pc: usize, character: u32, steps: &mut usize) -> bool {
+    // Most sets are just `\d`, `\w` or `\s`.
+    match code.0.get(pc..).and_then(<[_]>::first_chunk).map(|it| it.map(u32::from_le_bytes)) {
+        Some([op::CATEGORY, category, 0]) => in_category(category, character),
+        _ => in_any_part(code, pc, character, steps),
+    }
+}
+
+fn in_any_part(code: Code, mut pc: usize, character: u32, steps: &mut usize) -> bool {
     let mut is_negated = false;
     let has_bit = |bitmap: usize| {
         code.word(bitmap + (character as usize & 255) / 32) >> (character % 32) & 1 == 1
