@@ -16,7 +16,9 @@ mod names;
 mod outcome;
 mod overview;
 mod problem;
+mod resource;
 mod retire;
+mod send;
 mod status;
 mod table;
 mod token;
@@ -51,12 +53,14 @@ pub use outcome::{
 };
 pub use overview::{NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Sample};
 pub use problem::{Code, Problem, Refusal};
+pub use resource::{Binding, BoundResource, BoundResources};
 pub use retire::{Retire, Retirement};
+pub use send::{Message, SendOnce};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{Answer, Answers, Once, Operation, Row, RowPage, Session, Transaction};
 pub use token::{
-    DEFAULT_CEILINGS, Grant, ListedToken, RevokedToken, Spread, Tokens, full_batch_name,
-    owner_of_batch,
+    AuditEntry, AuditLog, DEFAULT_CEILINGS, Grant, ListedToken, RevokedToken, Role, Spread, Tokens,
+    full_batch_name, owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
 pub use waypoint_place::{Cause, Resource, Tracing};

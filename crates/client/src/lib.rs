@@ -30,10 +30,12 @@ mod nodes;
 mod program;
 mod removed;
 mod request;
+mod resource;
 mod restore;
 mod results;
 mod retire;
 mod route;
+mod send;
 mod status;
 mod table;
 mod token;
@@ -77,9 +79,10 @@ impl Client {
     pub async fn connect_as(cluster_dir: impl AsRef<Path>, token: Option<Token>) -> Result<Client> {
         let cluster = Cluster::open(cluster_dir.as_ref())?;
         let token = token.map_or_else(|| cluster.token(), Ok)?;
+        let is_directorys = cluster.token().is_ok_and(|it| it.hash() == token.hash());
         Ok(Client {
             nodes: Arc::new(Nodes::new(&cluster, &token)?),
-            ticket_holder: Arc::new(token.owner().is_none().then_some(cluster).into()),
+            ticket_holder: Arc::new(is_directorys.then_some(cluster).into()),
             on_loading: Arc::new(|_| ()),
             token: Arc::new(token),
             sessions: Arc::default(),

@@ -28,6 +28,14 @@ pub struct GroupId(pub u32);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteNumber(pub u64);
 
+/// How far a disk has got. See `bookmark.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// Two copies of a disk may each go on, so numbers compare only within one run.
+    pub(crate) run: waypoint_map::Incarnation,
+    pub(crate) batch: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Write {
     /// Consecutive entries. They replace all the group's entries from the first one's index onwards.
@@ -97,6 +105,9 @@ pub enum BlobKey {
     /// See `node/founding.rs`.
     #[serde(rename = "DiskIds")]
     DiskId,
+    /// This and the next are explained in `bookmark.rs`.
+    Bookmark,
+    Intact,
 }
 
 /// How much more a node's disk can take.
@@ -124,6 +135,8 @@ pub struct Stored {
     pub store: MemoryStore,
     /// The spaces that [`Stored::open_states`] has found.
     pub spaces: BTreeSet<Space>,
+    /// The last [`Output::Bookmark`](crate::Output::Bookmark), which the host adds too, if it still has it.
+    pub bookmark: Option<Bookmark>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

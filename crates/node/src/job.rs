@@ -11,6 +11,7 @@ use waypoint_map::NodeId;
 use waypoint_place::{Fault, LaunchKey, Step, Stepped, VersionedState};
 
 use crate::disk::GroupId;
+use crate::linker::Linker;
 use crate::packet::{Incarnation, Snapshot};
 use crate::recovery::Position;
 use crate::request_id::RequestId;
@@ -23,7 +24,7 @@ pub enum Work {
     Step(GroupId, Box<Step>),
     Encode { group: GroupId, purpose: Purpose, position: Position, state: Box<VersionedState> },
     Decode { group: GroupId, origin: Origin, snapshot: Snapshot },
-    Link { hash: ProgramHash, modules: Vec<Module>, request: Option<RequestId> },
+    Link { linker: Linker, hash: ProgramHash, modules: Vec<Module>, request: Option<RequestId> },
 }
 
 pub enum Done {
@@ -78,8 +79,8 @@ impl Job {
                 });
                 Done::Decoded { group, origin, decoded }
             }
-            Work::Link { hash, modules, request } => {
-                let program = Program::link(&modules).map(Arc::new);
+            Work::Link { linker, hash, modules, request } => {
+                let program = linker.link(&modules);
                 Done::Linked(Linked { hash, modules, request, program })
             }
         })
@@ -96,6 +97,16 @@ impl Job {
         if let Work::Step(_, step) = &mut self.0 {
             step.blame(fault);
         }
+    }
+
+    /// See [`Step::is_short`].
+    pub fn is_short_step(&self) -> bool {
+        matches!(&self.0, Work::Step(_, step) if step.is_short())
+    }
+
+    /// See [`Step::holds_lock`].
+    pub fn holds_lock(&self) -> bool {
+        matches!(&self.0, Work::Step(_, step) if step.holds_lock())
     }
 
     /// Whether the job runs an agent, and so may last as long as the agent's fuel. A host should not

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use waypoint_place::Uptimes;
 
+use crate::linker::Linker;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// A neighbour that has been sent nothing for this long gets a ping.
@@ -105,6 +107,7 @@ pub struct Settings {
 
     /// How long a program that no replica refers to is kept after its last use.
     pub code_kept_for: Duration,
+    pub linker: Linker,
     /// The most bytes of items that may wait for code. Further items are dropped, and their senders
     /// retry.
     pub parked_bytes_max: usize,
@@ -135,11 +138,17 @@ pub struct Settings {
     // turns the threads on from three cores up.
     /// How many threads may run replicas at once. With one, the node's own thread runs them all.
     pub replica_threads: usize,
+    /// How many cores the host's workers may use for steps.
+    pub step_cores: usize,
     /// A smaller batch of replicas is not worth giving to another thread. Each replica and each of its
     /// inputs counts as one.
     pub batch_cost_min: usize,
     /// Bounds how long one batch takes, unless it has only one replica.
     pub batch_cost_max: usize,
+    /// Once the steps in a batch have spent this much, its other places leave their scans to workers.
+    pub batch_fuel_max: u64,
+    /// The most memory that steps may hold while they wait to go on at a worker. Further ones begin again there.
+    pub paused_bytes_max: usize,
     /// The most inputs that may wait in the replicas' queues at the end of a round.
     pub waiting_inputs_max: usize,
     /// How many turns a place with a backlog gets each time that its replica runs. A turn is a few dozen
@@ -243,6 +252,7 @@ impl Default for Settings {
             cache_bytes: 64 << 20,
             checkpoint_delay: Duration::from_millis(400),
             code_kept_for: Duration::from_secs(60),
+            linker: Linker::default(),
             parked_bytes_max: 64 << 20,
             agents_under_way_max: 2000,
             wide_area_transit: Duration::from_millis(150),
@@ -251,8 +261,11 @@ impl Default for Settings {
             memory_bytes: None,
             uptimes: None,
             replica_threads: 1,
+            step_cores: 1,
             batch_cost_min: 32,
             batch_cost_max: 512,
+            batch_fuel_max: 150_000,
+            paused_bytes_max: 32 << 20,
             waiting_inputs_max: 1 << 15,
             turns_per_run_max: 1,
         }

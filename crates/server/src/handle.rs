@@ -39,6 +39,7 @@ pub struct Parts {
     pub data_path: PathBuf,
     pub release: String,
     pub cores: usize,
+    pub exchanges: Arc<crate::outside::Exchanges>,
 }
 
 struct Shared {
@@ -81,6 +82,10 @@ impl NodeHandle {
         *is_confirmed.borrow()
     }
 
+    pub fn data_path(&self) -> PathBuf {
+        self.shared.parts.data_path.clone()
+    }
+
     pub fn has_met_an_unlisted_peer(&self) -> bool {
         self.shared.parts.transport.has_met_an_unlisted_peer()
     }
@@ -104,6 +109,10 @@ impl NodeHandle {
 
     pub fn cores(&self) -> usize {
         self.shared.parts.cores
+    }
+
+    pub(crate) fn exchanges(&self) -> &Arc<crate::outside::Exchanges> {
+        &self.shared.parts.exchanges
     }
 
     pub fn release(&self) -> &str {

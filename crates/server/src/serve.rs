@@ -13,10 +13,11 @@ use waypoint_config::{Cluster, is_loopback};
 use waypoint_node::{ClusterMap, NodeEntry, NodeId, PROTOCOL_VERSION, Settings, StartError};
 
 use crate::backstop::Supervisor;
+use crate::bookmark::{BookmarkFile, SHARED_MEMORY};
 use crate::clock::Clock;
 use crate::configuration::Configuration;
 use crate::data_directory::{self, Copies, DataDirectory, Identity};
-use crate::driver::{Driver, Workers};
+use crate::driver::{Driver, StepThreads, Workers};
 use crate::error::ServeError;
 use crate::handle::{NodeHandle, Parts};
 use crate::http::Api;
@@ -35,7 +36,6 @@ use crate::watermark::WatermarkFile;
 
 /// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
-const STEP_THREADS_MAX: usize = 8;
 /// After a reboot or a move, a cluster's only node keeps its clients waiting for this long. Its
 /// files may date from before the cluster grew, and the other nodes call within that time if they can reach it.
 const WAIT_FOR_UNKNOWN_PEERS: Duration = Duration::from_secs(3);
@@ -66,7 +66,10 @@ pub fn serve(
 
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
-    let (settings, nodes) = (Settings::for_cores(cores), nodes_on_host(cluster.map(), id));
+    // Nodes that share a machine are not equally busy, so any of them may run steps on the cores that are free.
+    let step_cores = configuration.cores.map_or_else(machine_cores, |_| cores);
+    let (settings, nodes) =
+        (Settings { step_cores, ..Settings::for_cores(cores) }, nodes_on_host(cluster.map(), id));
     let settings = configuration.apply(crate::memory_limit::divide(settings, nodes, cache_bytes));
     configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
@@ -100,6 +103,7 @@ async fn run(
         let _ = stopped.send(());
     })?;
 
+    let exchanges = Arc::clone(handle.exchanges());
     let api = tokio::spawn(async move {
         if may_have_grown && handle.map().nodes.len() == 1 {
             tokio::time::sleep(WAIT_FOR_UNKNOWN_PEERS).await;
@@ -111,6 +115,7 @@ async fn run(
         () = removed.notified() => (Input::Stop, Err(StartError::Removed(id).into())),
     };
     tracing::info!(event = "stopping", node = name, "handing over the places that it leads");
+    exchanges.drain().await;
     // The network keeps running meanwhile, because the node needs it to transfer its leaderships.
     inbox.push(input);
     let _ = has_stopped.await;
@@ -140,12 +145,15 @@ fn assemble(
     release: &str,
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
+    let name = format!("{}.{id}", cluster.id());
+    let bookmark =
+        BookmarkFile::open(SHARED_MEMORY.as_ref(), &name, watermark.last_run(), watermark.run);
     let (log, store, node) = recover(
         &Settings { uptimes: Some(uptimes::read(data.path(), id, &clock)), ..settings.clone() },
         &Arc::new(cluster.map().clone()),
         id,
         data,
-        &mut watermark,
+        (&mut watermark, bookmark.found()),
         &clock,
         release,
     )?;
@@ -158,8 +166,9 @@ fn assemble(
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
     let (inbox, meters) = (Arc::new(Inbox::default()), Arc::clone(&store.meters));
     let sink = Arc::clone(&inbox);
-    let transport =
-        Arc::new(Transport::start(cluster, id, move |event| sink.push(Input::Transport(event)))?);
+    let transport = Arc::new(Transport::start(cluster, id, settings.dead_after, move |event| {
+        sink.push(Input::Transport(event))
+    })?);
     let api = Api::bind(cluster, id)?;
     let handle = NodeHandle::new(Parts {
         id,
@@ -170,11 +179,11 @@ fn assemble(
         transport: Arc::clone(&transport),
         data_path: data.path().to_owned(),
         release: release.to_owned(),
+        exchanges: Arc::new(crate::outside::Exchanges::new(cores)),
         cores,
     });
-    let (steps_max, spare_steps) =
-        crate::memory_limit::steps_max(settings.memory_bytes.unwrap_or(u64::MAX));
-    let step_threads = (steps_max.min(cores).min(STEP_THREADS_MAX), spare_steps);
+    let step_threads =
+        StepThreads::new(settings.step_cores, settings.memory_bytes.unwrap_or(u64::MAX));
     let pinger = Arc::clone(&transport);
     let ping = move |to, packet| {
         pinger.send(to, waypoint_node::Lane::Control, waypoint_node::Encoded::of(packet))
@@ -182,6 +191,8 @@ fn assemble(
     let driver = Driver {
         keepalive: Keepalive::new(settings.ping_interval, ping),
         removed: Arc::default(),
+        bookmark,
+        handle: handle.clone(),
         maps,
         is_map_confirmed: confirmation,
         node,
@@ -201,10 +212,13 @@ fn assemble(
     Ok((driver, handle, api))
 }
 
+fn machine_cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZero::get)
+}
+
 /// This machine's cores, divided among the cluster's nodes that run on it.
 fn share_of_cores(map: &ClusterMap, id: NodeId) -> usize {
-    let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    (cores / nodes_on_host(map, id)).max(1)
+    (machine_cores() / nodes_on_host(map, id)).max(1)
 }
 
 fn nodes_on_host(map: &ClusterMap, id: NodeId) -> usize {

@@ -145,11 +145,20 @@ impl World {
                     (Some(map), Stored::default());
                 self.start(node)?;
             }
+            Output::Bookmark(bookmark) => self.host(node).disk.bookmark = Some(bookmark),
             // A late packet from an earlier incarnation can cause this too.
             Output::Restored => {
+                self.host(node).disk.bookmark = None;
                 self.log.count("node: took itself to be restored", 1);
                 self.stop(node, Stop::Killed)?;
                 self.start(node)?;
+            }
+            Output::Exchange(exchange) => {
+                let life = self.host(node).life();
+                // The script has ended if nobody listens.
+                self.exchanges
+                    .as_ref()
+                    .and_then(|it| it.unbounded_send((node, life, exchange)).ok());
             }
             Output::Removed => self.check_is_removed(node)?,
             Output::OutOfReach { detoured, silent } => {

@@ -10,7 +10,7 @@ use waypoint_api::{
 use crate::http::body::JSON;
 
 const INTRODUCTION: &str = "Every node serves the whole API. Every request may be repeated, at any \
-    node, except a table write without `once`. An unknown field in a request is an error. Responses \
+    node, except a table write or a message without `once`. An unknown field in a request is an error. Responses \
     may gain fields within `/v1`, but never lose or change one. Lengths of names are in bytes, and \
     an integer is written without a point.";
 
@@ -75,6 +75,7 @@ fn path_parameter(name: &str) -> Value {
         "id" => ("A launch's id within its batch.", short, "a1"),
         "place" => ("A place's name.", text, "depot-0"),
         "node" => ("A node's name.", text, "n0"),
+        "resource" => ("The name that agents give to `rebind`.", short, "carrier"),
         "table" => ("A table's name.", short, "inventory"),
         "key" => ("A row's key. Its slashes need no encoding.", text, "bolts"),
         "file" => ("The file's name, as tracebacks will show it.", short, "count.py"),
