@@ -1,5 +1,5 @@
 //! Runs a file's top level, and then its `main` on a host in which nothing fails. It needs none of the
-//! server, so it builds quickly: `cargo run -p waypoint-conformance --example run -- FILE`.
+//! server, so it builds quickly: `cargo run -p waypoint-conformance --example run -- FILE [IMPORT PATH…]`.
 
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -12,7 +12,8 @@ const FUEL: u64 = 3_000_000_000;
 
 fn main() -> ExitCode {
     let file = std::env::args().nth(1).expect("a file is named");
-    match build(&Sources::at(file), Budget { fuel: FUEL, ..Budget::default() }) {
+    let sources = Sources::at(file).with_import_paths(std::env::args().skip(2).map(Into::into));
+    match build(&sources, Budget { fuel: FUEL, ..Budget::default() }) {
         Ok(built) => {
             print!("{}", built.output);
             let program = Program::link(&built.modules).expect("a new build links");

@@ -87,7 +87,6 @@ impl Table {
 
     /// With `None` it deletes the row. If the caller knows the [`size`] of the row that is there, the base is not read.
     pub fn set(&mut self, key: Name, value: Option<Name>, old_bytes: Option<u64>) {
-        debug_assert!(old_bytes.is_none_or(|it| it == size(&key, self.get(&key).as_deref())));
         let new_bytes = size(&key, value.as_deref());
         let overlaid_bytes = self.rows.set(key.clone(), value);
         let Rest::Beneath(beneath, totals) = &mut self.rest else { return };
@@ -95,8 +94,10 @@ impl Table {
             0 => old_bytes.unwrap_or_else(|| size(&key, beneath.get(&key).as_deref())),
             bytes => bytes,
         };
-        totals.rows = totals.rows + u64::from(new_bytes > 0) - u64::from(old_bytes > 0);
-        totals.bytes = totals.bytes + new_bytes - old_bytes;
+        // The size may have come from a peer.
+        totals.rows =
+            (totals.rows + u64::from(new_bytes > 0)).saturating_sub((old_bytes > 0).into());
+        totals.bytes = (totals.bytes + new_bytes).saturating_sub(old_bytes);
         // A row that comes and goes between two flushes leaves nothing behind.
         if new_bytes == 0 && old_bytes > 0 && (overlaid_bytes == 0 || beneath.get(&key).is_some()) {
             beneath.delete(key);

@@ -128,7 +128,9 @@ impl Tables {
 
     /// Fills in [`Write::old_bytes`].
     pub fn measure(&self, write: &mut Write) {
-        write.old_bytes = write.old_bytes.or_else(|| self.row_bytes(&write.table, &write.key));
+        let measured = || self.row_bytes(&write.table, &write.key);
+        debug_assert!(write.old_bytes.is_none() || write.old_bytes == measured());
+        write.old_bytes = write.old_bytes.or_else(measured);
     }
 
     fn row_bytes(&self, table: &str, key: &str) -> Option<u64> {

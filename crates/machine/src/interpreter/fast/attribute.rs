@@ -145,9 +145,12 @@ fn of_class(heap: &Heap, class: Value, name: Value) -> Option<Attribute> {
             matches!(heap.peek(inner)?, Object::Function(_)).then_some(Attribute::Method(inner))
         }
         Some(&Object::StaticMethod(inner)) => Some(Attribute::Value(inner)),
-        Some(Object::Instance(it)) => heap
-            .lacks(it.class, const { Value::name("__get__") })
-            .then_some(Attribute::Value(found)),
+        Some(Object::Instance(it)) => {
+            // A subclass of a descriptor has it as its payload.
+            require(matches!(heap.peek(it.payload), None | Some(Object::Str { .. })))?;
+            heap.lacks(it.class, const { Value::name("__get__") })
+                .then_some(Attribute::Value(found))
+        }
         Some(Object::Class(_) | Object::Moved) => None,
         _ => Some(Attribute::Value(found)),
     }
