@@ -29,6 +29,7 @@ mod rest;
 mod restore;
 mod retire;
 mod room;
+mod rouse;
 mod salvage;
 mod saving;
 mod scan;
@@ -84,6 +85,7 @@ const QUEUED_BYTES_MAX: usize = 64 << 20;
 pub struct Leader {
     draft: Draft,
     clock: Clock,
+    next_rousing: Moment,
     doubted_offers: transit::DoubtedOffers,
     /// Owners take turns. The clients' commands together have one, and so have the operator's agents.
     inputs: FairQueue<Input>,
@@ -172,6 +174,7 @@ impl Leader {
             draft,
             doubted_offers: Default::default(),
             clock: Clock::new(committed, heard, context),
+            next_rousing: Moment(0),
             inputs: FairQueue::default(),
             input_bytes: 0,
             queued_offers: BTreeSet::new(),
@@ -369,11 +372,7 @@ impl Leader {
         }
         self.run_inspect(committed, context);
         self.snapshots.expire(context.now);
-        if self.can_work()
-            && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
-        {
-            self.draft.change(Change::Clock(self.clock.now()));
-        }
+        self.rouse(context);
         self.take_events();
         self.review_blocked(context);
         self.review_workers(context);
@@ -460,7 +459,7 @@ impl Leader {
             match event {
                 Event::Runnable(id) => self.scheduler.wake(id),
                 Event::CreditMayBeDue(home, launch) => self.credit_reviews.hasten((home, *launch)),
-                Event::Outbound { .. } | Event::News | Event::BlockFull { .. } => {}
+                Event::Outbound { .. } | Event::News => {}
                 Event::Ended { .. } | Event::CopiesOwed => self.copier.note_owed(),
                 Event::Cancelled(..) => {}
             }
@@ -534,7 +533,7 @@ impl Leader {
             || self.locks.has_released()
             || (self.may_run_agents() && self.has_step_to_run())
             || self.has_answer_to_give();
-        let alarm = self.draft.state().next_alarm().map(|due| self.clock.next_deadline(due));
+        let alarm = self.deadline_of_rousing();
         let work = if has_work { Some(now) } else { alarm };
         let watchers = self.watchers.iter().map(|watcher| watcher.due).chain(self.next_early_end());
         let watcher = watchers.chain(self.waiting_clients.next_deadline()).min();

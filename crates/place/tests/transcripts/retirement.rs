@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use serde_json::json;
-use waypoint_place::{
-    Command, Era, Limits, LossRecoveryOrder, Occupancy, Phase, Rejection, Reply, Standing,
-};
+use waypoint_place::{Command, Era, Limits, LossRecoveryOrder, Phase, Rejection, Reply, Standing};
 
 use crate::launches::launch;
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
@@ -52,7 +50,7 @@ def main():
 }
 
 #[test]
-fn a_place_is_not_sealed_while_its_handover_is_too_large_to_send() {
+fn a_handover_may_be_larger_than_any_agent() {
     let mut world = World::new();
     let source = "
 def fail():
@@ -70,14 +68,9 @@ def main():
     let [first, .., last] = &outcome.failures[..] else { panic!() };
     assert_eq!([first, last].map(|report| report.failure.message.len()), [16_000, 80]);
 
-    let freeze = Command::Freeze { attempt: 1, successor: A, drops_tables: true };
-    let Reply::Occupancy(occupancy) = world.ask(HOME, freeze) else { panic!("it was frozen") };
-    assert!(occupancy.handover_bytes > Occupancy::HANDOVER_BYTES_MAX);
-    assert_eq!(world.ask(HOME, Command::Forget("batch".into())), Reply::Done);
-    let freeze = Command::Freeze { attempt: 2, successor: A, drops_tables: true };
-    world.ask(HOME, freeze.clone());
-    world.pass(5.0);
-    assert_eq!(world.ask(HOME, freeze), Reply::Done);
+    assert!(world.state(HOME).size_bytes() > 256 << 20);
+    world.retire(HOME, A);
+    assert!(world.finish() == outcome);
 }
 
 /// Both places have long been idle by then, so neither's last record says what time it is.
