@@ -139,12 +139,14 @@ impl Table {
         }
     }
 
-    /// Moves onto the base that the flush of `copy` has made. It stays all in memory if it fits in `room_bytes`, and
+    /// Moves onto the base that the flush of `copy` has made. It stays all in memory if the copy fits in `room_bytes`, and
     /// takes that room. Otherwise it keeps only what differs from the base.
     pub fn rebase(&mut self, name: &str, copy: &Table, base: &Arc<dyn Base>, room_bytes: &mut u64) {
         let (totals, mut rows) = (self.totals(), Rows::default());
-        if self.is_all_in_memory()
-            && let Some(left_bytes) = room_bytes.checked_sub(totals.bytes.max(copy.memory_bytes()))
+        assert_eq!(self.is_all_in_memory(), copy.is_all_in_memory());
+        // A leader's two states must decide alike, so only the copy counts.
+        if copy.is_all_in_memory()
+            && let Some(left_bytes) = room_bytes.checked_sub(copy.memory_bytes())
         {
             (*room_bytes, self.rest) = (left_bytes, Rest::Nothing { flushed: copy.rows.clone() });
             return;
@@ -328,6 +330,20 @@ mod tests {
         }
         assert_eq!(rows(&table, "job"), []);
         assert!(base.passed.load(Relaxed) < 15 * JOBS, "{:?}", base.passed);
+    }
+
+    #[test]
+    fn a_speculative_table_that_outgrows_the_committed_one_keeps_its_rows() {
+        let (mut committed, mut speculative) = (numbered(1), numbered(10));
+        let mut memory = MemoryBase::default();
+        for _ in 0..2 {
+            let copy = committed.clone();
+            copy.flush("t", &mut |key, value| memory.set(key, value));
+            let base: Arc<dyn Base> = Arc::new(memory.clone());
+            committed.rebase("t", &copy, &base, &mut 100);
+            speculative.rebase("t", &copy, &base, &mut 100);
+        }
+        assert_eq!(rows(&speculative, ""), rows(&numbered(10), ""));
     }
 
     #[test]
