@@ -254,6 +254,8 @@ pub struct OutputQueue {
     pub clock: Option<(SteadyClock, u64)>,
     /// The size of the place, as the replica last told its node.
     pub counted_bytes: u64,
+    /// The part of that which takes no memory once it is flushed.
+    pub stored_bytes: u64,
     /// As it was last written. Every Raft message carries its history.
     pub provenance: Provenance,
     queue: VecDeque<Output>,
@@ -275,6 +277,7 @@ impl OutputQueue {
             epoch,
             clock: None,
             counted_bytes: 0,
+            stored_bytes: 0,
             provenance: Provenance::default(),
             queue: VecDeque::new(),
             permits: Default::default(),

@@ -240,6 +240,8 @@ impl Replica {
             recovery, election, transfer, tick, turn, reads, followers, snapshot, checkpoint, more,
         ];
         self.outputs.counted_bytes = self.place.size_bytes();
+        let working_bytes = self.place.working_bytes();
+        self.outputs.stored_bytes = self.outputs.counted_bytes.saturating_sub(working_bytes);
         let usage = self.place.state().usage();
         RunSummary {
             deadline: deadlines.into_iter().flatten().chain(exclusion).chain(progress).min(),
@@ -261,7 +263,7 @@ impl Replica {
                 mail_bytes: self.place.mail_bytes() as usize,
                 standstill_bytes: self.place.standstill_bytes() as usize,
                 state_bytes: self.outputs.counted_bytes as usize,
-                working_bytes: self.place.working_bytes() as usize,
+                working_bytes: working_bytes as usize,
                 retained_bytes: self.raft.log().size_bytes(),
                 unflushed_bytes: self.checkpoints.unflushed_bytes(),
                 flushing_bytes: self.checkpoints.flushing_bytes(),

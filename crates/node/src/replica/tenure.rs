@@ -105,7 +105,7 @@ impl Tenure {
             if !std::mem::take(&mut self.wants_turn) && !is_due() {
                 return;
             }
-            place.advance(view.context_at(outputs.group.place(), outputs.counted_bytes));
+            place.advance(view.context_at(outputs));
             while let Some(proposal) = place.poll_proposal(view.now) {
                 if view.outruns_flushes(outputs.group.place()) {
                     let bytes = proposal.record.len() * view.pressure.replicas;

@@ -10,6 +10,7 @@ use waypoint_place::{
     Backstop, Context, FreeDisk, Headroom, Hints, MapFreshness, Moment, PlaceId, Timestamp, Uptimes,
 };
 
+use super::interface::OutputQueue;
 use crate::account::Account;
 use crate::disk::Room;
 use crate::health::FollowerLatencies;
@@ -133,7 +134,8 @@ impl View {
     }
 
     /// The context for a call in which the place decides what may grow.
-    pub fn context_at(&self, place: PlaceId, counted_bytes: u64) -> Context<'_> {
+    pub fn context_at(&self, outputs: &OutputQueue) -> Context<'_> {
+        let place = outputs.group.place();
         let accounts = || self.living_members(place).map(|(_, it)| it.account);
         let memory = Headroom::least(accounts().filter_map(|it| it.memory));
         let fullest = accounts().find(|it| it.memory == memory);
@@ -144,7 +146,8 @@ impl View {
             disk: Headroom::least(self.disk_accounts(place).filter_map(|it| it.disk)),
             free_disk: self.free_disk(place),
             share_bytes: self.pressure.share_bytes,
-            counted_bytes,
+            counted_bytes: outputs.counted_bytes,
+            stored_bytes: outputs.stored_bytes,
             is_busy: accounts().any(|it| it.is_busy),
             has_short_disk: self.needs_short_disk(place),
             node_with_least_memory: self

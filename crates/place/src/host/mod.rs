@@ -85,6 +85,8 @@ pub struct Room {
     pub share_bytes: u64,
     /// The size that the place had when the above was worked out. It may have grown since.
     pub counted_bytes: u64,
+    /// The part of that which `memory` leaves out, because it is in the store or on its way there.
+    pub stored_bytes: u64,
     /// Whether a node has as many bytes on their way to its disk or its peers as its memory allows.
     pub is_busy: bool,
     /// Whether a commit needs a disk that is nearly full, so that any record may be the place's last.

@@ -288,7 +288,7 @@ fn may_start(state: &State, shares: &Shares, context: Context<'_>, owner: &str) 
     // Without agents here, the owner has nothing that will end and make room. Its first step may still
     // be held back.
     !is_overloaded
-        && (usage.agent_bytes == 0
+        && (state.residents.bytes().of(owner) == 0
             || room::check(state, context, Priority::Start, usage.into(), 0).is_ok())
 }
 

@@ -226,7 +226,9 @@ pub fn check(
 ) -> Result<(), Lack> {
     let exceeded = bounds(state, context).find(|bound| {
         let held_bytes = match bound.lack {
-            Lack::Memory => held.working_bytes,
+            // Large records stay in memory too while they are in use.
+            Lack::Memory => (held.working_bytes)
+                .map(|it| it.max(held.total_bytes.saturating_sub(context.room.stored_bytes))),
             Lack::Disk => Some(held.total_bytes),
         };
         let left =

@@ -19,6 +19,7 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 /// Unless the disk is tight, a purge is followed by a pause of this many times its length.
 const PAUSE_PER_PURGE: u32 = 4;
+const RETRY_INTERVAL: Duration = Duration::from_secs(3);
 const GARBAGE_BYTES_MIN: u64 = 1 << 20;
 
 const RESERVE_FILE: &str = "reserve";
@@ -77,7 +78,7 @@ impl Upkeep {
                 }
                 Err(RecvTimeoutError::Timeout) => {
                     let is_idle = self.flushed_at.elapsed() >= SCRUB_INTERVAL;
-                    if is_idle && std::mem::take(&mut self.has_garbage) {
+                    if (is_idle && std::mem::take(&mut self.has_garbage)) || self.needs_room() {
                         self.purge();
                         self.keep_reserve();
                     }
@@ -105,12 +106,16 @@ impl Upkeep {
     }
 
     fn needs_purge(&self) -> bool {
+        let is_wasteful = self.has_shrunk_by(2) || self.is_mostly_garbage();
+        self.needs_room() || (is_wasteful && self.next_purge <= Instant::now())
+    }
+
+    /// Whether the disk is tight, and a purge may free a good part of what is left.
+    fn needs_room(&self) -> bool {
         let (free_bytes, disk_bytes) = (self.store.free_bytes(), self.store.disk_bytes());
         let new_bytes = disk_bytes.saturating_sub(self.purged_bytes + GARBAGE_BYTES_MIN);
-        let is_tight = free_bytes < disk_bytes + UNRESERVED_BYTES_MIN;
-        let is_wasteful = self.has_shrunk_by(2) || self.is_mostly_garbage();
-        (is_tight && (new_bytes > free_bytes / 2 || self.has_shrunk_by(16)))
-            || (is_wasteful && self.next_purge <= Instant::now())
+        free_bytes < disk_bytes + UNRESERVED_BYTES_MIN
+            && (new_bytes > free_bytes / 2 || self.has_shrunk_by(16))
     }
 
     fn purge(&mut self) {
@@ -120,14 +125,21 @@ impl Upkeep {
         }
         // Flushes go on making garbage, so this must end by itself. If one file has no room, the next may free some.
         let files = self.peak_live_bytes.max(store.disk_bytes()) / store.file_bytes;
+        let mut had_room = true;
         for _ in 0..=2 * files {
             let purged = store.unless_full(store.engine.purge());
             store.note_change();
+            had_room &= purged.is_ok();
             if let Ok(false) = purged {
                 break;
             }
         }
-        (self.peak_live_bytes, self.purged_bytes) = (self.live_bytes, store.disk_bytes());
+        if had_room {
+            (self.peak_live_bytes, self.purged_bytes) = (self.live_bytes, store.disk_bytes());
+        } else {
+            // Each attempt takes the log's last room for a moment.
+            std::thread::sleep(RETRY_INTERVAL);
+        }
         self.next_purge = Instant::now() + began.elapsed() * PAUSE_PER_PURGE;
     }
 
