@@ -173,11 +173,14 @@ fn tiny_agents_that_keep_spawning_at_a_larger_place_do_not_overfill_their_home()
     assert!(bytes < WHOLE_BYTES * 5 / 4, "the home reached {bytes}");
 }
 
-/// This is the open bug H1j, in `docs/known-issues.md`.
+/// Launch records take no memory of their owner's, so the home reads the letters that announce births.
 #[test]
-#[should_panic = "it still waits"]
 fn a_launch_whose_tiny_agents_keep_spawning_away_from_home_is_stopped() {
-    for room in [small_home, little_memory] {
+    let rooms: [fn(PlaceId, u64) -> Room; 2] = [
+        |at, bytes| Room { stored_bytes: bytes, ..small_home(at, bytes) },
+        |at, bytes| Room { stored_bytes: bytes, ..little_memory(at, bytes) },
+    ];
+    for room in rooms {
         let mut world = tiny_tree_away_from_home(room);
         assert_eq!(world.summary(HOME).launches_running, 0, "it still waits");
         assert!(failures(&world.finish()).contains(&"BudgetExceeded"));

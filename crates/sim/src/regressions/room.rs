@@ -1,4 +1,4 @@
-//! Nodes that have little memory, and places that shrink.
+//! Nodes that have small disks, and places that shrink.
 
 use waypoint_machine::TableOperation;
 use waypoint_node::Store;
@@ -21,31 +21,31 @@ async fn set_row(sim: &Sim, key: usize, is_present: bool) -> bool {
         false => TableOperation::Delete { key },
     }];
     let command = Command::Table { name: "stock".into(), operations, once };
-    matches!(client.command(PLACE, command).await, Reply::Answers(_))
+    // The client goes on trying while the disks are short.
+    matches!(sim.at_most(5 * SECOND, client.command(PLACE, command)).await, Some(Reply::Answers(_)))
 }
 
 #[test]
-fn a_place_stops_growing_well_within_the_memory_of_its_nodes() {
-    let scenario = || {
-        let mut scenario = cluster(3, 1);
-        scenario.settings.memory_bytes = Some(40 << 20);
-        scenario
-    };
-    run(scenario, async |sim| {
-        Client::new(sim).command(PLACE, Command::CreateTable("stock".into())).await;
-        let mut rows = 0;
-        while set_row(sim, rows, true).await {
-            rows += 1;
-            require!(rows < 80, "nothing is refused");
-        }
-        require!(rows > 20, "only {rows} rows were taken");
-        for row in 0..20 {
-            require!(set_row(sim, row, false).await, "a delete was refused");
-        }
-        sim.sleep(SECOND).await;
-        require!(set_row(sim, rows, true).await, "the room has not come back");
-        Ok(())
-    });
+fn a_place_stops_growing_well_within_the_disks_of_its_nodes() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            sim.world().report_disk_sizes(24 << 20);
+            Client::new(sim).command(PLACE, Command::CreateTable("stock".into())).await;
+            let mut rows = 0;
+            while set_row(sim, rows, true).await {
+                rows += 1;
+                require!(rows < 80, "nothing is refused");
+            }
+            require!(rows > 20, "only {rows} rows were taken");
+            for row in 0..20 {
+                require!(set_row(sim, row, false).await, "a delete was refused");
+            }
+            sim.sleep(SECOND).await;
+            require!(set_row(sim, rows, true).await, "the room has not come back");
+            Ok(())
+        },
+    );
 }
 
 #[test]

@@ -352,12 +352,9 @@ def main():
 #[test]
 fn a_replica_is_kept_until_the_stand_in_has_room_for_its_states() {
     let text = "def main():\n    cargo = 'x' * 3_000_000\n    1 / 0\n";
-    let scenario = || {
-        let mut scenario = cluster(9, 5);
-        scenario.settings.memory_bytes = Some(40 << 20);
-        scenario
-    };
+    let scenario = || cluster(9, 5);
     run(scenario, async |sim| {
+        sim.world().report_disk_sizes(23 << 20);
         let (code, stand_in) = (release(Source { name: "heavy", text }, 0), PlaceId(0));
         let real = run_agent(sim, DOOMED, &code, "[]").await;
         launch_in(sim, "other", stand_in, &code, "[]").await;

@@ -265,6 +265,13 @@ impl World {
         self.give(node, Input::DiskSpace(space));
     }
 
+    /// Tells every running node that its disk has this size.
+    #[cfg(test)]
+    pub fn report_disk_sizes(&mut self, bytes: u64) {
+        let space = waypoint_node::DiskSpace { free_bytes: bytes, usable_bytes: bytes };
+        self.newest_map.node_ids().for_each(|node| self.give(node, Input::DiskSpace(space)));
+    }
+
     pub fn hang_disk(&mut self, node: NodeId) {
         self.host(node).disk.hangs += 1;
     }
