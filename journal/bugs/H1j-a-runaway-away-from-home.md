@@ -7,6 +7,7 @@ Four minutes after a plain `cancel`, it still had not ended. A kill ends it, and
 **Cause,** from reading the code. The home puts off letters that announce births, because it has no room for them. It sees a standstill only once it has read every letter of the machines that wait.
 Unwinding does not help, because an agent that has not started still takes its first step, which spawns.
 
-**Still open.** A letter that waits for room must count towards a standstill. Failing the launch after some time would not do: that is how an outage failed correct programs ([H1g](H1g-an-outage-failed-agents.md)).
+**Fix.** None of its own. Since [181](../decisions/181-room-with-a-store.md), a launch record counts against the disk, and not against its owner's memory. So the home reads those letters, sees the standstill, and fails the launch.
+If the home's disk is what is full, the launch still waits, as anything does for a disk.
 
-**Test.** `a_launch_whose_tiny_agents_keep_spawning_away_from_home_is_stopped`, in `crates/place/tests/transcripts/room.rs`, is expected to fail. The two tests before it check the bound and the kill.
+**Test.** `a_launch_whose_tiny_agents_keep_spawning_away_from_home_is_stopped`, in `crates/place/tests/transcripts/room.rs`.

@@ -92,7 +92,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [H1f](H1f-steps-that-ended-after-a-stop.md) | Children that returned large values killed their nodes, again at every start. |
 | [H1g](H1g-an-outage-failed-agents.md) | An outage of one place failed agents with `BudgetExceeded` (the rest, H1h, is open). |
 | [H1i](H1i-a-runaway-during-an-outage.md) | During an outage, a runaway launch holds up its owner's other launches (open). |
-| [H1j](H1j-a-runaway-away-from-home.md) | A launch that keeps spawning away from its home waits for ever, instead of failing (open). |
+| [H1j](H1j-a-runaway-away-from-home.md) | A launch that keeps spawning away from its home waits for ever, instead of failing. |
 | [H2](H2-messages-and-rows.md) | Unread messages, or rows, grew until the cluster was down for good. |
 | [H2b](H2b-states-that-stay.md) | A failed agent's whole state was dropped when its home had no memory left. |
 | [H2c](H2c-leases-and-names.md) | Leases, sessions and the names of closed batches were in no account of memory. |
