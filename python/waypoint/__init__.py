@@ -8,13 +8,14 @@ The *waits* are `go`, `travel`, `join`, `receive`, `sleep` and remote calls. All
 from one wait to the next is a *step*, which is atomic, and whose effects apply exactly once.
 """
 
+import contextlib as _contextlib
 import datetime as _datetime
 import typing as _typing
 from collections import abc as _abc
 
 __all__ = [
     "AgentFailed", "Cancelled", "Deadlock", "Gone", "Handle", "Moved", "NoSuchResource",
-    "InDoubt", "Reference", "Refusal", "Response",
+    "InDoubt", "Reference", "Refusal", "Response", "SqlError",
     "Refused", "Table", "agent", "copy", "go", "here", "me", "move", "now", "places", "randbytes",
     "random", "rebind", "receive", "ref", "resource", "send", "sleep", "sleep_until", "spawn",
     "travel",
@@ -26,6 +27,7 @@ _Arguments = _typing.TypeVarTuple("_Arguments")
 _Reason = _typing.Literal["full", "retired", "unknown", "too_large"]
 _Fields = _abc.Mapping[str, object] | _abc.Sequence[tuple[str, object]] | None
 _Headers = _abc.Mapping[str, str] | None
+_Isolation = _typing.Literal["serializable", "repeatable read", "read committed"]
 _ABSENT = object()
 
 
@@ -243,6 +245,12 @@ class InDoubt(Exception):
     """Raised by a call that must not be repeated, if it may or may not have had its effect."""
 
 
+class SqlError(Exception):
+    """Raised by a statement or a commit that the database has refused."""
+
+    sqlstate: str
+
+
 class Response:
     """What an HTTP service has answered. Any status is an answer."""
 
@@ -340,6 +348,23 @@ class Table:
     ) -> list[tuple[str, _typing.Any]]:
         """The rows whose keys begin with `prefix`, in key order, from the first beyond `after`."""
         raise _only_in_an_agent("Table.scan")
+
+    def query(self, sql: str, /, *params: object) -> list[dict[str, _typing.Any]]:
+        """The rows that a database gives for a statement with the parameters `$1`, `$2`, …."""
+        raise _only_in_an_agent("Table.query")
+
+    def execute(self, sql: str, /, *params: object) -> int:
+        """Like `query`, but returns the number of rows affected."""
+        raise _only_in_an_agent("Table.execute")
+
+    def transaction(
+        self, isolation: _Isolation = "serializable"
+    ) -> _contextlib.AbstractContextManager["Table", None]:
+        """A block whose statements commit together, exactly once. It cannot wait for anything else.
+
+        After a conflict or a fault it runs again from its start, which the program cannot observe.
+        """
+        raise _only_in_an_agent("Table.transaction")
 
     def items(
         self, prefix: str = "", after: str | None = None

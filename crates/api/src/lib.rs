@@ -63,6 +63,7 @@ pub use token::{
     full_batch_name, owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
+pub use waypoint_place::outside::Divergence;
 pub use waypoint_place::{Cause, Resource, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.

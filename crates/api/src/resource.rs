@@ -20,6 +20,8 @@ pub struct Binding {
     pub place: Option<String>,
     /// The URL of an HTTP service. Agents can reach only what is below it.
     pub http: Option<String>,
+    /// The URL of a PostgreSQL database.
+    pub postgres: Option<String>,
     /// Sent with every request, instead of an agent's headers of the same names.
     pub headers: BTreeMap<String, String>,
     /// Whether the service gives one effect to all requests with the same `Idempotency-Key`.
@@ -50,6 +52,9 @@ pub struct BoundResource {
     /// The service's scheme, host and port.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub http: Option<String>,
+    /// The database's host, port and name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub postgres: Option<String>,
     /// The names of the bound headers.
     pub headers: Vec<String>,
     pub idempotent: bool,
@@ -82,9 +87,13 @@ impl Binding {
 
     /// The form in which a place stores it.
     pub fn lower(self) -> Result<outside::Binding, Problem> {
-        let usual = match self.http {
-            Some(url) => outside::Binding::new(Kind::Http, url),
-            None => return Err(invalid("a binding needs `http`")),
+        let usual = match (self.http, self.postgres) {
+            (Some(url), None) => outside::Binding::new(Kind::Http, url),
+            (None, Some(_)) if self.idempotent || !self.headers.is_empty() => {
+                return Err(invalid("`headers` and `idempotent` are only for `http`"));
+            }
+            (None, Some(url)) => outside::Binding::new(Kind::Postgres, url),
+            _ => return Err(invalid("a binding needs either `http` or `postgres`")),
         };
         let seconds_max = outside::Binding::TIMEOUT_MAX.as_secs_f64();
         if !self.timeout.is_none_or(|it| (0.001..=seconds_max).contains(&it)) {

@@ -2,7 +2,7 @@
 
 use hyper::Method;
 
-use crate::api::{Binding, BoundResources, check_name};
+use crate::api::{Binding, BoundResources, Divergence, Session, check_name};
 use crate::request::Request;
 use crate::route::Route;
 use crate::{Client, Result};
@@ -26,6 +26,18 @@ impl Client {
         check_name("a resource's name", name)?;
         let request = Request::new(Method::DELETE, &["places", place, "resources", name]);
         self.tell(Route::to(self.find_place(place).await?), request).await
+    }
+
+    /// Accepts a database that differs from what its place has recorded, and returns how it does.
+    pub async fn resume_resource(&self, place: &str, name: &str) -> Result<Divergence> {
+        check_name("a resource's name", name)?;
+        let mut route = Route::to(self.find_place(place).await?);
+        let opening = Request::new(Method::POST, &["places", place, "sessions"]);
+        let Session { session, .. } = self.call(&mut route, &opening).await?;
+        let mut request =
+            Request::new(Method::POST, &["places", place, "resources", name, "resume"]);
+        request.path += &format!("?session={session}");
+        self.call(&mut route, &request).await
     }
 
     /// The answer has an `error` if some places did not answer.

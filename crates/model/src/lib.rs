@@ -7,6 +7,7 @@
 //! [`founding`] the birth of a group.
 //! [`outcomes`] models the two copies of an outcome, while places are lost or retire.
 //! [`launchers`] models how a reader of results knows that a batch is whole.
+//! [`slots`] models how a transaction in an outside database commits exactly once.
 //!
 //! Liveness ("the protocol can always finish") is checked as an invariant: from each reachable
 //! state, a fixed script without faults must reach the end. That needs no assumption about
@@ -20,6 +21,7 @@ pub mod handoff;
 pub mod launchers;
 pub mod outcomes;
 pub mod recovery;
+pub mod slots;
 
 use std::fmt::Debug;
 use std::hash::Hash;

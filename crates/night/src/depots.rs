@@ -51,11 +51,15 @@ pub(crate) async fn stock(client: &Client, workload: &Arc<Workload>) -> Result<(
 pub(crate) async fn inspect(
     client: &Client,
     workload: &Workload,
+    databases: Option<&crate::Databases>,
     checker: &Arc<Checker>,
 ) -> Result<(), Error> {
     for place in settled_status(client, workload).await?.places {
         let (agents, in_doubt) = (place.agents.unwrap_or(0), place.in_doubt.unwrap_or(0));
         checker.check_place_is_empty(&place.name, agents, in_doubt);
+    }
+    if let Some(databases) = databases {
+        return databases.inspect(workload, checker).await;
     }
     if let Some(stock) = workload.stock() {
         return crate::stock::inspect(client, stock, workload.depots(), checker).await;

@@ -23,6 +23,7 @@ mod disk;
 mod errands;
 mod launcher;
 mod night;
+mod postgres;
 mod programs;
 mod progress;
 mod schedule;
@@ -36,6 +37,7 @@ pub mod workload;
 pub use crashes::{CrashPlan, Nodes};
 pub use launcher::Pace;
 pub use night::Night;
+pub use postgres::Databases;
 pub use programs::Code;
 pub use progress::Progress;
 pub use summary::Summary;
@@ -48,6 +50,9 @@ pub const TALKER_SOURCE: &str = include_str!("../../../examples/reconcile_with_p
 /// The agent of a night that has [`workload::stock`]. It imports the first too.
 pub const WORKER_FILE: &str = "revalue.py";
 pub const WORKER_SOURCE: &str = include_str!("../../../examples/revalue.py");
+/// The agent of a night that has [`Databases`]. It imports the first too.
+pub const POSTGRES_FILE: &str = "reconcile_in_postgres.py";
+pub const POSTGRES_SOURCE: &str = include_str!("../../../examples/reconcile_in_postgres.py");
 pub const ERRAND_SOURCE: &str = include_str!("../agents/errand.py");
 pub const SLEEPER_SOURCE: &str = include_str!("../agents/sleeper.py");
 
@@ -72,6 +77,8 @@ pub enum Error {
     NotIdle(String),
     #[error("cannot measure the disk: {0}")]
     Disk(std::io::Error),
+    #[error("cannot use PostgreSQL: {0}")]
+    Database(String),
     #[error("interrupted")]
     Interrupted,
     #[error("a task of the night's own failed: {0}")]

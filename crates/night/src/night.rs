@@ -30,6 +30,8 @@ const SETTLING_BEFORE_MAX: Duration = Duration::from_secs(15);
 pub struct Night {
     pub client: Client,
     pub code: Code,
+    /// Where the inventories are, if not in the places' own tables.
+    pub databases: Option<crate::Databases>,
     /// Whether the launches' registrars, too, must be among the night's depots.
     pub is_confined: bool,
     /// How long to watch the nodes after the batch has been forgotten.
@@ -71,7 +73,10 @@ impl Night {
     async fn work(&self, batches: &Batches) -> Result<Summary, Error> {
         let mut setting = self.prepare().await?;
         self.progress.stage("loading the inventories");
-        let load_seconds = timed(depots::stock(&self.client, &self.workload)).await?;
+        let load_seconds = match &self.databases {
+            Some(databases) => timed(databases.stock(&self.client, &self.workload)).await?,
+            None => timed(depots::stock(&self.client, &self.workload)).await?,
+        };
         let programs = Programs::upload_first(&self.client, &self.code).await?;
         let checker = Checker::new(self.workload.clone()).allowing_salted_ids(self.is_confined);
         let checker = Arc::new(checker);
@@ -102,7 +107,7 @@ impl Night {
 
         self.progress.stage("checking the tables and the places");
         checker.check_all_ended(timing.launched());
-        depots::inspect(&self.client, &self.workload, &checker).await?;
+        depots::inspect(&self.client, &self.workload, self.databases.as_ref(), &checker).await?;
         let mut summary =
             Summary::new(setting, checker.take_verdict(), timing.figures(), used, disk_bandwidth);
         (summary.company, summary.load_seconds) = (company, load_seconds);

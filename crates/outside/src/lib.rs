@@ -6,10 +6,11 @@
 //! - **A request that may have left is never sent again here,** and is never reported as unreachable.
 //! - **No text that a driver returns contains a secret of its binding.**
 //!
-//! `http.rs` is the driver for services. `pool.rs` keeps connections, and `tls.rs` chooses whom to trust.
+//! `http.rs` is the driver for services, and `postgres/` for databases. `pool.rs` keeps connections, and `tls.rs` chooses whom to trust.
 
 mod http;
 mod pool;
+mod postgres;
 mod tls;
 
 use std::collections::HashMap;
@@ -18,9 +19,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use waypoint_place::outside::{AttemptResult, Binding, Kind};
-use waypoint_place::{Exchange, Task};
+use waypoint_place::{Cue, Exchange, Rehearsal, Task};
 
 use crate::http::Service;
+use crate::postgres::Database;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const TIDYING_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,13 +32,18 @@ const TIDYING_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Drivers(Mutex<HashMap<Arc<Binding>, Weak<Driver>>>);
 
 enum Driver {
-    Http(Service),
+    Http(Box<Service>),
+    Postgres(Box<Database>),
 }
+
+/// Calls [`Rehearsal::advance`], and keeps the agent's code from harming the host.
+pub type Advance = Arc<dyn Fn(&mut Rehearsal) -> Cue + Send + Sync>;
 
 impl Driver {
     fn new(binding: &Binding) -> Result<Driver, String> {
         match binding.kind {
-            Kind::Http => Service::new(binding).map(Driver::Http),
+            Kind::Http => Ok(Driver::Http(Service::new(binding)?.into())),
+            Kind::Postgres => Ok(Driver::Postgres(Database::new(binding)?.into())),
         }
     }
 
@@ -44,12 +51,13 @@ impl Driver {
     fn close_idle_connections(&self) -> bool {
         match self {
             Driver::Http(service) => service.pool.close_idle(),
+            Driver::Postgres(database) => database.pool.close_idle(),
         }
     }
 }
 
 impl Drivers {
-    pub async fn attempt(&self, exchange: &Exchange) -> AttemptResult {
+    pub async fn attempt(&self, exchange: &Exchange, advance: &Advance) -> AttemptResult {
         let driver = match self.find(&exchange.binding) {
             Ok(driver) => driver,
             Err(why) => return AttemptResult::Unreachable(why),
@@ -61,6 +69,13 @@ impl Drivers {
             (Driver::Http(service), Task::Http { request, idempotency_key }) => {
                 service.call(request, *idempotency_key, exchange.is_marked).await
             }
+            (Driver::Postgres(database), Task::Fence { identity, slots }) => {
+                database.fence(*identity, slots).await.map(AttemptResult::Fenced)
+            }
+            (Driver::Postgres(database), Task::Transact { identity, slot, commits, script }) => {
+                database.transact(*identity, *slot, *commits, script, advance).await
+            }
+            _ => unreachable!("a task is for its own kind of resource"),
         };
         result.unwrap_or_else(AttemptResult::Unreachable)
     }
@@ -88,6 +103,7 @@ async fn keep_while_in_use(driver: Arc<Driver>) {
 pub fn address_of(binding: &Binding) -> Result<String, String> {
     match Driver::new(binding)? {
         Driver::Http(service) => Ok(service.origin()),
+        Driver::Postgres(database) => Ok(database.server.address()),
     }
 }
 
@@ -95,7 +111,14 @@ pub fn address_of(binding: &Binding) -> Result<String, String> {
 pub async fn check(binding: &Binding) -> Result<(), String> {
     match Driver::new(binding)? {
         Driver::Http(service) => service.probe().await,
+        Driver::Postgres(database) => database.check().await,
     }
+}
+
+/// A plain connection to a database, for tools that fill or check it.
+pub async fn connect_to_database(url: &str) -> Result<tokio_postgres::Client, String> {
+    let server = postgres::Server::new(&Binding::new(Kind::Postgres, url.to_owned()))?;
+    server.connect().await.map_err(|failure| failure.to_string())
 }
 
 /// An error, with its causes.

@@ -135,5 +135,6 @@ pub use legacy::VersionedState;
 pub use place::Place;
 pub use record::stored::Elided;
 pub use state::{State, Summary};
+pub use step::{Cue, Rehearsal, Script};
 pub use store::base::{Base, MemoryBase, Visitor};
 pub use store::clauses::entity_tag;

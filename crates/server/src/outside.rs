@@ -13,10 +13,11 @@ use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use waypoint_node::{Request, Response};
-use waypoint_outside::Drivers;
+use waypoint_outside::{Advance, Drivers};
 use waypoint_place::outside::AttemptResult;
-use waypoint_place::{Exchange, Name, Rejection, Reply};
+use waypoint_place::{Backstop, Cue, Exchange, Name, Rehearsal, Rejection, Reply};
 
+use crate::backstop::isolate;
 use crate::handle::NodeHandle;
 use crate::process;
 
@@ -30,6 +31,7 @@ pub struct Exchanges {
     threads: usize,
     runtime: OnceLock<&'static Runtime>,
     drivers: Drivers,
+    advance: Advance,
     is_draining: AtomicBool,
     /// Each marked exchange holds a receiver until its place has the result.
     marked: watch::Sender<()>,
@@ -45,11 +47,12 @@ pub struct Counts {
 }
 
 impl Exchanges {
-    pub fn new(cores: usize) -> Exchanges {
+    pub fn new(cores: usize, backstop: &'static dyn Backstop) -> Exchanges {
         Exchanges {
             threads: cores.min(THREADS_MAX),
             runtime: OnceLock::new(),
             drivers: Drivers::default(),
+            advance: Arc::new(move |rehearsal| advance(backstop, rehearsal)),
             is_draining: AtomicBool::new(false),
             marked: watch::Sender::new(()),
             counts: Mutex::default(),
@@ -94,16 +97,34 @@ impl Exchanges {
             return AttemptResult::Unreachable("its node is stopping".to_owned());
         }
         self.counts.lock().entry(exchange.resource.clone()).or_default().under_way += 1;
-        let result = self.drivers.attempt(exchange).await;
+        let result = self.drivers.attempt(exchange, &self.advance).await;
         let mut counts = self.counts.lock();
         let counts = counts.entry(exchange.resource.clone()).or_default();
         counts.under_way -= 1;
         match result {
-            AttemptResult::Unreachable(_) | AttemptResult::Unanswered(_) => counts.failed += 1,
+            AttemptResult::Unreachable(_)
+            | AttemptResult::Unanswered(_)
+            | AttemptResult::Aborted(_) => counts.failed += 1,
             _ => counts.succeeded += 1,
         }
         result
     }
+}
+
+/// Code that hangs or crashes in isolation is rolled back. The agent's real step then does the same, and is blamed for it.
+fn advance(backstop: &dyn Backstop, rehearsal: &mut Rehearsal) -> Cue {
+    let Some((launch, mut unmetered)) = rehearsal.owners_work() else { return rehearsal.advance() };
+    while unmetered < Duration::MAX && backstop.is_isolated(&launch) {
+        if rehearsal.is_quick() {
+            return Cue::TooLong;
+        }
+        match isolate(unmetered, || rehearsal.advance()) {
+            Ok(None) => unmetered = Duration::MAX,
+            Ok(Some(_)) => return Cue::RollBack,
+            Err(_) => std::thread::sleep(REPORT_PAUSE_MAX),
+        }
+    }
+    backstop.run(&launch, unmetered, || rehearsal.advance())
 }
 
 async fn report(node: &NodeHandle, exchange: &Exchange, result: AttemptResult) {

@@ -179,7 +179,7 @@ fn assemble(
         transport: Arc::clone(&transport),
         data_path: data.path().to_owned(),
         release: release.to_owned(),
-        exchanges: Arc::new(crate::outside::Exchanges::new(cores)),
+        exchanges: Arc::new(crate::outside::Exchanges::new(cores, supervisor)),
         cores,
     });
     let step_threads =

@@ -190,6 +190,13 @@ class Client:
         """Calls that wait for the resource then raise `NoSuchResource`, or `InDoubt`."""
         self._call("DELETE", path("places", place, "resources", name))
 
+    def resume_resource(self, name: str, place: str) -> dict[str, int]:
+        """Accepts a restored database. Returns how many transactions are `lost` and `repeated`."""
+        route = Route(self._nodes, check_place(self._nodes, place))
+        session = route.call(Request("POST", path("places", place, "sessions")))["session"]
+        target = path("places", place, "resources", name, "resume")
+        return dict(route.call(Request("POST", f"{target}?session={session}")))
+
     def resources(self) -> list[dict[str, Any]]:
         """What `waypoint resource list` prints. Raises `Incomplete` if a place does not answer."""
         return list(status.look(self._nodes, "/v1/resources")["resources"])

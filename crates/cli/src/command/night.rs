@@ -126,6 +126,10 @@ pub struct Night {
     // This checks and times messages too. No reason for its being off is recorded, but it slows the
     // night: it first gave 38,000 hops/s against 146,000 (journal/decisions/43-cliffs.md), before the gains
     // of journal/decisions/55-talk.md. Use it after a change to messages.
+    /// Keep the inventories in these PostgreSQL databases, in the schema `waypoint_night` [default: temporary servers]
+    #[arg(long, value_name = "URL", num_args = 0.., value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["visit", "total_rows", "clerks", "errands", "talk"])]
+    postgres: Option<Vec<String>>,
     /// Have each agent exchange a message with a partner on every visit
     #[arg(long)]
     talk: bool,
@@ -229,6 +233,9 @@ impl Night {
         let main = match (workload.stock(), self.talk) {
             (Some(_), _) => (WORKER_FILE, WORKER_SOURCE),
             (None, true) => (TALKER_FILE, TALKER_SOURCE),
+            _ if self.postgres.is_some() => {
+                (waypoint_night::POSTGRES_FILE, waypoint_night::POSTGRES_SOURCE)
+            }
             (None, false) => return Sources::single(AGENT_FILE, &agent),
         };
         let files = [main, (AGENT_FILE, &agent)];
@@ -249,6 +256,11 @@ impl Night {
         let workload = workload.in_regions(regions);
         Ok(waypoint_night::Night {
             code: self.build(&workload)?,
+            databases: self
+                .postgres
+                .clone()
+                .map(|urls| waypoint_night::Databases::new(urls, workload.depots().len()))
+                .transpose()?,
             workload: Arc::new(workload),
             is_confined: !self.only.is_empty(),
             settle: self.settle,

@@ -15,8 +15,8 @@ const PLACES_AT_ONCE_MAX: usize = 16;
 
 #[derive(clap::Subcommand)]
 pub enum Resource {
-    /// Bind a name at each place on standard input, a line each: {"place": …, "http": URL, "headers": {…},
-    /// "idempotent": false}
+    /// Bind a name at each place on standard input, a line each: {"place": …, "postgres": URL}, or
+    /// {"place": …, "http": URL, "headers": {…}, "idempotent": false}
     Bind {
         /// The name that agents give to `rebind`
         name: String,
@@ -37,12 +37,23 @@ pub enum Resource {
         #[arg(long)]
         place: Option<String>,
     },
+    /// Accept a database that was restored, and print how many transactions are lost, or will be repeated
+    Resume {
+        /// The resource's name
+        name: String,
+        /// The place whose agents wait for it
+        #[arg(long)]
+        place: String,
+    },
 }
 
 impl Resource {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         named.with_client(async |client| match self {
             Resource::Bind { name, no_check } => bind(&client, &name, !no_check).await,
+            Resource::Resume { name, place } => {
+                output::write(&output::json_line(&client.resume_resource(&place, &name).await?)?)
+            }
             Resource::List { name } => {
                 let all = client.resources().await?;
                 let mut named =

@@ -12,6 +12,7 @@ mod conflicts;
 mod console;
 mod costs;
 mod credentials;
+mod databases;
 mod disks;
 mod documents;
 mod doubt;

@@ -18,7 +18,7 @@ impl Request {
         match self {
             Go { .. } | Sleep { .. } | Receive { .. } | Join { .. } => true,
             SleepUntil { .. } | Call { .. } | TakeCall | RemoteTable { .. } => true,
-            Outside { .. } => true,
+            Outside { .. } | EndTransaction { .. } => true,
             IsBound { .. } => false,
             Here | Places | Now | SteadyClock | Random { .. } | Table { .. } => false,
             NewHandle | Spawn { .. } | Send { .. } | Reply { .. } => false,

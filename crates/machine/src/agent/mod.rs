@@ -29,7 +29,7 @@ use bytes::Bytes;
 pub use clause::{Clause, Tags};
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
-pub use outside::{HttpRequest, OutsideRequest};
+pub use outside::{HttpRequest, Isolation, OutsideRequest, Statement};
 pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};
 pub use request::{
     Answer, Ending, Problem, ROW_BYTES_MAX, RefusalReason, Request, TableOperation, add_json,

@@ -79,6 +79,9 @@ pub const NATIVES: &[Native] = &[
     Native::function("agent.fail", report::fail),
     super::outside::IS_BOUND,
     super::outside::HTTP,
+    super::outside::SQL,
+    super::outside::BEGIN,
+    super::outside::END,
 ];
 
 impl Machine {

@@ -13,6 +13,14 @@ class InDoubt(Exception):
     """Raised by a call that must not be repeated, when it cannot be known whether it had its effect."""
 
 
+class SqlError(Exception):
+    """Raised by a statement or a commit that the database has refused."""
+
+    def __init__(self, message, sqlstate=None):
+        super().__init__(message)
+        self.sqlstate = sqlstate
+
+
 class _Headers(dict):
     """Its keys are in lower case, and it finds them in any case."""
 

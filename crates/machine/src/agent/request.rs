@@ -57,6 +57,8 @@ pub enum Request {
     RemoteTable { place: String, name: String, operation: TableOperation },
     /// A call on what the name is bound to at that place, or else at this one.
     Outside { place: Option<String>, name: String, request: Box<super::OutsideRequest> },
+    /// `Done`, or the `Json` of an error. It ends a step only if the transaction commits.
+    EndTransaction { commits: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +149,7 @@ pub enum Problem {
     ValueError,
     Cancelled,
     ConditionFailed,
+    RuntimeError,
 }
 
 impl Problem {
@@ -158,6 +161,7 @@ impl Problem {
             Problem::Gone => Type::Gone,
             Problem::TypeError => Type::TypeError,
             Problem::ValueError | Problem::ConditionFailed => Type::ValueError,
+            Problem::RuntimeError => Type::RuntimeError,
             Problem::Cancelled => Type::Cancelled,
         }
     }

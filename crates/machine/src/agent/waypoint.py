@@ -303,6 +303,21 @@ class Table:
             while rows:
                 yield rows.pop()
 
+    def query(self, sql, /, *params):
+        import _waypoint_sql
+
+        return _waypoint_sql.perform(self, sql, params, True)
+
+    def execute(self, sql, /, *params):
+        import _waypoint_sql
+
+        return _waypoint_sql.perform(self, sql, params, False)
+
+    def transaction(self, isolation="serializable"):
+        import _waypoint_sql
+
+        return _waypoint_sql.Transaction(self, isolation)
+
     def __eq__(self, other):
         return type(other) is type(self) and (other._place, other._name) == (self._place, self._name)
 

@@ -143,6 +143,8 @@ pub struct Heap {
     pub fuel: Fuel,
     /// Offsets into long strings that are not ASCII. Only a cache, which each collection empties.
     pub milestones: std::cell::RefCell<foldhash::HashMap<Id, Vec<usize>>>,
+    /// See `Machine::set_in_transaction`.
+    pub(crate) unyielding: Vec<Id>,
 }
 
 impl Heap {
@@ -157,6 +159,7 @@ impl Heap {
             module_state: Default::default(),
             class_cache,
             decimal_context: Default::default(),
+            unyielding: Vec::new(),
             marked_to_move: Default::default(),
             identities: Default::default(),
             reach: None,

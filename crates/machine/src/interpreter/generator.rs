@@ -112,6 +112,10 @@ impl Machine {
             return Err(fault("a frame that is no generator yields"));
         }
         let (anchor, yielded) = (self.anchor(frame), self.peek(0));
+        if anchor.as_object().is_some_and(|id| self.heap.unyielding.contains(&id)) {
+            let message = "a generator cannot yield inside a transaction block";
+            return Err(crate::error::raise(crate::types::Type::RuntimeError, message));
+        }
         let generator = generator_mut(self.heap.object_mut(anchor)?)?;
         generator.slots.clear();
         generator.slots.extend_from_slice(&self.stack[frame.base as usize..self.stack.len() - 1]);

@@ -277,7 +277,7 @@ impl Checker {
         (self.workload.depots()[depot].clone(), workload::sku_key(sku))
     }
 
-    fn note(&self, violation: Violation) {
+    pub(crate) fn note(&self, violation: Violation) {
         self.verdict.lock().violations.add(violation);
     }
 }

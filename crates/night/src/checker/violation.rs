@@ -38,4 +38,6 @@ pub enum Violation {
     WrongResult { id: String, expected: String, found: String },
     #[error("{place} still holds {agents} agents and {in_doubt} hops in doubt")]
     LeftBehind { place: String, agents: u64, in_doubt: u64 },
+    #[error("the ledger does not have exactly one line for each visit to {key} at {depot}")]
+    WrongLedger { depot: String, key: String },
 }

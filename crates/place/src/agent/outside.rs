@@ -26,7 +26,7 @@ pub struct Call {
     /// Whether `Cancelled` has yet to be raised in the agent.
     pub is_interruptible: bool,
     pub resource: Name,
-    /// Names the call. It is the same if a cluster that is restored from a backup makes the call again.
+    /// Names the call. For HTTP, it is the same if a cluster that is restored from a backup makes the call again.
     pub key: u128,
     pub request: OutsideRequest,
 }

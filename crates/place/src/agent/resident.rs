@@ -137,6 +137,8 @@ pub enum Wakeup {
     Stranded,
     /// After `go(here())`, which succeeds without being a hop.
     Stayed,
+    /// A transaction in an outside database has ended. See `step/block.rs`.
+    Receipt(Arc<crate::outside::Receipt>),
 }
 
 /// An agent on its way to a place.
@@ -188,6 +190,7 @@ impl Wakeup {
     pub fn size_bytes(&self) -> usize {
         match self {
             Wakeup::Messages(all) => all.iter().map(Bytes::len).sum(),
+            Wakeup::Receipt(receipt) => receipt.size_bytes(),
             Wakeup::Answer(answer) => answer_bytes(answer),
             _ => 0,
         }

@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::agent::resident::answer_bytes;
 use crate::ids::{Name, SessionId};
-use crate::outside::{Attempt, AttemptResult, Binding};
+use crate::outside::{Attempt, AttemptResult, Binding, Divergence};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OutsideCommand {
@@ -15,11 +14,14 @@ pub enum OutsideCommand {
     List,
     /// `Done`. The host tells of an [`Exchange`](crate::Exchange).
     Report(Attempt, AttemptResult),
+    /// `Resumed`, and `Busy` until the database has been read. A repeat has the same session.
+    Resume { name: Name, session: SessionId },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OutsideReply {
     Resources(Vec<ResourceStatus>),
+    Resumed(Divergence),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,7 +43,7 @@ impl From<OutsideCommand> for super::Command {
 impl OutsideCommand {
     pub(super) fn size_bytes(&self) -> usize {
         match self {
-            OutsideCommand::Report(_, AttemptResult::Answered(answer)) => answer_bytes(answer),
+            OutsideCommand::Report(_, result) => result.size_bytes(),
             _ => 0,
         }
     }

@@ -7,7 +7,8 @@ use waypoint_machine::HttpRequest;
 
 use crate::command::{Command, OutsideCommand};
 use crate::ids::{Name, PlaceId};
-use crate::outside::{Attempt, AttemptResult, Binding};
+use crate::outside::{Attempt, AttemptResult, Binding, Slot};
+use crate::step::Script;
 
 /// One attempt to reach a resource. The host must not repeat it. It must send the place [`Exchange::report`] until
 /// that is not rejected as busy, whoever leads the place by then.
@@ -30,6 +31,20 @@ pub enum Task {
     Http {
         request: HttpRequest,
         idempotency_key: u128,
+    },
+    /// Ends any transaction that uses one of these slots, raises their epochs, and reads them. `identity` tells the
+    /// place's slots from those of others.
+    Fence {
+        identity: u128,
+        slots: Vec<Slot>,
+    },
+    /// Runs the script. A transaction that writes may commit only with the slot, and only if that is as given. None may
+    /// begin if the counts of all the place's slots add up to less than `commits`.
+    Transact {
+        identity: u128,
+        slot: Slot,
+        commits: u64,
+        script: Script,
     },
 }
 

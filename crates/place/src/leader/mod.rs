@@ -23,8 +23,8 @@ mod launch;
 mod launchers;
 mod locks;
 mod outcome_copies;
-mod recent_writes;
 mod outside;
+mod recent_writes;
 mod rest;
 mod restore;
 mod retire;
@@ -198,7 +198,7 @@ impl Leader {
             pulses: launchers::Pulses::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
-            dispatcher: outside::Dispatcher::new(seed),
+            dispatcher: outside::Dispatcher::new(committed, seed),
             watchers: Vec::new(),
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),

@@ -13,6 +13,7 @@ use crate::ids::Name;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Kind {
     Http,
+    Postgres,
 }
 
 /// The URL and the headers are secrets.
@@ -52,12 +53,14 @@ impl Kind {
     pub(crate) fn of(request: &OutsideRequest) -> Kind {
         match request {
             OutsideRequest::Http(_) => Kind::Http,
+            OutsideRequest::Sql(_) | OutsideRequest::Transaction(_) => Kind::Postgres,
         }
     }
 
     pub(crate) fn describe(self) -> &'static str {
         match self {
             Kind::Http => "an HTTP service",
+            Kind::Postgres => "a database",
         }
     }
 }
@@ -69,6 +72,7 @@ impl Binding {
     pub fn new(kind: Kind, url: String) -> Binding {
         let connections = match kind {
             Kind::Http => 64,
+            Kind::Postgres => 16,
         };
         let timeout = Duration::from_secs(30);
         Binding {

@@ -3,6 +3,8 @@
 
 mod binding;
 mod http;
+mod receipt;
+mod sql;
 
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, OutsideRequest, Problem};
@@ -10,6 +12,9 @@ use waypoint_machine::{Answer, OutsideRequest, Problem};
 pub use self::binding::{Binding, Kind};
 pub(crate) use self::binding::{Bindings, Bound};
 pub use self::http::is_about_the_connection;
+pub(crate) use self::receipt::{BlockStart, input_bytes};
+pub use self::receipt::{Divergence, Receipt, Slot, SlotRow, aborts, sql_error};
+pub use self::sql::{Traits, schema_refusal};
 
 /// Of a request, and of its answer. Each is stored in a record.
 pub const BYTES_MAX: usize = 16 << 20;
@@ -39,11 +44,33 @@ pub enum AttemptResult {
     Unreachable(String),
     /// The request may have had its effect, but there was no answer.
     Unanswered(String),
+    /// A transaction has committed, or its program has rolled it back.
+    Ended(Box<Receipt>),
+    /// A transaction has certainly not committed, and is to be run again.
+    Aborted(String),
+    /// The slots that a fence was for, in any order.
+    Fenced(Vec<SlotRow>),
+}
+
+impl AttemptResult {
+    pub(crate) fn size_bytes(&self) -> usize {
+        match self {
+            AttemptResult::Answered(Answer::Bytes(bytes)) => bytes.len(),
+            AttemptResult::Ended(receipt) => receipt.size_bytes(),
+            AttemptResult::Fenced(rows) => rows.iter().map(|row| row.receipt.len()).sum(),
+            _ => 0,
+        }
+    }
 }
 
 pub(crate) fn request_bytes(request: &OutsideRequest) -> usize {
     match request {
         OutsideRequest::Http(it) => it.body.len() + http::head_bytes(it),
+        OutsideRequest::Sql(it) => {
+            let texts = it.parameters.iter().map(|(_, text)| text.as_ref().map_or(0, String::len));
+            it.sql.len() + texts.map(|bytes| crate::common::sizes::MESSAGE + bytes).sum::<usize>()
+        }
+        OutsideRequest::Transaction(_) => 0,
     }
 }
 
@@ -55,6 +82,8 @@ pub(crate) fn check(request: &OutsideRequest) -> Result<(), Answer> {
     }
     match request {
         OutsideRequest::Http(it) => http::check(it).map_err(value_error),
+        OutsideRequest::Sql(it) => sql::check(&it.sql),
+        OutsideRequest::Transaction(_) => Ok(()),
     }
 }
 

@@ -15,7 +15,7 @@ use crate::agent::resident::Wakeup;
 use crate::common::ledger::Ledger;
 use crate::handoff::letter::Letter;
 use crate::ids::{Name, PlaceId, ResidentId, SessionId};
-use crate::outside::{Attempt, Bindings, CallId};
+use crate::outside::{Attempt, Bindings, CallId, Divergence};
 use crate::record::OutsideChange;
 use crate::store::tables::no_such_table;
 
@@ -27,12 +27,26 @@ pub struct Outside {
     pub calls: OrdMap<CallId, Pending>,
     pub next_call: CallId,
     pub bytes: Ledger,
+    /// By identity.
+    pub databases: BTreeMap<u128, Database>,
+}
+
+/// What the place knows its slots in one database to hold.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Database {
+    /// That of the latest fence.
+    pub epoch: u64,
+    /// By slot, unless it is zero.
+    pub counts: BTreeMap<u16, u64>,
+    /// What the operator has last accepted.
+    pub resumed: (SessionId, Divergence),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pending {
     pub call: Arc<Call>,
-    pub reply_to: Address,
+    /// `None` once the agent has been killed.
+    pub reply_to: Option<Address>,
     /// That of the resource that the name was bound to when the call came, if it was.
     pub identity: Option<u128>,
     /// The attempt that may be under way, if the call needs marks.
@@ -66,7 +80,8 @@ impl State {
         let outside = &mut self.outside;
         let identity = outside.bindings.0.get(&call.resource).map(|bound| bound.identity);
         outside.bytes.add(call.launch.owner(), call.size_bytes());
-        let pending = Pending { call, reply_to, identity, mark: None, has_left: false };
+        let pending =
+            Pending { call, reply_to: Some(reply_to), identity, mark: None, has_left: false };
         outside.calls.insert(outside.next_call, pending);
         outside.next_call.0 += 1;
     }
@@ -81,6 +96,7 @@ impl State {
                     Some(bound) => bindings.insert(name, bound),
                     None => bindings.remove(&name),
                 };
+                outside.databases.retain(|id, _| bindings.values().any(|it| it.identity == *id));
             }
             OutsideChange::Mark(call, attempt) => {
                 outside.calls.get_mut(&call).into_iter().for_each(|it| it.mark = Some(attempt));
@@ -95,7 +111,30 @@ impl State {
                     return;
                 };
                 outside.bytes.subtract(call.launch.owner(), call.size_bytes());
-                self.answer(reply_to, &call.launch, wakeup, events);
+                if let Some(reply_to) = reply_to {
+                    self.answer(reply_to, &call.launch, wakeup, events);
+                }
+            }
+            OutsideChange::Abandon(call, wakeup) => {
+                let Some(pending) = outside.calls.get_mut(&call) else { return };
+                if let (Some(reply_to), call) = (pending.reply_to.take(), pending.call.clone()) {
+                    self.answer(reply_to, &call.launch, wakeup, events);
+                }
+            }
+            OutsideChange::Epoch { identity, epoch } => {
+                outside.databases.entry(identity).or_default().epoch = epoch
+            }
+            OutsideChange::Count { identity, slot, count } => {
+                outside
+                    .databases
+                    .entry(identity)
+                    .and_modify(|it| _ = it.counts.insert(slot, count));
+            }
+            OutsideChange::Resumed { identity, session, divergence } => {
+                outside
+                    .databases
+                    .entry(identity)
+                    .and_modify(|it| it.resumed = (session, divergence));
             }
         }
     }

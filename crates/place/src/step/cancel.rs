@@ -21,7 +21,9 @@ const ENTRY_INSTRUCTIONS_MAX: usize = 1000;
 pub fn ends_unrun(cancellation: Cancellation, resident: &Resident, program: &Program) -> bool {
     let was_born_cancelled = matches!(resident.wait, Wait::Over(Wakeup::Cancelled(_)))
         && !matches!(resident.form, Form::Image(_));
-    cancellation.kills() || was_born_cancelled || !program.can_unwind()
+    // What a committed block prints and sends belongs to its transaction.
+    let has_committed = matches!(&resident.wait, Wait::Over(Wakeup::Receipt(it)) if it.has_written && it.block.is_some());
+    cancellation.kills() || was_born_cancelled || !(program.can_unwind() || has_committed)
 }
 
 /// The answer that raises `Cancelled` in the resident's innermost agent.

@@ -4,12 +4,14 @@
 //! change. So it can be dropped, run again, or paused and taken to another thread while its place carries on.
 
 mod backstop;
+mod block;
 mod cancel;
 mod clock;
 mod failure;
 mod notes;
-mod pause;
 mod outside;
+mod pause;
+mod rehearsal;
 mod run;
 mod series;
 mod size;
@@ -21,8 +23,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use waypoint_machine::{Program, TableOperation};
 
+pub use self::block::Cue;
 use self::cancel::ends_unrun;
 use self::pause::Paused;
+pub use self::rehearsal::{Rehearsal, Script};
 pub use self::series::{Attempt, Series, SeriesDone, SeriesId};
 pub use self::tier::Tier;
 use crate::agent::cancellation::Cancellation;

@@ -13,11 +13,17 @@ use crate::outside::{self, Kind};
 use crate::store::tables::no_such_table;
 
 impl Run<'_> {
-    /// The exception that a request raises instead of being carried out, if there is one.
-    pub(super) fn misuse(&self, request: &Request) -> Option<Answer> {
-        let Request::Table { name, .. } = request else { return None };
-        let bound = self.step.bindings.0.get(&**name).filter(|_| self.may_use(name))?;
-        Some(bound.binding.is_not(name, "a table"))
+    /// Handles a request that means something else than usual, because of a transaction block or a binding.
+    pub(super) fn divert(&mut self, request: &Request) -> Result<Option<Next>, Dropped> {
+        if self.meters.block.is_some() {
+            return self.request_in_block(request);
+        }
+        let Request::Table { name, .. } = request else { return Ok(None) };
+        let bound = self.step.bindings.0.get(&**name).filter(|_| self.may_use(name));
+        Ok(bound.map(|bound| {
+            self.machine.resume(bound.binding.is_not(name, "a table"));
+            Next::Continue
+        }))
     }
 
     pub(super) fn is_bound(&self, name: &str) -> Answer {
@@ -46,6 +52,8 @@ impl Run<'_> {
         // A restored agent may take another course. Its other calls must then not pass for repeats.
         let purpose = match &request {
             OutsideRequest::Http(it) => [it.method.as_bytes(), it.target.as_bytes()],
+            // A receipt fits only the very state that the agent has now.
+            OutsideRequest::Sql(_) | OutsideRequest::Transaction(_) => [&self.step.seed[..], &[]],
         };
         let (batch, id) = (launch.batch.as_bytes(), launch.id.as_bytes());
         let key =
@@ -71,6 +79,10 @@ impl Run<'_> {
             let message = format!("'{name}' is a table, not {}", Kind::of(request).describe());
             let is_table = step.tables.exists(name);
             return Err(if is_table { Answer::Error(Problem::TypeError, message) } else { answer });
+        }
+        if place != step.place && matches!(request, OutsideRequest::Transaction(_)) {
+            let message = "a transaction block needs the agent to be at the database's place";
+            return Err(Answer::Error(Problem::RuntimeError, message.to_owned()));
         }
         outside::check(request).map(|()| place)
     }

@@ -6,7 +6,7 @@
 use waypoint_machine::{Machine, Stop, TableOperation};
 
 use super::run::{Meters, Run};
-use super::{AgentStep, Dropped, Effects};
+use super::{AgentStep, Dropped, Effects, Tier};
 use crate::store::footprint::Footprint;
 use crate::store::tables::Buffer;
 
@@ -85,7 +85,7 @@ impl Run<'_> {
     pub(super) fn pause(self, pending: Pending) -> Dropped {
         let bytes = self.held_bytes();
         // A machine with no fuel left may owe more than it had, or have failed for lack of what was withheld.
-        if bytes > PAUSED_BYTES_MAX || self.machine.fuel_left() == 0 {
+        if self.tier != Tier::Long && (bytes > PAUSED_BYTES_MAX || self.machine.fuel_left() == 0) {
             return Dropped::Unfinished;
         }
         let Run { machine, effects, transaction, meters, .. } = self;

@@ -6,6 +6,7 @@ use waypoint_machine::{
     RefusalReason, Request, SavedState, Stop, TableOperation,
 };
 
+use super::block::{self, Block};
 use super::cancel::raise_in;
 use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
@@ -30,8 +31,8 @@ const EFFECT_BYTES_MAX: u64 = 256 << 20;
 /// failure, and the step runs on a worker thread instead.
 const INLINE_SAVED_BYTES_MAX: usize = 64 << 10;
 /// What a request costs, in instructions, besides its bytes.
-const REQUEST_FUEL: u64 = 100;
-const BYTES_PER_FUEL: usize = 8;
+pub(super) const REQUEST_FUEL: u64 = 100;
+pub(super) const BYTES_PER_FUEL: usize = 8;
 /// A scan with such a limit costs less than a trip to a worker.
 const NARROW_SCAN_ROWS_MAX: u64 = 16;
 
@@ -56,7 +57,8 @@ pub(super) struct Meters {
     pub posted_bytes: usize,
     /// The whole states of the agents that have failed in this step.
     saved_bytes: usize,
-    random: Option<blake3::OutputReader>,
+    pub random: Option<blake3::OutputReader>,
+    pub block: Option<Box<Block>>,
 }
 
 pub(super) enum Next {
@@ -64,7 +66,7 @@ pub(super) enum Next {
     Wait(Wait),
     /// The machine's last agent has ended.
     Finish,
-    /// The scan is too large for this tier.
+    /// A scan is too large for this tier, or a rehearsal waits for its database.
     Pause(Pending),
 }
 
@@ -103,18 +105,29 @@ pub(super) fn run(
 }
 
 /// The step before its first instruction.
-fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
+pub(super) fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
     let mut effects = step.no_effects();
-    let machine = start(step, &mut effects.resident, step.budget(0))?;
-    let meters = Meters {
+    let mut machine = start(step, &mut effects.resident, step.budget(0))?;
+    let mut meters = Meters {
         fuel_given: 0,
         fuel_withheld: step.resident.terms.limits.fuel,
         clock: AgentClock::new(step.starts_at, step.resident.last_reading),
         posted_bytes: 0,
         saved_bytes: 0,
         random: None,
+        block: None,
     };
-    Ok(Paused { machine, effects, buffer: Buffer::default(), meters, pending: Pending::Nothing, bytes: 0 })
+    if let Wait::Over(Wakeup::Receipt(receipt)) = &step.resident.wait {
+        block::resume(&mut machine, &mut meters, receipt);
+    }
+    Ok(Paused {
+        machine,
+        effects,
+        buffer: Buffer::default(),
+        meters,
+        pending: Pending::Nothing,
+        bytes: 0,
+    })
 }
 
 fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Machine, Dropped> {
@@ -224,7 +237,7 @@ impl Run<'_> {
         }
     }
 
-    fn over_budget(&self, message: &str) -> Dropped {
+    pub(super) fn over_budget(&self, message: &str) -> Dropped {
         Dropped::Failed(Box::new(self.machine.failure(BUDGET_EXCEEDED, message)))
     }
 
@@ -326,9 +339,8 @@ impl Run<'_> {
     }
 
     fn request(&mut self, request: Request) -> Result<Next, Dropped> {
-        if let Some(exception) = self.misuse(&request) {
-            self.machine.resume(exception);
-            return Ok(Next::Continue);
+        if let Some(next) = self.divert(&request)? {
+            return Ok(next);
         }
         if self.interrupt(&request) {
             return Ok(Next::Continue);
@@ -342,11 +354,7 @@ impl Run<'_> {
                 Answer::Json(self.step.directory.open_names_json().to_owned())
             }
             Request::Now => Answer::Number(self.now().seconds_since_1970()),
-            // It keeps up with `now`, or a long step would look like a jump of the time of day.
-            Request::SteadyClock => {
-                let of_place = self.step.clock.max(self.effects.earliest_end).0 as f64;
-                Answer::Number((of_place + self.step.resident.steady_lead_micros as f64) / 1e6)
-            }
+            Request::SteadyClock => self.steady_clock(),
             Request::Random { bytes } => Answer::Bytes(self.random(bytes)),
             Request::Table { name, operation } => return Ok(self.table(name, operation)),
             Request::NewHandle => {
@@ -405,6 +413,9 @@ impl Run<'_> {
                 return self
                     .ask_home(Awaited::Reply { server: AgentId::from_handle(&server), call });
             }
+            Request::EndTransaction { .. } => {
+                Answer::Error(Problem::RuntimeError, "no transaction block is open".to_owned())
+            }
             Request::IsBound { name } => self.is_bound(&name),
             Request::Outside { place, name, request } => {
                 return self.call_outside(place.as_deref(), &name, *request);
@@ -430,7 +441,13 @@ impl Run<'_> {
         self.machine.spend_fuel(fuel);
     }
 
-    fn now(&mut self) -> Timestamp {
+    /// It keeps up with `now`, or a long step would look like a jump of the time of day.
+    pub(super) fn steady_clock(&self) -> Answer {
+        let of_place = self.step.clock.max(self.effects.earliest_end).0 as f64;
+        Answer::Number((of_place + self.step.resident.steady_lead_micros as f64) / 1e6)
+    }
+
+    pub(super) fn now(&mut self) -> Timestamp {
         let reading = self.meters.clock.read(self.fuel_spent());
         self.effects.earliest_end.0 = self.step.clock.0 + self.meters.clock.duration_min_micros();
         *self.effects.resident.last_reading.insert(reading)

@@ -352,7 +352,8 @@ impl<'a> Transaction<'a> {
     }
 
     fn set(&mut self, name: &Name, key: &str, value: Option<&str>) -> Answer {
-        let got = self.buffer.last_row.as_ref().filter(|it| it.0 == *name && it.1 == key).map(|it| it.2);
+        let got =
+            self.buffer.last_row.as_ref().filter(|it| it.0 == *name && it.1 == key).map(|it| it.2);
         let scanned = || self.buffer.last_scan.as_ref().filter(|it| it.0 == *name)?.1.find(key);
         let old_bytes = got.or_else(|| Some(size(key, Some(scanned()?))));
         let (value_bytes, value) = (value.map_or(0, str::len), value.map(Name::from));
@@ -361,11 +362,13 @@ impl<'a> Transaction<'a> {
         }
         self.buffer.written_bytes += value_bytes;
         // Only the first write of a row replaces the one that is stored.
-        let (latest, _) = self.buffer.changed.entry((name.clone(), key.into())).or_insert_with(|| {
-            self.buffer.written_bytes += WRITE_BYTES + key.len();
-            (None, old_bytes)
-        });
-        self.buffer.written_bytes -= std::mem::replace(latest, value).map_or(0, |earlier| earlier.len());
+        let (latest, _) =
+            self.buffer.changed.entry((name.clone(), key.into())).or_insert_with(|| {
+                self.buffer.written_bytes += WRITE_BYTES + key.len();
+                (None, old_bytes)
+            });
+        self.buffer.written_bytes -=
+            std::mem::replace(latest, value).map_or(0, |earlier| earlier.len());
         Answer::Done
     }
 

@@ -134,6 +134,7 @@ fn routes() -> Vec<Route> {
         routes!(resources::bind),
         routes!(resources::unbind),
         routes!(resources::list),
+        routes!(resources::resume),
         routes!(members::add_node),
         routes!(members::remove_node),
         routes!(members::add_place),

@@ -7,8 +7,8 @@ use utoipa::IntoParams;
 use waypoint_api::{
     Binding, BoundResource, BoundResources, Code, Problem, check_name, check_new_name,
 };
-use waypoint_place::outside::{self, Kind};
-use waypoint_place::{OutsideCommand, OutsideReply, PlaceId, Reply, ResourceStatus};
+use waypoint_place::outside::{self, Divergence, Kind};
+use waypoint_place::{OutsideCommand, OutsideReply, PlaceId, Reply, ResourceStatus, SessionId};
 
 use super::body::{Done, Payload, done, json, on_a_thread};
 use super::gateway::{Call, unexpected};
@@ -59,6 +59,37 @@ pub async fn unbind(call: Call, Path((place, name)): ResourcePath) -> Answered {
     check_name("a resource's name", &name)?;
     set(&call, call.place(&place).await?, &name, None).await?;
     Ok(done())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ResumeOptions {
+    /// A new session of the place. A repeat with the same one accepts nothing more, and gets the same answer.
+    session: Option<u64>,
+}
+
+/// Accept a database that was restored, or that is ahead of a restored cluster.
+#[utoipa::path(post, path = "/v1/places/{place}/resources/{resource}/resume", operation_id = "resume_resource",
+    tag = "resources", params(ResumeOptions), responses((status = OK, body = Divergence)))]
+pub async fn resume(
+    call: Call,
+    Path((place, name)): ResourcePath,
+    Query(ResumeOptions { session }): Query<ResumeOptions>,
+) -> Answered {
+    check_name("a resource's name", &name)?;
+    let place = call.place(&place).await?;
+    let session = new_session(&call, place).await?.min(SessionId(session.unwrap_or(u64::MAX)));
+    match call.ask(place, OutsideCommand::Resume { name: name.into(), session }.into()).await {
+        Ok(Reply::Outside(OutsideReply::Resumed(divergence))) => Ok(json(&divergence)),
+        Ok(_) => Err(unexpected().into()),
+        Err(problem) if problem.code.is_transient() => Err(Problem {
+            message: format!("{problem}, or that has none from its database"),
+            ..problem
+        }
+        .into()),
+        Err(problem) => Err(problem.into()),
+    }
 }
 
 /// List the resources of every place. An owner sees those that it may use, without their addresses.
@@ -115,6 +146,7 @@ fn publish(call: &Call, place: PlaceId, status: ResourceStatus) -> Result<BoundR
         name: name.into(),
         place: call.directory().name(place).to_owned(),
         http: (binding.kind == Kind::Http).then(|| address.clone()),
+        postgres: (binding.kind == Kind::Postgres).then_some(address),
         headers: binding.headers.into_iter().map(|(name, _)| name).collect(),
         idempotent: binding.is_idempotent,
         timeout: binding.timeout.as_secs_f64(),

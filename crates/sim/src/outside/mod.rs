@@ -1,7 +1,8 @@
 //! The world outside the cluster: owners who send messages, and the resources that agents call.
 //!
-//! `host.rs` stands for a node's drivers, and `service.rs` for an HTTP service that records what it gets.
+//! `host.rs` stands for a node's drivers, `service.rs` for an HTTP service, and `database.rs` for a database.
 
+mod database;
 mod host;
 mod service;
 
@@ -16,6 +17,7 @@ use waypoint_place::{
     Terms,
 };
 
+use self::database::Database;
 use self::service::Service;
 use crate::check::{Checked, require};
 use crate::clients::Client;
@@ -25,6 +27,7 @@ use crate::sim::Sim;
 #[derive(Default)]
 struct Resources {
     service: Service,
+    database: Database,
 }
 
 pub async fn use_outside(sim: &Sim) -> Checked {
@@ -45,7 +48,9 @@ pub async fn use_outside(sim: &Sim) -> Checked {
 async fn bind(sim: &Sim, place: PlaceId) -> Checked {
     let (mut client, plain) = (Client::new(sim), Binding::new(Kind::Http, String::new()));
     let keyed = Binding { is_idempotent: true, connections: 1, ..plain.clone() };
-    for (name, binding) in [("plain", plain), ("keyed", keyed)] {
+    for (name, binding) in
+        [("plain", plain), ("keyed", keyed), ("db", Binding::new(Kind::Postgres, String::new()))]
+    {
         let Reply::Session(session) = client.command(place, Command::OpenSession).await else {
             return Err(format!("{place:?} opens no session"));
         };
@@ -98,8 +103,12 @@ async fn own(sim: &Sim, resources: &Resources, id: String) -> Checked {
         }
         Err(report) => return Err(format!("{id} has failed: {}", report.failure.traceback)),
     };
+    require!(outcome.output.lines().count() == result.len(), "{id} has printed {}", outcome.output);
     for (number, stop) in result.iter().enumerate() {
         require!(stop[0] == number, "{id} has received {} as message {number}", stop[0]);
+        for (kind, answer) in [("first", &stop[4]), ("second", &stop[5]), ("alone", &stop[6])] {
+            resources.database.check_answer(&format!("{id}/{number}/{kind}"), answer)?;
+        }
         for (kind, answer) in [("plain", &stop[1]), ("keyed", &stop[2]), ("get", &stop[3])] {
             resources.service.check_answer(sim, &format!("{id}/{number}/{kind}"), answer)?;
         }

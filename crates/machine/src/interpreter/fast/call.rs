@@ -279,6 +279,7 @@ impl<'a> Sprint<'a> {
     pub(super) fn suspend(&mut self) -> Option<()> {
         let (frame, caller, waiting) = self.frame_and_caller()?;
         require(frame.role == Role::Generator && matches!(waiting, Op::ForIter(_) | Op::Send(_)))?;
+        require(self.heap.unyielding.is_empty())?;
         let (yielded, slots) = (self.peek(0)?, self.stack.get(self.base..self.top - 1)?);
         let anchor = *self.stack.get(self.base - 1)?;
         let Object::Generator(generator) = self.heap.peek_mut(anchor)? else { return None };

@@ -76,6 +76,7 @@ pub fn source(name: &str) -> Option<&'static str> {
         "_sre" => include_str!("sre/sre.py"),
         "_string" => include_str!("string.py"),
         "_thread" => include_str!("system/thread.py"),
+        "_waypoint_sql" => include_str!("../../agent/sql.py"),
         "_weakref" => include_str!("system/weakref.py"),
         "atexit" => include_str!("system/atexit.py"),
         "dataclasses" => include_str!("dataclasses.py"),

@@ -24,6 +24,10 @@ impl Leader {
             OutsideCommand::Bind { name, binding, session, cluster } => {
                 self.bind(name, binding, session, &cluster)?
             }
+            OutsideCommand::Resume { name, session } => {
+                let divergence = self.resume_database(context, name, session)?;
+                return Ok(Reply::Outside(OutsideReply::Resumed(divergence)));
+            }
             OutsideCommand::List => {
                 return Ok(Reply::Outside(OutsideReply::Resources(self.resources())));
             }

@@ -1,12 +1,15 @@
 //! A *lane*: the calls that wait for one resource, and whether it can be reached. A slow resource therefore holds up
 //! no call on another.
+//!
+//! A lane that is not up begins no call until a *probe* has succeeded. For a database, the probe is a fence (`slots.rs`).
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::slots::Slots;
 use crate::ids::{Moment, Name};
 use crate::leader::fair::FairQueue;
-use crate::outside::{Binding, Bound, CallId};
+use crate::outside::{Binding, Bound, CallId, Kind};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
@@ -23,13 +26,19 @@ pub struct Lane {
     failed_probes: u32,
     /// Why the latest attempt that failed did so.
     pub trouble: Option<String>,
+    pub slots: Slots,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Reach {
     Up,
-    Down { probe_at: Moment },
-    Probing,
+    Down {
+        probe_at: Moment,
+    },
+    /// A probe does not count if another was required after it had begun.
+    Probing {
+        counts: bool,
+    },
 }
 
 /// The pause after so many failures in a row.
@@ -48,24 +57,50 @@ impl Lane {
             reach: Reach::Up,
             failed_probes: 0,
             trouble: None,
+            slots: Slots::default(),
         }
     }
 
     pub fn is_needed(&self) -> bool {
-        self.calls > 0 || self.attempts > 0
+        self.calls > 0 || self.attempts > 0 || self.is_database()
+    }
+
+    pub fn is_database(&self) -> bool {
+        self.binding.as_ref().is_some_and(|it| it.kind == Kind::Postgres)
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.reach == Reach::Up
     }
 
     /// Notes what the name is bound to now. A new binding is tried at once.
-    pub fn follow(&mut self, bound: Option<&Bound>) {
-        let binding = bound.map(|it| &it.binding);
-        if self.binding.as_ref() != binding || binding.is_none() {
-            self.binding = binding.cloned();
-            self.note_reachable();
+    pub fn follow(&mut self, now: Moment, bound: Option<&Bound>) {
+        let Some(Bound { binding, .. }) = bound else {
+            (self.binding, self.reach) = (None, Reach::Up);
+            return;
+        };
+        if self.binding.as_ref() != Some(binding) {
+            (self.binding, self.failed_probes) = (Some(binding.clone()), 0);
+            if self.is_database() || !self.is_up() {
+                self.require_probe(now);
+            }
         }
     }
 
-    pub fn note_reachable(&mut self) {
-        (self.reach, self.trouble) = (Reach::Up, None);
+    pub fn require_probe(&mut self, now: Moment) {
+        self.reach = match self.reach {
+            Reach::Probing { .. } => Reach::Probing { counts: false },
+            Reach::Up | Reach::Down { .. } => Reach::Down { probe_at: now },
+        };
+    }
+
+    /// Notes that a probe has succeeded, and returns whether the lane is up.
+    pub fn note_probed(&mut self, now: Moment) -> bool {
+        match self.reach {
+            Reach::Probing { counts: false } => self.reach = Reach::Down { probe_at: now },
+            _ => (self.reach, self.trouble) = (Reach::Up, None),
+        }
+        self.is_up()
     }
 
     pub fn note_answer(&mut self) {
@@ -82,9 +117,9 @@ impl Lane {
 
     /// Whether a probe is to be made now.
     pub fn poll_probe(&mut self, now: Moment) -> bool {
-        let is_due = matches!(self.reach, Reach::Down { probe_at } if probe_at <= now);
+        let is_due = self.next_probe().is_some_and(|due| due <= now);
         if is_due {
-            self.reach = Reach::Probing;
+            self.reach = Reach::Probing { counts: true };
         }
         is_due
     }
@@ -94,14 +129,19 @@ impl Lane {
     }
 
     fn has_room(&self) -> bool {
-        let is_full = |it: &Arc<Binding>| self.attempts >= it.connections as usize;
-        self.reach == Reach::Up && !self.binding.as_ref().is_some_and(is_full)
+        let is_full = |it: &Arc<Binding>| match it.kind {
+            Kind::Http => self.attempts >= it.connections as usize,
+            Kind::Postgres => !self.slots.has_free(),
+        };
+        self.is_up() && !self.binding.as_ref().is_some_and(is_full)
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        match self.reach {
-            Reach::Down { probe_at } => Some(probe_at),
-            _ => (self.queue.len() > 0 && self.has_room()).then_some(Moment(0)),
-        }
+        self.next_probe().or((self.queue.len() > 0 && self.has_room()).then_some(Moment(0)))
+    }
+
+    fn next_probe(&self) -> Option<Moment> {
+        let Reach::Down { probe_at } = self.reach else { return None };
+        (self.calls > 0 || self.slots.is_being_resumed()).then_some(probe_at)
     }
 }

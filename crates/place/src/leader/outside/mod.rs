@@ -15,12 +15,14 @@
 //! | was marked by an earlier leader | It counts as unanswered once its host has stopped saying that it is under way. |
 //!
 //! So a change of leader puts nothing in doubt, unless the old leader's node is dead, frozen or cut off.
+//! A call on a database needs no marks, because the database can be asked (`slots.rs`).
 //!
 //! A kill ends a call at once. `Cancelled` is raised only between two attempts, and only if none can have had an effect.
 
 mod commands;
 mod lane;
 mod results;
+mod slots;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -36,9 +38,11 @@ use crate::agent::resident::Wakeup;
 use crate::host::Context;
 use crate::host::exchange::{Exchange, Task};
 use crate::ids::{Moment, Name, digest};
-use crate::outside::{Attempt, Bound, CallId, in_doubt};
+use crate::outside::{Attempt, Bound, CallId, Kind, in_doubt};
 use crate::record::{Change, OutsideChange};
+use crate::state::State;
 use crate::state::outside::Pending;
+use crate::step::Script;
 use crate::store::tables::no_such_table;
 
 /// How long the host of an earlier leader may be silent about an attempt, in report intervals.
@@ -51,6 +55,8 @@ const CALLS_PER_TURN_MAX: usize = 2048;
 pub struct Dispatcher {
     tenure: u64,
     attempts: u64,
+    /// Earlier leaders may have made attempts for the calls before this one.
+    first_own: CallId,
     /// The calls from this one on are not in `calls` yet.
     unseen: CallId,
     calls: BTreeMap<CallId, Tracked>,
@@ -91,10 +97,11 @@ impl Stage {
 }
 
 impl Dispatcher {
-    pub fn new(seed: [u8; 32]) -> Dispatcher {
+    pub fn new(committed: &State, seed: [u8; 32]) -> Dispatcher {
         Dispatcher {
             tenure: digest(&[&seed]) as u64,
             attempts: 0,
+            first_own: committed.outside.next_call,
             unseen: CallId(0),
             calls: BTreeMap::new(),
             lanes: BTreeMap::new(),
@@ -149,14 +156,21 @@ impl Leader {
             timers.first().map(|(due, _)| *due),
             (!calls.is_empty()).then_some(sweep.0),
         ];
-        let of_lanes = lanes.values().map(Lane::next_deadline);
+        let of_lanes = lanes.values().filter(|lane| self.may_serve(lane)).map(Lane::next_deadline);
         deadlines.into_iter().chain(of_lanes).flatten().min().map(|due| due.max(now))
     }
 
     fn may_dispatch(&self) -> bool {
         let is_idle =
             self.draft.state().outside.calls.is_empty() && self.dispatcher.lanes.is_empty();
-        !is_idle && self.may_run_agents() && self.can_work()
+        !is_idle && self.can_work()
+    }
+
+    /// A fence must know all calls that may have committed. A restored cluster that is paused makes no calls, but
+    /// the operator may resume its databases.
+    fn may_serve(&self, lane: &Lane) -> bool {
+        self.dispatcher.unseen >= self.dispatcher.first_own
+            && (self.may_run_agents() || (lane.slots.is_being_resumed() && !lane.is_up()))
     }
 
     fn pending(&self, id: CallId) -> &Pending {
@@ -203,7 +217,9 @@ impl Leader {
     fn end_call(&mut self, id: CallId, wakeup: Wakeup) {
         self.dispatcher.set_stage(id, Stage::UnderWay);
         let tracked = self.dispatcher.calls.remove(&id).expect("it has just been given a stage");
-        self.dispatcher.lane(tracked.identity).calls -= 1;
+        let lane = self.dispatcher.lane(tracked.identity);
+        lane.calls -= 1;
+        lane.trouble.take_if(|_| lane.calls == 0);
         self.draft.change(Change::Clock(self.clock.now()));
         self.change_outside(OutsideChange::Answer(id, wakeup));
     }
@@ -222,40 +238,53 @@ impl Leader {
     }
 
     fn end_if_cancelled(&mut self, context: Context<'_>, id: CallId) -> bool {
-        let Pending { call, has_left, .. } = self.pending(id);
-        let cancellation = Cancellation::strongest([
+        let Pending { call, has_left, reply_to, .. } = self.pending(id);
+        let Some(cancellation) = Cancellation::strongest([
             self.draft.state().cancellation_of_agent(&call.launch, Some(call.agent)),
             context.hints.cancellation_of_agent(&call.launch, Some(call.agent)),
-        ]);
-        let stage = self.dispatcher.calls[&id].stage;
-        let is_harmless = !has_left && matches!(stage, Stage::Queued | Stage::BackingOff(_));
-        let cancellation =
-            cancellation.filter(|it| it.kills() || (call.is_interruptible && is_harmless));
-        if let Some(cancellation) = cancellation {
+            reply_to.is_none().then_some(Cancellation::Killed),
+        ]) else {
+            return false;
+        };
+        let is_between_attempts =
+            matches!(self.dispatcher.calls[&id].stage, Stage::Queued | Stage::BackingOff(_));
+        let is_harmless = is_between_attempts && !has_left && !self.may_have_committed(id);
+        let ends = match cancellation.kills() {
+            true => is_harmless || Kind::of(&call.request) == Kind::Http,
+            false => is_harmless && call.is_interruptible,
+        };
+        if ends {
             self.end_call(id, Wakeup::Cancelled(cancellation));
+        } else if cancellation.kills() && reply_to.is_some() {
+            self.change_outside(OutsideChange::Abandon(id, Wakeup::Cancelled(cancellation)));
         }
-        cancellation.is_some()
+        ends
     }
 
     fn serve_lane(&mut self, context: Context<'_>, identity: u128) {
+        if !self.may_serve(&self.dispatcher.lanes[&identity]) {
+            return;
+        }
         let bound = self.bound(&self.dispatcher.lanes[&identity].name, identity).cloned();
         let lane = self.dispatcher.lane(identity);
-        lane.follow(bound.as_ref());
+        lane.follow(context.now, bound.as_ref());
         if let Some(bound) = &bound
             && lane.poll_probe(context.now)
         {
-            self.begin_attempt(bound, None, Task::Probe);
+            let task =
+                if lane.is_database() { self.fence(context.now, identity) } else { Task::Probe };
+            self.begin_attempt(bound, None, task);
         }
         for _ in 0..CALLS_PER_TURN_MAX {
             let next = self.can_work().then(|| self.dispatcher.lane(identity).poll_call());
             let Some(id) = next.flatten() else { return };
             if self.dispatcher.calls.contains_key(&id) && !self.end_if_cancelled(context, id) {
-                self.attempt_call(id, bound.as_ref());
+                self.attempt_call(context, id, bound.as_ref());
             }
         }
     }
 
-    fn attempt_call(&mut self, id: CallId, bound: Option<&Bound>) {
+    fn attempt_call(&mut self, context: Context<'_>, id: CallId, bound: Option<&Bound>) {
         let Pending { call, has_left, .. } = self.pending(id);
         let found = self.draft.state().outside.bindings.find(&call.resource, &call.request);
         let answer = match (bound, found) {
@@ -263,18 +292,39 @@ impl Leader {
                 &call.resource,
                 "it had no answer, and the service is no longer bound as idempotent",
             ),
+            (None, _) if self.may_have_committed(id) => {
+                in_doubt(&call.resource, "the database has been unbound")
+            }
             (None, _) => no_such_table(&call.resource),
             (_, Err(answer)) => answer,
             (Some(bound), Ok(_)) => {
-                let idempotency_key =
-                    digest(&[&bound.identity.to_le_bytes(), &call.key.to_le_bytes()]);
-                let task = match call.request.clone() {
-                    OutsideRequest::Http(request) => Task::Http { request, idempotency_key },
-                };
+                assert!(!self.may_have_committed(id), "a transaction in doubt is run again");
+                let task = self.task_for(context, bound.identity, id);
                 return self.begin_attempt(bound, Some(id), task);
             }
         };
         self.end_call(id, Wakeup::Answer(answer));
+    }
+
+    fn task_for(&mut self, context: Context<'_>, identity: u128, id: CallId) -> Task {
+        let Pending { call, reply_to, .. } = self.pending(id).clone();
+        let script = match call.request.clone() {
+            OutsideRequest::Http(request) => {
+                let idempotency_key = digest(&[&identity.to_le_bytes(), &call.key.to_le_bytes()]);
+                return Task::Http { request, idempotency_key };
+            }
+            OutsideRequest::Sql(statement) => Script::of_statement(call.key, statement),
+            OutsideRequest::Transaction(isolation) => {
+                let id = reply_to
+                    .expect("the call of an agent that was killed is not tried again")
+                    .resident;
+                let resident =
+                    self.draft.state().residents.get(id).expect("an agent waits at its block");
+                let step = self.prepare(context, id, resident.clone());
+                Script::of_block(call.key, call.resource.clone(), isolation, step)
+            }
+        };
+        self.transact(identity, id, script)
     }
 
     fn begin_attempt(&mut self, bound: &Bound, call: Option<CallId>, task: Task) {

@@ -2,10 +2,11 @@
 
 use super::Stage;
 use super::lane::backoff;
-use crate::agent::resident::{Wakeup, answer_bytes};
+use crate::agent::resident::Wakeup;
 use crate::command::Rejection;
 use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
 use crate::host::Context;
+use crate::ids::Moment;
 use crate::leader::Leader;
 use crate::outside::{Attempt, AttemptResult, CallId, in_doubt};
 use crate::record::OutsideChange;
@@ -23,43 +24,52 @@ impl Leader {
         let awaits_it =
             |id: &CallId| calls.get(id).is_some_and(|it| is_own || it.mark == Some(attempt));
         let call = attempt.call.filter(awaits_it);
-        match (call, &result) {
-            (Some(id), _) if id >= self.dispatcher.unseen => return Err(Rejection::Busy),
-            (Some(id), AttemptResult::Answered(it))
-                if answer_bytes(it) > SMALL_ANSWER_BYTES_MAX =>
-            {
-                self.check_room_for(
-                    context,
-                    self.pending(id).call.launch.owner(),
-                    answer_bytes(it),
-                )?
-            }
-            (_, AttemptResult::UnderWay) if is_own => return Ok(()),
+        match call {
+            Some(id) if id >= self.dispatcher.unseen => return Err(Rejection::Busy),
+            Some(id) if result.size_bytes() > SMALL_ANSWER_BYTES_MAX => self.check_room_for(
+                context,
+                self.pending(id).call.launch.owner(),
+                result.size_bytes(),
+            )?,
+            _ if is_own && result == AttemptResult::UnderWay => return Ok(()),
             _ => {}
         }
         if let Some(identity) = self.dispatcher.under_way.remove(&attempt) {
-            let lane = self.dispatcher.lane(identity);
-            lane.attempts -= 1;
-            match &result {
-                AttemptResult::Answered(_) | AttemptResult::UnderWay => lane.note_answer(),
-                AttemptResult::Reachable => lane.note_reachable(),
-                AttemptResult::Unreachable(why) => {
-                    lane.note_unreachable(context.now, attempt.call.is_none(), why.clone())
-                }
-                AttemptResult::Unanswered(why) => lane.trouble = Some(why.clone()),
-            }
+            self.tell_lane(context.now, identity, attempt, &result);
         }
         let Some(id) = call else { return Ok(()) };
         match result {
             AttemptResult::UnderWay => self.dispatcher.set_stage(id, Stage::inherited(context)),
             AttemptResult::Answered(answer) => self.end_call(id, Wakeup::Answer(answer)),
+            AttemptResult::Ended(receipt) => self.end_call(id, Wakeup::Receipt(receipt.into())),
             AttemptResult::Unanswered(why) => self.note_no_answer(context, id, &why),
-            AttemptResult::Reachable | AttemptResult::Unreachable(_) => {
+            AttemptResult::Aborted(_) => self.back_off(context, id),
+            AttemptResult::Unreachable(_) | AttemptResult::Reachable | AttemptResult::Fenced(_) => {
                 self.unmark(id, false);
                 self.queue_call(id);
             }
         }
         Ok(())
+    }
+
+    fn tell_lane(&mut self, now: Moment, identity: u128, attempt: Attempt, result: &AttemptResult) {
+        use AttemptResult::*;
+        let lane = self.dispatcher.lane(identity);
+        lane.attempts -= 1;
+        match result {
+            UnderWay | Answered(_) | Ended(_) => lane.note_answer(),
+            Reachable => _ = lane.note_probed(now),
+            Fenced(rows) => self.finish_fence(now, identity, rows.clone()),
+            Unreachable(why) => lane.note_unreachable(now, attempt.call.is_none(), why.clone()),
+            Unanswered(why) | Aborted(why) => lane.trouble = Some(why.clone()),
+        }
+        match (attempt.call, result) {
+            (Some(id), Unanswered(_)) => self.doubt_slot(now, identity, id),
+            (Some(id), _) => {
+                self.free_slot(identity, id, matches!(result, Ended(it) if it.has_written))
+            }
+            (None, _) => {}
+        }
     }
 
     /// For an attempt that may have had its effect.

@@ -94,7 +94,7 @@ impl Leader {
         (resident.size_bytes() <= INLINE_BYTES_MAX).then_some(tier)
     }
 
-    pub(super) fn prepare(
+    pub(in crate::leader) fn prepare(
         &mut self,
         context: Context<'_>,
         id: ResidentId,

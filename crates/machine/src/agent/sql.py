@@ -1,0 +1,137 @@
+"""Statements and transaction blocks, and how Python's values correspond to PostgreSQL's.
+
+A parameter goes as text, with the type that psycopg would give it. Rows come as JSON, which `crates/outside` has made.
+"""
+
+from datetime import date, datetime, time, timedelta, timezone
+from decimal import Decimal
+from enum import Enum
+from uuid import UUID
+
+from waypoint import InDoubt, SqlError, _with_decimals
+
+_sql = _native("agent.sql")
+
+# The OIDs of each type, and of an array of it. The server infers the type of what is unknown.
+_UNKNOWN = 705, 705
+_BOOL, _INT4, _INT8, _NUMERIC, _FLOAT8 = (16, 1000), (23, 1007), (20, 1016), (1700, 1231), (701, 1022)
+_BYTEA, _JSONB, _UUID = (17, 1001), (3802, 3807), (2950, 2951)
+_DATE, _TIME, _TIMETZ, _INTERVAL = (1082, 1182), (1083, 1183), (1266, 1270), (1186, 1187)
+_TIMESTAMP, _TIMESTAMPTZ = (1114, 1115), (1184, 1185)
+_WIDENING = [_INT4, _INT8, _NUMERIC, _FLOAT8]
+
+_EPOCH = datetime(2000, 1, 1)
+_EPOCH_IN_UTC = datetime(2000, 1, 1, tzinfo=timezone.utc)
+
+
+def _dump(value):
+    if value is None or type(value) is str:
+        return _UNKNOWN, value
+    if isinstance(value, bool):
+        return _BOOL, "t" if value else "f"
+    if isinstance(value, int):
+        bits = value.bit_length()
+        return _INT4 if bits < 32 else _INT8 if bits < 64 else _NUMERIC, int.__repr__(value)
+    if isinstance(value, str):
+        return _UNKNOWN, "".join([value])
+    if isinstance(value, float):
+        return _FLOAT8, float.__repr__(value)
+    if isinstance(value, Decimal):
+        return _NUMERIC, str(value)
+    if isinstance(value, datetime):
+        return _TIMESTAMP if value.utcoffset() is None else _TIMESTAMPTZ, value.isoformat()
+    if isinstance(value, date):
+        return _DATE, value.isoformat()
+    if isinstance(value, time):
+        return _TIME if value.utcoffset() is None else _TIMETZ, value.isoformat()
+    if isinstance(value, timedelta):
+        return _INTERVAL, f"{value.days:+} days {value.seconds:+}.{value.microseconds:06} seconds"
+    if isinstance(value, (bytes, bytearray, memoryview)):
+        return _BYTEA, "\\x" + value.hex()
+    if isinstance(value, dict):
+        return _JSONB, _native("agent.to_json")(_json_data(value, _decimal_as_number))
+    if isinstance(value, UUID):
+        return _UUID, value.hex
+    if isinstance(value, Enum):
+        return _UNKNOWN, value.name
+    if not isinstance(value, list):
+        raise TypeError(f"a '{type(value).__name__}' cannot be a parameter of a statement")
+    types = set()
+    text = _dump_array(value, types)
+    if len(types) > 1:
+        if not types.issubset(_WIDENING):
+            raise TypeError("the items of an array must all have one type")
+        types = {max(types, key=_WIDENING.index)}
+    return (types.pop() if types else _UNKNOWN)[1:], text
+
+
+def _dump_array(item, types):
+    if isinstance(item, list):
+        return "{" + ",".join([_dump_array(each, types) for each in item]) + "}"
+    if item is None:
+        return "NULL"
+    oids, text = _dump(item)
+    types.add(oids)
+    return '"' + text.replace("\\", "\\\\").replace('"', '\\"') + '"'
+
+
+def _time(micros, zone=None):
+    return (_EPOCH + timedelta(0, 0, micros)).time().replace(tzinfo=zone)
+
+
+_LOADERS = {
+    "numeric": Decimal,
+    "float": float,
+    "bytea": bytes.fromhex,
+    "uuid": UUID,
+    "date": lambda days: _EPOCH.date() + timedelta(days),
+    "timestamp": lambda micros: _EPOCH + timedelta(0, 0, micros),
+    "timestamptz": lambda micros: _EPOCH_IN_UTC + timedelta(0, 0, micros),
+    "time": _time,
+    "timetz": lambda value: _time(value["micros"], timezone(timedelta(0, -value["west"]))),
+    "interval": lambda micros: timedelta(0, 0, micros),
+}
+
+
+def _load(value, loader):
+    if type(value) is list:
+        return [_load(item, loader) for item in value]
+    return None if value is None else loader(value)
+
+
+def _ask(native, *arguments):
+    while (answer := native(*arguments)) is _EXHAUSTED:
+        pass
+    if type(answer) is str:
+        raise InDoubt(answer)
+    if type(answer) is list:
+        raise SqlError(answer[1], answer[0])
+    return answer
+
+
+def perform(handle, sql, values, wants_rows):
+    parameters = []
+    for value in values:
+        oids, text = _dump(value)
+        parameters += oids[0], text
+    answer = _ask(_sql, handle._place, handle._name, sql, parameters, wants_rows)
+    if not wants_rows:
+        return answer
+    for name, kind in answer["kinds"].items():
+        if kind != "json" or handle._decimals:
+            for row in answer["rows"]:
+                row[name] = _with_decimals(row[name]) if kind == "json" else _load(row[name], _LOADERS[kind])
+    return answer["rows"]
+
+
+class Transaction:
+    def __init__(self, handle, isolation):
+        self._handle = handle
+        self._isolation = isolation
+
+    def __enter__(self):
+        _ask(_native("agent.begin"), self._handle._place, self._handle._name, self._isolation)
+        return self._handle
+
+    def __exit__(self, kind, error, traceback):
+        _ask(_native("agent.end_transaction"), kind is None)

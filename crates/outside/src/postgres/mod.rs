@@ -1,0 +1,156 @@
+//! The driver for a PostgreSQL database, of version 13 or later.
+//!
+//! `transaction.rs` runs one transaction on a connection (`session.rs`) to the server (`server.rs`). This file chooses the
+//! connection, and runs a transaction again after a conflict. `values.rs` converts the values.
+
+mod server;
+mod session;
+mod transaction;
+mod values;
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use waypoint_place::Script;
+use waypoint_place::outside::{AttemptResult, Binding, Slot, SlotRow};
+
+use self::server::Failure;
+pub use self::server::Server;
+use self::session::Session;
+use self::transaction::{Ending, Transaction};
+use crate::pool::Pool;
+use crate::{Advance, CONNECT_TIMEOUT};
+
+/// After so many conflicts the place decides when to try again.
+const RUNS_MAX: usize = 32;
+/// For how long a place's slots count as checked, unless a connection is opened.
+const CHECK_LIFETIME: Duration = Duration::from_millis(100);
+const FULL_SERVER_PAUSE: Duration = Duration::from_millis(100);
+
+const COMMITS: &str =
+    "select coalesce(sum(count), 0)::bigint from waypoint.slots where resource = $1";
+
+pub struct Database {
+    pub server: Server,
+    pub pool: Pool<Session>,
+    /// By identity, when the database was last seen to have all of a place's transactions.
+    checked: Mutex<HashMap<u128, Instant>>,
+    spare_connection: tokio::sync::Mutex<()>,
+}
+
+impl Database {
+    pub fn new(binding: &Binding) -> Result<Database, String> {
+        let (server, pool) = (Server::new(binding)?, Pool::new(binding.connections as usize));
+        Ok(Database {
+            server,
+            pool,
+            checked: Mutex::default(),
+            spare_connection: Default::default(),
+        })
+    }
+
+    pub async fn check(&self) -> Result<(), String> {
+        let session = self.session().await?;
+        let installed = self.server.in_time(session.install()).await;
+        installed
+            .map_err(|failure| format!("cannot create or use the schema `waypoint`: {failure}"))
+    }
+
+    /// The pool's connections may all be waiting for the locks that a fence would free, so it may open one more.
+    pub async fn fence(&self, identity: u128, slots: &[Slot]) -> Result<Vec<SlotRow>, String> {
+        let permit = tokio::time::timeout(FULL_SERVER_PAUSE, self.pool.permit()).await;
+        let _turn = if permit.is_err() { Some(self.spare_connection.lock().await) } else { None };
+        let session = self.session().await?;
+        let rows = self
+            .server
+            .in_time(session.fence(identity, slots))
+            .await
+            .map_err(|it| it.to_string())?;
+        if permit.is_ok() {
+            self.pool.give_back(session);
+        }
+        Ok(rows)
+    }
+
+    /// Fails only if the transaction has not begun.
+    pub async fn transact(
+        &self,
+        identity: u128,
+        slot: Slot,
+        commits: u64,
+        script: &Script,
+        advance: &Advance,
+    ) -> Result<AttemptResult, String> {
+        let _permit = self.pool.permit().await;
+        let session = self.session().await?;
+        self.check_not_restored(&session, identity, commits).await.map_err(|it| it.to_string())?;
+        let (mut is_quick, mut conflict) = (true, String::new());
+        for _ in 0..RUNS_MAX {
+            let mut transaction = Transaction::new(&self.server, &session, identity, slot, script);
+            match transaction.run(script.rehearse(is_quick), advance).await {
+                Ok(Ending::Ended(receipt)) => {
+                    if transaction.leaves_session_clean() {
+                        self.pool.give_back(session);
+                    }
+                    return Ok(AttemptResult::Ended(receipt.into()));
+                }
+                Ok(Ending::TooLong) => is_quick = false,
+                Ok(Ending::InDoubt(why)) => return Ok(AttemptResult::Unanswered(why)),
+                Err(Failure::Conflict(error)) if transaction.roll_back().await.is_ok() => {
+                    conflict = error.message().to_owned()
+                }
+                Err(failure) => return Ok(AttemptResult::Aborted(failure.to_string())),
+            }
+        }
+        Ok(AttemptResult::Aborted(conflict))
+    }
+
+    /// A transaction's own slot shows a restore only if it has been used since the database's backup.
+    async fn check_not_restored(
+        &self,
+        session: &Session,
+        identity: u128,
+        commits: u64,
+    ) -> Result<(), Failure> {
+        if self
+            .checked
+            .lock()
+            .get(&identity)
+            .is_some_and(|at| *at > session.opened && at.elapsed() < CHECK_LIFETIME)
+        {
+            return Ok(());
+        }
+        let (resource, began) = (&identity.to_be_bytes()[..], Instant::now());
+        let found: i64 =
+            self.server.in_time(session.ask(COMMITS, &[&resource])).await?.try_get(0)?;
+        if (found as u64) < commits {
+            return Err(Failure::Lost("the database was restored".to_owned()));
+        }
+        self.checked.lock().insert(identity, began);
+        Ok(())
+    }
+
+    /// If the server takes no more connections, this waits a while for it, or for one of the pool's.
+    async fn session(&self) -> Result<Session, String> {
+        let began = Instant::now();
+        loop {
+            let mut idle = std::iter::from_fn(|| self.pool.take());
+            if let Some((session, _)) = idle.find(|(it, _)| !it.client.is_closed()) {
+                return Ok(session);
+            }
+            match self.open().await {
+                Err(Failure::Conflict(_)) if began.elapsed() < CONNECT_TIMEOUT => {
+                    tokio::time::sleep(FULL_SERVER_PAUSE).await
+                }
+                opened => return opened.map_err(|failure| format!("cannot connect: {failure}")),
+            }
+        }
+    }
+
+    async fn open(&self) -> Result<Session, Failure> {
+        let (client, settings) = (self.server.connect().await?, self.server.session_settings());
+        self.server.in_time(async { Ok(client.batch_execute(&settings).await?) }).await?;
+        Ok(Session::new(client))
+    }
+}

@@ -1,0 +1,127 @@
+//! Connecting to a database, and what its errors mean for a transaction.
+
+use std::fmt;
+use std::time::Duration;
+
+use tokio::time::timeout;
+use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::error::{DbError, Severity, SqlState};
+use tokio_postgres::{Client, Config};
+use tokio_postgres_rustls::MakeRustlsConnect;
+use waypoint_place::outside::Binding;
+
+use crate::{CONNECT_TIMEOUT, describe, tls};
+
+/// A server that has not stopped a statement this long after its timeout is frozen, or out of reach.
+const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const USUAL_PORT: u16 = 5432;
+
+pub struct Server {
+    config: Config,
+    tls: MakeRustlsConnect,
+    statement_timeout: Duration,
+}
+
+pub enum Failure {
+    /// The server has refused a statement, and would do so again.
+    Refused(Box<DbError>),
+    /// The server has rolled the transaction back because of others.
+    Conflict(Box<DbError>),
+    /// The connection is of no more use.
+    Lost(String),
+}
+
+impl From<tokio_postgres::Error> for Failure {
+    fn from(error: tokio_postgres::Error) -> Failure {
+        let Some(refusal) = error.as_db_error() else { return Failure::Lost(describe(&error)) };
+        match (refusal.code().code(), refusal.routine()) {
+            (_, Some("RevalidateCachedQuery")) => {
+                Failure::Lost("a table has changed its columns".to_owned())
+            }
+            // The last is the lock timeout, and not `nowait`.
+            ("40001" | "40P01", _) | ("55P03", Some("ProcessInterrupts")) => {
+                Failure::Conflict(refusal.clone().into())
+            }
+            _ if *refusal.code() == SqlState::TOO_MANY_CONNECTIONS => {
+                Failure::Conflict(refusal.clone().into())
+            }
+            _ if refusal.parsed_severity() == Some(Severity::Error) => {
+                Failure::Refused(refusal.clone().into())
+            }
+            _ => Failure::Lost(refusal.message().to_owned()),
+        }
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Failure::Refused(error) | Failure::Conflict(error) => error.message(),
+            Failure::Lost(why) => why,
+        })
+    }
+}
+
+impl Server {
+    pub fn new(binding: &Binding) -> Result<Server, String> {
+        // tokio-postgres knows only the modes that do not verify.
+        let url = binding
+            .url
+            .replace("sslmode=verify-full", "sslmode=require")
+            .replace("sslmode=verify-ca", "sslmode=require");
+        let config = url.parse::<Config>().ok().filter(|it| !it.get_hosts().is_empty());
+        let mut config = config.ok_or("`postgres` must be a URL such as postgresql://user:password@host:5432/database?sslmode=verify-full")?;
+        config.application_name("waypoint").keepalives_idle(KEEPALIVE_INTERVAL);
+        let tls = if url != binding.url || binding.ca.is_some() {
+            config.ssl_mode(SslMode::Require);
+            tls::verifying(binding.ca.as_deref())?
+        } else {
+            tls::trusting()
+        };
+        Ok(Server { config, tls: MakeRustlsConnect::new(tls), statement_timeout: binding.timeout })
+    }
+
+    pub fn address(&self) -> String {
+        let host = match &self.config.get_hosts()[0] {
+            Host::Tcp(name) => name.clone(),
+            Host::Unix(directory) => directory.display().to_string(),
+        };
+        let port = self.config.get_ports().first().unwrap_or(&USUAL_PORT);
+        format!("postgresql://{host}:{port}/{}", self.config.get_dbname().unwrap_or_default())
+    }
+
+    pub async fn connect(&self) -> Result<Client, Failure> {
+        let connecting = async { Ok(self.config.connect(self.tls.clone()).await?) };
+        let (client, connection) = within(CONNECT_TIMEOUT, connecting).await?;
+        tokio::spawn(connection);
+        Ok(client)
+    }
+
+    /// Statements are sent right behind their `begin`. If that were to fail, they must not write by themselves.
+    /// A wait for a lock ends before the statement's time does, because its holder may be a frozen node.
+    pub fn session_settings(&self) -> String {
+        let millis = self.statement_timeout.as_millis();
+        format!(
+            "set default_transaction_read_only = on; set standard_conforming_strings = on; \
+             set client_min_messages = error; set statement_timeout = {millis}; set lock_timeout = {}",
+            millis.div_ceil(6)
+        )
+    }
+
+    /// For the answer to one statement.
+    pub async fn in_time<T>(
+        &self,
+        asking: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        within(self.statement_timeout + TIMEOUT_MARGIN, asking).await
+    }
+}
+
+async fn within<T>(
+    limit: Duration,
+    work: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    let late = |_| Err(Failure::Lost(format!("it has not answered within {limit:?}")));
+    timeout(limit, work).await.unwrap_or_else(late)
+}

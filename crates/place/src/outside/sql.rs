@@ -1,0 +1,167 @@
+//! What can be told of a statement from its words alone. The server refuses a text that has several statements.
+
+use waypoint_machine::{Answer, Problem};
+
+use super::sql_error;
+
+const SCHEMA: &str = "waypoint";
+const TRANSACTION_CONTROL: [&str; 8] =
+    ["abort", "begin", "commit", "end", "release", "rollback", "savepoint", "start"];
+const PLAIN: [&str; 8] =
+    ["select", "insert", "update", "delete", "with", "values", "merge", "table"];
+/// A plain statement can change its session through these.
+const SESSION_WORDS: [&str; 7] = [
+    "set_config",
+    "pg_advisory_lock",
+    "pg_advisory_lock_shared",
+    "pg_try_advisory_lock",
+    "pg_try_advisory_lock_shared",
+    "temp",
+    "temporary",
+];
+
+#[derive(Clone, Copy, Default)]
+pub struct Traits {
+    /// It may do more than read and write rows: leave something in its session, or run SQL that it puts together.
+    pub is_unusual: bool,
+    /// Its commit may have an effect although it has written no row.
+    pub notifies: bool,
+}
+
+impl Traits {
+    pub fn of(sql: &str) -> Traits {
+        let sql = sql.to_ascii_lowercase();
+        let tokens = tokens(&sql);
+        Traits {
+            is_unusual: !is_plain(&tokens) || tokens.iter().any(|it| SESSION_WORDS.contains(it)),
+            notifies: sql.contains("notify"),
+        }
+    }
+}
+
+/// The exception for a statement that agents may not make.
+pub(super) fn check(sql: &str) -> Result<(), Answer> {
+    if sql.contains('\0') {
+        return Err(Answer::Error(
+            Problem::ValueError,
+            "a statement cannot contain a null character".to_owned(),
+        ));
+    }
+    let sql = sql.to_ascii_lowercase();
+    let tokens = tokens(&sql);
+    if matches!(tokens[..], [first, ..] if TRANSACTION_CONTROL.contains(&first))
+        || matches!(
+            tokens[..],
+            ["prepare" | "set", "transaction", ..]
+                | ["set", _, "transaction" | "characteristics", ..]
+        )
+    {
+        let message = "SQL cannot control transactions: use `with db.transaction():`";
+        return Err(Answer::Error(Problem::RuntimeError, message.to_owned()));
+    }
+    // A statement that is not plain may name a schema by itself, or have code in a string.
+    let names_schema = match is_plain(&tokens) {
+        true => tokens.windows(2).any(|pair| pair[0].trim_matches('"') == SCHEMA && pair[1] == "."),
+        false => {
+            let has = |word| tokens.iter().any(|it| it.trim_matches(['"', '\'']) == word);
+            let is_qualifier =
+                tokens.concat().replace(['"', ' '], "").contains(&format!("{SCHEMA}."));
+            is_qualifier || (has(SCHEMA) && (has("schema") || has("search_path")))
+        }
+    };
+    if names_schema { Err(schema_refusal()) } else { Ok(()) }
+}
+
+/// The answer to a statement that touches the slots.
+pub fn schema_refusal() -> Answer {
+    sql_error("42501", "permission denied for schema waypoint")
+}
+
+fn is_plain(tokens: &[&str]) -> bool {
+    tokens.first().is_some_and(|first| PLAIN.contains(first))
+}
+
+/// The words, dots, strings and quoted names, without the comments and the other punctuation.
+fn tokens(mut sql: &str) -> Vec<&str> {
+    let is_in_word = |it: char| it.is_ascii_alphanumeric() || it == '_' || !it.is_ascii();
+    let (mut tokens, mut previous) = (Vec::new(), "");
+    while let Some(first) = sql.chars().next() {
+        let through =
+            |end: &str, from: usize| sql[from..].find(end).map(|at| from + at + end.len());
+        let (length, is_kept) = match first {
+            '-' if sql.starts_with("--") => (sql.find(['\n', '\r']), false),
+            '/' if sql.starts_with("/*") => (comment_length(sql), false),
+            '\'' if previous == "e" => (escaped_string_length(sql), true),
+            '\'' | '"' => (through(&sql[..1], 1), true),
+            '$' => match sql[1..].find(|it| !is_in_word(it)).and_then(|at| sql.get(..at + 2)) {
+                Some(tag) if tag.ends_with('$') => (through(tag, tag.len()), true),
+                _ => (Some(1), false),
+            },
+            _ if is_in_word(first) => (sql.find(|it| !is_in_word(it) && it != '$'), true),
+            _ => (Some(1), first == '.'),
+        };
+        (previous, sql) = sql.split_at(length.unwrap_or(sql.len()));
+        tokens.extend(is_kept.then_some(previous));
+    }
+    tokens
+}
+
+/// Comments nest.
+fn comment_length(sql: &str) -> Option<usize> {
+    let (mut at, mut depth) = (2, 1);
+    while depth > 0 {
+        (at, depth) = match sql.as_bytes().get(at..at + 2)? {
+            b"/*" => (at + 2, depth + 1),
+            b"*/" => (at + 2, depth - 1),
+            _ => (at + 1, depth),
+        };
+    }
+    Some(at)
+}
+
+fn escaped_string_length(sql: &str) -> Option<usize> {
+    let mut at = 1;
+    loop {
+        at += match sql.as_bytes().get(at..)? {
+            [b'\\', ..] | [b'\'', b'\'', ..] => 2,
+            [b'\'', ..] => return Some(at + 1),
+            _ => 1,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_transaction_control_and_the_own_schema_are_refused() {
+        for sql in [
+            "",
+            "select 'commit', $1, $é, 'waypoint.example', $$waypoint.a$$, e'\\' waypoint.a' -- waypoint.b",
+            "update stops set waypoint = 1 /* unfinished",
+            "create table stops (waypoint int)",
+            "set local work_mem = '64MB'",
+        ] {
+            assert_eq!(check(sql), Ok(()), "{sql}");
+        }
+        for sql in [
+            "COMMIT",
+            "; /* /* */ select */ end",
+            "--\rabort",
+            "set transaction read only",
+            "prepare transaction 'a'",
+        ] {
+            assert!(matches!(check(sql), Err(Answer::Error(Problem::RuntimeError, _))), "{sql}");
+        }
+        for sql in [
+            "delete from \"waypoint\" /**/ . slots",
+            "select e'\\'' from Waypoint.slots",
+            "drop schema if exists waypoint cascade",
+            "do $a$ begin delete from waypoint.slots; end $a$",
+            "set search_path = 'waypoint'",
+        ] {
+            assert_eq!(check(sql), Err(schema_refusal()), "{sql}");
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Running a transaction's program for the host, which sends its statements to the database. See `block.rs`.
+//!
+//! A rehearsal keeps its machine between two statements, and holds no thread meanwhile.
+
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use waypoint_machine::{Answer, Isolation, Statement};
+
+use super::block::{Block, Cue, Recording};
+use super::pause::{Paused, Pending};
+use super::{AgentStep, Dropped, Tier, run};
+use crate::agent::resident::{Wait, Wakeup};
+use crate::ids::{LaunchKey, Name};
+use crate::outside::{BlockStart, Receipt, aborts};
+
+/// A quick rehearsal restores no larger image.
+const QUICK_BYTES_MAX: usize = 1 << 20;
+
+/// What one transaction is to do.
+pub struct Script {
+    pub isolation: Isolation,
+    /// It has no inputs yet.
+    receipt: Arc<Receipt>,
+    source: Source,
+}
+
+enum Source {
+    Statement(Statement),
+    Block(SharedStep),
+}
+
+/// One run through a [`Script`].
+pub struct Rehearsal {
+    receipt: Receipt,
+    /// The hash of the request that waits for its answer.
+    asked: u64,
+    is_quick: bool,
+    progress: Progress,
+}
+
+enum Progress {
+    Statement(Option<Statement>),
+    Block(SharedStep, Option<Box<Paused>>),
+}
+
+/// Only one rehearsal uses it at a time.
+type SharedStep = Arc<Mutex<AgentStep>>;
+
+fn lock(step: &SharedStep) -> MutexGuard<'_, AgentStep> {
+    step.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl fmt::Debug for Script {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Script").finish_non_exhaustive()
+    }
+}
+
+impl Script {
+    pub(crate) fn of_statement(key: u128, statement: Statement) -> Script {
+        let receipt = Arc::new(Receipt { key, ..Receipt::default() });
+        Script { isolation: Isolation::Serializable, receipt, source: Source::Statement(statement) }
+    }
+
+    /// `step` is for a resident that waits at the start of a block.
+    pub(crate) fn of_block(
+        key: u128,
+        resource: Name,
+        isolation: Isolation,
+        mut step: AgentStep,
+    ) -> Script {
+        let block = Some(BlockStart { resource, seed: step.seed });
+        let receipt = Arc::new(Receipt { key, block, ..Receipt::default() });
+        step.resident.wait = Wait::Over(Wakeup::Receipt(receipt.clone()));
+        // A block cannot use them, and a copy would keep their old rows in memory.
+        step.tables = Default::default();
+        Script { isolation, receipt, source: Source::Block(Arc::new(step.into())) }
+    }
+
+    /// A quick rehearsal may be advanced on a thread that has other work, and may end in [`Cue::TooLong`].
+    pub fn rehearse(&self, is_quick: bool) -> Rehearsal {
+        let progress = match &self.source {
+            Source::Statement(statement) => Progress::Statement(Some(statement.clone())),
+            Source::Block(step) => Progress::Block(step.clone(), None),
+        };
+        Rehearsal { receipt: Receipt::clone(&self.receipt), asked: 0, is_quick, progress }
+    }
+}
+
+impl Paused {
+    fn block(&mut self) -> &mut Block {
+        self.meters.block.as_mut().expect("a rehearsal never leaves its block")
+    }
+}
+
+impl Rehearsal {
+    pub fn is_quick(&self) -> bool {
+        self.is_quick
+    }
+
+    /// The arguments for [`Backstop::watch`](crate::Backstop::watch), if advancing it runs an owner's code.
+    pub fn owners_work(&self) -> Option<(LaunchKey, Duration)> {
+        let Progress::Block(step, _) = &self.progress else { return None };
+        let step = lock(step);
+        Some((step.resident.terms.launch.clone(), step.unmetered_time()))
+    }
+
+    /// Runs to the next cue. A block that fails is rolled back, and the agent's real step then meets the same failure.
+    pub fn advance(&mut self) -> Cue {
+        match catch_unwind(AssertUnwindSafe(|| self.next_cue())) {
+            Ok(Ok(cue)) => cue,
+            Ok(Err(Dropped::Unfinished)) => Cue::TooLong,
+            Ok(Err(_)) | Err(_) => Cue::RollBack,
+        }
+    }
+
+    fn next_cue(&mut self) -> Result<Cue, Dropped> {
+        let (step, kept) = match &mut self.progress {
+            Progress::Block(step, kept) => (lock(step), kept),
+            Progress::Statement(_) if self.receipt.inputs.iter().any(|(_, it)| aborts(it)) => {
+                return Ok(Cue::RollBack);
+            }
+            Progress::Statement(statement) => {
+                return Ok(statement.take().map_or(Cue::Commit, Cue::Statement));
+            }
+        };
+        if self.is_quick && step.resident.size_bytes() > QUICK_BYTES_MAX {
+            return Ok(Cue::TooLong);
+        }
+        let mut paused = kept.take().map_or_else(|| run::begin(&step).map(Box::new), Ok)?;
+        paused.block().recording = Some(Recording::default());
+        let tier = if self.is_quick { Tier::Inline } else { Tier::Long };
+        let ran = run::run(&step, Some(paused), tier, &mut Default::default(), &mut 0);
+        let Err(Dropped::Paused(mut paused)) = ran else { return ran.map(|_| Cue::RollBack) };
+        if !matches!(paused.pending, Pending::Nothing) {
+            return Ok(Cue::TooLong);
+        }
+        let Recording { inputs, cue } = paused.block().recording.take().unwrap_or_default();
+        self.receipt.inputs.extend(inputs);
+        let (asked, cue) = cue.unwrap_or((0, Cue::RollBack));
+        (self.asked, *kept) = (asked, Some(paused));
+        Ok(cue)
+    }
+
+    /// Answers a [`Cue::Statement`].
+    pub fn answer(&mut self, answer: Answer) {
+        self.receipt.inputs.push((self.asked, answer.clone()));
+        if let Progress::Block(_, Some(paused)) = &mut self.progress {
+            let answer = paused.block().learn(self.asked, answer);
+            paused.machine.resume(answer);
+        }
+    }
+
+    /// After [`Cue::Commit`], the receipt to commit with the transaction.
+    pub fn receipt_of_commit(&self) -> Receipt {
+        let mut receipt = Receipt { has_written: true, ..self.receipt.clone() };
+        receipt.inputs.push((self.asked, Answer::Done));
+        receipt
+    }
+
+    /// The receipt of a transaction that was rolled back. `refusal` answers a [`Cue::Commit`] that has failed.
+    pub fn into_receipt(mut self, refusal: Option<Answer>) -> Receipt {
+        self.receipt.inputs.extend(refusal.map(|answer| (self.asked, answer)));
+        self.receipt
+    }
+}
