@@ -14,7 +14,10 @@ impl State {
     ) {
         let Some(home) = self.homes.get_mut(&at) else { return };
         let Some(batch) = home.batches.get_mut(&message.launch.batch) else { return };
-        if batch.senders.insert(message.channel(), message.number).is_none() {
+        let key = (batch.outcomes.number, message.channel());
+        if home.senders.update(&key, |last| *last = message.number).is_none() {
+            home.senders.insert_new(key, message.number);
+            batch.senders += 1;
             home.recount(&message.launch.batch, 0, sizes::SENDER, 0);
         }
         self.with_launch(at, &message.launch, events, |launch, effects| {
