@@ -39,14 +39,15 @@ impl Error {
     /// Whether the caller asked for something wrong, as opposed to the work having failed.
     pub fn is_bad_input(&self) -> bool {
         use Code::{
-            Conflict, HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired,
-            StaleCursor, StillRunning, StillServing, Superseded, Unavailable, UnexpectedCount,
-            WouldReopen,
+            Conflict, HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, ResourceUnusable,
+            SessionExpired, StaleCursor, StillRunning, StillServing, Superseded, Unavailable,
+            UnexpectedCount, WouldReopen,
         };
         !matches!(
             self.code(),
             Some(
                 StillRunning
+                    | ResourceUnusable
                     | SessionExpired
                     | Code::AnswersGone
                     | Code::ConditionFailed

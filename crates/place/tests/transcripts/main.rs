@@ -11,6 +11,7 @@ mod clients;
 mod clocks;
 mod conflicts;
 mod credits;
+mod databases;
 mod elision;
 mod flow;
 mod flushing;
