@@ -3,12 +3,13 @@
     waypoint night --postgres    launches thousands of these and checks every answer
 """
 
+# mypy: allow-untyped-calls
+
 import json
 from hashlib import sha256
 from typing import Any
 
 from reconcile import VERSION, amend, manifest, random_bytes
-
 from waypoint import now, rebind, travel
 
 db = rebind("night_db")  # always the database of the place we are at

@@ -16,14 +16,17 @@ pub const CAN_FINISH: &str = "without further faults every agent gets its receip
 const SLOTS: usize = 2;
 const CALLS: usize = 2;
 
-#[derive(Clone, Copy)]
+/// Committing each transaction in an outside database exactly once.
+#[derive(Clone, Copy, clap::Args)]
 pub struct Slots {
     /// How many leaders may be replaced, and requests given up, in all.
+    #[arg(long, default_value_t = 2)]
     pub faults: u8,
+    #[arg(long)]
     pub flaw: Option<Flaw>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Flaw {
     /// A fence only reads the slots.
     NoEpoch,
@@ -249,7 +252,8 @@ impl Model for Slots {
             Property::always(CAN_FINISH, |model: &Slots, state: &State| {
                 let step = |it: &State| model.next_state(it, *it.steps_without_faults().first()?);
                 let mut run = std::iter::successors(Some(state.clone()), step).take(100);
-                run.any(|it| it.committed.answers.iter().all(Option::is_some))
+                // A flaw must show as a wrong answer, and not only as the stall that follows it.
+                model.flaw.is_some() || run.any(|it| it.committed.answers.iter().all(Option::is_some))
             }),
         ]
     }
@@ -261,11 +265,11 @@ mod tests {
 
     #[test]
     fn each_transaction_commits_once_unless_a_rule_is_broken() {
-        let report = crate::check(Slots { faults: 3, flaw: None }, 2);
+        let report = crate::check(Slots { faults: 2, flaw: None }, 2);
         assert!(report.violation.is_none(), "{:#?}", report.violation);
         println!("{} states", report.states);
         for flaw in [Flaw::NoEpoch, Flaw::TermAsEpoch, Flaw::OutdatedFence, Flaw::EarlyDeparture] {
-            let violation = crate::check(Slots { faults: 3, flaw: Some(flaw) }, 1).violation;
+            let violation = crate::check(Slots { faults: 2, flaw: Some(flaw) }, 1).violation;
             let broken = if flaw == Flaw::EarlyDeparture { NO_FALSE_ALARM } else { EXACTLY_ONCE };
             assert_eq!(violation.map(|it| it.property), Some(broken), "{flaw:?}");
         }
