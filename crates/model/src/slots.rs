@@ -253,7 +253,8 @@ impl Model for Slots {
                 let step = |it: &State| model.next_state(it, *it.steps_without_faults().first()?);
                 let mut run = std::iter::successors(Some(state.clone()), step).take(100);
                 // A flaw must show as a wrong answer, and not only as the stall that follows it.
-                model.flaw.is_some() || run.any(|it| it.committed.answers.iter().all(Option::is_some))
+                model.flaw.is_some()
+                    || run.any(|it| it.committed.answers.iter().all(Option::is_some))
             }),
         ]
     }
