@@ -139,3 +139,4 @@ pub use state::{State, Summary};
 pub use step::{Cue, Rehearsal, Script};
 pub use store::base::{Base, MemoryBase, Visitor};
 pub use store::clauses::entity_tag;
+pub use store::pages::{PAGE_BYTES, PageReader, PageSplitter, Pair};
