@@ -3,6 +3,8 @@
 //! When a home is lost, its stand-in rebuilds the list of outcomes in another order, and reports even
 //! the launches that had ended as lost. The reader then begins that home again, and skips the
 //! launches whose outcomes it has given already.
+//!
+//! A held launch has no position. The reader gives it when it first hears of it, and then skips any other line for it.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
@@ -15,6 +17,8 @@ pub struct Cursors {
     positions: HashMap<String, Position>,
     /// A hash of each id that has been given, which takes far less memory than the id.
     given: HashSet<u64>,
+    /// The same for those that were given as held.
+    held: HashSet<u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -44,14 +48,15 @@ impl Cursors {
     /// Moves past the page, and returns those of its outcomes that are new to the reader.
     pub fn advance(&mut self, mut page: Page) -> Vec<Outcome> {
         let outcomes = std::mem::take(&mut page.outcomes);
-        self.advance_past(&page, outcomes, |outcome| &outcome.id)
+        let held = std::mem::take(&mut page.held);
+        self.advance_past(&page, [outcomes, held], |outcome| &outcome.id)
     }
 
-    /// The same, for outcomes that have been taken out of their page, in any form.
+    /// The same, for outcomes and held launches that have been taken out of their page, in any form.
     pub fn advance_past<T>(
         &mut self,
         &Page { ref home, era, from, .. }: &Page,
-        mut outcomes: Vec<T>,
+        [mut outcomes, mut held]: [Vec<T>; 2],
         id: fn(&T) -> &String,
     ) -> Vec<T> {
         let position = self.positions.entry(home.clone()).or_default();
@@ -59,10 +64,15 @@ impl Cursors {
         let checksum = extend_checksum(earlier, outcomes.iter().map(id));
         *position = Position { era, from: from + outcomes.len() as u64, checksum };
         outcomes.retain(|outcome| {
-            let is_new = self.given.insert(self.given.hasher().hash_one(id(outcome)));
+            let hash = self.given.hasher().hash_one(id(outcome));
             // Only a stand-in can repeat a launch.
-            is_new || era == 0
+            (self.given.insert(hash) || era == 0) && !self.held.contains(&hash)
         });
+        held.retain(|launch| {
+            let hash = self.given.hasher().hash_one(id(launch));
+            !self.given.contains(&hash) && self.held.insert(hash)
+        });
+        outcomes.append(&mut held);
         outcomes
     }
 }

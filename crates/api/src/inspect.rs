@@ -23,10 +23,11 @@ pub struct Batches {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct BatchProgress {
     pub name: String,
-    /// The sum of the next three.
+    /// The sum of the next four.
     pub acknowledged: u64,
     /// It includes those that have yet to start.
     pub running: u64,
+    pub held: u64,
     pub done: u64,
     pub failed: u64,
     /// How many agents other than `main` have failed, in launches that run or have ended.
@@ -44,12 +45,16 @@ pub struct BatchProgress {
     pub launchers_stopped: u64,
 }
 
-/// Some of a batch's failed launches, earliest first.
+/// A batch's failures by their cause, and some of its failed launches, earliest first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Failures {
     /// How many there are in all.
     pub failed: u64,
     pub failures: Vec<FailedLaunch>,
+    /// How many launches are held.
+    pub held: u64,
+    /// The commonest first.
+    pub groups: Vec<FailureGroup>,
     /// How many agents other than `main` have failed. One that was only cancelled is not counted.
     #[serde(default)]
     pub failed_children: u64,
@@ -60,6 +65,26 @@ pub struct Failures {
     /// Why the answer is not whole, if it is not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<Problem>,
+}
+
+/// All the agents that have failed, or are held, with one type of error at one line.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FailureGroup {
+    /// It is `(others)` for the causes beyond the 256 that one home tells apart.
+    #[serde(rename = "type")]
+    pub kind: String,
+    /// These three are null if no line of the program was running.
+    pub file: Option<String>,
+    pub line: Option<u32>,
+    pub function: Option<String>,
+    /// The sum of the next three.
+    pub count: u64,
+    /// How many launches have failed so.
+    pub failed: u64,
+    pub failed_children: u64,
+    /// How many agents are held.
+    pub held: u64,
+    pub example: FailedLaunch,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -123,6 +148,8 @@ pub struct Inspection {
 #[serde(rename_all = "snake_case")]
 pub enum LaunchStatus {
     Running,
+    /// `outcome` has the reports on the agents that are held.
+    Held,
     Done,
     Failed,
     /// Its home does not answer.

@@ -106,6 +106,8 @@ pub struct Launches<L = Launch> {
     // not for a night.
     #[serde(default, skip_serializing_if = "Tracing::is_off")]
     pub trace: Tracing,
+    #[serde(default)]
+    pub on_failure: super::OnFailure,
     /// Who sends them. Without it, readers of results do not wait for the sender's other launches.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub launcher: Option<LauncherTag>,

@@ -17,6 +17,7 @@ mod outcome;
 mod overview;
 mod problem;
 mod retire;
+mod retry;
 mod status;
 mod table;
 mod token;
@@ -28,8 +29,8 @@ pub use backup::{BackupCut, Loaded, PieceHead};
 pub use cursors::{Cursors, extend_checksum};
 pub use founding::{Found, Founding};
 pub use inspect::{
-    Agent, BatchProgress, Batches, FailedChild, FailedLaunch, Failures, Inspection, LaunchStatus,
-    Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
+    Agent, BatchProgress, Batches, FailedChild, FailedLaunch, FailureGroup, Failures, Inspection,
+    LaunchStatus, Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
 };
 pub use json::{Json, from_slice};
 pub use launch::{
@@ -52,6 +53,7 @@ pub use outcome::{
 pub use overview::{NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Sample};
 pub use problem::{Code, Problem, Refusal};
 pub use retire::{Retire, Retirement};
+pub use retry::{Retried, Retry, RetryRefusal};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{Answer, Answers, Once, Operation, Row, RowPage, Session, Transaction};
 pub use token::{
@@ -59,7 +61,7 @@ pub use token::{
     owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
-pub use waypoint_place::{Cause, Resource, Tracing};
+pub use waypoint_place::{Cause, OnFailure, Resource, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";

@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use super::{Json, Lines, Problem, Trace};
 
-/// It has `result` if it is done, and `error`, `place` and `state` if it failed.
+/// It has `result` if it is done, and `error`, `place` and `state` if it has failed or is held.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Outcome {
     pub id: String,
@@ -71,6 +71,8 @@ pub enum LeftoverKind {
 pub enum Ending {
     Done,
     Failed,
+    /// It has not ended: some of its agents have failed, and wait to be retried or cancelled.
+    Held,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -155,7 +157,7 @@ pub struct Frame {
     pub variables: IndexMap<String, String>,
 }
 
-/// What one launch has printed since the last time, and its outcome once it has one.
+/// What one launch has printed since the last time, and its outcome once it has ended or is held.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
     pub output: String,
@@ -211,6 +213,9 @@ pub struct Page {
     #[serde(default)]
     pub era: u16,
     pub outcomes: Vec<Outcome>,
+    /// Launches that are held, which come after the outcomes. No cursor counts them, so they may come again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub held: Vec<Outcome>,
     pub finished: bool,
     /// How many of the batch's launches were running here when they were last counted.
     #[serde(default)]
@@ -241,6 +246,27 @@ impl Progress {
 }
 
 impl Outcome {
+    /// For a held launch, given the reports on its held agents.
+    pub fn held(id: String, mut reports: impl Iterator<Item = Report>, output: Lines) -> Outcome {
+        let (error, place, state) = reports
+            .next()
+            .map_or((None, None, None), |it| (Some(it.error), Some(it.place), Some(it.state)));
+        Outcome {
+            id,
+            status: Ending::Held,
+            result: None,
+            error,
+            place,
+            state,
+            output,
+            output_after_gap: None,
+            output_incomplete: false,
+            failures: reports.collect(),
+            dead_letters: 0,
+            leftovers: None,
+        }
+    }
+
     /// The report on `main`, if it failed.
     pub fn report(&self) -> Option<Report> {
         Some(Report {

@@ -71,6 +71,8 @@ codes! {
         "upload the program to this node, and try again";
     StillRunning, 409, "The batch cannot be forgotten yet.",
         "wait for the batch to end, or cancel it";
+    NotHeld, 409, "The launch has no held agent, or none with that error.",
+        "`waypoint inspect` shows what it is doing";
     Conflict, 409, "The id has been launched with another first place, other arguments or other source. Nothing was done.",
         "give it another id, or use another batch";
     LeaseExpired, 409, "A launcher has not finished, so a reader may lack outcomes. To a launcher: it has been closed.",

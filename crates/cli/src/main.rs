@@ -16,6 +16,7 @@ mod program;
 mod progress;
 mod report;
 mod saved_tables;
+mod spreadsheet;
 mod table;
 
 use std::process::ExitCode;

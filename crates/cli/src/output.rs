@@ -87,3 +87,7 @@ pub fn steers(letter: char) -> bool {
 pub fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
+
+pub fn launches(number: u64) -> String {
+    format!("{number} launch{}", if number == 1 { "" } else { "es" })
+}

@@ -29,7 +29,7 @@ use waypoint_map::NodeId;
 use waypoint_place::{Name, PlaceId};
 
 use crate::api::{
-    Code, Launch, Launches, Limits, Problem, Tracing, Verdict, check_name, name_some,
+    Code, Launch, Launches, Limits, OnFailure, Problem, Tracing, Verdict, check_name, name_some,
 };
 use crate::due_queue::{DuePlaces, DueQueue, Outlet, produce};
 use crate::launcher::LauncherReporter;
@@ -82,14 +82,21 @@ type Failure = (RetryReason, Role);
 /// The results that one node returned for some launches.
 type News = (NodeId, Vec<(Pending, std::result::Result<(), Failure>)>);
 
+/// The settings that all the launches of a stream share.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    pub limits: Limits,
+    pub trace: Tracing,
+    pub on_failure: OnFailure,
+}
+
 /// What every request of a stream needs.
 #[derive(Clone)]
 struct LaunchSender {
     client: Client,
     program: Program,
     batch: Name,
-    limits: Limits,
-    trace: Tracing,
+    terms: Terms,
     reporter: Option<Arc<LauncherReporter>>,
     /// The channel needs no bound, because it carries only launches that are already held.
     news: mpsc::UnboundedSender<News>,
@@ -162,7 +169,8 @@ impl Client {
         trace: Tracing,
         launches: impl Stream<Item = Launch> + Send + 'static,
     ) -> BoxStream<'static, Result<Acknowledged>> {
-        self.launch_as(None, program, batch, limits, trace, launches)
+        let terms = Terms { limits, trace, on_failure: OnFailure::Fail };
+        self.launch_as(None, program, batch, terms, launches)
     }
 
     pub(crate) fn launch_as(
@@ -170,8 +178,7 @@ impl Client {
         launcher: Option<(Arc<LauncherReporter>, OnConflict)>,
         program: &Program,
         batch: &str,
-        limits: Limits,
-        trace: Tracing,
+        terms: Terms,
         launches: impl Stream<Item = Launch> + Send + 'static,
     ) -> BoxStream<'static, Result<Acknowledged>> {
         let (reporter, on_conflict) = launcher.unzip();
@@ -179,7 +186,7 @@ impl Client {
         let (news, inbox) = mpsc::unbounded_channel();
         let (client, program, batch) = (self.clone(), program.clone(), batch.into());
         let window = Window {
-            launch_sender: LaunchSender { client, program, batch, limits, trace, reporter, news },
+            launch_sender: LaunchSender { client, program, batch, terms, reporter, news },
             due_queue: DueQueue::new(self, GATHER_PAUSE),
             queues: BTreeMap::new(),
             repeats: HashMap::new(),
@@ -536,10 +543,11 @@ impl LaunchSender {
     ) -> std::result::Result<(), RetryReason> {
         self.program.make_known_at(&self.client, node, timeout).await?;
         let launches = open.iter().flatten().map(|pending| &pending.launch).collect();
-        let (program, limits) = (self.program.hash().to_owned(), self.limits);
+        let program = self.program.hash().to_owned();
+        let Terms { limits, trace, on_failure } = self.terms;
         let launcher = self.reporter.as_ref().map(|reporter| reporter.tag());
         let request = Request::new(Method::POST, &["batches", &self.batch, "launches"])
-            .with(&Launches { program, limits, trace: self.trace, launcher, launches });
+            .with(&Launches { program, limits, trace, on_failure, launcher, launches });
         let timeout = timeout + time_to_store(&request);
         let effective = self.reporter.as_ref().map(|reporter| &reporter.effective_requests);
         effective.inspect(|count| _ = count.fetch_add(1, Ordering::SeqCst));

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::api::{
     Attempt, ClosedLaunchers, Launch, LauncherReport, LauncherSource, LauncherStanding,
-    LauncherTag, Launchers, Limits, Problem, ReportedState, Settle, Settlement, Tracing,
+    LauncherTag, Launchers, Limits, OnFailure, Problem, ReportedState, Settle, Settlement, Tracing,
     UnfinishedLauncher, check_name,
 };
 use crate::request::Request;
@@ -102,6 +102,7 @@ impl Launcher {
         &mut self,
         program: &Program,
         limits: Limits,
+        on_failure: OnFailure,
         on_conflict: impl Fn(u64, &Problem) + Send + Sync + 'static,
     ) -> BoxStream<'static, Result<Acknowledged>> {
         let input = stream::iter(self.input.take()).filter_map(async |it| it.await.ok()).flatten();
@@ -111,8 +112,7 @@ impl Launcher {
             Some((reporter, Box::new(on_conflict))),
             program,
             batch,
-            limits,
-            Tracing::Off,
+            crate::launch::Terms { limits, trace: Tracing::Off, on_failure },
             input,
         )
     }

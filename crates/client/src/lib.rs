@@ -33,6 +33,7 @@ mod request;
 mod restore;
 mod results;
 mod retire;
+mod retry;
 mod route;
 mod status;
 mod table;

@@ -222,7 +222,7 @@ impl Reader {
     async fn deliver(&mut self, page: Page) {
         // There must be no `await` between advancing the cursor and sending the outcomes that it
         // passed.
-        if !page.outcomes.is_empty()
+        if page.outcomes.len() + page.held.len() > 0
             && let Ok(room) = self.outlet.reserve().await
         {
             room.send(Ok(self.cursors.advance(page)));

@@ -174,6 +174,7 @@ fn main() {
             limits,
             tables: None,
             tracing,
+            on_failure: Default::default(),
             options: waypoint_place::Options,
         };
         let arguments = format!(r#"[[{route}], "blob", {cargo_bytes}, {number}]"#).into();

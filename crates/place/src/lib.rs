@@ -48,6 +48,8 @@
 //!   report, and the messages and values that a failure leaves over.
 //! - `agent/cancellation.rs`, `agent/hints.rs`: The lists of agents to stop, which are sent to every place because
 //!   nobody knows where the agents are.
+//! - `agent/hold.rs`, `step/hold.rs`, `home/holds.rs`, `home/held_index.rs`: Holding a failed agent until it is
+//!   retried. `home/failure_groups.rs` counts failures by their cause.
 //! - `command/view.rs`, `inspect/`: The queries and answers for `inspect`, `stuck` and `batches`, computed a bounded
 //!   part at a time.
 //! - `legacy/`: The first release's state and records, and their conversion into today's. `tests/released/` has that
@@ -92,11 +94,17 @@ mod store;
 pub use agent::cancellation::{Cancellation, Kill};
 pub use agent::fingerprint::{Difference, Fingerprint};
 pub use agent::hints::{Hint, Hints};
+pub use agent::hold::{Hold, OnFailure, Release};
 pub use agent::launch::{KnownLaunch, Limits, NewLaunch, Terms};
 pub use agent::leftovers::{Leftover, LeftoverKind, Leftovers};
+pub use agent::post::Address;
 pub use agent::report::{Outcome, Report};
 pub use agent::trace::{Entry, Happening, Note, Trace, Tracing};
 pub use agent::trail::Trail;
+pub use command::hold::{
+    HeldAgent, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply, LaunchRetry,
+    Selection,
+};
 pub use command::view::{
     AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Resource, Seen, Shortfall, Tally,
     Undelivered, View, WaitGroup, Waited,
@@ -116,6 +124,7 @@ pub use common::ledger::Usage;
 pub use common::version::{Options, SUPPORTED_VERSIONS, VERSION};
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
+pub use home::failure_groups::{CauseId, FailureGroup, FailureGroups};
 pub use host::long::{Step, Stepped};
 pub use host::{
     Context, Counters, FreeDisk, Headroom, MapFreshness, Output, Proposal, Room, Uptime, Uptimes,

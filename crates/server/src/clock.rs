@@ -1,11 +1,19 @@
 //! The real clocks, converted to the time types that the node uses.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 use twox_hash::XxHash3_64;
 use waypoint_node::Now;
 use waypoint_place::{Moment, Timestamp, Uptime};
+
+// With this, a test of an eight-hour timeout takes a second: the pytest fixture restarts its nodes with their clocks
+// ahead (journal/decisions/230-holding-a-failed-agent.md). It is off because it ends sleeps early. Set it only in tests.
+static SKIPPED: LazyLock<Duration> = LazyLock::new(|| {
+    let seconds = std::env::var("WAYPOINT_SKIPPED_SECONDS").ok().and_then(|it| it.parse().ok());
+    seconds.and_then(|it| Duration::try_from_secs_f64(it).ok()).unwrap_or_default()
+});
 
 /// A monotonic clock. Its moments count microseconds from when the clock was started.
 #[derive(Clone, Copy)]
@@ -16,8 +24,9 @@ pub struct Clock {
 
 impl Clock {
     pub fn start() -> Clock {
-        let uptime_at_start = clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default();
-        Clock { started: Instant::now(), uptime_at_start }
+        let uptime_at_start: Duration =
+            clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default();
+        Clock { started: Instant::now(), uptime_at_start: *SKIPPED + uptime_at_start }
     }
 
     /// The host's uptime at moment 0.
@@ -50,5 +59,5 @@ pub fn boot_id() -> Option<String> {
 }
 
 pub fn wall_clock() -> Timestamp {
-    Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
+    Timestamp((SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + *SKIPPED).as_micros() as u64)
 }

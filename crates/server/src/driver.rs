@@ -372,6 +372,7 @@ mod tests {
                             limits: Limits::default(),
                             tables: None,
                             tracing: Default::default(),
+                            on_failure: Default::default(),
                             options: waypoint_place::Options,
                         });
                         let command = Command::Launch(NewLaunch::new(terms, "[]".into()));

@@ -55,6 +55,7 @@ async fn wait(sim: &Sim, number: u32, slack: Duration) -> Checked {
         limits: Limits::default(),
         tables: None,
         tracing: Default::default(),
+        on_failure: Default::default(),
         options: waypoint_place::Options,
     });
     let arguments = json!([how, WAIT.as_secs()]).to_string().into();

@@ -114,6 +114,7 @@ impl Crowd {
             limits: Default::default(),
             tables: None,
             tracing: Default::default(),
+            on_failure: Default::default(),
             options: waypoint_place::Options,
         };
         let arguments = json!([self.nodes, HOPS, PAUSE_SECONDS]).to_string();

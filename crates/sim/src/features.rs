@@ -140,6 +140,12 @@ pub struct Features {
     /// Adds launches whose agents undo their work when they are cancelled.
     #[arg(long, conflicts_with = "losses")]
     pub unwinding: bool,
+    // It checks that a held step leaves nothing, and that a retry repeats nothing
+    // (journal/decisions/230-holding-a-failed-agent.md). It is off to keep plain seeds as they are. Use it after a
+    // change to holds, or to how a step fails.
+    /// Adds launches whose agents are held when they fail, and are retried.
+    #[arg(long)]
+    pub holds: bool,
 
     // It checks that no fault changes how such a launch ends (journal/decisions/145-senders-wait.md). It is off
     // because another workload changes what every seed does. Use it after changing credits or mailboxes.
@@ -184,6 +190,7 @@ impl Features {
         scenario.workloads.extend(self.credits.then(|| workloads::short_of_credit(self.losses)));
         scenario.takes_a_backup = self.backups;
         scenario.workloads.extend([workloads::BORROWERS; 3].iter().filter(|_| self.unwinding));
+        scenario.workloads.extend([workloads::STUMBLERS; 3].iter().filter(|_| self.holds));
         scenario.allows_known_issues = self.known_issues;
         if self.timed {
             scenario.keep_default_settings();

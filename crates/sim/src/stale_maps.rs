@@ -57,6 +57,7 @@ async fn launch_explorer(sim: &Sim, sleep_seconds: u32, question: &str) -> Launc
         limits: Limits::default(),
         tables: None,
         tracing: Default::default(),
+        on_failure: Default::default(),
         options: waypoint_place::Options,
     });
     let arguments = format!(r#"["{}", {sleep_seconds}, "{question}"]"#, directory.name(UNAWARE));

@@ -329,6 +329,7 @@ impl Trial {
             limits: Limits::default(),
             tables: None,
             tracing: Default::default(),
+            on_failure: Default::default(),
             options: waypoint_place::Options,
         });
         let stops: Vec<_> = courier.stops[1..].iter().map(|it| format!("depot-{}", it.0)).collect();

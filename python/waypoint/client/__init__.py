@@ -26,6 +26,7 @@ from .errors import (
     NoSuchLaunch,
     NoSuchPlace,
     NoSuchTable,
+    NotHeld,
     PlaceLost,
     PlaceRetired,
     Problem,
@@ -41,10 +42,12 @@ from .errors import (
 from .launches import Launch, Limits
 from .outcome import Failure, LaunchFailed, Outcome
 from .program import Program
+from .retries import Retried, RetryRefused
 from .tables import Operation, Row, Table
 
 __all__ = [
     "Client", "Conflict",
+    "NotHeld", "Retried", "RetryRefused",
     "Error", "Failure", "Forbidden", "Forgotten", "Incomplete", "Internal", "Invalid",
     "Launch", "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
     "NoSuchPlace", "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem",

@@ -3,17 +3,19 @@
 import os
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import asdict
-from typing import Any, Self
+from typing import Any, Self, get_args
+from urllib.parse import urlencode
 
-from . import status, tables
+from . import retries, status, tables
 from .directory import Directory
 from .errors import Invalid, Unavailable
-from .launches import Launcher, LaunchLike, Limits, first_id
+from .launches import Launcher, LaunchLike, Limits, OnFailure, first_id
 from .launchers import Reporter
 from .nodes import Nodes, Request
-from .outcome import Outcome, parse_outcome
+from .outcome import Outcome, Status, parse_outcome
 from .program import ProgramLike, Upload, as_program
 from .results import Reader
+from .retries import Retried, RetryRefused
 from .route import Route, check_place, deadline_after, refresh_map
 from .tables import Row, Sessions, Table
 from .values import batch_path, check_name, dump, launch_path, path
@@ -73,6 +75,7 @@ class Client:
         *,
         name: str | None = None,
         limits: Limits = Limits(),
+        on_failure: OnFailure = "fail",
         on_acknowledged: Callable[[str], object] | None = None,
     ) -> int:
         """Starts an agent for each `(id, place, args)`, and returns how many once all are durable.
@@ -85,15 +88,21 @@ class Client:
         If the call ends before its input does, `results` fails until a later call with the same
         `name` has finished, or until `close`. The name is by default the first launch's id.
 
+        With `on_failure="hold"`, an agent that fails loses its step, and waits for `retry` or `cancel`.
+
         `on_acknowledged` gets each id when it is durable: on other threads, but one at a time.
         What it raises ends the call.
         """
         check_name("a batch's name", batch)
         if name is not None:
             check_name("a launcher's name", name)
+        if on_failure not in get_args(OnFailure):
+            raise Invalid(f"`on_failure` must be 'fail' or 'hold', not {on_failure!r}")
         with Reporter(self._nodes, batch, name, first_id(launches)) as reporter:
             upload = Upload(self._nodes, as_program(program), asdict(limits))
-            launcher = Launcher(self._nodes, reporter, upload, batch, limits, on_acknowledged)
+            launcher = Launcher(
+                self._nodes, reporter, upload, batch, limits, on_failure, on_acknowledged
+            )
             count = launcher.run(launches)
         # The whole input has been sent, so the launcher has finished even if some ids were refused.
         launcher.report_refused()
@@ -106,6 +115,7 @@ class Client:
         *,
         wait: bool = True,
         expect: int | None = None,
+        status: Status | None = None,
         timeout: float | None = None,
     ) -> Iterator[Outcome]:
         """Gives each launch's outcome exactly once, as it ends, whatever fails meanwhile.
@@ -115,13 +125,19 @@ class Client:
         10 s. If any has not finished, it ends by raising `LeaseExpired`. It also raises
         `UnexpectedCount` unless there were exactly `expect` outcomes, `NoSuchBatch`, or
         `TimeoutError` if `timeout` seconds pass first.
+
+        A held launch counts as ended. With `status`, only such outcomes are given, though `expect`
+        counts them all.
         """
+        if status not in (None, *get_args(Status)):
+            raise Invalid(f"`status` must be 'done', 'failed' or 'held', not {status!r}")
         if expect is not None and (type(expect) is not int or expect < 0):
             raise Invalid(f"`expect` must be a number of outcomes, not {expect!r}")
-        return Reader(self._nodes, batch, wait, deadline_after(timeout)).read(expect)
+        outcomes = Reader(self._nodes, batch, wait, deadline_after(timeout)).read(expect)
+        return (each for each in outcomes if each.status == status) if status else outcomes
 
     def outcome(self, batch: str, id: str, *, timeout: float | None = None) -> Outcome:
-        """Waits for one launch to end. Raises `TimeoutError` if `timeout` seconds pass first."""
+        """Waits for one launch to end or be held, or raises `TimeoutError` after `timeout` seconds."""
         route, printed_bytes = Route(self._nodes, deadline=deadline_after(timeout)), 0
         while True:
             progress = route.call(Request("GET", f"{launch_path(batch, id)}?from={printed_bytes}"))
@@ -137,6 +153,38 @@ class Client:
         """
         target = batch_path(batch) if id is None else launch_path(batch, id)
         self._call("POST", f"{target}/cancel?kill=true" if kill else f"{target}/cancel")
+
+    def retry(
+        self,
+        batch: str,
+        id: str | None = None,
+        *,
+        error: str | None = None,
+        limits: Limits = Limits(),
+        dry_run: bool = False,
+    ) -> Retried:
+        """Resumes held agents from their last waits, and returns once that is durable.
+
+        It takes the whole batch, one launch, or the agents that are held for one type of `error`.
+        What `limits` leaves out stays as it is. If some launches cannot go on, it retries the others,
+        and raises `RetryRefused`. A `dry_run` changes nothing, and returns those refusals instead.
+        """
+        fields = {"id": id, "error": error, "limits": asdict(limits), "dry_run": dry_run}
+        result = retries.retry(self._nodes, batch, fields)
+        if result.refused and not dry_run:
+            raise RetryRefused(result)
+        return result
+
+    def batches(self) -> list[dict[str, Any]]:
+        """Each batch's `name`, and how many of its launches are `running`, `held`, `done` or `failed`."""
+        pages = [status.look(self._nodes, "/v1/batches")]
+        while (after := pages[-1]["next"]) is not None:
+            pages.append(status.look(self._nodes, f"/v1/batches?{urlencode({'after': after})}"))
+        return [batch for page in pages for batch in page["batches"]]
+
+    def failures(self, batch: str) -> dict[str, Any]:
+        """A batch's failures, in `groups` by their `type` and `line`, each with its `count`."""
+        return status.look(self._nodes, batch_path(batch, "failures"))
 
     def forget(self, batch: str) -> None:
         """Frees a batch's outcomes, or raises `StillRunning`. Its name cannot be used again.

@@ -149,6 +149,12 @@ class PlaceRetired(Problem):
     code = "place_retired"
 
 
+class NotHeld(Problem):
+    """The launch has no held agent, or none with that error."""
+
+    code = "not_held"
+
+
 class Unavailable(Problem):
     """The client's `timeout` ran out while it was retrying. The request may yet take effect."""
 

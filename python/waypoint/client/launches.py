@@ -14,7 +14,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import asdict, dataclass, field
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from .errors import Conflict, Invalid, PlaceLost, Problem, Silent, is_transient, parse_problem
 from .launchers import Reporter
@@ -56,6 +56,7 @@ class Limits:
     """Messages that it has not received."""
 
 
+OnFailure = Literal["fail", "hold"]
 LaunchLike = tuple[str, str, Sequence[object]] | tuple[str, str]
 
 
@@ -94,13 +95,14 @@ class Launcher:
         upload: Upload,
         batch: str,
         limits: Limits,
+        on_failure: OnFailure,
         on_acknowledged: Callable[[str], object] | None,
     ) -> None:
         self._nodes = nodes
         self._reporter = reporter
         self._upload = upload
         self._path = batch_path(batch, "launches")
-        self._limits = dump(asdict(limits))
+        self._terms = dump({"limits": asdict(limits), "on_failure": on_failure})[1:-1]
         self._on_acknowledged = on_acknowledged
         self._over = threading.Event()
         # It guards all that follows, and the lanes.
@@ -274,8 +276,8 @@ class Launcher:
         node = route.pick()
         program = dump(self._upload.name_at(node))
         launches = b",".join(pending.text for pending in share.values())
-        fields = program, self._limits, dump(self._reporter.tag()), launches
-        body = b'{"program":%s,"limits":%s,"launcher":%s,"launches":[%s]}' % fields
+        fields = program, self._terms, dump(self._reporter.tag()), launches
+        body = b'{"program":%s,%s,"launcher":%s,"launches":[%s]}' % fields
         request = Request("POST", self._path, body)
         problem: Problem = Silent(f"the response of {node.name} was cut short")
         with ExitStack() as stack:

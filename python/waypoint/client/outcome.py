@@ -5,6 +5,8 @@ from typing import Any, Literal
 
 from .errors import Error
 
+Status = Literal["done", "failed", "held"]
+
 # A fan-out tends to fail in one way many times over.
 REPORTS_MAX = 10
 # Runaway recursion has thousands, of which the innermost say the most.
@@ -44,14 +46,14 @@ def _describe_path(path: dict[str, Any]) -> str:
 
 @dataclass(frozen=True)
 class Outcome:
-    """How a launch ended."""
+    """How a launch ended, or why it is held."""
 
     id: str
-    status: Literal["done", "failed"]
+    status: Status
     result: Any
     """What `main` returned, or `None` if it failed."""
     error: Failure | None
-    """The report on `main`, if it failed."""
+    """The report on `main` if it failed, or on the first agent that is held."""
     output: list[str]
     """The lines that its agents printed."""
     failures: list[Failure]

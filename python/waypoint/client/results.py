@@ -44,6 +44,8 @@ class Reader:
         # Hashes of the ids that have been given. They move to the set only if a home is lost.
         self._recently_given = array("q")
         self._given: set[int] = set()
+        # A held launch has no position, so any later line for it is skipped by its id.
+        self._held: set[str] = set()
         self._unfinished: set[str] = set()
         self._lost_homes: set[str] = set()
         self._stand_ins: set[str] = set()
@@ -162,6 +164,10 @@ class Reader:
             self._given.update(self._recently_given)
             del self._recently_given[:]
             outcomes = [each for each in outcomes if hash(each["id"]) not in self._given]
+        if held := page.get("held", []):
+            outcomes = outcomes + held
+        outcomes = [each for each in outcomes if each["id"] not in self._held]
+        self._held.update(each["id"] for each in held)
         self._recently_given.extend(hash(each["id"]) for each in outcomes)
         self._given_count += len(outcomes)
         yield from map(parse_outcome, outcomes)

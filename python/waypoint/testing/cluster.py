@@ -13,11 +13,13 @@ import secrets
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
+from datetime import timedelta
 from pathlib import Path
 from typing import Any, Self
 
 from waypoint.client import Client, Error, Incomplete, Limits, Outcome
 from waypoint.client.directory import checksum
+from waypoint.client.launches import OnFailure
 from waypoint.client.program import ProgramLike
 
 from .binary import find_binary
@@ -28,7 +30,10 @@ from .sweeper import Sweeper
 CAPACITY = 100_000
 BATCH = "runs"
 AGENTS_SHOWN_MAX = 10
+SKIPPED_SECONDS_MAX = 100 * 365 * 86_400
 READY_POLL_SECONDS = 0.02
+# The causes of waits that end by themselves in a moment, if their place is up.
+PASSING_CAUSES = {"running", "in_doubt", "not_started", "home", "reporting", "table"}
 
 
 class Undo:
@@ -60,7 +65,7 @@ class Run:
         return outcome.check()
 
     def outcome(self, timeout: float | None = None) -> Outcome:
-        """Waits for its end, or raises `TimeoutError` after `timeout` seconds, or the cluster's."""
+        """Waits until it ends or is held, for at most `timeout` seconds, or the cluster's."""
         seconds = self._cluster.timeout if timeout is None else timeout
         try:
             return self._cluster.client.outcome(self.batch, self.id, timeout=seconds)
@@ -79,6 +84,10 @@ class Run:
             return self._cluster.client.inspect(self.batch, self.id)
         except Incomplete as incomplete:
             return incomplete.answer
+
+    def retry(self, *, limits: Limits = Limits()) -> None:
+        """Resumes its held agents: see `Client.retry`."""
+        self._cluster.client.retry(self.batch, self.id, limits=limits)
 
     def cancel(self, *, kill: bool = False) -> None:
         self._cluster.client.cancel(self.batch, self.id, kill=kill)
@@ -157,14 +166,56 @@ class Cluster:
         return self.start(program, *args, place=place, limits=limits).result(timeout)
 
     def start(
-        self, program: ProgramLike, *args: object, place: str = "depot-0", limits: Limits = Limits()
+        self,
+        program: ProgramLike,
+        *args: object,
+        place: str = "depot-0",
+        limits: Limits = Limits(),
+        on_failure: OnFailure = "fail",
     ) -> Run:
         """Launches `main(*args)`, and does not wait for it to end."""
         # A forked process counts on from where its parent was.
         fork = "" if os.getpid() == self._pid else f"-{secrets.token_hex(8)}"
         id = f"run-{next(self._ids)}{fork}"
-        self.client.launch(program, BATCH, [(id, place, args)], limits=limits)
+        self.client.launch(program, BATCH, [(id, place, args)], limits=limits, on_failure=on_failure)
         return Run(self, id)
+
+    def skip_time(self, seconds: float | timedelta) -> None:
+        """Waits until no agent is moving, and then puts every clock forward at one stroke.
+
+        The sleeps and timeouts that are due by then end, and `now()` shows the later time. A wait that
+        begins afterwards takes its full time. The nodes are restarted for this.
+        """
+        seconds = seconds.total_seconds() if isinstance(seconds, timedelta) else seconds
+        if not 0 <= seconds <= SKIPPED_SECONDS_MAX:
+            raise Error(f"cannot skip {seconds} seconds")
+        self._wait_until_still()
+        running = [node for node in self.nodes if node.is_running()]
+        for node in self.nodes:
+            node.kill()
+            node.skipped_seconds += seconds
+        for node in running:
+            node.start()
+        if running == self.nodes:
+            self.client.wait_until_ready(timeout=self.timeout)
+
+    def _wait_until_still(self) -> None:
+        """The places answer at different moments, so one look could miss an agent that moves."""
+        deadline = time.monotonic() + self.timeout
+        while any(self._is_any_agent_moving() for _ in range(3)):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"agents are still moving after {self.timeout:g} s")
+            time.sleep(READY_POLL_SECONDS)
+
+    def _is_any_agent_moving(self) -> bool:
+        try:
+            stuck = self.client.stuck(older_than=0)
+        except Incomplete as incomplete:
+            stuck = incomplete.answer
+        return any(
+            wait["cause"] in PASSING_CAUSES and wait["towards"] not in stuck["unreachable"]
+            for wait in (group["wait"] for group in stuck["groups"])
+        )
 
     def make_full(self, place: str) -> Undo:
         """Makes it refuse every arrival, until `make_room` or the end of a `with` block."""

@@ -17,6 +17,8 @@ class Node:
     def __init__(self, sweeper: Sweeper, binary: Path, directory: Path, name: str) -> None:
         self.name = name
         self.log = directory / f"{name}.log"
+        self.skipped_seconds = 0.0
+        """How far its clocks are ahead, from its next start on."""
         self._sweeper = sweeper
         self._command: list[str | Path] = [binary, "serve", directory, name]
         self._process: subprocess.Popen[bytes] | None = None
@@ -24,8 +26,12 @@ class Node:
     def start(self) -> None:
         """Starts it, unless it is running, and does not wait for it to serve."""
         if self._process is None:
+            ahead = f"WAYPOINT_SKIPPED_SECONDS={self.skipped_seconds}"
             with self.log.open("ab") as log:
-                self._process = self._sweeper.spawn(self._command, log)
+                self._process = self._sweeper.spawn(["env", ahead, *self._command], log)
+
+    def is_running(self) -> bool:
+        return self._process is not None
 
     def kill(self) -> None:
         """SIGKILL, and returns when the process is gone."""

@@ -1,7 +1,7 @@
-//! `waypoint batches`: how far each batch has got, or one batch and its first failures.
+//! `waypoint batches`: how far each batch has got, or the failures of one.
 
 use waypoint_client::api::{
-    self, BatchProgress, FailedChild, FailedLaunch, Failures, describe_seconds,
+    self, BatchProgress, FailedChild, FailedLaunch, FailureGroup, Failures, describe_seconds,
 };
 
 use crate::connection::ClusterOption;
@@ -13,7 +13,7 @@ const ROWS_MAX: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Batches {
-    /// List this batch's first failures instead
+    /// Group this batch's failures by their cause instead
     #[arg(long, value_name = "BATCH")]
     failures: Option<String>,
     /// Print JSON
@@ -55,7 +55,7 @@ fn describe(
     let text = match batches.is_empty() {
         true => "No batches found.\n".to_owned(),
         false => table(
-            ["BATCH", "STATE", "LAUNCHED", "RUNNING", "DONE", "FAILED", "TIME"],
+            ["BATCH", "STATE", "LAUNCHED", "RUNNING", "DONE", "FAILED", "HELD", "TIME"],
             2,
             rows,
             rows_max,
@@ -64,29 +64,53 @@ fn describe(
     text + &output::incomplete(&unreachable, "The launches recorded there may not be counted.")
 }
 
-fn row(batch: &BatchProgress, is_whole: bool) -> [String; 7] {
+fn row(batch: &BatchProgress, is_whole: bool) -> [String; 8] {
     let state = match batch.running {
         _ if batch.partly_lost => "partly lost".to_owned(),
         _ if batch.launchers_stopped > 0 && is_whole => "launch unfinished".to_owned(),
         _ if batch.launchers_sending > 0 => "launching".to_owned(),
         1.. if !is_whole => "running".to_owned(),
+        0 if is_whole && batch.held > 0 => "held".to_owned(),
         0 if is_whole => "ended".to_owned(),
         0 => "unknown".to_owned(),
         _ => format!("{}% ended", 100 * (batch.done + batch.failed) / batch.acknowledged.max(1)),
     };
     let [launched, running, done, failed] =
         [batch.acknowledged, batch.running, batch.done, batch.failed].map(|it| it.to_string());
-    [batch.name.clone(), state, launched, running, done, failed, describe_seconds(batch.seconds)]
+    let (held, time) = (unless_zero(batch.held), describe_seconds(batch.seconds));
+    [batch.name.clone(), state, launched, running, done, failed, held, time]
+}
+
+fn unless_zero(count: u64) -> String {
+    if count == 0 { String::new() } else { count.to_string() }
+}
+
+fn describe_groups(groups: &[FailureGroup]) -> String {
+    let row = |group: &FailureGroup| {
+        let line = group.file.as_ref().zip(group.line).map(|(file, line)| format!("{file}:{line}"));
+        let FailedLaunch { id, message, place, .. } = &group.example;
+        [
+            report::summarize(&group.kind, message),
+            line.unwrap_or_default(),
+            format!("{id} at {place}"),
+            unless_zero(group.failed),
+            unless_zero(group.held),
+            unless_zero(group.failed_children),
+        ]
+    };
+    let headings = ["CAUSE", "LINE", "EXAMPLE", "FAILED", "HELD", "CHILDREN"];
+    table(headings, 3, groups.iter().map(row), usize::MAX)
 }
 
 fn describe_failures(
-    Failures { failed, failures, failed_children, children, unreachable, error }: &Failures,
+    Failures { failed, failures, held, groups, failed_children, children, unreachable, error }: &Failures,
     rows_max: usize,
 ) -> String {
     let row = |FailedLaunch { id, kind, message, place }: &FailedLaunch| {
         [id.clone(), place.clone(), report::summarize(kind, message)]
     };
     let mut text = match failed {
+        0 if *held > 0 => String::new(),
         0 if *failed_children > 0 => "No launch has failed.\n".to_owned(),
         0 => "No failures found.\n".to_owned(),
         _ => {
@@ -96,6 +120,15 @@ fn describe_failures(
             )
         }
     };
+    if *held > 0 {
+        let launches = output::launches(*held);
+        text += &format!(
+            "{launches} held. `waypoint retry BATCH --error TYPE` resumes those of one type.\n"
+        );
+    }
+    if !groups.is_empty() {
+        text = format!("{}\n{text}", describe_groups(groups));
+    }
     if *failed_children > 0 {
         let row = |FailedChild { id, agent, kind, message, place, running, .. }: &FailedChild| {
             let launch = if *running { "running" } else { "ended" }.to_owned();

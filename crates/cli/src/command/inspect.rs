@@ -135,6 +135,7 @@ fn headline(launch: &Inspection) -> String {
             format!("is running, with {agents}; {failed} more failed")
         }
         LaunchStatus::Running => format!("is running, with {agents}"),
+        LaunchStatus::Held => "is held, until `waypoint retry` or `waypoint cancel`".to_owned(),
         LaunchStatus::Done => format!("is done: {}", result.unwrap_or_default()),
         LaunchStatus::Failed => "has failed".to_owned(),
         LaunchStatus::Unknown => match home {

@@ -24,10 +24,21 @@ pub struct Launch {
     /// Name this launcher, so that a later one of the same name repeats it [default: its first id]
     #[arg(long = "as", value_name = "NAME")]
     name: Option<String>,
+    /// What becomes of an agent that fails
+    #[arg(long, value_name = "ACTION", default_value = "fail")]
+    on_failure: OnFailure,
     #[command(flatten)]
     imports: program::ImportPaths,
     #[command(flatten)]
     budget: BudgetOptions,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum OnFailure {
+    /// Its failure is final
+    Fail,
+    /// Its step is dropped, and it waits for `retry` or `cancel`
+    Hold,
 }
 
 #[derive(serde::Serialize)]
@@ -79,9 +90,14 @@ impl Launch {
         }
         let program = client.put_program(&built.modules).await?;
         let lines = input.clone();
-        let durable = launcher.launch(&program, self.budget.limits(), move |item, problem| {
-            output::note(&format!("line {}: conflict: {problem}", lines.line_of(item)));
-        });
+        let on_failure = match self.on_failure {
+            OnFailure::Fail => api::OnFailure::Fail,
+            OnFailure::Hold => api::OnFailure::Hold,
+        };
+        let durable =
+            launcher.launch(&program, self.budget.limits(), on_failure, move |item, problem| {
+                output::note(&format!("line {}: conflict: {problem}", lines.line_of(item)));
+            });
         let durable = durable.inspect_err(|it| {
             *has_refusals = matches!(it.code(), Some(api::Code::PlaceLost | api::Code::Conflict))
         });

@@ -15,6 +15,7 @@ mod night;
 mod node;
 mod place;
 mod results;
+mod retry;
 mod run;
 mod serve;
 mod status;
@@ -41,6 +42,8 @@ pub enum Command {
     Inspect(inspect::Inspect),
     /// Show the longest waits, grouped by cause, and what to do about them
     Stuck(stuck::Stuck),
+    /// Resume held agents from their last waits
+    Retry(retry::Retry),
     /// Cancel a batch, or one launch of it, by raising `Cancelled` in its agents
     Cancel(cancel::Cancel),
     /// Give up a batch's unfinished launchers, so that `results --wait` can succeed without them
@@ -88,6 +91,7 @@ impl Command {
             Command::Batches(batches) => batches.run(named),
             Command::Inspect(inspect) => inspect.run(named),
             Command::Stuck(stuck) => stuck.run(named),
+            Command::Retry(retry) => retry.run(named),
             Command::Cancel(cancel) => cancel.run(named),
             Command::Close(close) => close.run(named),
             Command::Forget(forget) => forget.run(named),

@@ -17,6 +17,7 @@ mod doubt;
 mod examples;
 mod founding;
 mod harness;
+mod holds;
 mod inspect;
 mod inspect_edges;
 mod launchers;

@@ -11,6 +11,7 @@ mod departure;
 mod exact_sum;
 mod held;
 mod help;
+mod hold;
 pub(crate) mod legacy;
 mod lending;
 mod memory;
@@ -169,6 +170,10 @@ impl Machine {
             Answer::Ended => self.leave_boundary()?,
             Answer::Unwound(message) => {
                 self.leave_boundary()?;
+                return Err(raise(Problem::Cancelled.class(), message));
+            }
+            // A held agent may stand between two instructions.
+            Answer::Error(Problem::Cancelled, message) => {
                 return Err(raise(Problem::Cancelled.class(), message));
             }
             _ if !was_waiting => {

@@ -16,8 +16,8 @@ use crate::launchers::LauncherTag;
 
 pub(crate) const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
 
-/// The settings that were fixed when a launch was made. All its agents share them, and they never
-/// change.
+/// The settings that were fixed when a launch was made. All its agents share them, and only a retry
+/// changes them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     pub launch: LaunchKey,
@@ -28,6 +28,7 @@ pub struct Terms {
     /// The only tables that the launch may use, if its owner is restricted to some.
     pub tables: Option<Vec<Name>>,
     pub tracing: Tracing,
+    pub on_failure: super::hold::OnFailure,
     pub options: Options,
 }
 

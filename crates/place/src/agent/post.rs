@@ -106,6 +106,8 @@ pub enum Awaited {
     Credit {
         has_spawned: bool,
     },
+    /// See `hold.rs`.
+    Retry(std::sync::Arc<super::hold::Hold>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -185,6 +187,7 @@ impl Post {
             Post::Output(text) => text.len(),
             Post::Note(note) => note.size_bytes(),
             Post::Ended { end, .. } => end.size_bytes() + self.bulk_bytes(),
+            Post::Await { awaited: Awaited::Retry(hold), .. } => hold.report.size_bytes(),
             Post::Send { message: parcel, .. }
             | Post::Reply { reply: parcel, .. }
             | Post::Await { awaited: Awaited::Reply { call: parcel, .. }, .. } => parcel.len(),

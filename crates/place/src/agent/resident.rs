@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use waypoint_machine::Answer;
+use waypoint_machine::{Answer, Encoding, SavedState};
 
 use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::Spent;
@@ -36,6 +36,8 @@ pub struct Resident {
     pub steady_lead_micros: i64,
     pub form: Form,
     pub wait: Wait,
+    /// While it is held: how the step that failed began. See `hold.rs`.
+    pub held: Option<Box<Wakeup>>,
     /// When the wait began, by the steady clock. It is set when the resident is stored, so that a hop's
     /// record need not carry it. This field and `refusals` are for display only.
     pub since: Option<Timestamp>,
@@ -134,6 +136,8 @@ pub enum Wakeup {
     Stranded,
     /// After `go(here())`, which succeeds without being a hop.
     Stayed,
+    /// Ends a hold. No step begins with this.
+    Retry(Box<super::hold::Release>),
 }
 
 /// An agent on its way to a place.
@@ -223,6 +227,7 @@ impl Resident {
             steady_lead_micros: 0,
             form: Form::Arguments(arguments),
             wait: Wait::Over(Wakeup::Start),
+            held: None,
             since: None,
             refusals: None,
             options: Options,
@@ -266,8 +271,19 @@ impl Resident {
         let inboxes = self.boundaries.iter().flat_map(|boundary| &boundary.inbox);
         let unread = inboxes.map(Bytes::len).sum::<usize>()
             + self.answer_bytes()
+            + self.held.as_ref().map_or(0, |it| it.size_bytes())
             + self.spent.as_ref().map_or(0, |it| it.size_bytes());
         sizes::RESIDENT + self.form.bytes().len() + traveller + unread
+    }
+
+    /// The state as the place stores it, which takes no machine to save.
+    pub fn stored_state(&self) -> Option<SavedState> {
+        let (encoding, bytes) = match &self.form {
+            Form::Arguments(json) => (Encoding::Arguments, json.clone()),
+            Form::Task(task) => (Encoding::Task, task.clone()),
+            Form::Image(image) => (Encoding::Machine, image.clone()),
+        };
+        (!bytes.is_empty()).then_some(SavedState { program: self.terms.program, encoding, bytes })
     }
 
     /// The size of the answer with which its next step begins.
@@ -277,6 +293,7 @@ impl Resident {
 
     /// Notes that the resident has begun a new wait, which may end its series of refusals.
     pub fn begin_wait(&mut self, clock: Timestamp) {
+        self.end_hold();
         self.since = Some(clock);
         let Some(refusals) = &mut self.refusals else { return };
         match self.wait {
@@ -390,6 +407,7 @@ impl Traveller {
             steady_lead_micros,
             form,
             wait: Wait::Over(Wakeup::Answer(Answer::Arrived)),
+            held: None,
             since: None,
             refusals: None,
             options: Options,

@@ -3,6 +3,7 @@
 
 mod audit;
 mod backup;
+pub mod hold;
 mod loss_recovery;
 mod occupancy;
 mod reply;
@@ -154,6 +155,7 @@ pub enum Command {
     Kill(Kill),
     Launchers(Box<LauncherCommand>),
     Audit(AuditCommand),
+    Hold(Box<hold::HoldCommand>),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the

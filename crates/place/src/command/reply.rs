@@ -52,6 +52,7 @@ pub enum Reply {
     Unheard(Vec<PlaceId>),
     Backup(super::BackupReply),
     Decided(Vec<super::Decided>),
+    Hold(Box<super::hold::HoldReply>),
 }
 
 impl Reply {
@@ -108,6 +109,10 @@ pub struct Results {
     pub unshown: u64,
     /// How many of those again have their outcomes only elsewhere, because this stand-in has no room for them.
     pub awaited: u64,
+    /// How many of the running launches are held.
+    pub held: u64,
+    /// How many holds have ever ended.
+    pub released: u64,
     /// The home was lost while the batch existed, so some launches may have left no trace.
     pub may_be_incomplete: bool,
     /// The era rises each time the home is lost. The stand-in then lists the outcomes in a new order.

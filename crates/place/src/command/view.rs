@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use waypoint_machine::{FrameReport, MemoryReport, ProgramHash, SavedState};
+use waypoint_machine::{FrameReport, MemoryReport, ProgramHash, SavedState, Site};
 
 use crate::agent::report::{Outcome, Report};
 use crate::agent::resident::Boundary;
@@ -77,6 +77,7 @@ pub enum View {
         /// Agents and servers, as far as the home has heard.
         live: u64,
         is_cancelled: bool,
+        is_held: bool,
         waiting: Vec<Seen>,
         ended: Vec<AgentId>,
         /// The report on `main`, if it has failed.
@@ -98,6 +99,8 @@ pub enum View {
         failed_children: u64,
         children_of_running: Vec<Arc<Failed>>,
         children_of_ended: Vec<Arc<Failed>>,
+        held: u64,
+        groups: crate::home::failure_groups::FailureGroups,
         /// The home was lost while the batch existed, so some launches may have left no trace.
         may_be_incomplete: bool,
     },
@@ -173,6 +176,8 @@ pub struct Waited {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
+    /// It has failed, and waits to be retried or cancelled.
+    Held,
     /// The verdict on its hop.
     InDoubt,
     /// Its launch's home, to take what it has sent or to answer.
@@ -235,6 +240,8 @@ impl Undelivered {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
     pub running: u64,
+    /// How many of those are held.
+    pub held: u64,
     pub done: u64,
     pub failed: u64,
     pub failed_children: u64,
@@ -253,6 +260,7 @@ pub struct Failed {
     pub agent: AgentId,
     pub kind: String,
     pub message: String,
+    pub site: Option<Site>,
     pub place: PlaceId,
     pub at: Timestamp,
 }
@@ -261,9 +269,14 @@ impl Failed {
     const TEXT_BYTES_MAX: usize = 200;
 
     pub(crate) fn new(id: Name, report: &Report, at: Timestamp) -> Failed {
-        let cut = |text: &str| text[..text.floor_char_boundary(Failed::TEXT_BYTES_MAX)].to_owned();
-        let (kind, message) = (cut(&report.failure.kind), cut(&report.failure.message));
-        Failed { id, agent: report.agent, kind, message, place: report.place, at }
+        let Report { agent, ref failure, place, .. } = *report;
+        let [kind, message] =
+            [&failure.kind, &failure.message].map(|it| Failed::cut(it).to_owned());
+        Failed { id, agent, kind, message, site: failure.site(), place, at }
+    }
+
+    pub(crate) fn cut(text: &str) -> &str {
+        &text[..text.floor_char_boundary(Failed::TEXT_BYTES_MAX)]
     }
 }
 

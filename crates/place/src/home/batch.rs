@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, SavedState};
 
 use super::coverage::Coverage;
+use super::failure_groups::FailureGroups;
+use super::held_index::HeldIndex;
 use super::launch::Launch;
 use super::outcomes::Outcomes;
 use crate::agent::leftovers::{Leftovers, Origin};
@@ -57,6 +59,8 @@ pub struct Batch {
     pub(crate) children_of_running: BTreeMap<Name, Vec<Arc<Failed>>>,
     /// The first few failed children of the launches that have ended.
     pub(crate) children_of_ended: Vec<Arc<Failed>>,
+    pub(crate) failure_groups: FailureGroups,
+    pub held: HeldIndex,
 }
 
 impl Batch {
@@ -117,10 +121,12 @@ impl Batch {
     fn show(&mut self, outcome: &Outcome, clock: Timestamp) {
         (self.shown, self.last_ended) = (self.shown + 1, Some(clock));
         self.failed += u64::from(outcome.result.is_err());
-        if let Err(report) = &outcome.result
-            && self.first_failures.len() < FAILURES_LISTED_MAX
-        {
-            self.first_failures.push(Arc::new(Failed::new(outcome.id.clone(), report, clock)));
+        if let Err(report) = &outcome.result {
+            let failed = Failed::new(outcome.id.clone(), report, clock);
+            self.failure_groups.of(&failed).failed += 1;
+            if self.first_failures.len() < FAILURES_LISTED_MAX {
+                self.first_failures.push(Arc::new(failed));
+            }
         }
         if let Some(children) = self.children_of_running.remove(&outcome.id) {
             self.children_of_ended.extend(children);
@@ -131,9 +137,11 @@ impl Batch {
     pub fn note_failed_children(&mut self, id: &Name, children: &[Failed]) {
         for child in children {
             self.failed_children += 1;
+            let child = Failed { id: id.clone(), ..child.clone() };
+            self.failure_groups.of(&child).failed_children += 1;
             let listed = self.children_of_running.entry(id.clone()).or_default();
             if listed.len() < CHILDREN_LISTED_PER_LAUNCH_MAX {
-                listed.push(Arc::new(Failed { id: id.clone(), ..child.clone() }));
+                listed.push(Arc::new(child));
             }
         }
     }
@@ -219,6 +227,7 @@ impl Batch {
             running: self.running.len() as u64 + self.count_waiting(),
             done: self.shown.saturating_sub(self.failed),
             failed: self.failed,
+            held: self.held.launches,
             failed_children: self.failed_children,
             began: self.began,
             last_ended: self.last_ended,
@@ -226,8 +235,10 @@ impl Batch {
         }
     }
 
-    pub fn failures(&self, may_be_incomplete: bool) -> View {
+    pub fn failures(&self, may_be_incomplete: bool, groups: FailureGroups) -> View {
         View::Failures {
+            groups,
+            held: self.held.launches,
             may_be_incomplete,
             count: self.failed,
             first: self.first_failures.clone(),

@@ -1,7 +1,7 @@
 //! A launch record's part in a cancellation: ending the waits that it holds, and closing the servers.
 
 use super::launch::{Effects, Launch};
-use super::mailbox::Member;
+use super::mailbox::{Member, Wants};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::Wakeup;
 use crate::ids::AgentId;
@@ -38,8 +38,8 @@ impl Launch {
             return;
         }
         self.cancellation = Some(cancellation);
-        // A wait for credit is not the program's, so its agent may go on without raising `Cancelled`.
-        let has_askers = self.credit_waiters() > 0;
+        // A hold or a wait for credit is not the program's, so its agent may go on without raising `Cancelled`.
+        let has_askers = self.credit_waiters() > 0 || self.is_held();
         let is_everyone = self.interrupt_waiters(effects) == self.live() && !has_askers;
         // Once no agent is left to call it, a server will come to wait here and needs no announcement.
         // The exception is a server that is still working for a caller that has failed.
@@ -64,7 +64,11 @@ impl Launch {
     /// Returns how many waits it has ended.
     fn interrupt_waiters(&mut self, effects: &mut Effects) -> u64 {
         let interrupted = Vec::from_iter(self.members.iter().filter_map(|(agent, member)| {
-            let machine = self.machines.get(&member.waiter.as_ref()?.machine);
+            let waiter = member.waiter.as_ref()?;
+            if let Wants::Retry(_) = waiter.wants {
+                return Some((*agent, self.cancellation?));
+            }
+            let machine = self.machines.get(&waiter.machine);
             let is_call = machine.is_some_and(|it| it.calling.is_some());
             Some((*agent, self.interruption_of(*agent, is_call)?))
         }));

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Encoding, ProgramHash};
 
 use super::credits::Credits;
+use super::holds::{HoldNews, Holds};
 use super::loss_check::LossCheck;
 use super::mailbox::Member;
 use crate::agent::cancellation::Cancellation;
@@ -90,6 +91,8 @@ pub struct Launch {
     pub(crate) owed: BTreeMap<PlaceId, VecDeque<(AgentId, AgentId)>>,
     /// `None` until a message has had to wait, or a machine has asked for credit.
     pub(crate) credits: Option<Box<Credits>>,
+    /// `None` until an agent has been held.
+    pub(crate) holds: Option<Box<Holds>>,
     pub(crate) options: Options,
 }
 
@@ -133,6 +136,7 @@ pub struct Effects {
     /// know of. Its cancellation must therefore outlast it.
     pub leaves_orphans: bool,
     pub share_news: Vec<(PlaceId, ShareNews)>,
+    pub holds: Vec<HoldNews>,
 }
 
 impl Effects {
@@ -146,6 +150,7 @@ impl Effects {
             failed_children: Vec::new(),
             leaves_orphans: false,
             share_news: Vec::new(),
+            holds: Vec::new(),
         }
     }
 }
@@ -191,6 +196,7 @@ impl Launch {
             mail_bytes: 0,
             owed: BTreeMap::new(),
             credits: None,
+            holds: None,
             options: Options,
         }
     }
@@ -212,6 +218,7 @@ impl Launch {
         };
         let of_agents = self.members.len() * sizes::MEMBER_ENTRY
             + self.live().saturating_sub(1) as usize * CHILD_BYTES
+            + self.holds.as_ref().map_or(0, |holds| holds.size_bytes())
             + (self.kept_bytes + self.saved_bytes) as usize;
         // Copies of the state share nearly everything, but not the output.
         let texts = self.arguments.len() + 2 * self.output.size_bytes();

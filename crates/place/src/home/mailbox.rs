@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Problem};
 
 use super::credits::Asker;
+use super::failure_groups::CauseId;
 use super::launch::{Effects, Launch};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::Mail;
@@ -74,12 +75,13 @@ pub enum Wants {
     /// The end of another agent, or a server's reply. That other member records who is waiting for it.
     Other,
     Credit,
+    Retry(CauseId),
 }
 
 impl Waiter {
     /// Whether only another agent can end the wait.
     fn is_untimed(&self) -> bool {
-        !matches!(self.wants, Wants::Message { due: Some(_) } | Wants::Credit)
+        !matches!(self.wants, Wants::Message { due: Some(_) } | Wants::Credit | Wants::Retry(_))
     }
 }
 
@@ -191,6 +193,7 @@ impl Launch {
             Wants::Message { due } => (Cause::Message, due),
             Wants::Call => (Cause::Call, None),
             Wants::Credit => (Cause::Credit, None),
+            Wants::Retry(_) => (Cause::Held, None),
             Wants::Other if is_calling() => (Cause::Reply, None),
             Wants::Other => (Cause::Join, None),
         };
@@ -205,6 +208,7 @@ impl Launch {
         let Some(member) = self.members.get_mut(&agent) else { return };
         let Some(waiter) = member.waiter.take() else { return };
         self.untimed_waiters -= u64::from(waiter.is_untimed());
+        self.end_hold(agent, waiter.wants, effects);
         if let Wants::Message { due: Some(due) } = waiter.wants {
             effects.alarms.push((agent, due, false));
         }
@@ -229,8 +233,12 @@ impl Launch {
         awaited: Awaited,
         effects: &mut Effects,
     ) {
-        self.note_progress(agent);
-        let interruption = self.interruption_of(agent, matches!(awaited, Awaited::Reply { .. }));
+        let interruption = if let Awaited::Retry(_) = awaited {
+            self.cancellation
+        } else {
+            self.note_progress(agent);
+            self.interruption_of(agent, matches!(awaited, Awaited::Reply { .. }))
+        };
         let Some(member) = self.members.get_mut(&agent) else { return };
         if let (&Awaited::End { agent: other }, None) = (&awaited, interruption) {
             member.joins = Some(other);
@@ -244,6 +252,7 @@ impl Launch {
             Awaited::Call => Wants::Call,
             Awaited::End { .. } | Awaited::Reply { .. } => Wants::Other,
             Awaited::Credit { .. } => Wants::Credit,
+            Awaited::Retry(ref hold) => Wants::Retry(CauseId::of(&hold.report.failure)),
         };
         member.has_called |= matches!(awaited, Awaited::Reply { .. });
         let waiter = Waiter { machine, address, wants, since: effects.clock };
@@ -259,6 +268,7 @@ impl Launch {
             Awaited::Message { .. } | Awaited::Call => self.hand_over(agent, effects),
             Awaited::End { agent: other } => self.join(agent, other, effects),
             Awaited::Reply { server, call } => self.call(agent, machine, server, call, effects),
+            Awaited::Retry(hold) => self.begin_hold(agent, hold, effects),
             Awaited::Credit { has_spawned } => {
                 self.credits
                     .get_or_insert_default()
@@ -482,6 +492,7 @@ impl Launch {
         for message in inbox.into_iter().chain(member.messages) {
             self.keep(LeftoverKind::Message, agent, message, bytes_max);
         }
+        member.waiter.iter().for_each(|waiter| self.end_hold(agent, waiter.wants, effects));
         self.untimed_waiters -= u64::from(member.waiter.is_some_and(|it| it.is_untimed()));
         // If the first agent has failed, those who wait for it are stopped rather than told.
         if agent != AgentId::FIRST || !matches!(end, End::Failed(_)) {

@@ -6,6 +6,9 @@ mod cancel;
 pub mod claims;
 mod coverage;
 pub mod credits;
+pub mod failure_groups;
+mod held_index;
+mod holds;
 pub mod inbound;
 pub mod launch;
 pub mod loss_check;
@@ -316,7 +319,7 @@ impl Home {
         self.batches
             .get(batch)
             .unwrap_or(&Batch::default())
-            .failures(self.may_lack_launches_of(batch))
+            .failures(self.may_lack_launches_of(batch), self.failure_groups(batch))
     }
 
     /// The launch's outcome, if readers may see it.
@@ -393,6 +396,8 @@ impl Home {
             running: batch.tally().running,
             unshown: batch.count_waiting(),
             awaited: batch.awaited.len() as u64,
+            held: batch.held.launches,
+            released: batch.held.released,
             may_be_incomplete,
             era,
         }

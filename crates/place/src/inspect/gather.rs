@@ -81,8 +81,8 @@ impl<'a> Inspector<'a> {
         });
         let next = take_a_part(stops, |bookmark, launch, Seen { agent, place, wait, .. }| {
             // Such a resident is counted at its mailbox, or by its letter until that has arrived.
-            let is_counted_elsewhere =
-                wait.cause == Cause::Home && matches!(bookmark, Bookmark::Resident(_));
+            let is_counted_elsewhere = matches!(wait.cause, Cause::Home | Cause::Held)
+                && matches!(bookmark, Bookmark::Resident(_));
             let is_of_note = wait.cause != Cause::Call && wait.length >= Some(older_than);
             if !is_of_note || is_counted_elsewhere || !launch.batch.starts_with(prefix) {
                 return;
@@ -219,6 +219,7 @@ impl<'a> Inspector<'a> {
         Ok(View::Running {
             live: launch.live(),
             is_cancelled: launch.is_cancelled(),
+            is_held: launch.is_held(),
             waiting,
             ended,
             main_failure: launch.main_failure().map(|report| Box::new(report.short())),

@@ -87,6 +87,7 @@ impl<'a> Inspector<'a> {
                 let wait = Waited { left: Some(until.since(self.now)), ..waited(Cause::Timer) };
                 (wait, is_in_a_loop)
             }
+            Wait::Home { .. } if resident.held.is_some() => (waited(Cause::Held), false),
             Wait::Home { home, .. } => (waited(Cause::Home).towards(home), false),
             Wait::Table { place } => (waited(Cause::Table).towards(place), false),
         };

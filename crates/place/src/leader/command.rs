@@ -205,6 +205,7 @@ impl Leader {
                 let (at, letter) = (state.id, Box::new(Letter::Copies(vec![launch])));
                 Change::Read { at, from: at, letter }
             }
+            Command::Hold(command) => return self.perform_hold(at, *command),
             Command::CreateTable(name) => Change::CreateTable(name),
             Command::Launchers(it) => return self.pulses.perform(&mut self.draft, context, *it),
             Command::KnowsBatch(batch) => {

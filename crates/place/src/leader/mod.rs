@@ -18,6 +18,7 @@ mod data_loss;
 mod draft;
 mod fair;
 mod gridlock;
+mod hold;
 mod inspect;
 mod launch;
 mod launchers;

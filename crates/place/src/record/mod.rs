@@ -190,6 +190,7 @@ pub enum Change {
         to: PlaceId,
         next: Sequence,
     },
+    Retry(Box<crate::command::hold::RetryChange>),
 }
 
 /// How a leader finds the steady clock if no replica knows it. See `leader/clock.rs`.
@@ -298,7 +299,7 @@ impl ResidentDelta {
 
     pub fn apply(self, earlier: &Resident) -> Resident {
         let (old, mut resident) = (earlier.form.bytes(), self.resident);
-        // A resident's terms never change, and the earlier ones name code that the replica is known to
+        // A step never changes a resident's terms, and the earlier ones name code that the replica is known to
         // have.
         resident.terms = earlier.terms.clone();
         let apply_delta =

@@ -298,6 +298,7 @@ impl State {
         let owes_joins = launch.owed_places().next().is_some();
         let new_bytes = if has_ended { 0 } else { launch.size_bytes() };
         batch.note_failed_children(&key.id, &effects.failed_children);
+        batch.held.note(&key.id, &effects.holds);
         let ended = has_ended.then(|| batch.running.remove(&key.id)).flatten();
         let at = home;
         if let Some(home) = self.homes.get_mut(&at) {

@@ -10,6 +10,7 @@ mod capacity;
 mod claims;
 mod fence;
 mod flush;
+mod hold;
 mod judgement;
 mod launchers;
 mod launches;
@@ -383,6 +384,7 @@ impl State {
                 self.launch_holds.insert((batch, holder), until);
                 self.launch_holds.retain(|_, until| *until > now);
             }
+            Change::Retry(change) => self.retry(*change, events),
             Change::Forget(batch) => self.forget(batch, events),
             Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),

@@ -47,7 +47,7 @@ impl AgentStep {
         let (kind, message) = Cancellation::PlaceLost.describe();
         let bare = Report::bare(kind, message, self.place).failure;
         let mut report = Report::new(bare, self.place, &boundary);
-        report.failure.saved = self.stored_state().map(Box::new);
+        report.failure.saved = self.resident.stored_state().map(Box::new);
         let describe = || {
             let mut machine = self.machine_before()?;
             let saved = self.save_innermost(&mut machine).map(Box::new);
@@ -66,6 +66,9 @@ impl AgentStep {
     /// Fails an agent whose step was discarded. The traceback shows where the step stopped, and the
     /// frames show the state before the step.
     pub(super) fn dropped(&self, failure: Failure) -> Effects {
+        if self.holds_failures() {
+            return self.held(failure, false);
+        }
         self.fail(true, |machine, _| {
             Some(match machine {
                 Some(machine) => Failure { frames: machine.frame_reports(), ..failure.clone() },
@@ -78,7 +81,7 @@ impl AgentStep {
     /// task.
     fn without_machine(&self, mut failure: Failure) -> Failure {
         let at_failure = std::mem::take(&mut failure.frames);
-        if let Some(saved) = self.stored_state().filter(|it| it.encoding == Encoding::Task)
+        if let Some(saved) = self.resident.stored_state().filter(|it| it.encoding == Encoding::Task)
             && !self.is_undecodable
         {
             let frame = catch_unwind(AssertUnwindSafe(|| saved.task_frame(self.program.clone())));
@@ -96,27 +99,14 @@ impl AgentStep {
         failure
     }
 
-    /// The state as the place stores it, which takes no machine to save.
-    pub(super) fn stored_state(&self) -> Option<SavedState> {
-        let (encoding, bytes) = match &self.resident.form {
-            Form::Arguments(json) => (Encoding::Arguments, json.clone()),
-            Form::Task(task) => (Encoding::Task, task.clone()),
-            Form::Image(image) => (Encoding::Machine, image.clone()),
-        };
-        let program = self.resident.terms.program;
-        (!bytes.is_empty()).then_some(SavedState { program, encoding, bytes })
-    }
-
     /// The whole state of the machine's innermost boundary. Usually the stored image is just that.
     pub(super) fn save_innermost(&self, machine: &mut Machine) -> Option<SavedState> {
-        let has_lost_a_boundary = matches!(
-            self.resident.wait,
-            Wait::Over(Wakeup::Parted(_) | Wakeup::Answer(Answer::Ended | Answer::Unwound(_)))
-        );
+        let has_lost_a_boundary =
+            matches!(&self.resident.wait, Wait::Over(wakeup) if wakeup.drops_a_boundary());
         if has_lost_a_boundary || self.resident.boundaries.len() > 1 {
-            return machine.save_frames().or_else(|| self.stored_state());
+            return machine.save_frames().or_else(|| self.resident.stored_state());
         }
-        Some(SavedState { encoding: Encoding::Image, ..self.stored_state()? })
+        Some(SavedState { encoding: Encoding::Image, ..self.resident.stored_state()? })
     }
 
     /// Fails the innermost agent and then, unless `exempts_callers` is set, each of its callers in
@@ -155,7 +145,7 @@ impl AgentStep {
             {
                 let saved = match &mut machine {
                     Some(machine) => self.save_innermost(machine),
-                    None => self.stored_state(),
+                    None => self.resident.stored_state(),
                 };
                 failure.saved = saved.map(Box::new);
             }

@@ -7,6 +7,7 @@ mod backstop;
 mod cancel;
 mod clock;
 mod failure;
+mod hold;
 mod notes;
 mod run;
 mod size;
@@ -148,6 +149,11 @@ enum Dropped {
     /// `Cancelled` ended the agent with no other effect. It is killed instead, because that needs no room.
     NothingToUndo(Cancellation),
     Failed(Box<waypoint_machine::Failure>),
+    /// An exception has ended an agent that is to be held.
+    Held {
+        failure: Box<waypoint_machine::Failure>,
+        has_crossed_a_wait: bool,
+    },
 }
 
 impl AgentStep {
@@ -192,6 +198,9 @@ impl AgentStep {
             Ok(done) => Some(done),
             Err(Dropped::Unfinished) => None,
             Err(Dropped::NothingToUndo(reason)) => Some((self.cancelled(reason), unread)),
+            Err(Dropped::Held { failure, has_crossed_a_wait }) => {
+                Some((self.held(*failure, has_crossed_a_wait), unread))
+            }
             Err(Dropped::TooLargeForHost) => Some((self.too_large_for_host(), unread)),
             // A discarded step writes nothing and counts as having failed when it began, so its reads
             // need no check.

@@ -224,6 +224,9 @@ impl Run<'_> {
         if !failure.is_exception {
             return Err(Dropped::Failed(Box::new(failure)));
         }
+        if self.step.holds_failures() {
+            return Err(self.hold(failure));
+        }
         let mut failure = self.as_cancelled(failure)?;
         if self.is_inline && self.saved_bytes > INLINE_SAVED_BYTES_MAX {
             return Err(Dropped::Unfinished);
@@ -241,7 +244,7 @@ impl Run<'_> {
     fn save_failed_agent(&mut self, failure: &Failure) -> Option<SavedState> {
         let is_new = !matches!(self.step.resident.form, Form::Image(_));
         if is_new && failure.frames.is_empty() && !self.machine.has_caller() {
-            return self.step.stored_state();
+            return self.step.resident.stored_state();
         }
         match self.machine.save_frames() {
             Some(saved) if saved.bytes.len() as u64 <= EFFECT_BYTES_MAX => return Some(saved),
@@ -253,7 +256,10 @@ impl Run<'_> {
             return None;
         }
         let before = self.step.machine_before();
-        before.map_or_else(|| self.step.stored_state(), |mut it| self.step.save_innermost(&mut it))
+        before.map_or_else(
+            || self.step.resident.stored_state(),
+            |mut it| self.step.save_innermost(&mut it),
+        )
     }
 
     pub(super) fn end(&mut self, end: End) -> Result<Next, Dropped> {
@@ -462,6 +468,7 @@ impl Run<'_> {
             steady_lead_micros: self.step.resident.steady_lead_micros,
             form: Form::Task(task),
             wait: Wait::Over(wakeup),
+            held: None,
             since: None,
             refusals: None,
             options: Options,

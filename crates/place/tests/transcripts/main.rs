@@ -15,6 +15,7 @@ mod elision;
 mod flow;
 mod flushing;
 mod handoff;
+mod holds;
 mod inspection;
 mod launchers;
 mod launches;

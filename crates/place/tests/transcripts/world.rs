@@ -248,6 +248,7 @@ impl World {
             limits,
             tables: None,
             tracing: Default::default(),
+            on_failure: Default::default(),
             options: waypoint_place::Options,
         });
         NewLaunch::new(terms, arguments.into())

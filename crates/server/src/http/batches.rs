@@ -120,17 +120,21 @@ async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
     while let Some(homes) = call.homes_not_asked(&mut asked) {
         replies.extend(call.ask_each(homes.collect(), count_command(batch)).await?);
     }
-    let (mut running, mut has_begun) = (0, false);
+    let (mut running, mut held, mut has_begun) = (0, 0, false);
     for reply in replies {
         match reply {
-            Ok(Reply::Results(results)) => running += results.running - results.unshown,
+            Ok(Reply::Results(results)) => {
+                running += results.running - results.unshown;
+                held += results.held;
+            }
             Ok(_) => return Err(unexpected()),
             // An earlier attempt to forget the batch already reached this home.
             Err(problem) if problem.code == Code::Forgotten => has_begun = true,
             Err(problem) => return Err(problem),
         }
     }
-    let message = format!("the batch `{batch}` is still running ({running} of its launches)");
+    let held = if held > 0 { format!(", counting {held} held") } else { String::new() };
+    let message = format!("the batch `{batch}` is still running ({running} of its launches{held})");
     match running {
         0 => Ok(()),
         _ if has_begun => Err(half_forgotten()),

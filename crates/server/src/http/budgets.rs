@@ -50,11 +50,15 @@ pub fn of_build(given: api::Limits, owner: Option<&Owner>) -> Budget {
 }
 
 pub fn ceilings(given: api::Limits) -> Limits {
+    with_defaults(given, DEFAULT_CEILINGS)
+}
+
+pub fn with_defaults(given: api::Limits, defaults: Limits) -> Limits {
     Limits {
-        fuel: given.fuel.unwrap_or(DEFAULT_CEILINGS.fuel),
-        memory_bytes: given.memory_bytes.unwrap_or(DEFAULT_CEILINGS.memory_bytes),
-        children: given.children.unwrap_or(DEFAULT_CEILINGS.children),
-        mailbox: given.mailbox.unwrap_or(DEFAULT_CEILINGS.mailbox),
+        fuel: given.fuel.unwrap_or(defaults.fuel),
+        memory_bytes: given.memory_bytes.unwrap_or(defaults.memory_bytes),
+        children: given.children.unwrap_or(defaults.children),
+        mailbox: given.mailbox.unwrap_or(defaults.mailbox),
     }
 }
 

@@ -40,6 +40,7 @@ const OWNERS_ROUTES: &[&str] = &[
     "/v1/batches/{batch}/failures",
     "/v1/batches/{batch}/launches/{id}/agents",
     "/v1/batches/{batch}/cancel",
+    "/v1/batches/{batch}/retry",
     "/v1/batches/{batch}/launches",
     "/v1/batches/{batch}/launches/{id}",
     "/v1/batches/{batch}/launches/{id}/cancel",

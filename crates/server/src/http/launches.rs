@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_api::{Code, Launches, Problem, Progress, Verdict};
-use waypoint_place::{Cancellation, Command, LaunchKey, Name, NewLaunch, Read, Reply, Terms};
+use waypoint_place::{Cancellation, LaunchKey, Name, NewLaunch, Read, Reply, Terms};
 
 use super::allowance::FREE_BYTES_MAX;
 use super::batches::CancelOptions;
@@ -73,22 +73,21 @@ pub async fn follow(
 ) -> Answered {
     let launch = call.launch_key(&batch, &id)?;
     let home = call.find_home(&launch).await?;
-    let read = Read::Follow { launch, from, notes_from };
+    let read = Read::Follow { launch: launch.clone(), from, notes_from };
     let (reply, held) = call.watching().read(home, read, FREE_BYTES_MAX).await?;
     let Reply::Progress { output, trace, outcome } = reply else {
         return Err(unexpected().into());
     };
     let directory = call.directory();
     let trace = trace.map(|trace| trace::publish(&directory, *trace));
-    let progress = Progress { output, trace, outcome: None };
+    let mut progress = Progress { output, trace, outcome: None };
     if outcome.is_none() && !progress.has_news() {
-        // A leader that is cut off would report no news for ever, so check that it can still
-        // commit.
-        call.ask(home, Command::Ping).await?;
+        // A leader that is cut off would report no news for ever. It cannot answer this.
+        progress.outcome = call.held_launch(home, &launch).await?.map(|it| call.publish_held(&it));
     }
     let publish = move || {
         let outcome = outcome.map(|outcome| outcomes::publish(&directory, &outcome));
-        Ok(Progress { outcome: outcome.transpose()?, ..progress })
+        Ok(Progress { outcome: outcome.transpose()?.or(progress.outcome), ..progress })
     };
     Ok(large_json(held, publish).await?)
 }
@@ -134,6 +133,7 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<SameId>, P
             limits,
             tables: tables.cloned(),
             tracing,
+            on_failure: request.on_failure,
             options: waypoint_place::Options,
         };
         let launch = NewLaunch::new(Arc::new(terms), launch.args.into_text().into());

@@ -23,6 +23,7 @@ pub mod founding;
 mod gateway;
 mod guard;
 mod halts;
+mod holds;
 mod homes;
 mod inspect;
 mod launchers;
@@ -42,6 +43,7 @@ mod recent;
 mod restore;
 mod results;
 mod retire;
+mod retry;
 mod status;
 mod tables;
 mod tokens;
@@ -103,6 +105,7 @@ fn routes() -> Vec<Route> {
         routes!(batch_names::next),
         routes!(batches::forget),
         routes!(batches::cancel),
+        routes!(retry::retry),
         routes!(launches::launch),
         routes!(launches::follow),
         routes!(launches::cancel),

@@ -8,6 +8,8 @@
 //! The exception is a home that is declared lost. Its stand-in begins a new list, in a new *era*,
 //! so a position is valid only in the era in which it was counted. And a home that goes on from an old copy of
 //! its data has the same era, but another list. The cursor's checksum shows that, and the reader then fails.
+//!
+//! A home's held launches come after its last outcome. If a hold ends meanwhile, a reader that waits counts again.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -22,7 +24,9 @@ use utoipa::IntoParams;
 use waypoint_api::{
     self as api, Cursor, Cursors, LauncherWatch, Losses, Page, Problem, Read, Refusal, Until,
 };
-use waypoint_place::{self as place, Command, Era, Name, PlaceId, Reply, Results, Standing};
+use waypoint_place::{
+    self as place, Command, Era, HeldCursor, Name, PlaceId, Reply, Results, Selection, Standing,
+};
 
 use super::allowance::FREE_BYTES_MAX;
 use super::body::{JSON_LINES, Payload, check_count, in_proportion, line, lines};
@@ -46,7 +50,7 @@ const SILENT_POLLS_MAX: u32 = 8;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Options {
-    /// Go on until no launcher is sending to the batch, and every launch has ended.
+    /// Go on until no launcher is sending to the batch, and every launch has ended or is held.
     #[serde(default)]
     wait: bool,
     /// End with an error unless there were exactly this many outcomes.
@@ -70,6 +74,10 @@ struct Reader {
     ended: u64,
     running: u64,
     awaited: u64,
+    /// Where to go on listing the held launches, while there are more.
+    held_from: Option<HeldCursor>,
+    /// How many holds had ended at the last count.
+    released: u64,
     may_be_incomplete: bool,
     next: Next,
     silent_polls: u32,
@@ -124,7 +132,14 @@ fn page_lines(mut page: Page) -> Vec<u8> {
     while outcomes.len() > OUTCOMES_PER_LINE_MAX {
         let outcomes = outcomes.by_ref().take(OUTCOMES_PER_LINE_MAX).collect();
         let home = page.home.clone();
-        bytes.extend(line(&Page { home, outcomes, finished: false, error: None, ..page }));
+        bytes.extend(line(&Page {
+            home,
+            outcomes,
+            held: Vec::new(),
+            finished: false,
+            error: None,
+            ..page
+        }));
         page.from += OUTCOMES_PER_LINE_MAX as u64;
     }
     bytes.extend(line(&Page { outcomes: outcomes.collect(), ..page }));
@@ -236,10 +251,12 @@ impl AllHomes {
         while let Some((mut page, held)) = pages.next().await {
             self.losses.note(&mut page);
             page.error.take().map_or(Ok(()), Err)?;
-            let outcomes = std::mem::take(&mut page.outcomes);
-            let encode = move || Ok(outcomes.into_iter().map(|it| (line(&it), it.id)).collect());
-            let encoded: Vec<(Vec<u8>, String)> = in_proportion(held.bytes, encode).await?;
-            if !encoded.is_empty()
+            let lists = [&mut page.outcomes, &mut page.held].map(std::mem::take);
+            let encode = |all: Vec<api::Outcome>| {
+                Vec::from_iter(all.into_iter().map(|it| (line(&it), it.id)))
+            };
+            let encoded = in_proportion(held.bytes, move || Ok(lists.map(encode))).await?;
+            if encoded.iter().any(|list| !list.is_empty())
                 && let Ok(slot) = self.sender.reserve().await
             {
                 let new = self.cursors.advance_past(&page, encoded, |(_, id)| id).into_iter();
@@ -285,6 +302,8 @@ fn read(
             ended: 0,
             running: 0,
             awaited: 0,
+            held_from: None,
+            released: 0,
             may_be_incomplete: false,
             next: Next::Count,
             silent_polls: 0,
@@ -299,8 +318,9 @@ impl Reader {
             let mut reader = reader?;
             let home = reader.call.directory().name(reader.home).to_owned();
             let (mut page, mut held) = (Page { home, ..Page::default() }, Held::default());
+            let list = if reader.has_all_outcomes() { &mut page.held } else { &mut page.outcomes };
             match reader.step().await {
-                Ok(read) => ((page.outcomes, held), page.finished) = (read, reader.is_finished()),
+                Ok(read) => ((*list, held), page.finished) = (read, reader.is_finished()),
                 Err(problem) => page.error = Some(problem),
             }
             page.from = reader.from - page.outcomes.len() as u64;
@@ -321,8 +341,12 @@ impl Reader {
         })
     }
 
-    fn is_finished(&self) -> bool {
+    fn has_all_outcomes(&self) -> bool {
         self.next == Next::Finish && self.from >= self.ended
+    }
+
+    fn is_finished(&self) -> bool {
+        self.has_all_outcomes() && self.held_from.is_none()
     }
 
     async fn step(&mut self) -> Result<(Vec<api::Outcome>, Held), Problem> {
@@ -333,8 +357,27 @@ impl Reader {
         }
         match self.next {
             Next::Count => self.count().await.map(|()| Default::default()),
-            Next::Poll | Next::Finish => self.poll(self.news_bytes_max).await,
+            Next::Poll => self.poll(self.news_bytes_max).await,
+            Next::Finish => self.list_held().await,
         }
+    }
+
+    async fn list_held(&mut self) -> Result<(Vec<api::Outcome>, Held), Problem> {
+        let _permit = self.backlog_pages.acquire().await;
+        let mut room = self.call.reserve(2 * PAGE_BYTES).await;
+        let selection = Selection { batch: self.batch.clone(), ..Selection::default() };
+        let from = self.held_from.take().unwrap_or_default();
+        let page = self.call.held_page(self.home, selection, from, true).await?;
+        if page.released != self.released && self.until == Until::Ended {
+            self.next = Next::Count;
+            return Ok(Default::default());
+        }
+        self.held_from = page.next;
+        let (call, bytes) =
+            (self.call.clone(), page.launches.iter().map(|it| it.size_bytes()).sum());
+        room.shrink_to(2 * bytes);
+        let publish = move || Ok(page.launches.iter().map(|it| call.publish_held(it)).collect());
+        Ok((in_proportion(bytes, publish).await?, Held { bytes, room }))
     }
 
     async fn count(&mut self) -> Result<(), Problem> {
@@ -346,9 +389,11 @@ impl Reader {
         }
         (self.ended, self.running, self.silent_polls) = (counts.ended, counts.running, 0);
         (self.awaited, self.may_be_incomplete) = (counts.awaited, counts.may_be_incomplete);
+        (self.held_from, self.released) =
+            ((counts.held > 0).then(HeldCursor::default), counts.released);
         self.next = match self.until {
             Until::Now => Next::Finish,
-            Until::Ended if counts.running == counts.awaited => Next::Finish,
+            Until::Ended if counts.running == counts.awaited + counts.held => Next::Finish,
             Until::Ended | Until::Closed => Next::Poll,
         };
         Ok(())
@@ -377,7 +422,8 @@ impl Reader {
         self.silent_polls = if outcomes.is_empty() { self.silent_polls + 1 } else { 0 };
         if self.next != Next::Finish {
             self.ended = self.ended.max(results.ended);
-            let may_be_over = self.until == Until::Ended && results.running == results.awaited;
+            let may_be_over =
+                self.until == Until::Ended && results.running == results.awaited + results.held;
             if may_be_over || self.silent_polls >= SILENT_POLLS_MAX {
                 self.next = Next::Count;
             }

@@ -9,6 +9,7 @@ mod founder;
 mod inspector;
 mod loss_operator;
 mod membership_operator;
+mod mender;
 mod operators;
 mod owner;
 mod retirer;

@@ -2,15 +2,16 @@
 //! the outcome.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join, try_join3};
+use futures_util::future::{Either, join, select, try_join3};
 use serde_json::Value;
 use waypoint_place::launchers::{Launcher, LauncherCommand, LauncherState, LauncherTag, Sighting};
 use waypoint_place::{
     Cancellation, Command, Difference, Era, InspectQuery, KnownLaunch, LaunchKey, NewLaunch,
-    Outcome, PlaceId, Rejection, Reply, Report, Standing, Terms, Tracing,
+    OnFailure, Outcome, PlaceId, Rejection, Reply, Report, Standing, Terms, Tracing,
 };
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
@@ -124,7 +125,7 @@ pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
         ledger.acknowledged.borrow_mut().insert(order.key.clone());
         let has_cancelled = Cell::new(false);
         let judge = async {
-            let outcome = follow(sim, ledger, order).await?;
+            let outcome = follow_and_mend(sim, ledger, order).await?;
             let is_batch_cancelled =
                 &*order.key.batch == CANCELLED_BATCH && ledger.has_cancelled_batch.get();
             judge(sim, order, &outcome, has_cancelled.get() || is_batch_cancelled)
@@ -191,6 +192,7 @@ async fn launch_as(
         limits: plan.limits,
         tables: None,
         tracing: order.tracing(sim),
+        on_failure: plan.on_failure,
         options: waypoint_place::Options,
     };
     let rest = plan.arguments.as_array().into_iter().flatten().cloned();
@@ -293,6 +295,24 @@ async fn ask_home(sim: &Sim, client: &mut Client<'_>, order: &Order, command: Co
         }
         client.command(order.registrar, Command::Locate(order.key.clone())).await;
         changes_when_located = Some(client.node_changes);
+    }
+}
+
+async fn follow_and_mend(
+    sim: &Sim,
+    ledger: &Ledger,
+    order: &Order,
+) -> Result<Arc<Outcome>, String> {
+    let following = pin!(follow(sim, ledger, order));
+    if order.plan.on_failure == OnFailure::Fail {
+        return following.await;
+    }
+    match select(following, pin!(super::mender::mend(sim, order.home, &order.key))).await {
+        Either::Left((outcome, _)) => outcome,
+        Either::Right((mended, following)) => {
+            mended?;
+            following.await
+        }
     }
 }
 

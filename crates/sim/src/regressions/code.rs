@@ -138,6 +138,7 @@ fn an_emptied_replica_fetches_each_of_many_programs_once_over_a_long_link() {
                     limits,
                     tables: None,
                     tracing,
+                    on_failure: Default::default(),
                     options: waypoint_place::Options,
                 };
                 let arguments = "[]".into();

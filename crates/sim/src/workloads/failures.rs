@@ -58,3 +58,19 @@ pub fn borrowers(draw: &mut Draw<'_>) -> Plan {
     }
     plan
 }
+
+pub fn stumblers(draw: &mut Draw<'_>) -> Plan {
+    let routes = draw.routes(3, 3);
+    let mut how = || draw.random.pick(&["", "", "", "exception", "exception", "fuel"]);
+    let stops =
+        Vec::from_iter(routes.iter().map(|it| Vec::from_iter(it.iter().map(|at| (at, how())))));
+    let hows = Vec::from_iter((0..2 * routes.len()).map(|_| how()));
+    let ending = Ending::Returns(json!(routes.iter().map(Vec::len).sum::<usize>()));
+    let mut plan = Plan::new(source!("stumblers"), json!([stops, hows]), ending);
+    plan.limits.fuel = 50_000;
+    plan.marks("main", "visit", &vec![draw.start(); hows.len()]);
+    for (actor, route) in routes.iter().enumerate() {
+        plan.marks(&actor.to_string(), "visit", route);
+    }
+    Plan { on_failure: waypoint_place::OnFailure::Hold, ..plan }
+}

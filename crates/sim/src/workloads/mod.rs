@@ -11,7 +11,7 @@ mod travel;
 use std::collections::BTreeMap;
 
 use serde_json::Value;
-use waypoint_place::{Limits, PlaceId};
+use waypoint_place::{Limits, OnFailure, PlaceId};
 
 use crate::programs::Source;
 use crate::random::Random;
@@ -47,12 +47,16 @@ pub const TELLERS: Workload = messages::tellers;
 /// Agents that undo their work when they are cancelled.
 pub const BORROWERS: Workload = failures::borrowers;
 
+/// Agents that are held when they fail, until their owner retries them.
+pub const STUMBLERS: Workload = failures::stumblers;
+
 /// One launch, and what it is expected to produce.
 pub struct Plan {
     pub source: Source,
     /// The arguments of `main`, except the first, which is the launch's id.
     pub arguments: Value,
     pub limits: Limits,
+    pub on_failure: OnFailure,
     /// The marks that each actor leaves, in order, each as its label and its place.
     pub trails: BTreeMap<String, Vec<(&'static str, String)>>,
     pub ending: Ending,
@@ -133,6 +137,7 @@ impl Plan {
             source,
             arguments,
             limits: Limits::default(),
+            on_failure: OnFailure::Fail,
             trails: BTreeMap::new(),
             ending,
             failures: Vec::new(),

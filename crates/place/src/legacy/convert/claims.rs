@@ -23,6 +23,7 @@ impl Convert for v10::agent::launch::Terms {
             limits: self.limits.convert(),
             tables: self.tables,
             tracing: self.tracing.convert(),
+            on_failure: Default::default(),
             options: Options,
         }
     }

@@ -91,14 +91,20 @@ impl Convert for v10::home::batch::Batch {
             failed_children: self.failed_children,
             children_of_running: self.children_of_running.convert(),
             children_of_ended: self.children_of_ended.convert(),
+            failure_groups: Default::default(),
+            held: Default::default(),
         };
         batch.saved_bytes = batch.left_bytes() as usize + batch.left.len() * sizes::LEFT_STATE;
         batch.counted_bytes =
             batch.saved_bytes + batch.running.values().map(Launch::size_bytes).sum::<usize>();
         batch.counted_bytes += batch.outcomes.stored_bytes();
+        let mut groups = crate::FailureGroups::default();
         for outcome in batch.outcomes.with_states_from(0) {
             batch.saved_bytes += outcome.saved_bytes();
+            groups.count_reports(&outcome.id, outcome.reports());
         }
+        batch.running.iter().for_each(|(id, it)| groups.count_reports(id, it.failures()));
+        batch.failure_groups = groups;
         batch
     }
 }
@@ -144,6 +150,7 @@ impl Convert for v10::command::Failed {
             id: self.id,
             agent: self.agent,
             kind: self.kind,
+            site: None,
             message: self.message,
             place: self.place,
             at: self.at,

@@ -44,6 +44,7 @@ impl Convert for v10::home::launch::Launch {
             mail_bytes: self.mail_bytes,
             owed: self.owed,
             credits,
+            holds: None,
             options: Options,
         }
     }

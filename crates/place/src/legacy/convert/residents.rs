@@ -31,6 +31,7 @@ impl Convert for v10::agent::resident::Resident {
             wait: self.wait.convert(),
             since: self.since,
             refusals: self.refusals.convert(),
+            held: None,
             options: Options,
         }
     }

@@ -14,6 +14,7 @@ use waypoint_api::{Agent, Code, Ending, Inspection, LaunchStatus, Problem, Sourc
 use waypoint_machine::ProgramHash;
 use waypoint_place::{AgentId, Cause, Directory, InspectQuery, LaunchKey, PlaceId, Seen, View};
 
+use super::full::Whose;
 use super::{Look, full, incomplete, waits};
 use crate::http::body::large_json;
 use crate::http::gateway::{Call, Held};
@@ -105,9 +106,13 @@ pub async fn inspect(
             break;
         }
     }
+    let is_held = matches!(standing, Some(View::Running { is_held: true, .. }));
     let mut inspection = search.publish(standing).await?;
     if full {
         search.complete_states(&mut inspection).await?;
+    }
+    if is_held && !search.silent.contains(&search.home()) {
+        search.add_holds(&mut inspection, full).await?;
     }
     Ok(large_json(Held { bytes: INSPECTION_BYTES, room }, || Ok(inspection)).await?)
 }
@@ -194,8 +199,9 @@ impl Search {
         let status = match (&standing, outcome.as_ref().map(|outcome| outcome.status)) {
             (_, Some(Ending::Done)) => LaunchStatus::Done,
             (_, Some(Ending::Failed)) => LaunchStatus::Failed,
-            (Some(_), None) => LaunchStatus::Running,
-            (None, None) => LaunchStatus::Unknown,
+            (Some(View::Running { is_held: true, .. }), _) => LaunchStatus::Held,
+            (Some(_), _) => LaunchStatus::Running,
+            (None, _) => LaunchStatus::Unknown,
         };
         let (failures, unlisted_failures) = match &standing {
             Some(View::Running { main_failure, failures, failures_count, .. }) => {
@@ -247,6 +253,24 @@ impl Search {
         self.call.place_names(if is_whole { &[] } else { &self.silent })
     }
 
+    /// Adds the reports on the held agents. With `full`, they have the states from which a retry would go on.
+    async fn add_holds(&self, inspection: &mut Inspection, full: bool) -> Result<(), Problem> {
+        let Some(launch) = self.call.held_launch(self.home, &self.launch).await? else {
+            inspection.status = LaunchStatus::Running;
+            return Ok(());
+        };
+        let outcome = inspection.outcome.insert(self.call.publish_held(&launch));
+        let others = outcome.failures.iter_mut().map(|report| &mut report.state);
+        let mut reader = full::Reader::new(&self.call, &self.launch, self.home);
+        for (state, agent) in outcome.state.iter_mut().chain(others).zip(&launch.agents) {
+            let report = &agent.hold.report;
+            if full && self.only.is_none_or(|tag| report.agent.tag() == tag) {
+                reader.fill(state, &report.failure.kind, Whose::Held(agent.address)).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Replaces the short state in each failure report with the whole state. If one agent was asked
     /// for, only its report is changed. The leftovers go with `main`.
     async fn complete_states(&self, inspection: &mut Inspection) -> Result<(), Problem> {
@@ -260,11 +284,13 @@ impl Search {
         let home = self.home;
         let mut reader = full::Reader::new(&self.call, &self.launch, home);
         if let Some((state, error)) = main.filter(|_| is_wanted(MAIN)) {
-            reader.fill(state, &error.kind, None).await?;
+            reader.fill(state, &error.kind, Whose::Failed(None)).await?;
         }
         for (position, child) in (0..).zip(children) {
             if is_wanted(&child.agent) {
-                reader.fill(&mut child.state, &child.error.kind, Some(position)).await?;
+                reader
+                    .fill(&mut child.state, &child.error.kind, Whose::Failed(Some(position)))
+                    .await?;
             }
         }
         if let Some(outcome) = inspection.outcome.as_mut().filter(|_| is_wanted(MAIN))

@@ -14,7 +14,8 @@ use tokio::time::Instant;
 use waypoint_api::{self as api, Code, Problem, State, owner_of_batch};
 use waypoint_machine::{Encoding, FrameReport, Module, Program, ProgramHash, SavedState};
 use waypoint_place::{
-    Command, InspectQuery, LaunchKey, LeftoverKind, Leftovers, PlaceId, Reply, View, unmetered_time,
+    Address, Command, InspectQuery, LaunchKey, LeftoverKind, Leftovers, PlaceId, Reply, View,
+    unmetered_time,
 };
 
 use crate::backstop::{OPERATOR, isolate_within};
@@ -32,6 +33,12 @@ const EXPANSION_MAX: usize = 8;
 /// What one leftover takes besides its text.
 const ITEM_BYTES: usize = 512;
 const TIME_PER_LEFTOVER: Duration = Duration::from_micros(200);
+
+pub enum Whose {
+    /// `main`, or else the child at this position among the launch's reports.
+    Failed(Option<u64>),
+    Held(Address),
+}
 
 /// Reads the whole states of one launch, for one request.
 pub struct Reader<'a> {
@@ -51,13 +58,12 @@ impl<'a> Reader<'a> {
         Reader { call, launch, home, program: None, text_bytes: 0, deadline }
     }
 
-    /// Replaces the short frames of `main`, or of the child at this position among the launch's reports.
-    /// If it cannot, it leaves them and sets `complete` to false.
+    /// Replaces an agent's short frames. If it cannot, it leaves them and sets `complete` to false.
     pub async fn fill(
         &mut self,
         state: &mut State,
         error: &str,
-        child: Option<u64>,
+        whose: Whose,
     ) -> Result<(), Problem> {
         state.complete = Some(false);
         if self.text_bytes > ANSWER_BYTES_MAX || Instant::now() > self.deadline {
@@ -66,7 +72,14 @@ impl<'a> Reader<'a> {
         // The turn is taken first, so that only one state is in memory however many are asked for.
         let turn = self.call.gateway.renderer.clone().acquire_owned().await;
         let room_bytes = text_bytes_max().saturating_sub(self.text_bytes as u64);
-        let Some((saved, keeper)) = self.fetch(child).await? else { return Ok(()) };
+        let fetched = match whose {
+            Whose::Failed(child) => self.fetch(child).await?,
+            Whose::Held(address) => {
+                let state = self.call.held_state(self.launch, address).await?;
+                state.map(|state| (state.saved, address.place))
+            }
+        };
+        let Some((saved, keeper)) = fetched else { return Ok(()) };
         let Some(program) = saved.needed_program() else {
             if saved.bytes.len() as u64 <= room_bytes {
                 self.text_bytes += saved.bytes.len();

@@ -6,9 +6,13 @@ use std::collections::BTreeMap;
 use axum::extract::{Path, Query};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use waypoint_api::{BatchProgress, Batches, Code, FailedLaunch, Failures, Problem, SILENCE_MAX};
+use waypoint_api::{
+    BatchProgress, Batches, Code, FailedLaunch, FailureGroup, Failures, Problem, SILENCE_MAX,
+};
 use waypoint_place::launchers::{Roll, Sighting};
-use waypoint_place::{InspectQuery, Name, Tally, Timestamp, View};
+use waypoint_place::{
+    CauseId, Directory, Failed, FailureGroups, InspectQuery, Name, Tally, Timestamp, View,
+};
 
 use super::incomplete;
 use crate::clock::wall_clock;
@@ -65,6 +69,7 @@ pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answer
 
 fn add(sum: &mut Tally, tally: Tally) {
     sum.running += tally.running;
+    sum.held += tally.held;
     sum.done += tally.done;
     sum.failed += tally.failed;
     sum.failed_children += tally.failed_children;
@@ -82,7 +87,8 @@ fn publish(name: String, sum: &Tally, roll: &Roll) -> BatchProgress {
     BatchProgress {
         name,
         acknowledged: sum.running + sum.done + sum.failed,
-        running: sum.running,
+        running: sum.running.saturating_sub(sum.held),
+        held: sum.held,
         done: sum.done,
         failed: sum.failed,
         failed_children: sum.failed_children,
@@ -103,7 +109,7 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
     let directory = call.directory();
     let (mut failed, mut listed) = (0, Vec::new());
     let (mut all_failed_children, mut children) = (0, Vec::new());
-    let mut lost = Vec::new();
+    let (mut lost, mut all_held, mut all_groups) = (Vec::new(), 0, FailureGroups::default());
     for (home, view) in sweep.views {
         let View::Failures {
             may_be_incomplete,
@@ -112,12 +118,16 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
             failed_children,
             children_of_running,
             children_of_ended,
+            held,
+            groups,
         } = view
         else {
             continue;
         };
         lost.extend(may_be_incomplete.then_some(home));
         failed += count;
+        all_held += held;
+        all_groups.absorb(groups);
         listed.extend(first);
         all_failed_children += failed_children;
         children.extend(children_of_running.into_iter().map(|child| (child, true)));
@@ -133,12 +143,7 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
     let children =
         children.map(|(child, is_running)| call.failed_child(&batch, child, *is_running));
     listed.sort_by_key(|each| each.at);
-    let failures = listed.iter().take(FAILURES_MAX).map(|each| FailedLaunch {
-        id: each.id.to_string(),
-        kind: each.kind.clone(),
-        message: each.message.clone(),
-        place: directory.name(each.place).to_owned(),
-    });
+    let failures = listed.iter().take(FAILURES_MAX).map(|it| publish_failed(&directory, it));
     let (mut unreachable, lost) = (call.place_names(&sweep.silent), call.place_names(&lost));
     let error = incomplete(&unreachable).or_else(|| {
         let message = format!("the answer is incomplete without {}, which was lost", lost.first()?);
@@ -148,9 +153,42 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
     Ok(json(&Failures {
         failed,
         failures: failures.collect(),
+        held: all_held,
+        groups: publish_groups(&directory, all_groups),
         failed_children: all_failed_children,
         children: children.collect(),
         error,
         unreachable,
     }))
+}
+
+fn publish_failed(directory: &Directory, failed: &Failed) -> FailedLaunch {
+    FailedLaunch {
+        id: failed.id.to_string(),
+        kind: failed.kind.clone(),
+        message: failed.message.clone(),
+        place: directory.name(failed.place).to_owned(),
+    }
+}
+
+fn publish_groups(directory: &Directory, groups: FailureGroups) -> Vec<FailureGroup> {
+    let mut groups = Vec::from_iter(groups.0.into_iter().map(|(cause, group)| {
+        let (kind, site) = match cause {
+            CauseId::OTHERS => ("(others)", None),
+            _ => (&*group.example.kind, group.example.site.as_ref()),
+        };
+        FailureGroup {
+            kind: kind.to_owned(),
+            file: site.map(|site| site.file.clone()),
+            line: site.map(|site| site.line),
+            function: site.map(|site| site.function.clone()),
+            count: group.failed + group.failed_children + group.held,
+            failed: group.failed,
+            failed_children: group.failed_children,
+            held: group.held,
+            example: publish_failed(directory, &group.example),
+        }
+    }));
+    groups.sort_by(|a, b| (b.count, &a.kind, a.line).cmp(&(a.count, &b.kind, b.line)));
+    groups
 }

@@ -204,6 +204,7 @@ fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::Wait
         count: group.count,
         needs_attention,
         advice: match cause {
+            Cause::Held => Some(HELD_ADVICE.to_owned()),
             Cause::Credit => Some(CREDIT_ADVICE.to_owned()),
             _ => towards.zip(name).and_then(|(place, name)| troubles.advise(cause, place, name)),
         },
@@ -211,6 +212,7 @@ fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::Wait
     })
 }
 
+const HELD_ADVICE: &str = "`waypoint batches --failures BATCH` gives the causes.\nMend them, and then `waypoint retry`, or give up with `waypoint cancel`";
 const CREDIT_ADVICE: &str = "a mailbox that they send to is full, or their launch has no room for more messages or \
     children.\nThey go on when the messages are received, or children end. If that will never happen: `waypoint cancel`";
 
@@ -222,7 +224,7 @@ impl Troubles {
             (Cause::NotStarted, Some(start)) => {
                 [&self.silent, &self.full, &self.short_of_room].iter().any(|it| it.contains(&start))
             }
-            (Cause::Credit, _) => true,
+            (Cause::Credit | Cause::Held, _) => true,
             _ => towards.is_some(),
         }
     }

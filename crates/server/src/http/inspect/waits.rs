@@ -36,6 +36,7 @@ pub fn publish(directory: &Directory, wait: Waited) -> api::Wait {
 pub fn title(cause: Cause, towards: Option<&str>) -> String {
     let place = towards.unwrap_or("other places");
     match cause {
+        Cause::Held => "held after a failure".to_owned(),
         Cause::InDoubt => format!("in doubt towards {place}"),
         Cause::Home => format!("waiting for the launch's home at {place}"),
         Cause::Reporting => format!("ended, and reporting to {place}"),

@@ -1,0 +1,64 @@
+//! `waypoint retry`: resumes held agents from their last waits.
+
+use std::collections::BTreeMap;
+
+use waypoint_client::api::{self, Retried};
+
+use crate::budget::BudgetOptions;
+use crate::connection::ClusterOption;
+use crate::error::Error;
+use crate::output;
+
+#[derive(clap::Args)]
+#[command(after_help = "A part of the budget that is not given stays as each launch has it.")]
+pub struct Retry {
+    /// The batch's name
+    batch: String,
+    /// The one launch to retry [default: all that are held]
+    id: Option<String>,
+    /// Retry only the agents that are held for this type of error, such as ValueError
+    #[arg(long, value_name = "TYPE")]
+    error: Option<String>,
+    /// Change nothing, and say how many launches could go on, and why the others could not
+    #[arg(long)]
+    dry_run: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    budget: BudgetOptions,
+}
+
+impl Retry {
+    pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
+        let request = api::Retry {
+            id: self.id,
+            error: self.error,
+            limits: self.budget.limits(),
+            dry_run: self.dry_run,
+            ..api::Retry::default()
+        };
+        named.with_client(async |client| {
+            let answer = client.retry(&self.batch, request).await?;
+            let verb = if self.dry_run { "can be retried" } else { "retried" };
+            output::write(&match self.json {
+                true => output::json_line(&answer)?,
+                false => format!("{} {verb}\n", output::launches(answer.retried)),
+            })?;
+            if answer.refused == 0 { Ok(()) } else { Err(Error::Work(describe_refusals(&answer))) }
+        })
+    }
+}
+
+fn describe_refusals(Retried { refused, refusals, .. }: &Retried) -> String {
+    let mut by_reason: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
+    refusals.iter().for_each(|it| by_reason.entry(&it.reason).or_default().push(&it.id));
+    let mut text = format!("{} cannot be retried, and will stay held", output::launches(*refused));
+    for (reason, ids) in by_reason {
+        text += &format!("\n  {}", output::one_line(&format!("{}: {reason}", ids.join(", "))));
+    }
+    match refused.saturating_sub(refusals.len() as u64) {
+        0 => text,
+        unlisted => format!("{text}\n  and {unlisted} more"),
+    }
+}

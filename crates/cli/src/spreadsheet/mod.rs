@@ -1,0 +1,5 @@
+//! CSV, as spreadsheets save and open it.
+
+mod write;
+
+pub use write::print_records;

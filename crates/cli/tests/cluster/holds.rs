@@ -1,0 +1,66 @@
+//! `launch --on-failure hold`, `retry`, and the commands that show held launches.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, launches};
+
+const BOOKER: &str = r#"from waypoint import rebind, travel
+stock = rebind("inventory")
+def main(n):
+    stock.add("left", 1)
+    travel("depot-1")
+    stock.add("booked", 1)
+    if n == 0:
+        try:
+            raise OSError("=1+1")
+        finally:
+            travel("depot-0")
+    if n % 2 and not stock.get("mended"):
+        raise ValueError(n)
+    if n == 2:
+        for _ in range(200_000): pass
+    return -n
+"#;
+
+fn launch_and_hold(cluster: &Cluster, source: &str, count: usize) {
+    cluster.write("job.py", source);
+    let launch = ["launch", "job.py", "--batch", "b", "--on-failure", "hold", "--fuel", "100000"];
+    cluster.run(&launch, &launches(count, "depot-0")).succeeds();
+}
+
+fn with_status(cluster: &Cluster, status: &str) -> Vec<Value> {
+    cluster.run(&["results", "b", "--wait", "--status", status], "").succeeds().lines()
+}
+
+#[test]
+fn held_launches_are_listed_grouped_and_retried_by_their_error() {
+    let cluster = Cluster::start(3, 2);
+    launch_and_hold(&cluster, BOOKER, 600);
+    assert_eq!(with_status(&cluster, "held").len(), 302);
+    cluster.run(&["results", "b", "--check", "--expect", "600"], "").fails(1, "302 held");
+    cluster.run(&["forget", "b"], "").fails(1, "held");
+    let failures = cluster.run(&["batches", "--failures", "b", "--json"], "").succeeds().lines();
+    let groups = failures[0]["groups"].as_array().unwrap().iter();
+    let groups = Vec::from_iter(groups.map(|it| json!([it["type"], it["line"], it["count"]])));
+    let expected = json!([["ValueError", 13, 300], ["BudgetExceeded", 15, 1], ["OSError", 9, 1]]);
+    assert_eq!(json!(groups), expected);
+    let seen = cluster.run(&["inspect", "b", "a1", "--full", "--json"], "").succeeds().lines();
+    assert_eq!(seen[0]["status"], "held");
+    assert_eq!(seen[0]["outcome"]["state"]["complete"], true);
+    let csv = cluster.run(&["results", "b", "--csv"], "").succeeds().stdout;
+    assert!(csv.contains("\na0,held,,OSError,'=1+1,depot-0,\n") && csv.contains("\na4,done,-4,"));
+
+    cluster.open_gate("depot-1", "mended");
+    let dry =
+        cluster.run(&["retry", "b", "--dry-run"], "").fails(1, "a0: its exception has crossed");
+    assert_eq!(dry.stdout, "301 launches can be retried\n");
+    let retried = cluster.run(&["retry", "b", "--error", "ValueError"], "").succeeds();
+    assert_eq!(retried.stdout, "300 launches retried\n");
+    assert_eq!(with_status(&cluster, "held").len(), 2);
+    cluster.run(&["retry", "b", "a1"], "").fails(1, "is not held");
+    cluster.run(&["retry", "b", "a2", "--fuel", "10000000"], "").succeeds();
+    cluster.run(&["cancel", "b", "a0"], "").succeeds();
+    assert_eq!(with_status(&cluster, "done").len(), 599);
+    assert_eq!([cluster.stock("depot-0", "left"), cluster.stock("depot-1", "booked")], [600, 600]);
+    cluster.run(&["forget", "b"], "").succeeds();
+}

@@ -1,0 +1,77 @@
+//! Holding a failed agent, so that its owner can retry it.
+//!
+//! The step that fails is dropped. Its machine keeps the image and the wakeup with which that step began, sends its
+//! report to the home, and waits for one answer, as it does in `receive`. So the home alone decides when a hold
+//! ends (`home/holds.rs`), and failovers, retirements and losses treat a hold like any other wait for the home.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use waypoint_machine::Answer;
+
+use super::cancellation::Cancellation;
+use super::launch::Limits;
+use super::report::Report;
+use super::resident::{Resident, Wait, Wakeup};
+
+/// What becomes of an agent that fails.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum OnFailure {
+    /// Its failure is final.
+    #[default]
+    Fail,
+    /// Its step is dropped, and it waits until it is retried or cancelled.
+    Hold,
+}
+
+/// Why an agent is held.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hold {
+    pub report: Report,
+    /// The exception was raised before the agent's last wait, so going back to that wait cannot avoid it.
+    pub has_crossed_a_wait: bool,
+}
+
+/// The home's answer to a held machine that is retried.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Release {
+    pub limits: Limits,
+}
+
+impl Resident {
+    /// If the wait that is over was a hold, goes back to the step that failed.
+    pub(super) fn end_hold(&mut self) {
+        let Wait::Over(answer) = &mut self.wait else { return };
+        let Some(wakeup) = self.held.take() else { return };
+        match std::mem::replace(answer, *wakeup) {
+            Wakeup::Retry(release) => Arc::make_mut(&mut self.terms).limits = release.limits,
+            Wakeup::Cancelled(cancellation) => self.cancel_hold(cancellation),
+            _ => {}
+        }
+    }
+
+    /// The step would only fail again, and never get to a wait at which `Cancelled` could be raised. So that is
+    /// raised at the last wait instead. Where it cannot be, as in a server, the step runs, and its failure is final.
+    fn cancel_hold(&mut self, cancellation: Cancellation) {
+        let is_interrupted = self.is_interrupted_by(cancellation);
+        let (Some(agent), Wait::Over(wakeup)) = (self.boundaries.last_mut(), &mut self.wait) else {
+            return;
+        };
+        if !is_interrupted || wakeup.drops_a_boundary() {
+            agent.cancellation = Some(cancellation);
+        } else if let Wakeup::Messages(unreceived) =
+            std::mem::replace(wakeup, Wakeup::Cancelled(cancellation))
+        {
+            agent.inbox.extend(unreceived);
+        }
+    }
+}
+
+impl Wakeup {
+    /// Whether the image still has the frames of an inner agent that has left or ended.
+    pub fn drops_a_boundary(&self) -> bool {
+        matches!(self, Wakeup::Parted(_) | Wakeup::Answer(Answer::Ended | Answer::Unwound(_)))
+    }
+}

@@ -1,0 +1,111 @@
+//! A batch's index of its held launches, by which they are counted and found without reading the others.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::failure_groups::{CAUSES_MAX, CauseId, FailureGroups};
+use super::holds::HoldNews;
+use super::{Batch, Home};
+use crate::command::hold::{HeldCursor, HeldPage, Selection};
+use crate::ids::{LaunchKey, Name};
+
+/// One page looks at no more launches than this, and ends once it has about this size.
+const PAGE_LAUNCHES_MAX: usize = 256;
+const PAGE_BYTES_MAX: usize = 512 << 10;
+const REQUESTS_REMEMBERED_MAX: usize = 32;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HeldIndex {
+    /// A launch is listed once for each cause for which it has held agents.
+    entries: BTreeSet<HeldCursor>,
+    /// How many agents are held for each cause. None is zero.
+    agents: BTreeMap<CauseId, u64>,
+    pub launches: u64,
+    /// How many holds have ended. A reader that finds this unchanged has missed no launch that was held.
+    pub released: u64,
+    /// The latest requests, each with the number of launches that it has retried, for when it is repeated.
+    requests: VecDeque<(u64, u64)>,
+}
+
+impl HeldIndex {
+    pub fn note(&mut self, id: &Name, all: &[HoldNews]) {
+        for &HoldNews { cause, has_begun, is_only_of_cause, is_only } in all {
+            let change = if has_begun { u64::saturating_add } else { u64::saturating_sub };
+            let agents = self.agents.entry(cause).or_default();
+            *agents = change(*agents, 1);
+            if *agents == 0 {
+                self.agents.remove(&cause);
+            }
+            self.launches = change(self.launches, is_only.into());
+            self.released += u64::from(!has_begun);
+            if has_begun {
+                self.entries.insert((cause, id.clone()));
+            } else if is_only_of_cause {
+                self.entries.remove(&(cause, id.clone()));
+            }
+        }
+    }
+
+    pub fn retried_by(&self, request: Option<u64>) -> u64 {
+        self.requests.iter().find(|it| Some(it.0) == request).map_or(0, |(_, count)| *count)
+    }
+
+    pub fn count_retried(&mut self, request: u64, launches: u64) {
+        let count = self.retried_by(Some(request)) + launches;
+        self.requests.retain(|(each, _)| *each != request);
+        self.requests.push_front((request, count));
+        self.requests.truncate(REQUESTS_REMEMBERED_MAX);
+    }
+}
+
+impl Home {
+    fn held_from(&self, batch: &Name, first: HeldCursor) -> impl Iterator<Item = HeldCursor> {
+        self.batch(batch).map(|it| it.held.entries.range(first..)).into_iter().flatten().cloned()
+    }
+
+    pub fn held_page(&self, selection: &Selection, from: HeldCursor, in_full: bool) -> HeldPage {
+        let Some(Batch { held, .. }) = self.batch(&selection.batch) else {
+            return HeldPage::default();
+        };
+        let (released, retried) = (held.released, held.retried_by(selection.request));
+        let (mut page, mut bytes) = (HeldPage { released, retried, ..HeldPage::default() }, 0);
+        if let Some(id) = &selection.id {
+            let launch = self.launch(&selection.key(id));
+            page.launches.extend(launch.and_then(|it| it.describe_holds(id, selection, in_full)));
+            return page;
+        }
+        for (count, (cause, id)) in self.held_from(&selection.batch, from).enumerate() {
+            if count == PAGE_LAUNCHES_MAX || bytes >= PAGE_BYTES_MAX {
+                page.next = Some((cause, id));
+                break;
+            }
+            if let Some(launch) = self.launch(&selection.key(&id))
+                && launch.selected_holds(selection).next().is_some_and(|first| first.0 == cause)
+                && let Some(described) = launch.describe_holds(&id, selection, in_full)
+            {
+                bytes += described.size_bytes();
+                page.launches.push(described);
+            }
+        }
+        page
+    }
+
+    /// The batch's failed and held agents, by cause.
+    pub fn failure_groups(&self, name: &Name) -> FailureGroups {
+        let Some(batch) = self.batch(name) else { return FailureGroups::default() };
+        let (mut groups, mut example) = (batch.failure_groups.clone(), None);
+        for (count, (&cause, agents)) in batch.held.agents.iter().enumerate() {
+            if count <= CAUSES_MAX {
+                example =
+                    self.held_from(name, (cause, Name::default())).next().and_then(|(_, id)| {
+                        let key = LaunchKey { batch: name.clone(), id };
+                        self.launch(&key)?.example_of_hold(&key.id, cause)
+                    });
+            }
+            let cause = if count < CAUSES_MAX { cause } else { CauseId::OTHERS };
+            example.iter().for_each(|example| groups.entry(cause, example).held += agents);
+        }
+        groups
+    }
+}

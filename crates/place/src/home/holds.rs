@@ -1,0 +1,153 @@
+//! The held agents of a launch, as its home knows them. See `agent/hold.rs`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::failure_groups::CauseId;
+use super::launch::{Effects, Launch};
+use super::mailbox::Wants;
+use crate::agent::hold::Hold;
+use crate::agent::post::Address;
+use crate::agent::resident::Wakeup;
+use crate::command::hold::{HeldAgent, HeldLaunch, LaunchRetry, Selection};
+use crate::command::view::Failed;
+use crate::ids::{AgentId, Name};
+
+/// A description of a held launch has the reports on at most this many agents.
+const REPORTS_MAX: usize = 64;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Holds {
+    /// Each with its number. A retry names the newest hold that it means, so a late copy of it ends no later one.
+    all: BTreeMap<(CauseId, AgentId), (u64, Arc<Hold>)>,
+    last_number: u64,
+    /// The request that last retried the launch. A client that repeats it does not retry the launch again.
+    last_request: Option<u64>,
+    bytes: usize,
+}
+
+/// A hold that has begun or ended, for the batch's index.
+pub struct HoldNews {
+    pub cause: CauseId,
+    pub has_begun: bool,
+    /// The launch has no other hold with this cause.
+    pub is_only_of_cause: bool,
+    /// It has no other at all.
+    pub is_only: bool,
+}
+
+impl Holds {
+    pub fn size_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn first_of(&self, cause: CauseId) -> Option<&Hold> {
+        let mut holds = self.all.range((cause, AgentId(0))..=(cause, AgentId(u128::MAX)));
+        holds.next().map(|(_, (_, hold))| &**hold)
+    }
+
+    /// For a hold that is not listed at the moment.
+    fn news(&self, cause: CauseId, has_begun: bool) -> HoldNews {
+        let is_only_of_cause = self.first_of(cause).is_none();
+        HoldNews { cause, has_begun, is_only_of_cause, is_only: self.all.is_empty() }
+    }
+}
+
+impl Launch {
+    pub fn is_held(&self) -> bool {
+        self.holds.as_ref().is_some_and(|holds| !holds.all.is_empty())
+    }
+
+    pub(super) fn begin_hold(&mut self, agent: AgentId, hold: Arc<Hold>, effects: &mut Effects) {
+        let (holds, cause) =
+            (self.holds.get_or_insert_default(), CauseId::of(&hold.report.failure));
+        effects.holds.push(holds.news(cause, true));
+        holds.bytes += hold.report.size_bytes();
+        holds.last_number += 1;
+        holds.all.insert((cause, agent), (holds.last_number, hold));
+    }
+
+    /// Forgets the agent's hold, if that is the wait which has ended.
+    pub(super) fn end_hold(&mut self, agent: AgentId, wanted: Wants, effects: &mut Effects) {
+        if let Wants::Retry(cause) = wanted
+            && let Some(holds) = &mut self.holds
+            && let Some((_, hold)) = holds.all.remove(&(cause, agent))
+        {
+            holds.bytes = holds.bytes.saturating_sub(hold.report.size_bytes());
+            effects.holds.push(holds.news(cause, false));
+        }
+    }
+
+    /// The holds that are selected, in the order of their causes, each with its number.
+    pub(crate) fn selected_holds<'a>(
+        &'a self,
+        selection: &'a Selection,
+    ) -> impl Iterator<Item = (CauseId, u64, &'a Arc<Hold>)> {
+        let is_new =
+            |it: &&Holds| selection.request.is_none() || it.last_request != selection.request;
+        let all = self.holds.as_deref().filter(is_new).into_iter().flat_map(|holds| &holds.all);
+        all.map(|((cause, _), (number, hold))| (*cause, *number, hold))
+            .filter(|(.., hold)| selection.has_error(&hold.report.failure.kind))
+    }
+
+    pub(crate) fn example_of_hold(&self, id: &Name, cause: CauseId) -> Option<Failed> {
+        let report = &self.holds.as_ref()?.first_of(cause)?.report;
+        Some(Failed::new(
+            id.clone(),
+            report,
+            self.members.get(&report.agent)?.waiter.as_ref()?.since,
+        ))
+    }
+
+    fn address_of(&self, agent: AgentId) -> Option<Address> {
+        Some(self.members.get(&agent)?.waiter.as_ref()?.address)
+    }
+
+    /// Returns `None` if no hold is selected. Without `in_full`, it has no output, and only the first agent.
+    pub(crate) fn describe_holds(
+        &self,
+        id: &Name,
+        selection: &Selection,
+        in_full: bool,
+    ) -> Option<HeldLaunch> {
+        let mut holds = Vec::from_iter(self.selected_holds(selection).map(|it| (it.1, it.2)));
+        holds.sort_unstable_by_key(|(number, it)| (it.report.agent != AgentId::FIRST, *number));
+        let shown = holds.iter().take(if in_full { REPORTS_MAX } else { 1 });
+        let agents = shown.filter_map(|(_, hold)| {
+            Some(HeldAgent { address: self.address_of(hold.report.agent)?, hold: Arc::clone(hold) })
+        });
+        Some(HeldLaunch {
+            id: id.clone(),
+            number: holds.iter().map(|(number, _)| *number).max()?,
+            limits: self.limits,
+            has_crossed_a_wait: holds.iter().any(|(_, hold)| hold.has_crossed_a_wait),
+            agents: agents.collect(),
+            output: if in_full { self.output().to_owned() } else { String::new() },
+        })
+    }
+
+    /// The agents that this retry would resume.
+    pub(crate) fn agents_to_retry(
+        &self,
+        selection: &Selection,
+        retry: &LaunchRetry,
+    ) -> Vec<AgentId> {
+        let holds = self.selected_holds(selection).filter(|(_, number, _)| *number <= retry.number);
+        holds.map(|(.., hold)| hold.report.agent).collect()
+    }
+
+    pub(crate) fn retry(
+        &mut self,
+        selection: &Selection,
+        retry: LaunchRetry,
+        effects: &mut Effects,
+    ) {
+        for agent in self.agents_to_retry(selection, &retry) {
+            self.wake(agent, Wakeup::Retry(Box::new(retry.release.clone())), effects);
+        }
+        self.limits = retry.release.limits;
+        self.holds.get_or_insert_default().last_request = selection.request;
+    }
+}

@@ -1,0 +1,52 @@
+//! Carrying out the commands about held launches.
+
+use waypoint_machine::SavedState;
+
+use super::Leader;
+use super::command::{CommandResult, own};
+use crate::command::Reply;
+use crate::command::hold::{HeldState, HoldCommand, HoldReply, RetryChange};
+use crate::ids::PlaceId;
+use crate::record::Change;
+
+const STATE_PART_BYTES_MAX: usize = 512 << 10;
+
+impl Leader {
+    pub(super) fn perform_hold(&mut self, at: PlaceId, command: HoldCommand) -> CommandResult {
+        let state = self.draft.state();
+        Ok(Reply::Hold(Box::new(match command {
+            HoldCommand::List { selection, from, in_full } => {
+                let home = state.home_for(at, &selection.batch)?;
+                HoldReply::Page(home.held_page(&selection, from, in_full))
+            }
+            HoldCommand::Retry { selection, mut launches } => {
+                let home = state.home_for(at, &selection.batch)?;
+                launches.retain(|retry| {
+                    let launch = home.launch(&selection.key(&retry.id));
+                    launch.is_some_and(|it| !it.agents_to_retry(&selection, retry).is_empty())
+                });
+                let batch = home.batch(&selection.batch);
+                let earlier = batch.map_or(0, |it| it.held.retried_by(selection.request));
+                let count = earlier + launches.len() as u64;
+                if !launches.is_empty() {
+                    let change = RetryChange { home: at, selection, launches };
+                    self.draft.change(Change::Retry(Box::new(change)));
+                }
+                HoldReply::Retried(count)
+            }
+            HoldCommand::State { launch, address, from } => {
+                let resident = own(state, at).ok().and(state.residents.get(address.resident));
+                let resident = resident.filter(|it| it.held.is_some() && it.terms.launch == launch);
+                HoldReply::State(resident.and_then(|resident| {
+                    let whole = resident.stored_state()?;
+                    let start = whole.bytes.len().min(from as usize);
+                    let end = whole.bytes.len().min(start + STATE_PART_BYTES_MAX);
+                    Some(HeldState {
+                        bytes_left: (whole.bytes.len() - end) as u64,
+                        saved: SavedState { bytes: whole.bytes.slice(start..end), ..whole },
+                    })
+                }))
+            }
+        })))
+    }
+}

@@ -1,0 +1,20 @@
+//! How a retry applies at a home. See `agent/hold.rs`.
+
+use super::{Event, State};
+use crate::command::hold::RetryChange;
+
+impl State {
+    pub(super) fn retry(&mut self, change: RetryChange, events: &mut Vec<Event>) {
+        let RetryChange { home, selection, launches } = change;
+        let batch = self.homes.get_mut(&home).and_then(|it| it.batches.get_mut(&selection.batch));
+        let Some(batch) = batch else { return };
+        if let Some(request) = selection.request {
+            batch.held.count_retried(request, launches.len() as u64);
+        }
+        for retry in launches {
+            self.with_launch(home, &selection.key(&retry.id), events, |launch, effects| {
+                launch.retry(&selection, retry, effects)
+            });
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! The step of an agent that fails, in a launch that holds such agents. See `agent/hold.rs`.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use waypoint_machine::Failure;
+
+use super::run::Run;
+use super::{AgentStep, Dropped, Effects};
+use crate::agent::hold::{Hold, OnFailure};
+use crate::agent::post::{Awaited, Post};
+use crate::agent::report::Report;
+use crate::agent::resident::{Form, Wait, Wakeup};
+
+impl AgentStep {
+    pub(super) fn holds_failures(&self) -> bool {
+        self.resident.terms.on_failure == OnFailure::Hold && self.cancellation.is_none()
+    }
+
+    /// The effects of a step that is dropped, and whose machine then waits to be retried.
+    pub(super) fn held(&self, failure: Failure, has_crossed_a_wait: bool) -> Effects {
+        let (mut effects, mut resident) = (self.no_effects(), self.resident.clone());
+        let (Some(agent), Wait::Over(wakeup)) = (resident.boundaries.last(), &resident.wait) else {
+            return effects;
+        };
+        let report = Report::new(Failure { parting: None, ..failure }, self.place, agent);
+        let awaited = Awaited::Retry(Arc::new(Hold { report, has_crossed_a_wait }));
+        effects.posts.push(Post::Await { agent: agent.agent, awaited });
+        let mut wakeup = wakeup.clone();
+        // An inner agent has left for good, so its frames must not get the caller's `Cancelled`.
+        let without_it = || self.machine_before()?.save().ok();
+        if wakeup.drops_a_boundary()
+            && let Ok(Some(image)) = catch_unwind(AssertUnwindSafe(without_it))
+        {
+            (resident.form, wakeup) = (Form::Image(image), Wakeup::Start);
+        }
+        resident.held = Some(Box::new(wakeup));
+        resident.wait = Wait::Home { home: resident.terms.home };
+        Effects { resident, ..effects }
+    }
+}
+
+impl Run<'_> {
+    /// Drops the step in which an exception has ended an agent.
+    pub(super) fn hold(&self, failure: Failure) -> Dropped {
+        let has_crossed_a_wait = self.machine.was_unwinding_in(|| self.step.machine_before());
+        Dropped::Held { failure: Box::new(failure), has_crossed_a_wait }
+    }
+}

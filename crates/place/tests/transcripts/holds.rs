@@ -1,0 +1,208 @@
+//! A launch that holds its failed agents drops their steps, and carries on from their last waits when it is retried.
+
+use std::sync::Arc;
+
+use serde_json::json;
+use waypoint_machine::TableOperation;
+use waypoint_place::{
+    Command, HeldLaunch, HoldCommand, HoldReply, Kill, LaunchRetry, Limits, OnFailure, Once,
+    PlaceId, Rejection, Release, Reply, Selection,
+};
+
+use crate::world::{A, B, HOME, World, failures, result, the_launch};
+
+const PREAMBLE: &str = "from waypoint import Cancelled, resource
+def stumble(key='mended'):
+    stock.add('tries', 1)
+    print('try')
+    if not stock.get(key): raise KeyError(key)
+";
+
+fn held(source: &str) -> World {
+    let mut world = World::new();
+    let limits = Limits { fuel: 1_000_000, ..Limits::default() };
+    let mut launch = world.new_launch(limits, &format!("{PREAMBLE}{source}"), "[]");
+    Arc::make_mut(&mut launch.terms).on_failure = OnFailure::Hold;
+    assert_eq!(world.submit(launch), Reply::Done);
+    world.pass(10.0);
+    assert!(listed(&mut world, None).is_some(), "{source}");
+    world
+}
+
+fn selection(request: Option<u64>) -> Selection {
+    Selection { batch: "batch".into(), request, ..Selection::default() }
+}
+
+fn ask(world: &mut World, command: HoldCommand) -> HoldReply {
+    let Reply::Hold(reply) = world.ask(HOME, command.into()) else { panic!() };
+    *reply
+}
+
+fn listed(world: &mut World, request: Option<u64>) -> Option<HeldLaunch> {
+    let (selection, from) = (selection(request), Default::default());
+    let HoldReply::Page(mut page) =
+        ask(world, HoldCommand::List { selection, from, in_full: true })
+    else {
+        panic!()
+    };
+    assert!(page.launches.len() <= 1);
+    page.launches.pop()
+}
+
+fn retry_command(world: &mut World, request: u64) -> HoldCommand {
+    let HeldLaunch { id, number, .. } = listed(world, Some(request)).unwrap();
+    let retry = LaunchRetry { id, number, release: Release { limits: Limits::default() } };
+    HoldCommand::Retry { selection: selection(Some(request)), launches: vec![retry] }
+}
+
+fn retry(world: &mut World, request: u64) {
+    let command = retry_command(world, request);
+    assert_eq!(ask(world, command), HoldReply::Retried(1));
+    world.pass(10.0);
+}
+
+fn mend(world: &mut World, place: PlaceId, key: &str) {
+    let Reply::Session(session) = world.ask(place, Command::OpenSession) else { panic!() };
+    let operations = vec![TableOperation::Put { key: key.to_owned(), value: "1".to_owned() }];
+    let once = Some(Once { session, number: 1 });
+    world.ask(place, Command::Table { name: "stock".into(), operations, once });
+}
+
+/// Each ends with a wait at `b`, whose value is `got`.
+const WAITS: [(&str, &str); 7] = [
+    ("got = go('b')", "True"),
+    ("go('b'); got = sleep(1)", "None"),
+    ("go('b'); send(me(), 1); send(me(), 2); got = receive()", "1"),
+    ("go('b'); got = spawn(lambda: [7]).join()", "[7]"),
+    ("far = resource('stock'); go('b'); got = far.add('far', 5)", "5"),
+    ("go('b'); got = bool(agent(go, 'a'))", "True"),
+    ("go('b'); got = bool(agent(sleep, 1))", "True"),
+];
+
+#[test]
+fn a_retry_goes_on_from_each_kind_of_wait_with_its_answer_and_repeats_nothing() {
+    for (wait, answer) in WAITS {
+        let mut world = held(&format!(
+            "def main():\n    stock.add('before', 1)\n    {wait}\n    stumble()\n    return repr(got)"
+        ));
+        assert_eq!(world.row(B, "tries"), None);
+        retry(&mut world, 1);
+        [HOME, A, B].into_iter().for_each(|place| world.fail_over(place));
+        mend(&mut world, B, "mended");
+        retry(&mut world, 2);
+        let outcome = world.finish();
+        assert_eq!((result(&outcome), &*outcome.output), (json!(answer), "try\n"), "{wait}");
+        assert_eq!(
+            [world.row(HOME, "before"), world.row(B, "tries")],
+            [1, 1].map(|it| Some(json!(it)))
+        );
+        assert!(outcome.dead_letters <= 1);
+    }
+}
+
+#[test]
+fn cancelling_raises_at_the_last_wait_and_the_failed_step_stays_dropped() {
+    for (wait, _) in WAITS {
+        let mut world = held(&format!(
+            "def main():\n    try:\n        {wait}\n        stumble()\n    except Cancelled:\n        \
+             go('a'); stock.add('undone', 1); raise"
+        ));
+        world.ask(HOME, Command::Cancel(the_launch()));
+        assert!(world.finish().result.as_ref().is_err_and(|it| it.is_cancellation()), "{wait}");
+        assert_eq!(
+            [world.row(A, "undone"), world.row(B, "tries")],
+            [Some(json!(1)), None],
+            "{wait}"
+        );
+    }
+}
+
+#[test]
+fn a_failure_after_a_cancellation_is_final_and_a_kill_runs_nothing() {
+    let source =
+        "def main():\n    try: go('b'); stumble()\n    except Cancelled: go('a'); stumble()";
+    for (command, tries) in [
+        (Command::Cancel(the_launch()), Some(json!(1))),
+        (Command::Kill(Kill::Launch(the_launch())), None),
+    ] {
+        let mut world = held(source);
+        world.ask(HOME, command);
+        assert_eq!(world.finish().result.as_ref().unwrap_err().failure.kind, "Cancelled");
+        assert_eq!(world.row(A, "tries"), tries);
+    }
+}
+
+#[test]
+fn an_agent_that_has_run_out_of_fuel_goes_on_with_more_even_in_its_first_step() {
+    let mut world = held(
+        "def main():\n    for i in range(10**6): pass\n    go('a')\n    for i in range(10**6): pass\n    return i",
+    );
+    let failure = listed(&mut world, None).unwrap().agents[0].hold.report.failure.clone();
+    assert_eq!((&*failure.kind, &*failure.site().unwrap().function), ("BudgetExceeded", "main"));
+    let refusal = Reply::Rejected(Rejection::StillRunning(1));
+    assert_eq!(world.ask(HOME, Command::Forget("batch".into())), refusal);
+    retry(&mut world, 1);
+    assert_eq!(result(&world.finish()), json!(999_999));
+}
+
+#[test]
+fn those_who_wait_for_a_held_child_or_boundary_go_on_waiting() {
+    for start in ["spawn", "agent"] {
+        let mut world = held(&format!(
+            "def main():\n    go('b'); stock.add('own', 1)\n    return {start}(stumble).join()"
+        ));
+        mend(&mut world, B, "mended");
+        retry(&mut world, 1);
+        assert!(failures(&world.finish()).is_empty());
+        assert_eq!([world.row(B, "own"), world.row(B, "tries")], [1, 1].map(|it| Some(json!(it))));
+    }
+}
+
+#[test]
+fn cancelling_a_held_server_lets_its_caller_unwind() {
+    let mut world = held(
+        "def spin():\n    while True: pass\ndef main():\n    try: ref(spin)()\n    finally: stock.add('undone', 1)",
+    );
+    world.ask(HOME, Command::Cancel(the_launch()));
+    assert!(world.finish().result.is_err());
+    assert_eq!(world.row(HOME, "undone"), Some(json!(1)));
+}
+
+#[test]
+fn only_an_exception_that_was_raised_before_the_last_wait_has_crossed_it() {
+    for (body, has_crossed) in [
+        ("try: stumble()\n    finally: go('a')", true),
+        ("try: stumble()\n    except KeyError: sleep(1); raise", true),
+        ("with Trip(): stumble()", true),
+        ("try: stumble()\n    except KeyError: sleep(1); stumble()", false),
+        ("error = KeyError(); go('a'); raise error", false),
+    ] {
+        let trip =
+            "class Trip:\n    def __enter__(self): pass\n    def __exit__(self, *_): travel('a')";
+        let mut world = held(&format!("{trip}\ndef main():\n    {body}"));
+        assert_eq!(listed(&mut world, None).unwrap().has_crossed_a_wait, has_crossed, "{body}");
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_retry_ends_no_later_hold() {
+    let mut world = held("def main():\n    go('a'); stumble()\n    go('b'); stumble()");
+    mend(&mut world, A, "mended");
+    let first = retry_command(&mut world, 1);
+    retry(&mut world, 1);
+    assert_eq!(listed(&mut world, Some(1)), None);
+    retry(&mut world, 2);
+    mend(&mut world, B, "mended");
+    assert_eq!(ask(&mut world, first), HoldReply::Retried(1));
+    world.pass(10.0);
+    assert_eq!(world.row(B, "tries"), None);
+}
+
+#[test]
+fn a_successor_retries_the_launches_of_a_retired_home() {
+    let mut world = held("def main():\n    go('b'); stumble()\n    return 1");
+    world.retire(HOME, A);
+    mend(&mut world, B, "mended");
+    retry(&mut world, 1);
+    assert_eq!(result(&world.finish()), json!(1));
+}

@@ -1,0 +1,74 @@
+//! Reads held launches from their homes, and their agents' states from their places.
+
+use waypoint_api::{self as api, Problem};
+use waypoint_place::{
+    Address, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply, LaunchKey,
+    PlaceId, Reply, Selection,
+};
+
+use super::gateway::{Call, unexpected};
+use super::outcomes;
+
+impl Call {
+    pub async fn ask_about_holds(
+        &self,
+        place: PlaceId,
+        command: HoldCommand,
+    ) -> Result<HoldReply, Problem> {
+        match self.ask(place, command.into()).await? {
+            Reply::Hold(reply) => Ok(*reply),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn held_page(
+        &self,
+        home: PlaceId,
+        selection: Selection,
+        from: HeldCursor,
+        in_full: bool,
+    ) -> Result<HeldPage, Problem> {
+        match self.ask_about_holds(home, HoldCommand::List { selection, from, in_full }).await? {
+            HoldReply::Page(page) => Ok(page),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn held_launch(
+        &self,
+        home: PlaceId,
+        launch: &LaunchKey,
+    ) -> Result<Option<HeldLaunch>, Problem> {
+        let page = self.held_page(home, launch.clone().into(), HeldCursor::default(), true);
+        Ok(page.await?.launches.pop())
+    }
+
+    /// The line that stands for a held launch among the results.
+    pub fn publish_held(&self, launch: &HeldLaunch) -> api::Outcome {
+        let directory = self.directory();
+        let reports = launch.agents.iter().map(|it| outcomes::report(&directory, &it.hold.report));
+        api::Outcome::held(launch.id.to_string(), reports, api::Lines::of(&launch.output))
+    }
+
+    /// The whole state of a held machine at its last wait, unless it is no longer held.
+    pub async fn held_state(
+        &self,
+        launch: &LaunchKey,
+        address: Address,
+    ) -> Result<Option<HeldState>, Problem> {
+        let mut bytes = Vec::new();
+        loop {
+            let (launch, from) = (launch.clone(), bytes.len() as u64);
+            let command = HoldCommand::State { launch, address, from };
+            let HoldReply::State(part) = self.ask_about_holds(address.place, command).await? else {
+                return Err(unexpected());
+            };
+            let Some(mut part) = part else { return Ok(None) };
+            bytes.extend_from_slice(&part.saved.bytes);
+            if part.bytes_left == 0 {
+                part.saved.bytes = bytes.into();
+                return Ok(Some(part));
+            }
+        }
+    }
+}

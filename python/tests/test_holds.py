@@ -1,0 +1,73 @@
+"""Holding and retrying, and skipping time."""
+
+import pytest
+
+from waypoint.client import LaunchFailed, NotHeld, Program, RetryRefused
+from waypoint.testing import Cluster
+
+PRICER = Program.from_source("""
+from waypoint import rebind, travel
+
+def main(undoes=False):
+    rebind("inventory").add("left", 1)
+    travel("depot-1")
+    try:
+        return 2 * rebind("inventory").get("price")
+    finally:
+        if undoes:
+            travel("depot-0")
+""")
+
+WAITER = Program.from_source("""
+from waypoint import now, receive, sleep, travel
+
+def main():
+    began = now()
+    travel("depot-1")
+    try:
+        receive(timeout=8 * 3600)
+    except TimeoutError:
+        sleep(3600)
+    return (now() - began) // 3600
+""")
+
+
+def test_a_held_run_goes_on_once_its_row_is_mended(cluster: Cluster) -> None:
+    run = cluster.start(PRICER, on_failure="hold")
+    assert run.outcome().status == "held"
+    with pytest.raises(LaunchFailed, match="TypeError"):
+        run.result()
+    cluster.client.table("depot-1", "inventory").put("price", 4)
+    run.retry()
+    assert run.result() == 8
+    assert cluster.client.table("depot-0", "inventory").get("left") == 1
+    with pytest.raises(NotHeld):
+        run.retry()
+
+
+def test_a_batch_is_retried_apart_from_what_has_crossed_a_wait(cluster: Cluster) -> None:
+    client = cluster.client
+    launches = [(f"a{number}", "depot-0", [number == 0]) for number in range(5)]
+    client.launch(PRICER, "b", launches, on_failure="hold")
+    assert [outcome.status for outcome in client.results("b", expect=5)] == ["held"] * 5
+    assert list(client.results("b", status="done")) == []
+    [group] = client.failures("b")["groups"]
+    assert (group["type"], group["line"], group["held"]) == ("TypeError", 8, 5)
+    assert [batch["held"] for batch in client.batches()] == [5]
+    client.table("depot-1", "inventory").put("price", 4)
+    assert list(client.retry("b", dry_run=True).refusals) == ["a0"]
+    with pytest.raises(RetryRefused, match="a0: its exception has crossed a wait") as refused:
+        client.retry("b")
+    assert refused.value.result.retried == 4
+    assert [outcome.result for outcome in client.results("b", status="done")] == [8] * 4
+
+
+@pytest.mark.parametrize("nodes", [None, 3])
+def test_skipped_time_ends_only_the_waits_that_are_due(nodes: int | None) -> None:
+    with Cluster(places=2, nodes=nodes) as cluster:
+        run = cluster.start(WAITER)
+        cluster.skip_time(7 * 3600)
+        assert run.inspect()["agents"][0]["wait"]["cause"] == "message"
+        cluster.skip_time(3600)
+        cluster.skip_time(3600)
+        assert run.result() == 9
