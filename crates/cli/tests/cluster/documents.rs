@@ -44,6 +44,11 @@ fn the_guide_to_backups_does_what_it_shows() {
 }
 
 #[test]
+fn the_guide_to_repairs_does_what_it_shows() {
+    follow("docs/guides/repairs.md");
+}
+
+#[test]
 fn only_an_ellipsis_forgives_a_difference() {
     assert!(is_like("for 7s, 12 tries", "for …, … tries") && is_like("a", "a…"));
     assert!(!is_like("for 7s, 12 tries!", "for …, … tries") && !is_like("1001", "100"));

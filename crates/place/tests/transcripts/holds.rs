@@ -71,12 +71,12 @@ fn mend(world: &mut World, place: PlaceId, key: &str) {
 /// Each ends with a wait at `b`, whose value is `got`.
 const WAITS: [(&str, &str); 7] = [
     ("got = go('b')", "True"),
-    ("go('b'); got = sleep(1)", "None"),
-    ("go('b'); send(me(), 1); send(me(), 2); got = receive()", "1"),
-    ("go('b'); got = spawn(lambda: [7]).join()", "[7]"),
-    ("far = resource('stock'); go('b'); got = far.add('far', 5)", "5"),
-    ("go('b'); got = bool(agent(go, 'a'))", "True"),
-    ("go('b'); got = bool(agent(sleep, 1))", "True"),
+    ("travel('b'); got = sleep(1)", "None"),
+    ("travel('b'); send(me(), 1); send(me(), 2); got = receive()", "1"),
+    ("travel('b'); got = spawn(lambda: [7]).join()", "[7]"),
+    ("far = resource('stock'); travel('b'); got = far.add('far', 5)", "5"),
+    ("travel('b'); got = bool(agent(go, 'a'))", "True"),
+    ("travel('b'); got = bool(agent(sleep, 1))", "True"),
 ];
 
 #[test]
@@ -105,7 +105,7 @@ fn cancelling_raises_at_the_last_wait_and_the_failed_step_stays_dropped() {
     for (wait, _) in WAITS {
         let mut world = held(&format!(
             "def main():\n    try:\n        {wait}\n        stumble()\n    except Cancelled:\n        \
-             go('a'); stock.add('undone', 1); raise"
+             travel('a'); stock.add('undone', 1); raise"
         ));
         world.ask(HOME, Command::Cancel(the_launch()));
         assert!(world.finish().result.as_ref().is_err_and(|it| it.is_cancellation()), "{wait}");
@@ -119,8 +119,7 @@ fn cancelling_raises_at_the_last_wait_and_the_failed_step_stays_dropped() {
 
 #[test]
 fn a_failure_after_a_cancellation_is_final_and_a_kill_runs_nothing() {
-    let source =
-        "def main():\n    try: go('b'); stumble()\n    except Cancelled: go('a'); stumble()";
+    let source = "def main():\n    try: travel('b'); stumble()\n    except Cancelled: travel('a'); stumble()";
     for (command, tries) in [
         (Command::Cancel(the_launch()), Some(json!(1))),
         (Command::Kill(Kill::Launch(the_launch())), None),
@@ -135,7 +134,7 @@ fn a_failure_after_a_cancellation_is_final_and_a_kill_runs_nothing() {
 #[test]
 fn an_agent_that_has_run_out_of_fuel_goes_on_with_more_even_in_its_first_step() {
     let mut world = held(
-        "def main():\n    for i in range(10**6): pass\n    go('a')\n    for i in range(10**6): pass\n    return i",
+        "def main():\n    for i in range(10**6): pass\n    travel('a')\n    for i in range(10**6): pass\n    return i",
     );
     let failure = listed(&mut world, None).unwrap().agents[0].hold.report.failure.clone();
     assert_eq!((&*failure.kind, &*failure.site().unwrap().function), ("BudgetExceeded", "main"));
@@ -149,7 +148,7 @@ fn an_agent_that_has_run_out_of_fuel_goes_on_with_more_even_in_its_first_step() 
 fn those_who_wait_for_a_held_child_or_boundary_go_on_waiting() {
     for start in ["spawn", "agent"] {
         let mut world = held(&format!(
-            "def main():\n    go('b'); stock.add('own', 1)\n    return {start}(stumble).join()"
+            "def main():\n    travel('b'); stock.add('own', 1)\n    return {start}(stumble).join()"
         ));
         mend(&mut world, B, "mended");
         retry(&mut world, 1);
@@ -161,7 +160,7 @@ fn those_who_wait_for_a_held_child_or_boundary_go_on_waiting() {
 #[test]
 fn cancelling_a_held_server_lets_its_caller_unwind() {
     let mut world = held(
-        "def spin():\n    while True: pass\ndef main():\n    try: ref(spin)()\n    finally: stock.add('undone', 1)",
+        "class Top:\n    def spin(self):\n        while True: pass\ndef main():\n    try: ref(Top()).spin()\n    finally: stock.add('undone', 1)",
     );
     world.ask(HOME, Command::Cancel(the_launch()));
     assert!(world.finish().result.is_err());
@@ -171,11 +170,11 @@ fn cancelling_a_held_server_lets_its_caller_unwind() {
 #[test]
 fn only_an_exception_that_was_raised_before_the_last_wait_has_crossed_it() {
     for (body, has_crossed) in [
-        ("try: stumble()\n    finally: go('a')", true),
+        ("try: stumble()\n    finally: travel('a')", true),
         ("try: stumble()\n    except KeyError: sleep(1); raise", true),
         ("with Trip(): stumble()", true),
         ("try: stumble()\n    except KeyError: sleep(1); stumble()", false),
-        ("error = KeyError(); go('a'); raise error", false),
+        ("error = KeyError(); travel('a'); raise error", false),
     ] {
         let trip =
             "class Trip:\n    def __enter__(self): pass\n    def __exit__(self, *_): travel('a')";
@@ -186,7 +185,7 @@ fn only_an_exception_that_was_raised_before_the_last_wait_has_crossed_it() {
 
 #[test]
 fn a_late_copy_of_a_retry_ends_no_later_hold() {
-    let mut world = held("def main():\n    go('a'); stumble()\n    go('b'); stumble()");
+    let mut world = held("def main():\n    travel('a'); stumble()\n    travel('b'); stumble()");
     mend(&mut world, A, "mended");
     let first = retry_command(&mut world, 1);
     retry(&mut world, 1);
@@ -200,7 +199,7 @@ fn a_late_copy_of_a_retry_ends_no_later_hold() {
 
 #[test]
 fn a_successor_retries_the_launches_of_a_retired_home() {
-    let mut world = held("def main():\n    go('b'); stumble()\n    return 1");
+    let mut world = held("def main():\n    travel('b'); stumble()\n    return 1");
     world.retire(HOME, A);
     mend(&mut world, B, "mended");
     retry(&mut world, 1);
