@@ -49,6 +49,7 @@ impl Error {
                 StillRunning
                     | SessionExpired
                     | Code::AnswersGone
+                    | Code::NotHeld
                     | Code::ConditionFailed
                     | Superseded
                     | StaleCursor

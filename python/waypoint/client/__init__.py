@@ -20,6 +20,7 @@ from .errors import (
     Incomplete,
     Internal,
     Invalid,
+    LaunchEnded,
     LeaseExpired,
     NoCluster,
     NoSuchBatch,
@@ -30,6 +31,7 @@ from .errors import (
     PlaceLost,
     PlaceRetired,
     Problem,
+    ResourceUnusable,
     SessionExpired,
     StaleCursor,
     StillRunning,
@@ -46,7 +48,7 @@ from .retries import Retried, RetryRefused
 from .tables import Operation, Row, Table
 
 __all__ = [
-    "Client", "Conflict",
+    "Client", "Conflict", "LaunchEnded", "ResourceUnusable",
     "NotHeld", "Retried", "RetryRefused",
     "Error", "Failure", "Forbidden", "Forgotten", "Incomplete", "Internal", "Invalid",
     "Launch", "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",

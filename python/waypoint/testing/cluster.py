@@ -25,6 +25,7 @@ from waypoint.client.program import ProgramLike
 from .binary import find_binary
 from .nodes import Node
 from .ports import claim_ports
+from .service import Handler, Service
 from .sweeper import Sweeper
 
 CAPACITY = 100_000
@@ -84,6 +85,10 @@ class Run:
             return self._cluster.client.inspect(self.batch, self.id)
         except Incomplete as incomplete:
             return incomplete.answer
+
+    def send(self, value: object) -> None:
+        """Sends a value to `main`, which gets it from `receive()`."""
+        self._cluster.client.send(self.batch, self.id, value)
 
     def retry(self, *, limits: Limits = Limits()) -> None:
         """Resumes its held agents: see `Client.retry`."""
@@ -179,6 +184,17 @@ class Cluster:
         id = f"run-{next(self._ids)}{fork}"
         self.client.launch(program, BATCH, [(id, place, args)], limits=limits, on_failure=on_failure)
         return Run(self, id)
+
+    def service(self, name: str, handler: Handler | None = None, **binding: object) -> Service:
+        """Starts a stand-in HTTP service, and binds `name` to it at every place.
+
+        `binding` has further fields for `Client.bind`, such as `idempotent=True`.
+        """
+        service = Service(handler)
+        self._resources.callback(service.close)
+        for place in self.places:
+            self.client.bind(name, place, check=False, http=service.url, **binding)
+        return service
 
     def skip_time(self, seconds: float | timedelta) -> None:
         """Waits until no agent is moving, and then puts every clock forward at one stroke.

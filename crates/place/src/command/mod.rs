@@ -6,6 +6,7 @@ mod backup;
 pub mod hold;
 mod loss_recovery;
 mod occupancy;
+mod outside;
 mod reply;
 mod salvage;
 mod saving;
@@ -27,6 +28,7 @@ pub use audit::{AuditCommand, Decided};
 pub use backup::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
+pub use outside::{OutsideCommand, OutsideReply, ResourceStatus};
 pub use reply::{Rejection, Reply, Results};
 pub use salvage::{Found, Printed, Salvaged, SalvagedLeftovers, Trust};
 pub use saving::{Revision, SaveCommand, Saving};
@@ -155,6 +157,9 @@ pub enum Command {
     Kill(Kill),
     Launchers(Box<LauncherCommand>),
     Audit(AuditCommand),
+    /// `Done`, from a home, once the message is in `main`'s mailbox.
+    Send(Box<crate::agent::sent::OwnerMessage>),
+    Outside(Box<OutsideCommand>),
     Hold(Box<hold::HoldCommand>),
 }
 
@@ -242,6 +247,8 @@ impl Command {
         let contents = match self {
             Command::Backup(BackupCommand::Load(load)) => load.size_bytes(),
             Command::Launch(launch) => launch.arguments.len(),
+            Command::Outside(command) => command.size_bytes(),
+            Command::Send(message) => message.json.len(),
             Command::Salvage(launches) => KnownLaunch::size_bytes(launches),
             Command::SalvageOutcomes(salvaged) => salvaged.size_bytes(),
             Command::Read { read, .. } => match &**read {

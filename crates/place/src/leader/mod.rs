@@ -24,6 +24,7 @@ mod launch;
 mod launchers;
 mod locks;
 mod outcome_copies;
+mod outside;
 mod rest;
 mod restore;
 mod retire;
@@ -32,6 +33,7 @@ mod salvage;
 mod saving;
 mod scan;
 mod schedule;
+mod send;
 mod shares;
 mod stuck;
 mod transit;
@@ -116,6 +118,7 @@ pub struct Leader {
     pulses: launchers::Pulses,
     announcer: Announcer,
     transmitter: Transmitter,
+    dispatcher: outside::Dispatcher,
     watchers: Vec<Watcher>,
     inspect_queue: InspectQueue,
     outputs: VecDeque<Output>,
@@ -194,6 +197,7 @@ impl Leader {
             pulses: launchers::Pulses::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
+            dispatcher: outside::Dispatcher::new(seed),
             watchers: Vec::new(),
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),
@@ -389,6 +393,7 @@ impl Leader {
                 break;
             }
         }
+        self.dispatch_outside(context);
         self.survey_stalls(context);
         self.review_credits(context);
         self.review_witness(context);
@@ -472,6 +477,7 @@ impl Leader {
                     }
                     Output::Send { message, is_retry: false }
                 }
+                Held::Exchange(exchange) => Output::Exchange(exchange),
                 Held::Reply(ticket, reply) => Output::Reply { ticket, reply },
                 Held::Read(ticket, reply) => Output::ReplyIfLeading { ticket, reply },
                 Held::Rest(tenant, since) => {
@@ -530,6 +536,7 @@ impl Leader {
             self.locks.next_deadline(),
             self.draft.rests.next_deadline(),
             start.filter(|_| self.can_work() && self.may_run_agents()),
+            self.next_dispatch(now),
             self.cutter.next_deadline(),
             self.announcer.next_deadline(),
             self.copier.next_deadline(now),

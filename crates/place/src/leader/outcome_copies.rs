@@ -22,13 +22,11 @@ use crate::agent::report::Outcome;
 use crate::command::Salvaged;
 use crate::command::view::{Cause, Example, WaitGroup, Waited};
 use crate::common::directory::Directory;
-use crate::handoff::letter::Letter;
 use crate::handoff::outcome_copies::{Consignment, CopyChange, CopyLetter, Purpose, Urgency};
 use crate::home::{ListId, Verdict};
 use crate::host::Context;
 use crate::ids::{Era, LaunchKey, Moment, Name, PlaceId, owner_of};
 use crate::record::Change;
-use crate::state::Item;
 
 /// So many lists are repaired or returned at once. Outcomes that wait to be shown never wait for those.
 const BACKLOG_LISTS_MAX: usize = 8;
@@ -130,6 +128,7 @@ impl Copier {
             let wait = wait.towards(context.directory.resolve(to));
             let launch = LaunchKey { batch: list.batch.clone(), id };
             Some(WaitGroup {
+                trouble: None,
                 count: delivery.count,
                 longest: vec![Example { launch, place, wait }],
             })
@@ -285,14 +284,6 @@ impl Leader {
         let mut moving = self.copier.deliveries.iter().filter(|(_, it)| !it.lacks_room);
         moving.any(|((list, purpose), it)| {
             counts(*purpose) && (*purpose != Purpose::Show || state.has_judged(list, it.start))
-        })
-    }
-
-    /// Whether any letter about outcomes waits for a place that is silent.
-    pub(super) fn has_overdue_copies(&self, context: Context<'_>) -> bool {
-        self.draft.state().outbox.iter().any(|(to, _, item)| {
-            let is_letter = matches!(item, Item::Letter(it) if matches!(**it, Letter::Outcomes(_)));
-            (is_letter || matches!(item, Item::Outcomes(_))) && !self.answers(context, to)
         })
     }
 

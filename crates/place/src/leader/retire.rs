@@ -25,7 +25,8 @@ impl Leader {
         let room_bytes = free_bytes - DISK_SPARED_BYTES.min(free_bytes / 4);
         let handover_bytes = state.handover_bytes();
         Occupancy {
-            agents: state.residents.agents(),
+            // An agent at another place may be waiting for a call that this one makes.
+            agents: state.residents.agents().max(state.outside.calls.len() as u64),
             servers: state.residents.servers(),
             rows: self.saving.unsaved_rows(self.draft.tables()),
             handover_bytes,
@@ -99,7 +100,8 @@ impl Leader {
                     return Ok(self.close(context, attempt));
                 }
                 // It would stay frozen for as long as one of those places is down.
-                if !self.has_overdue_copies(context) {
+                // A frozen place takes no launch, and hands over only once its outbox is empty.
+                if self.draft.state().outbox.iter().all(|(to, ..)| self.answers(context, to)) {
                     self.draft.change(Change::Retire(Lifecycle::Frozen { successor, attempt }));
                 }
                 Err(Rejection::Busy)

@@ -17,10 +17,12 @@ mod left;
 pub mod loss_recovery;
 mod outbox;
 mod outcome_copies;
+pub mod outside;
 mod queue;
 pub mod residents;
 mod retire;
 mod salvage;
+mod sent;
 pub mod session;
 pub mod witness;
 
@@ -107,6 +109,7 @@ pub struct State {
     /// What launches hold here that can go on only with more memory. See `leader/gridlock.rs`.
     pub(crate) standstill_bytes: u64,
     pub(crate) backup: backup::BackupState,
+    pub(crate) outside: outside::Outside,
     pub(crate) options: Options,
 }
 
@@ -185,6 +188,7 @@ impl State {
             stamp: Stamp::NONE,
             standstill_bytes: 0,
             backup: Default::default(),
+            outside: Default::default(),
             options: Options,
         };
         tables.iter().for_each(|name| state.tables.create(name.clone()));
@@ -248,6 +252,7 @@ impl State {
 
     fn sum_ledgers(&self, read: impl Fn(&Ledger) -> u64) -> Usage {
         let (agent_bytes, waiting_bytes) = (read(self.residents.bytes()), read(self.queue.bytes()));
+        let agent_bytes = agent_bytes + read(&self.outside.bytes);
         let homes = || self.homes.values();
         let of_claims = |home: &Home| read(home.claims.bytes()) + read(home.copies.bytes());
         let of_records = |home: &Home| read(&home.bytes) + read(home.witnessed.bytes());
@@ -360,6 +365,8 @@ impl State {
             },
             Change::Outcomes(change) => self.apply_copy_change(*change, events),
             Change::Claim { registrar, launch } => self.claim(registrar, launch, events),
+            Change::Outside(change) => self.apply_outside(*change, events),
+            Change::Send { home, message } => self.take_owner_message(home, *message, events),
             Change::ChooseWitness(place) => self.choose_witness(place, events),
             Change::Salvage { registrar, launches } => self.salvage(registrar, launches, events),
             Change::SalvageOutcomes { home, salvaged } => {
@@ -466,6 +473,7 @@ impl State {
             Letter::Wakeup { resident, wakeup, .. } if at == self.id => {
                 self.wake_by_letter(resident, wakeup, events)
             }
+            Letter::Outside(letter) => self.take_call(at, letter, events),
             Letter::Wakeup { .. } => {}
             Letter::TableCall { reply_to, launch, table, operation } => {
                 let tables = &mut self.tables;

@@ -9,6 +9,7 @@ mod clock;
 mod failure;
 mod hold;
 mod notes;
+mod outside;
 mod run;
 mod size;
 
@@ -41,6 +42,7 @@ pub struct AgentStep {
     pub(crate) program: Arc<Program>,
     pub(crate) directory: Arc<Directory>,
     pub(crate) tables: Tables,
+    pub(crate) bindings: crate::outside::Bindings,
     /// The place's steady clock.
     pub(crate) clock: Timestamp,
     pub(crate) time_of_day: Timestamp,
