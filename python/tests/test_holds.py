@@ -1,7 +1,6 @@
 """Holding and retrying, and skipping time."""
 
 import pytest
-
 from waypoint.client import LaunchFailed, NotHeld, Program, RetryRefused
 from waypoint.testing import Cluster
 
