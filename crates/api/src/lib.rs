@@ -18,8 +18,8 @@ mod overview;
 mod problem;
 mod resource;
 mod retire;
-mod send;
 mod retry;
+mod send;
 mod status;
 mod table;
 mod token;
@@ -56,8 +56,8 @@ pub use overview::{NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOvervie
 pub use problem::{Code, Problem, Refusal};
 pub use resource::{Binding, BoundResource, BoundResources};
 pub use retire::{Retire, Retirement};
-pub use send::{Message, SendOnce};
 pub use retry::{Retried, Retry, RetryRefusal};
+pub use send::{Message, SendOnce};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{Answer, Answers, Once, Operation, Row, RowPage, Session, Transaction};
 pub use token::{

@@ -1,6 +1,6 @@
 //! A batch's index of its held launches, by which they are counted and found without reading the others.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +17,6 @@ const REQUESTS_REMEMBERED_MAX: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HeldIndex {
-    /// A launch is listed once for each cause for which it has held agents.
-    entries: BTreeSet<HeldCursor>,
     /// How many agents are held for each cause. None is zero.
     agents: BTreeMap<CauseId, u64>,
     pub launches: u64,
@@ -29,24 +27,6 @@ pub struct HeldIndex {
 }
 
 impl HeldIndex {
-    pub fn note(&mut self, id: &Name, all: &[HoldNews]) {
-        for &HoldNews { cause, has_begun, is_only_of_cause, is_only } in all {
-            let change = if has_begun { u64::saturating_add } else { u64::saturating_sub };
-            let agents = self.agents.entry(cause).or_default();
-            *agents = change(*agents, 1);
-            if *agents == 0 {
-                self.agents.remove(&cause);
-            }
-            self.launches = change(self.launches, is_only.into());
-            self.released += u64::from(!has_begun);
-            if has_begun {
-                self.entries.insert((cause, id.clone()));
-            } else if is_only_of_cause {
-                self.entries.remove(&(cause, id.clone()));
-            }
-        }
-    }
-
     pub fn retried_by(&self, request: Option<u64>) -> u64 {
         self.requests.iter().find(|it| Some(it.0) == request).map_or(0, |(_, count)| *count)
     }
@@ -60,8 +40,29 @@ impl HeldIndex {
 }
 
 impl Home {
-    fn held_from(&self, batch: &Name, first: HeldCursor) -> impl Iterator<Item = HeldCursor> {
-        self.batch(batch).map(|it| it.held.entries.range(first..)).into_iter().flatten().cloned()
+    pub fn note_hold(&mut self, key: &LaunchKey, news: HoldNews) {
+        let HoldNews { cause, has_begun, is_only_of_cause, is_only } = news;
+        let Batch { held, outcomes, .. } = self.batch_mut(&key.batch);
+        let change = if has_begun { u64::saturating_add } else { u64::saturating_sub };
+        let agents = held.agents.entry(cause).or_default();
+        *agents = change(*agents, 1);
+        if *agents == 0 {
+            held.agents.remove(&cause);
+        }
+        held.launches = change(held.launches, is_only.into());
+        held.released += u64::from(!has_begun);
+        let entry = (outcomes.number, (cause.0, key.id.clone()));
+        match (is_only_of_cause, has_begun) {
+            (true, true) => self.held.insert_new(entry, ()),
+            (true, false) => _ = self.held.remove(&entry),
+            (false, _) => {}
+        }
+    }
+
+    fn held_from(&self, batch: &Name, (cause, id): HeldCursor) -> impl Iterator<Item = HeldCursor> {
+        let list = self.batch(batch).map(|batch| batch.outcomes.number);
+        let entries = list.map(|list| self.held.group(list, (list, (cause.0, id))));
+        entries.into_iter().flatten().map(|((_, (cause, id)), _)| (CauseId(cause), id))
     }
 
     pub fn held_page(&self, selection: &Selection, from: HeldCursor, in_full: bool) -> HeldPage {

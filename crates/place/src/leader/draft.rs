@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use waypoint_machine::ProgramHash;
 
 use super::fair::Tenant;
+use super::recent_writes::RecentWrites;
 use super::rest::Rests;
 use crate::command::{Reply, Ticket};
 use crate::handoff::message::Message;
@@ -100,6 +101,7 @@ pub struct Draft {
     /// See [`Draft::can_answer`].
     pub roomy_bytes_max: u64,
     pub rests: Rests,
+    pub recent_writes: RecentWrites,
 }
 
 impl Draft {
@@ -117,6 +119,7 @@ impl Draft {
             step_bytes_max: usize::MAX,
             roomy_bytes_max: u64::MAX,
             rests: Rests::default(),
+            recent_writes: RecentWrites::default(),
         }
     }
 
@@ -219,6 +222,16 @@ impl Draft {
         self.apply(change);
     }
 
+    /// When the open record must be proposed, if it has anything in it.
+    pub fn due(&self) -> Option<Moment> {
+        self.due
+    }
+
+    /// Lets what was added since the record was due at `earlier` wait until `latest`, for more to share the record.
+    pub fn put_off(&mut self, earlier: Option<Moment>, latest: Moment) {
+        self.due = Some(earlier.map_or(latest, |due| due.min(latest)));
+    }
+
     /// Switches the place to the cluster's version, unless it has that already.
     pub fn raise_version(&mut self, version: u8) {
         if self.state.version < version {
@@ -250,10 +263,12 @@ impl Draft {
             self.open.deltas.insert(self.open.changes.len(), put_delta);
         }
         self.open.bytes += change.size_bytes();
+        let (row, version) = (self.recent_writes.row_of(&change), self.tables().version());
         match &change {
             &Change::Backup(BackupChange::Reach(number, stage)) => self.state.reach(number, stage),
             change => self.state.apply(change.clone(), &mut self.events),
         }
+        self.recent_writes.note(row, version, self.tables().version());
         if self.open.changes.is_empty() {
             self.open.changes.reserve(USUAL_CHANGES);
         }
@@ -315,11 +330,6 @@ impl Draft {
             self.step_bytes.extend((rest > 0).then_some((tenant, rest)));
         }
         oldest.changes.into_iter().for_each(|change| committed.apply(change, events));
-        for event in events {
-            if let Event::BlockFull { home, batch } = event {
-                self.state.share_outcomes_of(committed, *home, batch);
-            }
-        }
         if self.proposed.is_empty() && self.open.changes.is_empty() {
             let outline = |it: &State| (it.clock, it.residents.next_id(), it.outbox.len());
             assert_eq!(outline(&self.state), outline(committed), "the two states have diverged");

@@ -26,7 +26,8 @@ impl Leader {
     ) -> CommandResult {
         let key = &message.launch;
         let home = self.draft.state().home_for(at, &key.batch)?;
-        let last = home.batch(&key.batch).and_then(|batch| batch.senders.get(&message.channel()));
+        let list = home.batch(&key.batch).map(|batch| batch.outcomes.number);
+        let last = list.and_then(|list| home.senders.get(&(list, message.channel())));
         match last.map(|last| message.number.cmp(last)) {
             Some(Ordering::Equal) => return Ok(Reply::Done),
             Some(Ordering::Less) => return Err(Rejection::Superseded),
