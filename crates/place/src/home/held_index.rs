@@ -61,8 +61,8 @@ impl Home {
 
     fn held_from(&self, batch: &Name, (cause, id): HeldCursor) -> impl Iterator<Item = HeldCursor> {
         let list = self.batch(batch).map(|batch| batch.outcomes.number);
-        let entries = list.map(|list| self.held.group(list, (list, (cause.0, id))));
-        entries.into_iter().flatten().map(|((_, (cause, id)), _)| (CauseId(cause), id))
+        let entries = list.map(|list| self.held.group(list, (cause.0, id)));
+        entries.into_iter().flatten().map(|((cause, id), _)| (CauseId(cause), id))
     }
 
     pub fn held_page(&self, selection: &Selection, from: HeldCursor, in_full: bool) -> HeldPage {
