@@ -147,3 +147,4 @@ pub use record::stored::Elided;
 pub use state::{State, Summary};
 pub use store::base::{Base, MemoryBase, Visitor};
 pub use store::clauses::entity_tag;
+pub use store::pages::{PAGE_BYTES, PageReader, PageSplitter, Pair};

@@ -22,6 +22,7 @@ pub mod outside;
 mod parked;
 mod queue;
 pub mod residents;
+mod restore;
 mod retire;
 mod rouse;
 mod salvage;

@@ -23,6 +23,7 @@ pub mod key;
 pub mod keys;
 pub mod map;
 pub mod mirror;
+pub mod pages;
 pub mod rows;
 pub mod table;
 pub mod tables;

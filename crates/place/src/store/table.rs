@@ -87,7 +87,6 @@ impl Table {
 
     /// With `None` it deletes the row. If the caller knows the [`size`] of the row that is there, the base is not read.
     pub fn set(&mut self, key: Name, value: Option<Name>, old_bytes: Option<u64>) {
-        debug_assert!(old_bytes.is_none_or(|it| it == size(&key, self.get(&key).as_deref())));
         let new_bytes = size(&key, value.as_deref());
         let overlaid_bytes = self.rows.set(key.clone(), value);
         let Rest::Beneath(beneath, totals) = &mut self.rest else { return };
@@ -95,8 +94,10 @@ impl Table {
             0 => old_bytes.unwrap_or_else(|| size(&key, beneath.get(&key).as_deref())),
             bytes => bytes,
         };
-        totals.rows = totals.rows + u64::from(new_bytes > 0) - u64::from(old_bytes > 0);
-        totals.bytes = totals.bytes + new_bytes - old_bytes;
+        // The size may have come from a peer.
+        totals.rows =
+            (totals.rows + u64::from(new_bytes > 0)).saturating_sub((old_bytes > 0).into());
+        totals.bytes = (totals.bytes + new_bytes).saturating_sub(old_bytes);
         // A row that comes and goes between two flushes leaves nothing behind.
         if new_bytes == 0 && old_bytes > 0 && (overlaid_bytes == 0 || beneath.get(&key).is_some()) {
             beneath.delete(key);
@@ -138,12 +139,14 @@ impl Table {
         }
     }
 
-    /// Moves onto the base that the flush of `copy` has made. It stays all in memory if it fits in `room_bytes`, and
+    /// Moves onto the base that the flush of `copy` has made. It stays all in memory if the copy fits in `room_bytes`, and
     /// takes that room. Otherwise it keeps only what differs from the base.
     pub fn rebase(&mut self, name: &str, copy: &Table, base: &Arc<dyn Base>, room_bytes: &mut u64) {
         let (totals, mut rows) = (self.totals(), Rows::default());
-        if self.is_all_in_memory()
-            && let Some(left_bytes) = room_bytes.checked_sub(totals.bytes.max(copy.memory_bytes()))
+        assert_eq!(self.is_all_in_memory(), copy.is_all_in_memory());
+        // A leader's two states must decide alike, so only the copy counts.
+        if copy.is_all_in_memory()
+            && let Some(left_bytes) = room_bytes.checked_sub(copy.memory_bytes())
         {
             (*room_bytes, self.rest) = (left_bytes, Rest::Nothing { flushed: copy.rows.clone() });
             return;
@@ -327,6 +330,20 @@ mod tests {
         }
         assert_eq!(rows(&table, "job"), []);
         assert!(base.passed.load(Relaxed) < 15 * JOBS, "{:?}", base.passed);
+    }
+
+    #[test]
+    fn a_speculative_table_that_outgrows_the_committed_one_keeps_its_rows() {
+        let (mut committed, mut speculative) = (numbered(1), numbered(10));
+        let mut memory = MemoryBase::default();
+        for _ in 0..2 {
+            let copy = committed.clone();
+            copy.flush("t", &mut |key, value| memory.set(key, value));
+            let base: Arc<dyn Base> = Arc::new(memory.clone());
+            committed.rebase("t", &copy, &base, &mut 100);
+            speculative.rebase("t", &copy, &base, &mut 100);
+        }
+        assert_eq!(rows(&speculative, ""), rows(&numbered(10), ""));
     }
 
     #[test]
