@@ -15,6 +15,7 @@ pub(crate) mod legacy;
 mod lending;
 mod memory;
 mod natives;
+mod outside;
 mod report;
 mod request;
 mod rows;
@@ -28,6 +29,7 @@ use bytes::Bytes;
 pub use clause::{Clause, Tags};
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
+pub use outside::{HttpRequest, OutsideRequest};
 pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};
 pub use request::{
     Answer, Ending, Problem, ROW_BYTES_MAX, RefusalReason, Request, TableOperation, add_json,

@@ -211,6 +211,7 @@ impl Node {
             Output::Job(work) => self.outputs.start_job(work),
             Output::Flush(part) => self.flusher.add(self.now.moment, id, part),
             Output::Forget(generation) => self.forget_once_synced(Space { group: id, generation }),
+            Output::Exchange(exchange) => self.outputs.push(interface::Output::Exchange(exchange)),
             Output::Park(hash, from, item) => self.park(hash, from, *item),
             Output::ConfirmMap => self.freshness.want_confirmation(self.now.moment),
             Output::WantPermit(permit) => self.scheduler.want_permit(id, permit),

@@ -11,6 +11,7 @@ pub mod launch;
 pub mod loss_check;
 pub mod mailbox;
 pub mod outcomes;
+mod sent;
 mod witnessed;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -53,6 +53,7 @@ pub enum Held {
     Read(Ticket, Reply),
     /// No output, but the time at which a tenant made the record heavy.
     Rest(Tenant, Moment),
+    Exchange(Box<crate::host::exchange::Exchange>),
 }
 
 #[derive(Default)]
@@ -232,7 +233,10 @@ impl Draft {
         self.apply(change);
     }
 
-    fn apply(&mut self, change: Change) {
+    fn apply(&mut self, mut change: Change) {
+        if let Change::Write(write) = &mut change {
+            self.state.tables.measure(write);
+        }
         for program in change.programs() {
             if let Err(at) = self.open.programs.binary_search(&program) {
                 self.open.programs.insert(at, program);
