@@ -54,6 +54,12 @@ def all_stages() -> Iterator[Stage]:
     yield Stage("cases", cases, needs=("tools", "build-quick"), after=BUILDS, cores=CORES / 2)
     test_nodes = f"RUST_TEST_THREADS={max(2, CORES // 3)} {cargo_test('nodes')}"
     yield on_debug_build("test-nodes", test_nodes, cores=max(2, CORES / 4))
+    trial = 'cargo build --locked -p waypoint --features trial-version --target-dir "$WORK/trial"'
+    yield Stage("build-trial", trial, priority=Priority.IDLE)
+    upgrade = f"{cargo_test('nodes')} -- --ignored rolling::"
+    yield on_debug_build(
+        "upgrade", f'WAYPOINT_TRIAL="$WORK/trial/debug/waypoint" {upgrade}', "build-trial"
+    )
     yield on_debug_build("python", '"$WORK/venv/bin/pytest"', "venv")
     # Real processes under every fault, while an operator changes the cluster.
     for seed, flags in HARNESS_RUNS.items():

@@ -23,6 +23,7 @@ mod status;
 mod table;
 mod token;
 mod trace;
+mod upgrade;
 
 use std::borrow::Borrow;
 
@@ -63,6 +64,7 @@ pub use token::{
     full_batch_name, owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
+pub use upgrade::Finalized;
 pub use waypoint_place::{Cause, Resource, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.

@@ -73,6 +73,8 @@ codes! {
         "wait for the batch to end, or cancel it";
     Conflict, 409, "The id has been launched with another first place, other arguments or other source. Nothing was done.",
         "give it another id, or use another batch";
+    NodesBehind, 409, "A node is down, or runs an earlier release, so the upgrade was not finalized.",
+        "start those nodes with the new release, or remove them";
     ResourceUnusable, 409, "The node cannot use the service or the database. Nothing was bound.",
         "correct the binding, or start the resource; `--no-check` binds it all the same";
     LaunchEnded, 409, "The launch's `main` has ended, so it was not sent the message.",

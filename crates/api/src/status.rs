@@ -22,6 +22,12 @@ pub struct Status {
     /// An operator's token that every node once held is still valid. `waypoint token rotate` replaces it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub token_exposed: bool,
+    /// The format that the cluster uses.
+    #[serde(default)]
+    pub format: u8,
+    /// A newer one that every node supports. `waypoint upgrade finalize` switches to it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_format: Option<u8>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

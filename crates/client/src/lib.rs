@@ -39,6 +39,7 @@ mod send;
 mod status;
 mod table;
 mod token;
+mod upgrade;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -80,6 +80,11 @@ impl Throwaway {
         &self.directory
     }
 
+    /// For the nodes that are started from now on.
+    pub fn use_binary(&mut self, binary: &Path) {
+        binary.clone_into(&mut self.binary);
+    }
+
     pub fn node_count(&self) -> usize {
         self.nodes.len()
     }

@@ -71,6 +71,8 @@ pub enum Edit {
     BeginAudit(BTreeSet<PlaceId>),
     /// Ends the audit with this number.
     FinishAudit(u64),
+    /// Switches the cluster to this version, which every node must support.
+    RaiseVersion(u8),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -165,6 +167,7 @@ impl ClusterMap {
                     next.access.replace_all(operator)?;
                 }
             }
+            Edit::RaiseVersion(version) => next.cluster_version = self.cluster_version.max(version),
             Edit::DrainNode(node) => next.drain_node(node)?,
             Edit::PresumeDead(node) => next.presume_dead(node)?,
             Edit::ForceRemoval { node, ref may_lose } => {

@@ -32,7 +32,7 @@ pub use ids::{Incarnation, NodeId, Position};
 pub use slots::SlotAssignment;
 
 /// The first byte of an encoded packet. A node and a client talk only if they have the same one.
-pub const PROTOCOL_VERSION: u8 = waypoint_place::VERSION;
+pub const PROTOCOL_VERSION: u8 = waypoint_place::BASE_VERSION;
 
 /// An encoded map begins with 0, and then the number of its format. A map of release 0.1.0 begins with
 /// its version, which is never 0.

@@ -31,8 +31,10 @@ const RELEASE_FILE: &str = "release";
 const LOG_DIRECTORY: &str = "log";
 const STORE_DIRECTORY: &str = "store";
 
-/// The version of the layout and of the log's contents.
+/// The newest version of the layout and of the log's contents.
 pub const FORMAT: u32 = waypoint_place::VERSION as u32;
+/// A directory has this one until its cluster's map names a later one.
+const BASE_FORMAT: u32 = waypoint_place::BASE_VERSION as u32;
 /// That of the first release. Every format from this one on is opened.
 pub const FORMAT_MIN: u32 = 12;
 
@@ -52,7 +54,11 @@ pub struct Identity {
 
 impl Identity {
     pub fn new(cluster: String, node: String) -> Identity {
-        let identity = Identity { format: FORMAT, cluster, node, checksum: None };
+        Identity { format: 0, cluster, node, checksum: None }.in_format(BASE_FORMAT)
+    }
+
+    fn in_format(self, format: u32) -> Identity {
+        let identity = Identity { format, ..self };
         Identity { checksum: Some(identity.right_checksum()), ..identity }
     }
 
@@ -117,7 +123,7 @@ impl DataDirectory {
             Err(error) => return Err(unusable(error)),
         };
         if let Some(found) = found {
-            directory.upgraded_identity = (found.format < FORMAT).then(|| identity.clone());
+            directory.upgraded_identity = (found.format < BASE_FORMAT).then(|| identity.clone());
             directory.check_identity(found, identity)?;
         } else {
             // The log may belong to another node, so it must be moved before this node's identity
@@ -151,11 +157,24 @@ impl DataDirectory {
     /// read, and before anything of the new format is written.
     pub fn finish_upgrade(&self) -> Result<(), ServeError> {
         let Some(identity) = &self.upgraded_identity else { return Ok(()) };
-        let unusable = |source| ServeError::DataUnusable { path: self.path.clone(), source };
-        self.write_identity(identity).map_err(unusable)?;
+        self.upgrade(identity)
+            .map_err(|source| ServeError::DataUnusable { path: self.path.clone(), source })
+    }
+
+    /// The same for a running node, whose cluster has switched to this format.
+    pub fn raise_format(&self, format: u32) -> io::Result<()> {
+        let found = Identity::decode(&fs::read(self.path.join(IDENTITY_FILE))?);
+        found
+            .filter(|it| it.format < format)
+            .map_or(Ok(()), |it| self.upgrade(&it.in_format(format)))
+    }
+
+    fn upgrade(&self, identity: &Identity) -> io::Result<()> {
+        self.write_identity(identity)?;
         tracing::info!(
             event = "data_upgraded",
-            "this node's data now has format {FORMAT}, which earlier releases cannot open"
+            "this node's data now has format {}, which earlier releases cannot open",
+            identity.format
         );
         Ok(())
     }

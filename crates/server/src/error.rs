@@ -51,6 +51,11 @@ pub enum ServeError {
          {FORMAT}, so it was left as it is; run the release that wrote it"
     )]
     DataOfAnotherVersion { path: PathBuf, format: u32 },
+    /// The cluster's upgrade has been finalized, and this binary is from before it.
+    #[error(
+        "the cluster uses format {0}, and this binary only knows those up to {FORMAT}; run the newer release"
+    )]
+    ClusterOfAnotherVersion(u8),
     /// The log's checksums are right but its contents cannot be used, and another release last ran
     /// on it.
     #[error(

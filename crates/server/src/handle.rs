@@ -72,6 +72,17 @@ impl NodeHandle {
         Arc::clone(&self.shared.parts.map.borrow())
     }
 
+    /// Returns the cluster's version, once that is later than this one.
+    pub async fn version_after(&self, version: u8) -> u8 {
+        let mut maps = self.shared.parts.map.clone();
+        let later =
+            maps.wait_for(|map| map.cluster_version > version).await.map(|it| it.cluster_version);
+        match later {
+            Ok(later) => later,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
     /// Whether the map has been confirmed since the node started. Just after the start, it waits for that.
     pub async fn is_map_confirmed(&self) -> bool {
         let is_confirmed = &self.shared.parts.is_map_confirmed;

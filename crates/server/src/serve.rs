@@ -63,7 +63,7 @@ pub fn serve(
     let identity = Identity::new(cluster.id().to_string(), name.to_owned());
     let is_alone = cluster.map().place_ids().any(|place| cluster.map().is_alone_in(place, id));
     let copies = if is_alone { Copies::OnlyHere } else { Copies::Elsewhere };
-    let data = DataDirectory::claim(data_path, &identity, copies)?;
+    let data = Arc::new(DataDirectory::claim(data_path, &identity, copies)?);
 
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
@@ -79,7 +79,7 @@ pub fn serve(
 async fn run(
     cluster: &Cluster,
     id: NodeId,
-    data: &DataDirectory,
+    data: &Arc<DataDirectory>,
     settings: &Settings,
     cores: usize,
     release: &str,
@@ -101,6 +101,7 @@ async fn run(
         let _ = stopped.send(());
     })?;
 
+    let outgrown = follow_version(handle.clone(), Arc::clone(data));
     let exchanges = Arc::clone(handle.exchanges());
     let api = tokio::spawn(async move {
         if may_have_grown && handle.map().nodes.len() == 1 {
@@ -110,6 +111,7 @@ async fn run(
     });
     let (input, outcome) = tokio::select! {
         () = stop.wait() => (Input::StopWanted, Ok(())),
+        error = outgrown => (Input::Stop, Err(error)),
         () = removed.notified() => (Input::Stop, Err(StartError::Removed(id).into())),
     };
     tracing::info!(event = "stopping", node = name, "handing over the places that it leads");
@@ -120,6 +122,20 @@ async fn run(
     api.abort();
     tracing::info!(event = "stopped", node = name, "this node has stopped");
     outcome
+}
+
+/// Keeps the directory's format at the cluster's version, and returns if this binary lacks that.
+async fn follow_version(node: NodeHandle, data: Arc<DataDirectory>) -> ServeError {
+    let mut version = waypoint_place::BASE_VERSION;
+    loop {
+        version = node.version_after(version).await;
+        if version > waypoint_place::VERSION {
+            return ServeError::ClusterOfAnotherVersion(version);
+        }
+        // The next start repeats this if it fails. Meanwhile an older release refuses the log itself.
+        let data = Arc::clone(&data);
+        tokio::task::spawn_blocking(move || data.raise_format(version.into()));
+    }
 }
 
 async fn tell_if_without_a_map(node: NodeHandle) {

@@ -25,6 +25,7 @@ mod status;
 mod stuck;
 mod table;
 mod token;
+mod upgrade;
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
@@ -64,6 +65,9 @@ pub enum Command {
     Cluster(cluster::Cluster),
     /// Copy a running cluster into a directory, or check such a backup
     Backup(backup::Backup),
+    /// End a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::Upgrade),
     /// Run one node in the foreground
     Serve(serve::Serve),
     /// Show the nodes, and what each place holds
@@ -113,6 +117,7 @@ impl Command {
             Command::Node(node) => node.run(named),
             Command::Place(place) => place.run(named),
             Command::Token(token) => token.run(named),
+            Command::Upgrade(upgrade) => upgrade.run(named),
             Command::Audit => audit::run(named),
             Command::Night(night) => night.run(named),
             Command::Completions(completions) => completions.run(),

@@ -64,6 +64,11 @@ fn describe(mut status: api::Status, rows_max: usize) -> String {
         summary +=
             "PAUSED: the cluster was restored, and runs no agent until `waypoint cluster resume`\n";
     }
+    if let Some(format) = status.next_format {
+        summary += &format!(
+            "every node supports format {format}. To switch to it for good, run `waypoint upgrade finalize`\n"
+        );
+    }
     if status.token_exposed {
         summary += "WARNING: every node has held the operator's token. Replace it with `waypoint token rotate`\n";
     }

@@ -138,7 +138,7 @@ async fn create(client: &Client, grant: Grant, out: Option<PathBuf>) -> Result<(
 async fn revoke(client: &Client, which: String) -> Result<(), Error> {
     let is_hash = which.len() == 64 && which.bytes().all(|byte| byte.is_ascii_hexdigit());
     let hashes = if is_hash {
-        vec![which]
+        vec![which.clone()]
     } else {
         let Tokens { tokens, revoked } = client.tokens().await?;
         let valid = tokens.into_iter().filter(|token| token.owner == which);
@@ -148,7 +148,10 @@ async fn revoke(client: &Client, which: String) -> Result<(), Error> {
         if valid.is_empty() { revoked.map(|token| token.hash).collect() } else { valid }
     };
     if hashes.is_empty() {
-        let message = "no token has that hash or owner: `waypoint token list` shows them";
+        let message = match which == waypoint_map::OPERATOR {
+            true => &waypoint_map::AccessError::LastOperator.to_string(),
+            false => "no token has that hash or owner: `waypoint token list` shows them",
+        };
         return Err(Error::Input(message.to_owned()));
     }
     Error::unless_whole(client.revoke_tokens(&hashes).await?.error)?;

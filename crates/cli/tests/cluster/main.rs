@@ -36,6 +36,7 @@ mod released;
 mod reports;
 mod restarts;
 mod retire;
+mod rolling;
 mod saved_tables;
 mod scripts;
 mod sends;

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use waypoint_map::{ClusterMap, PROTOCOL_VERSION};
+use waypoint_map::ClusterMap;
 use waypoint_place::PIECE_BYTES;
 
 use super::manifest::Manifest;
@@ -40,7 +40,7 @@ impl Backup {
             _ => Error::io("read", &path, cause),
         })?;
         let manifest = Manifest::decode(&bytes).map_err(|reason| damaged(&path, reason))?;
-        if manifest.protocol > PROTOCOL_VERSION {
+        if manifest.protocol > waypoint_place::VERSION {
             return Err(Error::LaterBackup(path));
         }
         let file = BackupFile::open(root, &manifest, &Part::Map.name())?;

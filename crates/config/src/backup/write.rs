@@ -8,8 +8,6 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
-use waypoint_map::PROTOCOL_VERSION;
-
 use super::manifest::{Listed, Manifest};
 use super::{FOLDERS, MANIFEST, Part, is_plain};
 use crate::Error;
@@ -75,7 +73,7 @@ impl BackupWriter {
     /// Makes the backup whole and durable, and returns its size.
     pub fn finish(&self, cluster: &str, began_at: SystemTime) -> Result<u64, Error> {
         let manifest = Manifest {
-            protocol: PROTOCOL_VERSION,
+            protocol: waypoint_place::VERSION,
             cluster: cluster.to_owned(),
             began_at: humantime::format_rfc3339_seconds(began_at).to_string(),
             files: std::mem::take(&mut self.files()),

@@ -41,6 +41,8 @@ pub struct Status {
     pub is_stopping: bool,
     /// The name of the binary that it runs.
     pub release: String,
+    /// The newest version that its binary supports.
+    pub newest_version: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

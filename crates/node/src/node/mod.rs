@@ -499,6 +499,7 @@ impl Node {
             is_disk_hung: self.is_disk_hung(),
             is_stopping: self.stopping.is_some(),
             release: self.release.clone(),
+            newest_version: waypoint_place::VERSION,
         }
     }
 

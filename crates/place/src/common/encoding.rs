@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::ids::Name;
 
 /// The first byte of an encoded state or record.
-pub const FORMAT_VERSION: u8 = super::version::VERSION;
+pub const FORMAT_VERSION: u8 = super::version::BASE_VERSION;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a place's stored bytes cannot be read: {0}")]

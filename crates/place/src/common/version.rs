@@ -15,10 +15,13 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 /// The newest version that this binary has, and that of a new cluster.
-pub const VERSION: u8 = 13;
+pub const VERSION: u8 = if cfg!(feature = "trial-version") { 14 } else { 13 };
+
+/// The first byte of records, states and packets. Later versions only add to this one, so they keep it.
+pub const BASE_VERSION: u8 = 13;
 
 /// The versions in which this binary can take part in a cluster. It also reads older data, and converts that.
-pub const SUPPORTED_VERSIONS: RangeInclusive<u8> = 13..=VERSION;
+pub const SUPPORTED_VERSIONS: RangeInclusive<u8> = BASE_VERSION..=VERSION;
 
 /// The last field of a struct that later versions may extend. It is encoded as an empty list.
 ///

@@ -217,6 +217,10 @@ impl Draft {
     pub fn change(&mut self, change: Change) {
         self.due = Some(Moment(0));
         self.apply(change);
+        #[cfg(feature = "trial-version")]
+        if self.state.version == crate::VERSION {
+            self.apply(Change::Trial);
+        }
     }
 
     /// Switches the place to the cluster's version, unless it has that already.

@@ -197,6 +197,10 @@ pub enum Change {
         message: Box<crate::agent::sent::OwnerMessage>,
     },
     Outside(Box<OutsideChange>),
+
+    /// Does nothing. It stays last, so that it changes no other variant's number.
+    #[cfg(feature = "trial-version")]
+    Trial,
 }
 
 /// How a leader finds the steady clock if no replica knows it. See `leader/clock.rs`.

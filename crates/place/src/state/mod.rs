@@ -322,6 +322,8 @@ impl State {
     pub(crate) fn apply(&mut self, change: Change, events: &mut Vec<Event>) {
         match change {
             Change::Version(version) => self.version = version,
+            #[cfg(feature = "trial-version")]
+            Change::Trial => {}
             Change::Clock(clock) => self.advance_clock(clock, events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
             Change::Anchor(anchor) => self.anchor = anchor,

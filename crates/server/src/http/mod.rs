@@ -50,6 +50,7 @@ mod status;
 mod tables;
 mod tokens;
 mod trace;
+mod upgrade;
 mod uploads;
 
 pub(crate) use outcomes::publish as publish_outcome;
@@ -149,6 +150,7 @@ fn routes() -> Vec<Route> {
         routes!(restore::piece),
         routes!(restore::finish),
         routes!(restore::resume),
+        routes!(upgrade::finalize),
         routes!(founding::found),
     ]
 }

@@ -195,6 +195,8 @@ pub fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Stat
         map_halt: halt_of(METADATA_GROUP),
         totals: totals(views),
         paused: map.restoration.is_some(),
+        format: map.cluster_version,
+        next_format: super::upgrade::next_format(map, views),
         token_exposed: map.access.is_adopted_token_valid(),
         ..Status::list(
             map,
