@@ -22,6 +22,8 @@ mod leftovers;
 mod messages;
 mod outcome_copies;
 mod output;
+mod parallel;
+mod parking;
 mod reads;
 mod reports;
 mod retirement;
