@@ -40,6 +40,7 @@ mod send;
 mod status;
 mod table;
 mod token;
+mod upgrade;
 
 use std::path::Path;
 use std::sync::Arc;

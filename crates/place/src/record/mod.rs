@@ -200,6 +200,10 @@ pub enum Change {
     },
     Outside(Box<OutsideChange>),
     Retry(Box<crate::command::hold::RetryChange>),
+
+    /// Does nothing. It stays last, so that it changes no other variant's number.
+    #[cfg(feature = "trial-version")]
+    Trial,
 }
 
 /// How a leader finds the steady clock if no replica knows it. See `leader/clock.rs`.
