@@ -50,6 +50,7 @@ impl Error {
                     | ResourceUnusable
                     | SessionExpired
                     | Code::AnswersGone
+                    | Code::NotHeld
                     | Code::ConditionFailed
                     | Superseded
                     | StaleCursor

@@ -16,6 +16,7 @@ mod elision;
 mod flow;
 mod flushing;
 mod handoff;
+mod holds;
 mod inspection;
 mod launchers;
 mod launches;

@@ -78,6 +78,7 @@ async fn own(sim: &Sim, resources: &Resources, id: String) -> Checked {
         limits: Limits::default(),
         tables: None,
         tracing: Default::default(),
+        on_failure: Default::default(),
         options: waypoint_place::Options,
     };
     let command = Command::Launch(NewLaunch::new(Arc::new(terms), arguments.into()));
