@@ -46,6 +46,7 @@ impl<K: Key, V: Value> Collection for Map<K, V> {
 
     fn rebase(&mut self, prefix: Prefix, copy: &dyn Any, base: &Arc<dyn Base>) {
         let copy: &Self = copy.downcast_ref().expect("a kind of key has one type");
+        self.fetch_what_changed_in(copy);
         self.dropped.retain(|own| copy.dropped.iter().all(|it| it.head != own.head));
         let Some(mut beneath) = copy.beneath_after_flush(prefix, base) else { return };
         if !copy.dropped.is_empty() {
@@ -70,6 +71,18 @@ impl<K: Key, V: Value> Collection for Map<K, V> {
 }
 
 impl<K: Key, V: Value> Map<K, V> {
+    /// A leader's speculative map may have changed a key and changed it back before an earlier flush ended, and so have no
+    /// trace of changes that `copy` got later. Its value is then only in the base that it is about to leave.
+    fn fetch_what_changed_in(&mut self, copy: &Self) {
+        let Some(beneath) = &copy.beneath else { return };
+        let replaced = copy.changed.iter().filter(|(_, it)| it.stored_bytes.is_some());
+        for key in replaced.map(|(key, _)| key).chain(beneath.removed.keys()) {
+            if !self.dropped.iter().any(|it| it.contains(&encode_key(&beneath.prefix, key))) {
+                self.fetch(key);
+            }
+        }
+    }
+
     /// `None` if the base has nothing of the map.
     fn beneath_after_flush(
         &self,

@@ -137,12 +137,18 @@ impl<K: Key, V: Value> Map<K, V> {
         Some(value)
     }
 
-    /// Changes a value, if there is one.
-    pub fn update<T>(&mut self, key: &K, change: impl FnOnce(&mut V) -> T) -> Option<T> {
+    /// Brings a value into the overlay, if there is one.
+    fn fetch(&mut self, key: &K) -> Option<()> {
         if !self.changed.contains_key(key) {
             let entry = self.beneath.as_mut()?.take(key)?;
             self.put(key.clone(), entry);
         }
+        Some(())
+    }
+
+    /// Changes a value, if there is one.
+    pub fn update<T>(&mut self, key: &K, change: impl FnOnce(&mut V) -> T) -> Option<T> {
+        self.fetch(key)?;
         let entry = self.changed.get_mut(key)?;
         self.weight -= entry.weight();
         let result = change(&mut entry.value);

@@ -167,3 +167,29 @@ fn a_small_change_to_a_large_value_counts_as_memory_but_hardly_makes_a_flush_due
     map.update(&key(0), |text| text.push('7'));
     assert!(map.weight().memory_bytes > 8 << 20 && map.weight().unflushed_bytes < 1 << 20);
 }
+
+/// With so few keys and values, the map that is ahead often returns to what an earlier copy had.
+#[test]
+fn a_map_that_runs_ahead_of_the_one_that_is_flushed_keeps_its_own_values() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let (mut behind, mut store) = flushed(0);
+    let (mut ahead, mut copy, mut never_flushed) = (behind.clone(), behind.clone(), behind.clone());
+    let mut uncommitted = Vec::new();
+    let apply = |map: &mut Texts, (number, value): (u64, Option<&str>)| {
+        map.remove(&key(number));
+        value.inspect(|value| map.insert_new(key(number), value.to_string()));
+    };
+    for _ in 0..2000 {
+        for _ in 0..random.usize(..4) {
+            let change = (random.u64(..3), random.choice([None, Some("a"), Some("b")]).unwrap());
+            [&mut ahead, &mut never_flushed].into_iter().for_each(|map| apply(map, change));
+            uncommitted.push(change);
+        }
+        let count = random.usize(..=uncommitted.len());
+        uncommitted.drain(..count).for_each(|change| apply(&mut behind, change));
+        let base = store.flush(&copy);
+        [&mut ahead, &mut behind].into_iter().for_each(|map| map.rebase(PREFIX, &copy, &base));
+        assert_eq!((ahead.first_key(), &ahead), (never_flushed.first_key(), &never_flushed));
+        copy = behind.clone();
+    }
+}
