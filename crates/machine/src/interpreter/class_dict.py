@@ -130,7 +130,28 @@ class _BuiltinEntries:
     def copy(self, *_):
         _unsupported(f"listing the attributes of the built-in class `{self.cls.__name__}`")
 
-    keys = values = items = __iter__ = __len__ = __repr__ = __eq__ = __or__ = __ror__ = __reversed__ = copy
+    def _listed(self):
+        """Libraries walk the ancestors of a class for its fields, and so come to `object`."""
+        if self.cls is not object:
+            self.copy()
+        names = """__new__ __repr__ __hash__ __str__ __getattribute__ __setattr__ __delattr__ __lt__ __le__ __eq__ __ne__ __gt__ __ge__
+            __init__ __reduce_ex__ __reduce__ __getstate__ __subclasshook__ __init_subclass__ __format__ __sizeof__ __dir__ __class__ __doc__"""
+        lacking = "__sizeof__", "__class__", "__doc__"
+        return {name: _refusal(f"object.{name}").__func__ if name in lacking else self[name] for name in names.split()}
+
+    def keys(self):
+        return self._listed().keys()
+
+    def values(self):
+        return self._listed().values()
+
+    def items(self):
+        return self._listed().items()
+
+    def __iter__(self):
+        return iter(self._listed())
+
+    __len__ = __repr__ = __eq__ = __or__ = __ror__ = __reversed__ = copy
 
 
 def _by_present_value(operation):

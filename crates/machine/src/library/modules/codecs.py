@@ -62,7 +62,24 @@ def _decode(encoding, data, errors=None, final=False):
             data[starts[-1] if starts else end:].decode()
         except UnicodeDecodeError as error:
             end = starts[-1] if error.reason == "unexpected end of data" else end
+    elif not final and encoding.replace("_", "-") == "unicode-escape":
+        _unsupported("decoding `unicode-escape` in parts")
+    elif not final:
+        end = _whole_characters(data, encoding)
     return data[:end].decode(encoding, errors or "strict"), end
+
+
+def _whole_characters(data, encoding):
+    """How many bytes come before a character of several that is cut off at the end."""
+    start = 0
+    while True:
+        try:
+            data[start:].decode(encoding)
+            return len(data)
+        except UnicodeDecodeError as error:
+            if error.reason.startswith("incomplete"):
+                return start + error.start
+            start += error.end
 
 
 def _bind(function, encoding):

@@ -360,8 +360,7 @@ class _tee(_Iterator):
     def __next__(self):
         link = self._link__
         if not link:
-            link.append(next(self._source__))
-            link.append([])
+            link += next(self._source__), []
         item, self._link__ = link
         return item
 

@@ -106,6 +106,7 @@ pub fn source(name: &str) -> Option<&'static str> {
         "math" => super::number::math::SOURCE,
         "os" => include_str!("system/os.py"),
         "pkgutil" => include_str!("importlib/pkgutil.py"),
+        "pyexpat" => include_str!("pyexpat.py"),
         "sys" => include_str!("system/sys.py"),
         "time" => include_str!("system/time.py"),
         "waypoint" => {

@@ -33,7 +33,7 @@ fn options<'a>(heap: &'a Heap, options: &'a [Option<Value>; 2]) -> Result<(Encod
     let encoding = options[0].as_ref().map_or(Ok("utf-8"), |name| heap.str(name))?;
     let handler = options[1].as_ref().map_or(Ok("strict"), |name| heap.str(name))?;
     charge_units(heap, encoding.len())?;
-    Ok((Encoding::named(heap, encoding)?, handler))
+    Ok((Encoding::named(encoding)?, handler))
 }
 
 fn construct(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -58,16 +58,13 @@ pub fn encode(heap: &mut Heap, string: Value, choices: [Option<Value>; 2]) -> Re
     let mut out = encoding.byte_order_mark().to_vec();
     for (position, character) in text.chars().enumerate() {
         heap.reserve(out.len())?;
+        let mut replacement = String::new();
         match handler {
             _ if encoding.encode(character, &mut out) => {}
             "ignore" => {}
-            "replace" => out.push(b'?'),
-            "xmlcharrefreplace" => out.extend(format!("&#{};", u32::from(character)).bytes()),
-            "backslashreplace" => {
-                let mut escaped = String::new();
-                quote::escape(&mut escaped, character);
-                out.extend(escaped.bytes());
-            }
+            "replace" => replacement.push('?'),
+            "xmlcharrefreplace" => replacement = format!("&#{};", u32::from(character)),
+            "backslashreplace" => quote::escape(&mut replacement, character),
             "strict" | "surrogateescape" | "surrogatepass" => {
                 let run = text
                     .chars()
@@ -78,6 +75,9 @@ pub fn encode(heap: &mut Heap, string: Value, choices: [Option<Value>; 2]) -> Re
                 return Err(problem.raise(heap, Type::UnicodeEncodeError, string)?);
             }
             _ => return Err(other_handler(handler)),
+        }
+        if !replacement.chars().all(|each| encoding.encode(each, &mut out)) {
+            return Err(unsupported("a replacement that the encoding lacks too"));
         }
     }
     heap.new_bytes(out)
@@ -90,6 +90,9 @@ fn decode(heap: &mut Heap, source: Value, choices: [Option<Value>; 2]) -> Result
     match encoding {
         Encoding::Utf8 => heap.charge_bytes(bytes.len())?,
         _ => charge_units(heap, bytes.len() * encoding.fuel_per_byte())?,
+    }
+    if encoding == Encoding::Escapes {
+        return heap.new_str(super::escapes::decode(bytes)?);
     }
     let (encoding, bytes, mut done) = encoding.after_byte_order_mark(bytes);
     let mut out = String::new();

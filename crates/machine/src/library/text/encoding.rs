@@ -1,14 +1,12 @@
-//! The text encodings: Unicode's own, and the common ones with a byte for each character.
+//! The text encodings: Unicode's own, and those that are tables.
 
 use std::ops::Range;
 
+use super::escapes;
+use super::tables::Table;
 use crate::error::{Result, unsupported};
-use crate::heap::Heap;
 
-/// What it costs to make the table of a code page.
-const CODE_PAGE_FUEL: usize = 200;
-
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq)]
 pub enum Encoding {
     Utf8,
     /// UTF-8 with a byte order mark.
@@ -20,8 +18,9 @@ pub enum Encoding {
         unit_bytes: usize,
         is_big_endian: Option<bool>,
     },
-    /// The characters of the bytes from 128 up, with the replacement character for an unused byte.
-    CodePage(Vec<char>),
+    Table(&'static Table),
+    /// `unicode-escape`. It is decoded as a whole, by [`escapes::decode`].
+    Escapes,
 }
 
 /// Text that a codec cannot convert.
@@ -33,7 +32,7 @@ pub struct Problem {
 }
 
 impl Encoding {
-    pub fn named(heap: &Heap, name: &str) -> Result<Encoding> {
+    pub fn named(name: &str) -> Result<Encoding> {
         if name == "utf-8" {
             return Ok(Encoding::Utf8);
         }
@@ -50,22 +49,17 @@ impl Encoding {
             "utf_32" | "utf32" | "u32" => wide(4, None),
             "utf_32_le" | "utf_32le" => wide(4, Some(false)),
             "utf_32_be" | "utf_32be" => wide(4, Some(true)),
-            other => {
-                heap.charge(CODE_PAGE_FUEL)?;
-                Encoding::CodePage(
-                    code_page(other)
-                        .ok_or_else(|| unsupported(format!("the encoding '{name:.40}'")))?,
-                )
-            }
+            "unicode_escape" => Encoding::Escapes,
+            other => Encoding::Table(Table::named(other).ok_or_else(|| unsupported(format!("the encoding '{name:.40}'")))?),
         })
     }
 
     pub fn includes_ascii(&self) -> bool {
-        !matches!(self, Encoding::Utf8Signed | Encoding::Wide { .. })
+        matches!(self, Encoding::Utf8 | Encoding::Ascii | Encoding::Latin1)
     }
 
     pub fn fuel_per_byte(&self) -> usize {
-        if matches!(self, Encoding::CodePage(_) | Encoding::Wide { .. }) { 4 } else { 1 }
+        if matches!(self, Encoding::Table(_) | Encoding::Escapes | Encoding::Wide { .. }) { 4 } else { 1 }
     }
 
     /// What an encoded text begins with.
@@ -110,25 +104,22 @@ impl Encoding {
                     _ => push(character.into()),
                 }
             }
+            Encoding::Table(table) => return table.encode(character).map(|it| out.extend(it)).is_some(),
+            Encoding::Escapes => escapes::encode(character, out),
             _ if character.is_ascii() => out.push(character as u8),
             Encoding::Latin1 if character <= '\u{ff}' => out.push(character as u8),
-            Encoding::CodePage(ref table) if character != char::REPLACEMENT_CHARACTER => {
-                let Some(position) = table.iter().position(|each| *each == character) else {
-                    return false;
-                };
-                out.push(128 + position as u8);
-            }
             _ => return false,
         }
         true
     }
 
-    /// The problem with units that an encoding of single bytes lacks.
+    /// The problem with units that the encoding lacks.
     pub fn out_of_range(&self, range: Range<usize>) -> Problem {
         let (encoding, reason) = match self {
             Encoding::Ascii => ("ascii", "ordinal not in range(128)"),
-            Encoding::Latin1 => ("latin-1", "ordinal not in range(256)"),
-            _ => ("charmap", "character maps to <undefined>"),
+            Encoding::Table(table) if table.is_multibyte() => return table.problem(range.start..range.start + 1),
+            Encoding::Table(table) => return table.problem(range),
+            _ => ("latin-1", "ordinal not in range(256)"),
         };
         Problem { encoding, range, reason }
     }
@@ -145,53 +136,17 @@ impl Encoding {
             Encoding::Wide { unit_bytes, is_big_endian } => {
                 return decode_wide(unit_bytes, is_big_endian == Some(true), bytes, start, out);
             }
+            Encoding::Table(table) => return table.decode(bytes, start, out),
             _ => {}
         }
         for (position, &byte) in (start..).zip(&bytes[start..]) {
-            out.push(match (self, usize::from(byte).checked_sub(128)) {
-                (Encoding::Latin1, _) | (_, None) => byte.into(),
-                (Encoding::CodePage(table), Some(at))
-                    if table[at] != char::REPLACEMENT_CHARACTER =>
-                {
-                    table[at]
-                }
-                _ => return Some(self.out_of_range(position..position + 1)),
-            });
+            if !byte.is_ascii() && *self == Encoding::Ascii {
+ return Some(self.out_of_range(position..position + 1));
+}
+out.push(byte.into());
         }
         None
     }
-}
-
-/// The code pages on which the Encoding Standard of the web, and so the crate, agrees with CPython.
-fn code_page(name: &str) -> Option<Vec<char>> {
-    let windows = name.strip_prefix("cp").or(name.strip_prefix("windows_"));
-    let iso = name.strip_prefix("iso8859_").or(name.strip_prefix("iso_8859_"));
-    let label = match (name, windows, iso) {
-        (
-            _,
-            Some(page @ ("1250" | "1251" | "1252" | "1253" | "1254" | "1256" | "1257" | "1258")),
-            _,
-        ) => format!("windows-{page}"),
-        (
-            _,
-            _,
-            Some(
-                part @ ("2" | "3" | "4" | "5" | "6" | "7" | "8" | "10" | "13" | "14" | "15" | "16"),
-            ),
-        ) => format!("iso-8859-{part}"),
-        ("latin2" | "koi8_r" | "cp866" | "macintosh", ..) => name.to_owned(),
-        ("latin9", ..) => "l9".to_owned(),
-        ("mac_roman", ..) => "macintosh".to_owned(),
-        _ => return None,
-    };
-    let high_bytes = Vec::from_iter(128..=255);
-    let (text, _) = encoding_rs::Encoding::for_label(label.as_bytes())?
-        .decode_without_bom_handling(&high_bytes);
-    // The web gives a control character to each byte that Windows leaves unused.
-    let known = |it: char| {
-        if windows.is_some() && it.is_control() { char::REPLACEMENT_CHARACTER } else { it }
-    };
-    Some(text.chars().map(known).collect())
 }
 
 fn decode_utf8(bytes: &[u8], start: usize, out: &mut String) -> Option<Problem> {

@@ -100,18 +100,19 @@ class Decompress:
         if (max_length := _index(max_length)) < 0:
             raise ValueError("max_length must be non-negative")
         input = self._input + data
-        output, taken = _inflate(error, input, _window(self._wbits, input))
-        if 0 < max_length < len(output) - self._given:
-            _unsupported("decompressing more than `max_length`")
-        given, self._input, self._given = self._given, input, len(output)
-        if taken is not None:
+        limit = self._given + max_length if 0 < max_length < 2**62 else None
+        output, taken = _inflate(error, input, _window(self._wbits, input), limit)
+        given, self._input, self._given, self.unconsumed_tail = self._given, input, len(output), b""
+        if taken is not None and taken < 0:
+            self._input, self.unconsumed_tail = input[:~taken], input[~taken:]
+        elif taken is not None:
             self.eof, self.unused_data = True, input[taken:]
         return output[given:]
 
     def flush(self, length=DEF_BUF_SIZE, /):
         if _index(length) <= 0:
             raise ValueError("length must be greater than zero")
-        return b""
+        return b"" if self.eof else self.decompress(self.unconsumed_tail)
 
     def copy(self):
         twin = Decompress(self._wbits)

@@ -58,10 +58,11 @@ fn deflate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     }
 }
 
-/// `inflate(error, data, wbits)`: the output so far, and how much input the stream took, or `None` if it
-/// has not ended.
+/// `inflate(error, data, wbits, limit=None)`: the output so far, and how much input the stream took, or `None` if it
+/// has not ended. If it has stopped because the output is at its limit, that is the complement of the input taken.
 fn inflate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [error, data, bits] = args.exactly()?;
+    let ([error, data, bits], [limit]) = args.bind([""; 3], [""])?;
+    let limit = limit.and_then(Value::as_int).map_or(usize::MAX, |it| it as usize);
     let heap = &machine.heap;
     let bytes = heap.buffer(data)?;
     heap.charge(INFLATE_FUEL + bytes.len() * 2)?;
@@ -71,6 +72,7 @@ fn inflate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     };
     let (mut out, mut step) = (Vec::new(), vec![0; OUTPUT_STEP_BYTES]);
     let taken = loop {
+        step.truncate(limit - out.len());
         let status = stream.decompress(
             &bytes[stream.total_in() as usize..],
             &mut step,
@@ -82,6 +84,7 @@ fn inflate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         out.extend_from_slice(&step[..made]);
         match status {
             Ok(Status::StreamEnd) => break Value::count(stream.total_in() as usize),
+            Ok(_) if out.len() == limit => break Value::int(!stream.total_in() as i64),
             Ok(_) if made < step.len() => break Value::NONE,
             Ok(_) => {}
             Err(problem) => {

@@ -1,0 +1,384 @@
+"""`pyexpat`, the XML parser beneath `xml.etree`, `xml.dom` and `xml.sax`.
+
+It is Python so that a handler can hop. A mistake in a document raises expat's error where we know
+its words and position. Any other mistake is `Unsupported`, and so is a document type.
+"""
+
+import re
+import sys
+from types import ModuleType
+from typing import Any, NoReturn
+
+from _internals import refusal  # type: ignore[import-not-found]
+
+EXPAT_VERSION, version_info, native_encoding = "expat_2.5.0", (2, 5, 0), "UTF-8"
+XML_PARAM_ENTITY_PARSING_NEVER = 0
+XML_PARAM_ENTITY_PARSING_UNLESS_STANDALONE = 1
+XML_PARAM_ENTITY_PARSING_ALWAYS = 2
+
+_ERRORS = {
+    "SYNTAX": (2, "syntax error"),
+    "NO_ELEMENTS": (3, "no element found"),
+    "INVALID_TOKEN": (4, "not well-formed (invalid token)"),
+    "UNCLOSED_TOKEN": (5, "unclosed token"),
+    "TAG_MISMATCH": (7, "mismatched tag"),
+    "DUPLICATE_ATTRIBUTE": (8, "duplicate attribute"),
+    "JUNK_AFTER_DOC_ELEMENT": (9, "junk after document element"),
+    "UNDEFINED_ENTITY": (11, "undefined entity"),
+    "BAD_CHAR_REF": (14, "reference to invalid character number"),
+    "MISPLACED_XML_PI": (17, "XML or text declaration not at start of entity"),
+    "UNBOUND_PREFIX": (27, "unbound prefix"),
+    "FINISHED": (36, "parsing finished"),
+}
+errors, model = ModuleType("pyexpat.errors"), ModuleType("pyexpat.model")
+vars(errors).update({f"XML_ERROR_{name}": text for name, (_, text) in _ERRORS.items()})
+vars(errors).update(messages=dict(_ERRORS.values()), codes={b: a for a, b in _ERRORS.values()})
+
+_HANDLERS = """AttlistDecl CharacterData Comment Default ElementDecl EndCdataSection EndDoctypeDecl
+EndElement EndNamespaceDecl EntityDecl ExternalEntityRef NotStandalone NotationDecl
+ProcessingInstruction SkippedEntity StartCdataSection StartDoctypeDecl StartElement
+StartNamespaceDecl UnparsedEntityDecl XmlDecl""".split()
+_ENTITIES = {"amp": "&", "lt": "<", "gt": ">", "quot": '"', "apos": "'"}
+_RESERVED = "http://www.w3.org/XML/1998/namespace", "http://www.w3.org/2000/xmlns/"
+
+_GAP = "[ \t\r\n]"
+# Latin-1, Greek, Cyrillic and kana. Expat allows more.
+_LETTERS = "A-Za-z_\xc0-\xd6\xd8-\xf6\xf8-\xff\u03a3-\u03ce\u0410-\u044f\u3041-\u3094\u30a1-\u30fa"
+_WORD = f"[{_LETTERS}][-.0-9{_LETTERS}]*"
+_NAME = f"{_WORD}(?::{_WORD})?"
+_EQUALS = f"{_GAP}*={_GAP}*"
+_ATTRIBUTE = re.compile(f"""{_GAP}+({_NAME}){_EQUALS}("[^<"]*"|'[^<']*')""")
+_START = re.compile(f"<({_NAME})")
+_START_END = re.compile(f"{_GAP}*(/?)>")
+_END = re.compile(f"</({_NAME}){_GAP}*>")
+_UNFINISHED = re.compile(
+    f"""(?:{_GAP}*/?|{_GAP}+{_NAME}:?{_GAP}*(?:={_GAP}*(?:"[^<"]*|'[^<']*)?)?|:)\\Z"""
+)
+_INSTRUCTION = re.compile(f"<\\?({_WORD})(?:{_GAP}+(.*?))??\\?>", re.DOTALL)
+_DECLARATION = re.compile(
+    f"""<\\?xml{_GAP}+version{_EQUALS}(["'])(1\\.[0-9])\\1"""
+    f"""(?:{_GAP}+encoding{_EQUALS}(["'])([A-Za-z][-A-Za-z0-9._]*)\\3)?"""
+    f"""(?:{_GAP}+standalone{_EQUALS}(["'])(yes|no)\\5)?{_GAP}*\\?>"""
+)
+_REFERENCE = re.compile("&(#x[0-9a-fA-F]*|#[0-9]*|[A-Za-z_][-.A-Za-z_0-9]*|)(;?)")
+_TEXT = re.compile("\r\n?|\n|[^<&\r\n]+")
+_GAPS = re.compile(f"{_GAP}+")
+_FORBIDDEN = re.compile("[\0-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")
+
+
+class ExpatError(Exception):
+    __module__ = "xml.parsers.expat"
+    code: int
+    lineno: int
+    offset: int
+
+
+error = ExpatError
+
+
+def ErrorString(code: int, /) -> str:
+    return dict(_ERRORS.values()).get(code) or _refuse("this error code of expat")
+
+
+def _refuse(construct: str) -> NoReturn:
+    raise refusal(construct)()
+
+
+def _with_line_feeds(text: str) -> str:
+    return text.replace("\r\n", "\n").replace("\r", "\n")
+
+
+class XMLParserType:
+    """Each method named `_read_…` reads one token and returns its end, or 0 if it needs more text."""
+
+    def __init__(
+        self, encoding: str | None = None, namespace_separator: str | None = None, intern: Any = ...
+    ) -> None:
+        vars(self).update({f"{name}Handler": None for name in _HANDLERS}, DefaultHandlerExpand=None)
+        self.intern = {} if intern is ... else intern
+        self.buffer_text = self.ordered_attributes = False
+        self.specified_attributes = self.namespace_prefixes = False
+        self.buffer_size, self.buffer_used, self.ErrorCode = 8192, 0, 0
+        self._encoding, self._separator, self._is_finished = encoding, namespace_separator, False
+        # What has yet to be decoded, and to be read, and the line and column at which that begins.
+        self._bytes, self._text, self._origin = b"", "", (1, 0)
+        self._at, self._has_read, self._has_root = 0, False, False
+        self._buffer: list[str] = []
+        self._namespaces: dict[str | None, str] = {"xml": _RESERVED[0]}
+        # For each open element: its name as written and as reported, its prefixes, and the outer ones.
+        self._open: list[tuple[str, str, list[str | None], dict[str | None, str]]] = []
+
+    CurrentLineNumber = ErrorLineNumber = property(lambda self: self._position()[0])
+    CurrentColumnNumber = ErrorColumnNumber = property(lambda self: self._position()[1])
+    CurrentByteIndex = ErrorByteIndex = property(refusal("a position in bytes from expat"))
+    ExternalEntityParserCreate = UseForeignDTD = refusal("a document type in XML")
+    GetInputContext = GetBase = refusal("this method of expat's parser")
+
+    def SetParamEntityParsing(self, flag: int, /) -> int:
+        return 1
+
+    def SetBase(self, base: str, /) -> None:
+        """Only a document type could use it."""
+
+    def ParseFile(self, file: Any, /) -> int:
+        while data := file.read(2048):
+            self.Parse(b"" + data)
+        return self.Parse(b"", True)
+
+    def Parse(self, data: str | bytes, isfinal: bool = False, /) -> int:
+        if self.ErrorCode:
+            _refuse("parsing more XML after a mistake")
+        if self._is_finished:
+            self._fail("FINISHED", 0)
+        self._is_finished = isfinal
+        self._text += data if isinstance(data, str) else self._decode(self._bytes + data)
+        text = self._text
+        if not self._has_read and text.startswith("\ufeff"):
+            self._at = 1
+        while (at := self._at) < len(text):
+            end = self._read_markup(text, at) if text[at] == "<" else self._read_text(text, at)
+            if not end:
+                break
+            self._at, self._has_read = end, True
+        if isfinal and (self._at < len(text) or self._open or not self._has_root):
+            self._fail("UNCLOSED_TOKEN" if self._at < len(text) else "NO_ELEMENTS", self._at)
+        self._origin, self._text, self._at = self._position(), text[self._at :], 0
+        self._flush()
+        return 1
+
+    def _decode(self, data: bytes) -> str:
+        if self._encoding is None:
+            if b">" not in data and not self._is_finished:
+                self._bytes = data
+                return ""
+            declared = _DECLARATION.match(data[:200].decode("latin-1").removeprefix("\xef\xbb\xbf"))
+            self._encoding = declared[4] if declared and declared[4] else "utf-8"
+        if self._encoding.lower() != "utf-8":
+            if len(bytes(range(256)).decode(self._encoding, "replace")) != 256:
+                _refuse(f"XML in the encoding '{self._encoding}'")
+        try:
+            text, self._bytes = data.decode(self._encoding), b""
+        except UnicodeDecodeError as problem:
+            if problem.reason != "unexpected end of data" or self._is_finished:
+                _refuse("XML that is in UTF-16, or is not in the encoding that it declares,")
+            text, self._bytes = data[: problem.start].decode(), data[problem.start :]
+        return text
+
+    def _position(self) -> tuple[int, int]:
+        (line, column), passed = self._origin, _with_line_feeds(self._text[: self._at])
+        lines = passed.count("\n")
+        return line + lines, len(passed.rpartition("\n")[2]) + (0 if lines else column)
+
+    def _fail(self, name: str, at: int) -> NoReturn:
+        self._at, (self.ErrorCode, words) = at, _ERRORS[name]
+        line, column = self._position()
+        problem = ExpatError(f"{words}: line {line}, column {column}")
+        problem.code, problem.lineno, problem.offset = self.ErrorCode, line, column
+        raise problem
+
+    def _refuse_token(self) -> NoReturn:
+        _refuse("the XML at line {}, column {}, which is odd or wrong,".format(*self._position()))
+
+    def _flush(self) -> None:
+        if self._buffer:
+            text, self._buffer, self.buffer_used = "".join(self._buffer), [], 0
+            if handler := vars(self)["CharacterDataHandler"]:
+                handler(text)
+
+    def _report(self, name: str, written: str, *arguments: object) -> None:
+        """Calls a handler, or else gives the default one the token as it was written."""
+        handlers = vars(self)
+        if handler := handlers.get(name):
+            self._flush()
+            handler(*arguments)
+        elif written and (handler := handlers["DefaultHandlerExpand"] or handlers["DefaultHandler"]):
+            self._flush()
+            handler(written)
+
+    def _report_text(self, written: str, text: str) -> None:
+        if self.buffer_text and vars(self)["CharacterDataHandler"]:
+            size = len(text) if text.isascii() else len(text.encode())
+            if self.buffer_used + size > self.buffer_size:
+                self._flush()
+            if size <= self.buffer_size:
+                self._buffer.append(text)
+                self.buffer_used += size
+                return
+        self._report("CharacterDataHandler", written, text)
+
+    def _check_characters(self, start: int, end: int) -> None:
+        if forbidden := _FORBIDDEN.search(self._text, start, end):
+            self._fail("INVALID_TOKEN", forbidden.start())
+
+    def _read_text(self, text: str, at: int) -> int:
+        found = (_TEXT if self._open else _GAPS).match(text, at)
+        if not found:
+            return self._read_reference(text, at) if self._open else self._read_junk(text, at)
+        piece, end = found[0], found.end()
+        if end == len(text) and piece[-1] in "\r]" and not self._is_finished:
+            return 0
+        if not self._open:
+            self._report("", piece)
+            return end
+        if "]]>" in piece:
+            self._check_characters(at, end := text.index("]]>", at) + 2)
+            self._fail("INVALID_TOKEN", end)
+        self._check_characters(at, end)
+        self._report_text(piece, "\n" if piece[0] == "\r" else piece)
+        return end
+
+    def _read_junk(self, text: str, at: int) -> int:
+        if not re.compile(f"[A-Za-z0-9]+({_GAP}|\\Z)").match(text, at):
+            self._refuse_token()
+        if text[at:].isalnum() and not self._is_finished:
+            return 0
+        self._fail("JUNK_AFTER_DOC_ELEMENT" if self._has_root else "SYNTAX", at)
+
+    def _read_reference(self, text: str, at: int) -> int:
+        found = _REFERENCE.match(text, at)
+        if not found or found.end() == len(text) and not found[2]:
+            return 0
+        self._report_text(found[0], self._resolve(found, at))
+        return found.end()
+
+    def _resolve(self, found: re.Match[str], token: int) -> str:
+        name = found[1]
+        if not found[2] or name in ("", "#", "#x"):
+            following = self._text[found.end(1)]
+            if following == ":" or not following.isascii():
+                self._refuse_token()
+            self._fail("INVALID_TOKEN", found.end(1))
+        if name[0] != "#":
+            return _ENTITIES.get(name) or self._fail("UNDEFINED_ENTITY", token)
+        code = int(name[2:], 16) if name[1] == "x" else int(name[1:])
+        if code > sys.maxunicode or 0xD800 <= code < 0xE000 or _FORBIDDEN.match(chr(code)):
+            self._fail("BAD_CHAR_REF", found.start())
+        return chr(code)
+
+    def _read_markup(self, text: str, at: int) -> int:
+        if found := _START.match(text, at):
+            return self._read_start(text, found)
+        if self._open and (found := _END.match(text, at)):
+            if found[1] != self._open[-1][0]:
+                self._fail("TAG_MISMATCH", at + 2)
+            self._end_element(found[0])
+            return found.end()
+        if found := _INSTRUCTION.match(text, at):
+            return self._read_instruction(found)
+        if text.startswith("<!--", at):
+            return self._read_comment(text, at)
+        if self._open and text.startswith("<![CDATA[", at):
+            return self._read_section(text, at + len("<![CDATA["))
+        if text.startswith("<!DOCTYPE", at):
+            _refuse("a document type in XML")
+        is_surely_cut = self._open and re.fullmatch("<(/([A-Za-z][A-Za-z0-9]*)?)?", text[at:])
+        is_ended = ("?>" if text.startswith("<?", at) else ">") in text[at:]
+        return 0 if is_surely_cut or not (is_ended or self._is_finished) else self._refuse_token()
+
+    def _read_instruction(self, found: re.Match[str]) -> int:
+        self._check_characters(*found.span())
+        if found[1].lower() != "xml":
+            data = _with_line_feeds(found[2] or "")
+            self._report("ProcessingInstructionHandler", found[0], found[1], data)
+        elif not (declared := _DECLARATION.fullmatch(found[0])):
+            self._refuse_token()
+        elif self._has_read:
+            is_after = self._has_root and not self._open
+            self._fail("JUNK_AFTER_DOC_ELEMENT" if is_after else "MISPLACED_XML_PI", found.start())
+        else:
+            standalone = {"yes": 1, "no": 0}.get(declared[6], -1)
+            self._report("XmlDeclHandler", found[0], declared[2], declared[4], standalone)
+        return found.end()
+
+    def _read_comment(self, text: str, at: int) -> int:
+        dashes = text.find("--", at + len("<!--"))
+        self._check_characters(at, len(text) if dashes < 0 else dashes)
+        if dashes < 0 or (end := dashes + len("-->")) > len(text):
+            return 0
+        if text[end - 1] != ">":
+            self._fail("INVALID_TOKEN", end - 1)
+        self._report("CommentHandler", text[at:end], _with_line_feeds(text[at + 4 : dashes]))
+        return end
+
+    def _read_section(self, text: str, start: int) -> int:
+        if (end := text.find("]]>", start)) < 0:
+            return self._refuse_token() if self._is_finished else 0
+        self._check_characters(start, end)
+        self._report("StartCdataSectionHandler", "<![CDATA[")
+        for found in re.compile("\r\n?|\n|[^\r\n]+").finditer(text, start, end):
+            self._at = found.start()
+            self._report_text(found[0], _with_line_feeds(found[0]))
+        self._at = end
+        self._report("EndCdataSectionHandler", "]]>")
+        return end + len("]]>")
+
+    def _read_start(self, text: str, tag: re.Match[str]) -> int:
+        if self._has_root and not self._open:
+            self._fail("JUNK_AFTER_DOC_ELEMENT", tag.start())
+        at, written, attributes = tag.end(), [], {}
+        while found := _ATTRIBUTE.match(text, at):
+            written.append(found)
+            at = found.end()
+        if not (ending := _START_END.match(text, at)):
+            is_cut = _UNFINISHED.match(text, at) and not _FORBIDDEN.search(text, tag.start())
+            is_doubtful = self._is_finished and "&" in text[tag.start() :]
+            return 0 if is_cut and not is_doubtful else self._refuse_token()
+        self._check_characters(tag.end(), at)
+        for found in written:
+            if found[1] in attributes:
+                self._fail("DUPLICATE_ATTRIBUTE", found.start(1))
+            attributes[found[1]] = self._value(found.start(2) + 1, found.end(2) - 1)
+        has_end_handler = ending[1] and vars(self)["EndElementHandler"]
+        whole = "" if has_end_handler else text[tag.start() : ending.end()]
+        self._start_element(tag[1], attributes, whole)
+        if ending[1]:
+            self._at = ending.end() if vars(self)["StartElementHandler"] else self._at
+            self._end_element("")
+        return ending.end()
+
+    def _value(self, start: int, end: int) -> str:
+        value = self._text[start:end]
+        if "&" not in value:
+            return value if value.isprintable() else re.sub("\r\n|[\t\r\n]", " ", value)
+        parts = []
+        for found in _REFERENCE.finditer(self._text, start, end):
+            parts += [self._value(start, found.start()), self._resolve(found, self._at)]
+            start = found.end()
+        return "".join(parts) + self._value(start, end)
+
+    def _start_element(self, name: str, attributes: dict[str, str], written: str) -> None:
+        outer, shown, self._has_root = self._namespaces, name, True
+        prefixes: list[str | None] = []
+        if self._separator is not None:
+            for key in [it for it in attributes if it.partition(":")[0] == "xmlns"]:
+                prefix, uri = key[len("xmlns:") :] or None, attributes.pop(key)
+                is_odd = prefix in ("xml", "xmlns") or uri in _RESERVED or prefix and not uri
+                if is_odd and (prefix, uri) != ("xml", _RESERVED[0]) or " " in uri or "}" in uri:
+                    self._refuse_token()
+                self._namespaces = {**self._namespaces, prefix: uri}
+                prefixes.append(prefix)
+                self._report("StartNamespaceDeclHandler", "", prefix, uri or None)
+            expanded = {self._expand(k) if ":" in k else k: v for k, v in attributes.items()}
+            if len(expanded) < len(attributes):
+                self._fail("DUPLICATE_ATTRIBUTE", self._at)
+            attributes, shown = expanded, self._expand(name)
+        self._open.append((name, shown, prefixes, outer))
+        listed = [part for pair in attributes.items() for part in pair]
+        given = listed if self.ordered_attributes else attributes
+        self._report("StartElementHandler", written, shown, given)
+
+    def _end_element(self, written: str) -> None:
+        _, shown, prefixes, self._namespaces = self._open.pop()
+        self._report("EndElementHandler", written, shown)
+        for prefix in reversed(prefixes):
+            self._report("EndNamespaceDeclHandler", "", prefix)
+
+    def _expand(self, name: str) -> str:
+        prefix, _, local = name.rpartition(":")
+        if not (uri := self._namespaces.get(prefix or None)):
+            return self._fail("UNBOUND_PREFIX", self._at) if prefix else name
+        parts = [uri, local, prefix] if prefix and self.namespace_prefixes else [uri, local]
+        return (self._separator or "").join(parts)
+
+
+ParserCreate = XMLParserType
