@@ -152,17 +152,16 @@ impl Table {
             return;
         }
         let mut beneath = Beneath::new(name, base);
-        for (key, value) in self.rows.changes_since(&copy.rows) {
-            match value {
-                Some(value) => _ = rows.set(key.into(), Some(value.into())),
-                None => beneath.delete(key.into()),
+        let both = self.beneath().zip(copy.beneath()).into_iter();
+        let deleted = both.flat_map(|(own, copied)| own.deleted.changes_since(&copied.deleted));
+        for (key, _) in self.rows.changes_since(&copy.rows).chain(deleted) {
+            // A row that only the copy has touched may still be here, in the old base: this table may have
+            // changed it and changed it back before the last flush.
+            match self.get(key) {
+                Some(value) => _ = rows.set(key.into(), Some(Name::from(&*value))),
+                None if beneath.get(key).is_some() => beneath.delete(key.into()),
+                None => {}
             }
-        }
-        if let (Some(own), Some(copied)) = (self.beneath(), copy.beneath()) {
-            let deleted = own.deleted.changes_since(&copied.deleted).map(|(key, _)| key);
-            deleted
-                .filter(|key| copy.rows.get(key).is_none())
-                .for_each(|it| beneath.delete(it.into()));
         }
         *self = Table { rows, rest: Rest::Beneath(beneath, totals) };
     }
@@ -344,6 +343,35 @@ mod tests {
             speculative.rebase("t", &copy, &base, &mut 100);
         }
         assert_eq!(rows(&speculative, ""), rows(&numbered(10), ""));
+    }
+
+    #[test]
+    fn a_table_that_runs_several_flushes_ahead_keeps_its_own_rows() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..100 {
+            let [mut committed, mut ahead, mut unflushed] = [(); 3].map(|()| Table::default());
+            let (mut memory, mut log) = (MemoryBase::default(), Vec::new());
+            for _ in 0..50 {
+                for _ in 0..random.usize(..8) {
+                    let key = Name::from(random.u8(..6).to_string());
+                    let value = random.choice([None, Some("1"), Some("2")]).unwrap().map(Name::from);
+                    let old_bytes = Some(size(&key, ahead.get(&key).as_deref()));
+                    ahead.set(key.clone(), value.clone(), old_bytes);
+                    unflushed.set(key.clone(), value.clone(), None);
+                    log.push((key, value, old_bytes));
+                }
+                for (key, value, old_bytes) in log.drain(..random.usize(..8).min(log.len())) {
+                    committed.set(key, value, old_bytes);
+                }
+                let (copy, room_bytes) = (committed.clone(), random.u64(..100));
+                copy.flush("t", &mut |key, value| memory.set(key, value));
+                let base: Arc<dyn Base> = Arc::new(memory.clone());
+                committed.rebase("t", &copy, &base, &mut { room_bytes });
+                ahead.rebase("t", &copy, &base, &mut { room_bytes });
+                assert_eq!(rows(&committed, ""), rows(&copy, ""));
+                assert_eq!((rows(&ahead, ""), &ahead), (rows(&unflushed, ""), &unflushed));
+            }
+        }
     }
 
     #[test]
