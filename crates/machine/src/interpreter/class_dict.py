@@ -120,6 +120,10 @@ class _BuiltinEntries:
     def __getitem__(self, name):
         if name not in self:
             raise KeyError(name)
+        if self.cls is object and name in ("__class__", "__sizeof__", "__doc__"):
+            doc = "The base class of the class hierarchy.\n\nWhen called, it accepts no arguments and returns a new featureless\n"
+            doc += "instance that has no instance attributes and cannot be given any.\n"
+            return {"__class__": _ImplicitEntry(), "__sizeof__": _refusal("object.__sizeof__").__func__, "__doc__": doc}[name]
         if name in ("__class__", "__dict__"):
             self.copy()
         return getattr(self.cls, name)
@@ -136,8 +140,7 @@ class _BuiltinEntries:
             self.copy()
         names = """__new__ __repr__ __hash__ __str__ __getattribute__ __setattr__ __delattr__ __lt__ __le__ __eq__ __ne__ __gt__ __ge__
             __init__ __reduce_ex__ __reduce__ __getstate__ __subclasshook__ __init_subclass__ __format__ __sizeof__ __dir__ __class__ __doc__"""
-        lacking = "__sizeof__", "__class__", "__doc__"
-        return {name: _refusal(f"object.{name}").__func__ if name in lacking else self[name] for name in names.split()}
+        return {name: self[name] for name in names.split()}
 
     def keys(self):
         return self._listed().keys()

@@ -3,6 +3,7 @@
 
 mod audit;
 mod backup;
+pub mod hold;
 mod loss_recovery;
 mod occupancy;
 mod outside;
@@ -159,6 +160,7 @@ pub enum Command {
     /// `Done`, from a home, once the message is in `main`'s mailbox.
     Send(Box<crate::agent::sent::OwnerMessage>),
     Outside(Box<OutsideCommand>),
+    Hold(Box<hold::HoldCommand>),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the

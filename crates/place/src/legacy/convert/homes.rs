@@ -76,6 +76,8 @@ fn add_batch(home: &mut Home, name: &Name, old: v10::home::batch::Batch, is_own:
         failed_children: old.failed_children,
         children_of_running: old.children_of_running.convert(),
         children_of_ended: old.children_of_ended.convert(),
+        failure_groups: Default::default(),
+        held: Default::default(),
     };
     let salvaged_bytes: usize = batch.salvaged.values().map(|(_, it)| it.size_bytes()).sum();
     let mut saved_bytes = salvaged_bytes;
@@ -86,6 +88,7 @@ fn add_batch(home: &mut Home, name: &Name, old: v10::home::batch::Batch, is_own:
     for outcome in old.outcomes.with_states_from(0).map(Arc::convert) {
         if batch.outcomes.len() + doubtful < old.outcomes.len() {
             saved_bytes += outcome.saved_bytes();
+            batch.failure_groups.count_reports(&outcome.id, outcome.reports());
             home.outcome_store.push(&mut batch.outcomes, outcome);
         } else {
             home.salvaged
@@ -97,7 +100,11 @@ fn add_batch(home: &mut Home, name: &Name, old: v10::home::batch::Batch, is_own:
     home.batches.insert(name.clone(), batch);
     home.recount(name, 0, bytes, saved_bytes);
     old.left.into_iter().for_each(|((id, agent), saved)| home.keep_left(&key(id), agent, saved));
-    old.running.into_iter().for_each(|(id, it)| _ = home.add_record(&key(id), it.convert()));
+    for (id, launch) in old.running {
+        let launch = launch.convert();
+        home.batch_mut(name).failure_groups.count_reports(&id, launch.failures());
+        home.add_record(&key(id), launch);
+    }
 }
 
 impl Convert for v10::agent::report::Outcome {
@@ -128,6 +135,7 @@ impl Convert for v10::command::Failed {
             id: self.id,
             agent: self.agent,
             kind: self.kind,
+            site: None,
             message: self.message,
             place: self.place,
             at: self.at,
