@@ -153,8 +153,9 @@ impl<'a> Loader<'a> {
     /// Whether a module's own package imports it in a `try`, as it does an accelerator that it can do without. That
     /// may be through one other module.
     fn is_optional(&self, module: &str) -> bool {
-        let package =
-            || self.compiled.values().filter(|it| package_of(&it.unit.name) == package_of(module));
+        // This one is installed beside its package.
+        let owner = if module == "pvectorc" { "pyrsistent" } else { package_of(module) };
+        let package = || self.compiled.values().filter(|it| package_of(&it.unit.name) == owner);
         let is_guarded = |name: &str| {
             package().flat_map(|it| &it.imports).any(|it| it.module == name && it.is_guarded)
         };

@@ -423,7 +423,14 @@ fn hasattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
             Ok(Value::FALSE)
         }
         // Only to ask for a method that we lack does no harm.
-        Err(_) if object.as_type().is_some_and(|it| machine.heap.str(&name).is_ok_and(|name| exists_in_cpython(it, name) && name != "__abstractmethods__")) => {
+        Err(_)
+            if object.as_type().is_some_and(|it| {
+                machine
+                    .heap
+                    .str(&name)
+                    .is_ok_and(|name| exists_in_cpython(it, name) && name != "__abstractmethods__")
+            }) =>
+        {
             Ok(Value::TRUE)
         }
         _ => machine.delegate("_hasattr", &[object, name]),

@@ -354,7 +354,8 @@ mod tests {
             for _ in 0..50 {
                 for _ in 0..random.usize(..8) {
                     let key = Name::from(random.u8(..6).to_string());
-                    let value = random.choice([None, Some("1"), Some("2")]).unwrap().map(Name::from);
+                    let value =
+                        random.choice([None, Some("1"), Some("2")]).unwrap().map(Name::from);
                     let old_bytes = Some(size(&key, ahead.get(&key).as_deref()));
                     ahead.set(key.clone(), value.clone(), old_bytes);
                     unflushed.set(key.clone(), value.clone(), None);

@@ -50,7 +50,10 @@ impl Encoding {
             "utf_32_le" | "utf_32le" => wide(4, Some(false)),
             "utf_32_be" | "utf_32be" => wide(4, Some(true)),
             "unicode_escape" => Encoding::Escapes,
-            other => Encoding::Table(Table::named(other).ok_or_else(|| unsupported(format!("the encoding '{name:.40}'")))?),
+            other => Encoding::Table(
+                Table::named(other)
+                    .ok_or_else(|| unsupported(format!("the encoding '{name:.40}'")))?,
+            ),
         })
     }
 
@@ -59,7 +62,11 @@ impl Encoding {
     }
 
     pub fn fuel_per_byte(&self) -> usize {
-        if matches!(self, Encoding::Table(_) | Encoding::Escapes | Encoding::Wide { .. }) { 4 } else { 1 }
+        if matches!(self, Encoding::Table(_) | Encoding::Escapes | Encoding::Wide { .. }) {
+            4
+        } else {
+            1
+        }
     }
 
     /// What an encoded text begins with.
@@ -104,7 +111,9 @@ impl Encoding {
                     _ => push(character.into()),
                 }
             }
-            Encoding::Table(table) => return table.encode(character).map(|it| out.extend(it)).is_some(),
+            Encoding::Table(table) => {
+                return table.encode(character).map(|it| out.extend(it)).is_some();
+            }
             Encoding::Escapes => escapes::encode(character, out),
             _ if character.is_ascii() => out.push(character as u8),
             Encoding::Latin1 if character <= '\u{ff}' => out.push(character as u8),
@@ -117,7 +126,9 @@ impl Encoding {
     pub fn out_of_range(&self, range: Range<usize>) -> Problem {
         let (encoding, reason) = match self {
             Encoding::Ascii => ("ascii", "ordinal not in range(128)"),
-            Encoding::Table(table) if table.is_multibyte() => return table.problem(range.start..range.start + 1),
+            Encoding::Table(table) if table.is_multibyte() => {
+                return table.problem(range.start..range.start + 1);
+            }
             Encoding::Table(table) => return table.problem(range),
             _ => ("latin-1", "ordinal not in range(256)"),
         };
@@ -141,9 +152,9 @@ impl Encoding {
         }
         for (position, &byte) in (start..).zip(&bytes[start..]) {
             if !byte.is_ascii() && *self == Encoding::Ascii {
- return Some(self.out_of_range(position..position + 1));
-}
-out.push(byte.into());
+                return Some(self.out_of_range(position..position + 1));
+            }
+            out.push(byte.into());
         }
         None
     }

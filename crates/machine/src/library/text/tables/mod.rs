@@ -44,7 +44,11 @@ static TABLES: LazyLock<Vec<Table>> = LazyLock::new(|| {
         rest.split_off(..length as usize)
     };
     let table = || {
-        Some(Table { names: str::from_utf8(part()?).ok()?, compressed: part()?, maps: OnceLock::new() })
+        Some(Table {
+            names: str::from_utf8(part()?).ok()?,
+            compressed: part()?,
+            maps: OnceLock::new(),
+        })
     };
     std::iter::from_fn(table).collect()
 });
@@ -109,7 +113,9 @@ impl Table {
 
     pub fn problem(&self, range: std::ops::Range<usize>) -> Problem {
         match (self.is_multibyte(), self.names.split(' ').next()) {
-            (true, Some(encoding)) => Problem { encoding, range, reason: "illegal multibyte sequence" },
+            (true, Some(encoding)) => {
+                Problem { encoding, range, reason: "illegal multibyte sequence" }
+            }
             _ => Problem { encoding: "charmap", range, reason: "character maps to <undefined>" },
         }
     }
