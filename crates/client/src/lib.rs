@@ -34,11 +34,13 @@ mod resource;
 mod restore;
 mod results;
 mod retire;
+mod retry;
 mod route;
 mod send;
 mod status;
 mod table;
 mod token;
+mod upgrade;
 
 use std::path::Path;
 use std::sync::Arc;

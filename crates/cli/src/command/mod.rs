@@ -18,6 +18,7 @@ mod node;
 mod place;
 mod resource;
 mod results;
+mod retry;
 mod run;
 mod send;
 mod serve;
@@ -25,6 +26,7 @@ mod status;
 mod stuck;
 mod table;
 mod token;
+mod upgrade;
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
@@ -47,6 +49,8 @@ pub enum Command {
     Inspect(inspect::Inspect),
     /// Show the longest waits, grouped by cause, and what to do about them
     Stuck(stuck::Stuck),
+    /// Resume held agents from their last waits
+    Retry(retry::Retry),
     /// Cancel a batch, or one launch of it, by raising `Cancelled` in its agents
     Cancel(cancel::Cancel),
     /// Give up a batch's unfinished launchers, so that `results --wait` can succeed without them
@@ -64,6 +68,9 @@ pub enum Command {
     Cluster(cluster::Cluster),
     /// Copy a running cluster into a directory, or check such a backup
     Backup(backup::Backup),
+    /// End a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::Upgrade),
     /// Run one node in the foreground
     Serve(serve::Serve),
     /// Show the nodes, and what each place holds
@@ -100,6 +107,7 @@ impl Command {
             Command::Batches(batches) => batches.run(named),
             Command::Inspect(inspect) => inspect.run(named),
             Command::Stuck(stuck) => stuck.run(named),
+            Command::Retry(retry) => retry.run(named),
             Command::Cancel(cancel) => cancel.run(named),
             Command::Close(close) => close.run(named),
             Command::Forget(forget) => forget.run(named),
@@ -113,6 +121,7 @@ impl Command {
             Command::Node(node) => node.run(named),
             Command::Place(place) => place.run(named),
             Command::Token(token) => token.run(named),
+            Command::Upgrade(upgrade) => upgrade.run(named),
             Command::Audit => audit::run(named),
             Command::Night(night) => night.run(named),
             Command::Completions(completions) => completions.run(),

@@ -6,6 +6,9 @@ mod cancel;
 pub mod claims;
 mod coverage;
 pub mod credits;
+pub mod failure_groups;
+mod held_index;
+mod holds;
 pub mod inbound;
 pub mod launch;
 pub mod loss_check;
@@ -68,6 +71,8 @@ pub struct Home {
     pub(crate) left: Map<(u64, (Name, AgentId)), SavedState>,
     /// Likewise: the number of the last message from outside, for each launch and sender. See `leader/send.rs`.
     pub(crate) senders: Map<(u64, u128), u64>,
+    /// A launch is listed once for each cause for which it has held agents. See `held_index.rs`.
+    pub(crate) held: Map<(u64, (u64, Name)), ()>,
     /// Those of the agents that wait for messages, by the home's clock.
     pub timeouts: Alarms<(LaunchKey, AgentId)>,
     /// How far the home's clock is ahead of the steady clock of the place that holds it. Only a handover changes that.
@@ -132,6 +137,7 @@ impl Home {
         LeftState => left,
         Timeout => timeouts.all,
         Sender => senders,
+        HeldLaunch => held,
     }
 
     /// The home's clock, given that of the place.
@@ -343,7 +349,7 @@ impl Home {
         self.batches
             .get(batch)
             .unwrap_or(&Batch::default())
-            .failures(self.may_lack_launches_of(batch))
+            .failures(self.may_lack_launches_of(batch), self.failure_groups(batch))
     }
 
     /// The launch's outcome, if readers may see it.
@@ -392,6 +398,7 @@ impl Home {
     }
 
     pub fn results(&self, batch: &Name, from: u64) -> Results {
+        let is_being_cancelled = self.untold.contains_key(batch);
         let (may_be_incomplete, era) = (self.may_lack_launches_of(batch), self.era);
         let Some(batch) = self.batches.get(batch) else {
             return Results { may_be_incomplete, era, ..Results::default() };
@@ -411,6 +418,9 @@ impl Home {
             running: batch.tally().running,
             unshown: batch.count_waiting(),
             awaited: batch.awaited.len() as u64,
+            // Those of a cancelled batch are about to go on.
+            held: if is_being_cancelled { 0 } else { batch.held.launches },
+            released: batch.held.released,
             may_be_incomplete,
             era,
         }

@@ -10,6 +10,7 @@ mod claims;
 mod fence;
 mod flush;
 mod handover;
+mod hold;
 mod judgement;
 mod launchers;
 mod launches;
@@ -340,6 +341,8 @@ impl State {
     pub(crate) fn apply(&mut self, change: Change, events: &mut Vec<Event>) {
         match change {
             Change::Version(version) => self.version = version,
+            #[cfg(feature = "trial-version")]
+            Change::Trial => {}
             Change::Clock(clock) => self.clock = self.clock.max(clock),
             Change::Rouse => self.rouse(events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
@@ -411,6 +414,7 @@ impl State {
                 self.launch_holds.insert((batch, holder), until);
                 self.launch_holds.retain(|_, until| *until > now);
             }
+            Change::Retry(change) => self.retry(*change, events),
             Change::Forget(batch) => self.forget(batch),
             Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),
