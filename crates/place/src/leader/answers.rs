@@ -48,6 +48,13 @@ impl PutOff {
         }
     }
 
+    /// Whether the last offer that was put off for this place and owner is the same call.
+    fn has_same_call(&self, to: PlaceId, owner: &str, call: (&str, &TableOperation)) -> bool {
+        let last = self.queues.get(&(to, owner.into())).and_then(VecDeque::back);
+        matches!(last.map(|offer| &offer.body), Some(Body::Offer { cargo: Cargo::Letter(letter), .. })
+            if matches!(&**letter, Letter::TableCall { table, operation, .. } if (&**table, operation) == call))
+    }
+
     fn ready(&self, draft: &Draft) -> Option<(PlaceId, Name)> {
         let is_ready = |to, owner| draft.can_answer(to, owner) && !draft.is_resting(owner);
         let mut queues = self.queues.iter();
@@ -96,6 +103,15 @@ impl Leader {
         let (to, bytes) = match &**letter {
             Letter::Wakeup { wakeup, .. } => (state.id, wakeup.size_bytes()),
             Letter::TableCall { reply_to, table, operation, .. } => match operation {
+                // Finding a row's size may mean reading it, and thousands of agents may want one large row.
+                _ if self.put_off.has_same_call(
+                    reply_to.place,
+                    letter.owner(),
+                    (table, operation),
+                ) =>
+                {
+                    (reply_to.place, usize::MAX)
+                }
                 TableOperation::Get { key } | TableOperation::Add { key, .. } => {
                     (reply_to.place, -self.draft.tables().growth_bytes(table, key, None) as usize)
                 }
