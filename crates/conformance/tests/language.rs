@@ -65,6 +65,7 @@ fn oracle_trials() -> Vec<Trial> {
         ("lifetimes", "lifetimes.py"),
         ("subclasses", "subclasses.py"),
         ("shortcuts", "shortcuts.py"),
+        ("formats", "formats.py"),
     ];
     for (name, script) in scripts {
         trials.push(Trial::test(format!("oracle::{name}"), move || {

@@ -62,6 +62,7 @@ _DECLARATION = re.compile(
 )
 _REFERENCE = re.compile("&(#x[0-9a-fA-F]*|#[0-9]*|[A-Za-z_][-.A-Za-z_0-9]*|)(;?)")
 _TEXT = re.compile("\r\n?|\n|[^<&\r\n]+")
+_SECTION = re.compile(r"\r\n?|\n|.[^]\r\n]*")
 _GAPS = re.compile(f"{_GAP}+")
 _FORBIDDEN = re.compile("[\0-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")
 
@@ -102,7 +103,7 @@ class XMLParserType:
         self._encoding, self._separator, self._is_finished = encoding, namespace_separator, False
         # What has yet to be decoded, and to be read, and the line and column at which that begins.
         self._bytes, self._text, self._origin = b"", "", (1, 0)
-        self._at, self._has_read, self._has_root = 0, False, False
+        self._at, self._has_read, self._has_root, self._is_in_section = 0, False, False, False
         self._buffer: list[str] = []
         self._namespaces: dict[str | None, str] = {"xml": _RESERVED[0]}
         # For each open element: its name as written and as reported, its prefixes, and the outer ones.
@@ -136,10 +137,12 @@ class XMLParserType:
         if not self._has_read and text.startswith("\ufeff"):
             self._at = 1
         while (at := self._at) < len(text):
-            end = self._read_markup(text, at) if text[at] == "<" else self._read_text(text, at)
-            if not end:
+            read = self._read_markup if text[at] == "<" else self._read_text
+            if not (end := (self._read_section if self._is_in_section else read)(text, at)):
                 break
             self._at, self._has_read = end, True
+        if isfinal and (self._is_in_section or self._open and text.endswith("\r")):
+            self._refuse_token()
         if isfinal and (self._at < len(text) or self._open or not self._has_root):
             self._fail("UNCLOSED_TOKEN" if self._at < len(text) else "NO_ELEMENTS", self._at)
         self._origin, self._text, self._at = self._position(), text[self._at :], 0
@@ -268,7 +271,9 @@ class XMLParserType:
         if text.startswith("<!--", at):
             return self._read_comment(text, at)
         if self._open and text.startswith("<![CDATA[", at):
-            return self._read_section(text, at + len("<![CDATA["))
+            self._report("StartCdataSectionHandler", "<![CDATA[")
+            self._is_in_section = True
+            return at + len("<![CDATA[")
         if text.startswith("<!DOCTYPE", at):
             _refuse("a document type in XML")
         is_surely_cut = self._open and re.fullmatch("<(/([A-Za-z][A-Za-z0-9]*)?)?", text[at:])
@@ -300,17 +305,16 @@ class XMLParserType:
         self._report("CommentHandler", text[at:end], _with_line_feeds(text[at + 4 : dashes]))
         return end
 
-    def _read_section(self, text: str, start: int) -> int:
-        if (end := text.find("]]>", start)) < 0:
-            return self._refuse_token() if self._is_finished else 0
-        self._check_characters(start, end)
-        self._report("StartCdataSectionHandler", "<![CDATA[")
-        for found in re.compile("\r\n?|\n|[^\r\n]+").finditer(text, start, end):
-            self._at = found.start()
-            self._report_text(found[0], _with_line_feeds(found[0]))
-        self._at = end
-        self._report("EndCdataSectionHandler", "]]>")
-        return end + len("]]>")
+    def _read_section(self, text: str, at: int) -> int:
+        if text.startswith("]]>", at):
+            self._report("EndCdataSectionHandler", "]]>")
+            self._is_in_section = False
+            return at + len("]]>")
+        if text[at : at + 3] in ("]", "]]", "\r") or not (found := _SECTION.match(text, at)):
+            return 0
+        self._check_characters(at, found.end())
+        self._report_text(found[0], _with_line_feeds(found[0]))
+        return found.end()
 
     def _read_start(self, text: str, tag: re.Match[str]) -> int:
         if self._has_root and not self._open:
