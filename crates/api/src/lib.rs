@@ -67,6 +67,7 @@ pub use token::{
 };
 pub use trace::{Happening, Note, Site, Trace};
 pub use upgrade::Finalized;
+pub use waypoint_place::outside::Divergence;
 pub use waypoint_place::{Cause, OnFailure, Resource, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde_json::json;
 use waypoint_machine::TableOperation;
+use waypoint_place::outside::{AttemptResult, Binding, Kind};
 use waypoint_place::{
     Command, HeldLaunch, HoldCommand, HoldReply, Kill, LaunchRetry, Limits, OnFailure, Once,
     PlaceId, Rejection, Release, Reply, Selection,
@@ -204,4 +205,31 @@ fn a_successor_retries_the_launches_of_a_retired_home() {
     mend(&mut world, B, "mended");
     retry(&mut world, 1);
     assert_eq!(result(&world.finish()), json!(1));
+}
+
+#[test]
+fn a_retry_runs_a_block_again_only_if_it_was_rolled_back() {
+    let mut world = World::new();
+    world.bind(Some(Binding::new(Kind::Postgres, String::new())));
+    let source = "
+def main():
+    with rebind('r').transaction() as db:
+        got = 6 // db.execute('a')
+    stumble()
+    return got
+";
+    let mut launch = world.new_launch(Limits::default(), &format!("{PREAMBLE}{source}"), "[]");
+    Arc::make_mut(&mut launch.terms).on_failure = OnFailure::Hold;
+    world.submit(launch);
+    world.answer_fence(&[]);
+    for (request, answer) in [(1, 0), (2, 3)] {
+        let (exchange, receipt, _) = world.transact(answer);
+        world.report(&exchange, AttemptResult::Ended(receipt.into()));
+        world.pass(10.0);
+        retry(&mut world, request);
+    }
+    mend(&mut world, A, "mended");
+    retry(&mut world, 3);
+    assert_eq!(result(&world.finish()), 2);
+    assert!(world.exchanges.is_empty());
 }
