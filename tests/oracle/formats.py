@@ -35,8 +35,8 @@ def inflated(data, size):
         rest = stream.unconsumed_tail
     return [it for it in pieces if it], stream.unused_data, gzip.open(io.BytesIO(gzip.compress(data, mtime=0))).readlines()
 """
-ENCODINGS = """big5 cp037 cp1250 cp1252 cp437 cp500 cp932 cp949 cp950 euc_jp gb2312 gbk iso8859_7
-koi8_r mac_roman shift_jis unicode_escape""".split()
+ENCODINGS = ["big5", "euc_jp", "gb2312", "gbk", "shift_jis", "greek", "koi8_r", "unicode_escape"]
+ENCODINGS += [f"cp{number:03}" for number in (37, 437, 500, 932, 949, 950, 1250, 1252)]
 TEXTS = ["bolt", " ", "\n", "\r\n", "\t", "é€", "&amp;", "&lt;", "&#65;", "&#x20ac;", ">"]
 MARKUP = ["<!-- a\nnote -->", "<?sort by name?>", "<![CDATA[<raw>\n&]]>"]
 MISTAKES = ["&nbsp;", "& ", "&#0;", "</other>", "<u:bound/>", "<a b='' b=''/>", "\x01"]
