@@ -154,7 +154,10 @@ class _BuiltinEntries:
     def __iter__(self):
         return iter(self._listed())
 
-    __len__ = __repr__ = __eq__ = __or__ = __ror__ = __reversed__ = copy
+    def __len__(self):
+        return len(self._listed())
+
+    __repr__ = __eq__ = __or__ = __ror__ = __reversed__ = copy
 
 
 def _by_present_value(operation):
