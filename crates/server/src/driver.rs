@@ -265,6 +265,9 @@ impl Driver {
             Input::RepeatedPing(event, _) => self.handle(now, Input::Transport(event)),
             Input::Transport(Event::Unreachable(peer)) => self.node.handle_unreachable(now, peer),
             Input::Transport(Event::Refused(peer)) => self.node.handle_refused(now, peer),
+            Input::Transport(Event::RoundTrip(peer, time)) => {
+                self.node.handle_round_trip(peer, time)
+            }
             Input::Transport(Event::Arriving(peer, lane)) => {
                 self.node.handle_arriving(now, peer, lane)
             }

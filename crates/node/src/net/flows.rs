@@ -27,6 +27,7 @@ struct Flow {
     moved_at: Option<Moment>,
     receiving_at: [Option<Moment>; Lane::ALL.len()],
     mark_at: Moment,
+    round_trip: Option<Duration>,
     /// By lane: when the newest mark that has come back was sent.
     flushed: [Moment; Lane::ALL.len()],
 }
@@ -38,6 +39,17 @@ impl Flows {
 
     pub fn note_arriving(&mut self, now: Moment, from: NodeId) {
         self.0.get_or_default(from).into_iter().for_each(|flow| flow.moved_at = Some(now));
+    }
+
+    pub fn note_round_trip(&mut self, peer: NodeId, time: Duration) {
+        if let Some(flow) = self.0.get_or_default(peer) {
+            flow.round_trip = Some(flow.round_trip.map_or(time, |shortest| shortest.min(time)));
+        }
+    }
+
+    /// It is zero until the host has reported one.
+    pub fn round_trip(&self, peer: NodeId) -> Duration {
+        self.0.get(peer).and_then(|flow| flow.round_trip).unwrap_or_default()
     }
 
     pub fn note_receiving(&mut self, now: Moment, peer: NodeId, lane: Lane) {

@@ -8,7 +8,8 @@
 //!
 //! Pings leave at each *tick*. The time by which a tick is late does not count as silence, so a node
 //! that is itself paused does not blame its neighbours. If either of two neighbours is short of CPU
-//! (`health/cpu.rs`), each allows the other a longer silence.
+//! (`health/cpu.rs`), each allows the other a longer silence. So do distant neighbours, and a part of a packet
+//! counts as a sign of life.
 //!
 //! A machine that is restored from a snapshot of its memory has an old disk, but its node does not start
 //! again. To notice that, each node tells its neighbours its *age*, and they repeat the highest that they
@@ -42,6 +43,10 @@ use crate::topology::{NodeState, Topology};
 const PIGGYBACK_FLIGHT_BYTES_MAX: u64 = 512 << 10;
 /// The other lanes show that a neighbour is alive for this many failure timeouts after the control lane.
 const CONTROL_SILENCE_MAX: u32 = 3;
+/// TCP delivers a lost ping only with the third after it, and a long link may lose several. So a neighbour may be
+/// silent for this many round trips beyond the failure timeout, which doubles the default at 20 ms.
+const SILENT_ROUND_TRIPS: u32 = 36;
+const DISTANCE_ALLOWANCE_MAX: Duration = Duration::from_secs(1);
 /// A longer pause always counts as one, whatever the failure timeout is.
 const PAUSE_UNNOTICED_MAX: Duration = Duration::from_secs(1);
 
@@ -120,6 +125,10 @@ pub struct News {
 fn time_to_next_tick(wall_clock: Timestamp, interval: Duration) -> Duration {
     let late = Duration::from_micros(wall_clock.0 % (interval.as_micros() as u64).max(1));
     interval - late.min(interval / 16)
+}
+
+fn allowance_for_distance(flows: &Flows, peer: NodeId) -> Duration {
+    (flows.round_trip(peer) * SILENT_ROUND_TRIPS).min(DISTANCE_ALLOWANCE_MAX)
 }
 
 impl Peers {
@@ -285,7 +294,8 @@ impl Peers {
         if envelope.is_control {
             neighbour.control_heard_at = Some(now);
         }
-        let allowed = self.settings.dead_after * self.slowdown.max(neighbour.slowdown).into();
+        let allowed = self.settings.dead_after * self.slowdown.max(neighbour.slowdown).into()
+            + allowance_for_distance(&self.flows, from);
         let is_heard = (neighbour.control_heard_at)
             .is_some_and(|at| now.since(at) < allowed * CONTROL_SILENCE_MAX);
         let is_new_to_us = has_restarted || (is_heard && neighbour.heard_at.is_none());
@@ -322,6 +332,18 @@ impl Peers {
             self.outbox.open(from, Lane::Control);
         }
         News { has_restarted, has_revived, is_for_me }
+    }
+
+    /// Notes that a slow packet is still arriving. That keeps a neighbour alive as a packet in its lane would.
+    pub fn note_arriving(&mut self, now: Moment, from: NodeId) {
+        self.flows.note_arriving(now, from);
+        let silence_max = self.settings.dead_after * CONTROL_SILENCE_MAX;
+        if let Some(Neighbour { control_heard_at: Some(at), heard_at, confirmed_at, .. }) =
+            self.neighbours.get_mut(from)
+            && now.since(*at) < silence_max
+        {
+            [heard_at, confirmed_at].into_iter().flatten().for_each(|at| *at = now);
+        }
     }
 
     pub fn handle_wall_clock(&mut self, now: Moment, from: NodeId, wall_clock: Timestamp) {
@@ -430,7 +452,8 @@ impl Peers {
         self.next_expiry = self.next_tick;
         for &id in &self.neighbour_ids {
             let Some(neighbour) = self.neighbours.get_mut(id) else { continue };
-            let allowed = self.settings.dead_after * self.slowdown.max(neighbour.slowdown).into();
+            let allowed = self.settings.dead_after * self.slowdown.max(neighbour.slowdown).into()
+                + allowance_for_distance(&self.flows, id);
             neighbour.heard_at.take_if(|at| *at + allowed <= now);
             if neighbour.confirmed_at.take_if(|at| *at + allowed <= now).is_some() {
                 neighbour.window.drop_waiting();
@@ -601,5 +624,48 @@ impl Peers {
             items: Vec::new(),
             routed: Vec::new(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waypoint_map::NodeEntry;
+
+    use super::*;
+
+    const PEER: NodeId = NodeId(1);
+
+    /// The peer is last heard at the moment 0. `meanwhile` is called each millisecond.
+    fn millis_until_dead(mut meanwhile: impl FnMut(&mut Peers, Moment)) -> u64 {
+        let map = Arc::new(ClusterMap::new(vec![NodeEntry::default(); 3], 1, 1));
+        let mut peers = Peers::new(
+            NodeId(0),
+            Incarnation::default(),
+            Settings::default(),
+            map.clone(),
+            Moment(0),
+        );
+        peers.adopt(&Topology::new(map, Default::default()));
+        let own = peers.empty_packet(PEER, Lane::Control).envelope.unwrap();
+        let ping = Envelope { receiver: Some(own.sender), is_hearing: true, ..own };
+        peers.handle_envelope(Moment(0), PEER, ping);
+        let is_dead = |millis: &u64| {
+            meanwhile(&mut peers, Moment(millis * 1000));
+            peers.take_dead(Moment(millis * 1000)) == [PEER]
+        };
+        (1..60_000).find(is_dead).unwrap()
+    }
+
+    #[test]
+    fn a_distant_neighbour_may_be_silent_for_longer() {
+        let at = |millis| {
+            millis_until_dead(|it, _| it.flows.note_round_trip(PEER, Duration::from_millis(millis)))
+        };
+        assert_eq!([0, 20, 300].map(at), [675, 1395, 1675]);
+    }
+
+    #[test]
+    fn a_part_of_a_packet_keeps_a_neighbour_alive_but_not_for_long_without_pings() {
+        assert_eq!(millis_until_dead(|peers, now| peers.note_arriving(now, PEER)), 2699);
     }
 }

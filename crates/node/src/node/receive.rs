@@ -108,9 +108,14 @@ impl Node {
     pub fn handle_arriving(&mut self, now: Now, peer: NodeId, lane: Lane) {
         self.note_input(now);
         if peer != self.me && self.topology.is_member(peer) {
-            self.peers.flows.note_arriving(now.moment, peer);
+            self.peers.note_arriving(now.moment, peer);
             self.peers.send(peer, Item::Receiving(lane));
         }
+    }
+
+    /// Reports a round trip of the network to the peer. The shortest counts.
+    pub fn handle_round_trip(&mut self, peer: NodeId, time: std::time::Duration) {
+        self.peers.flows.note_round_trip(peer, time);
     }
 
     /// A connection to the peer broke, or could not be made.

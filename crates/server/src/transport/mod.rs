@@ -81,6 +81,8 @@ pub enum Event<P = Encoded> {
     Unreachable(NodeId),
     /// Nothing listens at this peer's address. This follows an [`Event::Unreachable`].
     Refused(NodeId),
+    /// A connection to this peer took so long to open.
+    RoundTrip(NodeId, Duration),
 }
 
 /// Counts its packets against their lane's allowance until it is dropped. A lane whose allowance is

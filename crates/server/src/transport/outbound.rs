@@ -105,7 +105,8 @@ impl<P: Payload> Link<P> {
         let try_again = || timeout(interval, self.peer.returned.notified());
         let addresses = self.peer.addresses.of(&self.peer.address);
         let addresses = timeout(limits.handshake_timeout, addresses).await?;
-        let tcp = socket::connect(addresses, limits, try_again).await?;
+        let (tcp, round_trip) = socket::connect(addresses, limits, try_again).await?;
+        (self.shared.sink)(Event::RoundTrip(self.peer.id, round_trip));
         let delivery_timeout = match self.lane {
             Lane::Control => limits.control_delivery_timeout,
             Lane::Normal | Lane::Bulk => limits.delivery_timeout,

@@ -29,13 +29,15 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
+/// Also returns the round trip, which is how long the connection took to open.
+///
 /// The kernel repeats a lost SYN only after a second. So each time that `try_again` completes, a fresh
 /// attempt begins beside the first one, which goes on in case the link is only slow.
 pub(super) async fn connect<Waiting: Future>(
     candidates: Vec<SocketAddr>,
     limits: &Limits,
     try_again: impl Fn() -> Waiting,
-) -> io::Result<TcpStream> {
+) -> io::Result<(TcpStream, Duration)> {
     let mut outcome = Err(io::Error::other("its name has no address"));
     for candidate in candidates {
         let later_attempts = async {
@@ -60,14 +62,16 @@ pub(super) async fn connect<Waiting: Future>(
     outcome
 }
 
-async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+async fn connect_to(address: SocketAddr) -> io::Result<(TcpStream, Duration)> {
     let began = Instant::now();
     let stream = open(address)?.connect(address).await?;
     stream.set_nodelay(true)?;
-    if began.elapsed() >= FAR_ROUND_TRIP_MIN && !address.ip().is_loopback() {
+    // On loopback that time shows only how busy the machine is.
+    let round_trip = if address.ip().is_loopback() { Duration::ZERO } else { began.elapsed() };
+    if round_trip >= FAR_ROUND_TRIP_MIN {
         prefer_bbr(&stream);
     }
-    Ok(stream)
+    Ok((stream, round_trip))
 }
 
 /// CUBIC takes every lost packet for congestion, so it uses only a small part of a long link that loses a few.

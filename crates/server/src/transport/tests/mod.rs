@@ -76,7 +76,7 @@ impl Rig {
         let (sender, events) = mpsc::unbounded_channel();
         // Whether a packet is slow to arrive depends on how busy the machine is.
         let sink = move |event| match event {
-            Event::Arriving(..) | Event::Refused(_) => {}
+            Event::Arriving(..) | Event::Refused(_) | Event::RoundTrip(..) => {}
             event => drop(sender.send(event)),
         };
         let transport = Transport::start_with_limits(&self.cluster, node, limits, sink).unwrap();
