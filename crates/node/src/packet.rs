@@ -124,8 +124,7 @@ pub struct Envelope {
     pub sender: Incarnation,
     /// The receiver's incarnation, as far as the sender knows.
     pub receiver: Option<Incarnation>,
-    /// Whether the packet is in the control lane.
-    pub is_control: bool,
+    pub lane: Lane,
     /// Whether the sender has lately heard from the receiver.
     pub is_hearing: bool,
     /// Whether the sender is short of disk space, and so should not be given leadership.
@@ -139,10 +138,10 @@ pub struct Envelope {
     /// How many times less often than usual the sender pings. See `health/cpu.rs`.
     pub slowdown: u8,
     pub load_report: LoadReport,
-    /// The bytes of appends sent to the receiver so far, or 0 in a lane that could overtake them.
+    /// The bytes of appends sent to the receiver so far in this lane.
     pub appends_sent: u64,
-    /// The highest such count that the sender has seen from the receiver.
-    pub appends_seen: u64,
+    /// The highest such count that the sender has seen from the receiver, in the normal and the bulk lane.
+    pub appends_seen: [u64; 2],
     /// A count that rises with each batch of writes at the sender, and at each of its starts.
     pub age: u64,
     /// The highest such count that the sender has seen from any incarnation of the receiver.
@@ -351,6 +350,29 @@ pub enum RaftMessage {
     /// The leader tells the transferee to campaign at once.
     TimeoutNow,
     WantPages(WantedPages),
+    Preload(Box<Preload>),
+}
+
+/// See `replica/preload.rs`. The leader draws an id for each image.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Preload {
+    Image(u64, Bytes),
+    Receipt(u64),
+    /// An append in which some entries have no data, but an abridgement each.
+    Append {
+        after: Position,
+        entries: Vec<(Entry, Option<Abridgement>)>,
+        commit: u64,
+        held_by_all: u64,
+    },
+}
+
+/// An entry's data, as its differences from an image that the follower has.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Abridgement {
+    pub image: u64,
+    pub delta: waypoint_place::Delta,
+    pub checksum: u32,
 }
 
 impl RaftMessage {
@@ -506,6 +528,7 @@ impl Item {
             Item::Raft { message: RaftMessage::Snapshot(part), .. } => {
                 HEADER_BYTES + part.page.as_ref().map_or(0, |page| page.bytes.len())
             }
+            Item::Raft { message: RaftMessage::Preload(_), .. } => self.size_bytes(),
             Item::Raft { .. } | Item::Place { .. } => HEADER_BYTES,
             _ => self.size_bytes(),
         }
@@ -537,7 +560,12 @@ impl Item {
     }
 
     pub fn is_append(&self) -> bool {
-        matches!(self, Item::Raft { message: RaftMessage::Append { .. }, .. })
+        match self {
+            Item::Raft { message: RaftMessage::Preload(it), .. } => {
+                matches!(**it, Preload::Append { .. })
+            }
+            other => matches!(other, Item::Raft { message: RaftMessage::Append { .. }, .. }),
+        }
     }
 
     /// Whether this is an acknowledgement or a verdict. Every hop causes these, and no failover waits
@@ -550,11 +578,15 @@ impl Item {
         )
     }
 
+    /// `net/window.rs` chooses the lane of an append.
     pub fn lane(&self, size_bytes: usize, bulk_bytes_min: usize) -> Lane {
         let by_size = |bytes| if bytes >= bulk_bytes_min { Lane::Bulk } else { Lane::Normal };
         match self {
-            // Appends of all sizes share a lane, because one that overtook another would be rejected.
-            Item::Raft { message: RaftMessage::Append { .. }, .. } => Lane::Normal,
+            Item::Raft { message: RaftMessage::Preload(it), .. }
+                if matches!(**it, Preload::Image(..)) =>
+            {
+                Lane::Bulk
+            }
             Item::Raft { message: RaftMessage::Snapshot(_), .. } => Lane::Bulk,
             Item::CommandProbe { .. } => Lane::Bulk,
             Item::Mark { lane, .. } | Item::Sample { lane, .. } => *lane,

@@ -39,6 +39,8 @@ pub struct NodeState {
     pub account: crate::account::Account,
     /// By lane: when it last said that a large packet from this node was still arriving.
     pub receiving_at: [Option<Moment>; Lane::ALL.len()],
+    /// Whether it is across a wide area, where a large packet takes long.
+    pub is_far: bool,
 }
 
 impl Topology {

@@ -115,6 +115,7 @@ pub use command::{
 pub use command::{OutsideCommand, OutsideReply, ResourceStatus};
 pub use command::{Revision, SaveCommand, Saving};
 pub use common::backstop::{Backstop, Fault, unmetered_time};
+pub use common::delta::Delta;
 pub use common::delta::{common_prefix, common_suffix};
 pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standing};
 pub use common::encoding::Malformed;

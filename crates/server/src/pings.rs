@@ -28,7 +28,7 @@ impl Pings {
             Event::Packets { from, packets, .. } => {
                 matches!(&packets[..], [packet] if self.is_repeated(*from, packet))
             }
-            Event::Arriving(..) | Event::Refused(_) => false,
+            Event::Arriving(..) | Event::Refused(_) | Event::RoundTrip(..) => false,
             // The peer's next ping will show that it is alive after all, so that ping must wake the
             // node.
             Event::Unreachable(peer) => {

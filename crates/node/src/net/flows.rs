@@ -16,6 +16,7 @@ use crate::packet::{Item, Lane};
 
 /// A link counts as moving for this long after the last sign of it.
 const MOVING_FOR: Duration = Duration::from_secs(2);
+const FAR_ROUND_TRIP_MIN: Duration = Duration::from_millis(5);
 const MARK_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
@@ -50,6 +51,10 @@ impl Flows {
     /// It is zero until the host has reported one.
     pub fn round_trip(&self, peer: NodeId) -> Duration {
         self.0.get(peer).and_then(|flow| flow.round_trip).unwrap_or_default()
+    }
+
+    pub fn is_far(&self, peer: NodeId) -> bool {
+        self.round_trip(peer) >= FAR_ROUND_TRIP_MIN
     }
 
     pub fn note_receiving(&mut self, now: Moment, peer: NodeId, lane: Lane) {

@@ -27,7 +27,7 @@ use super::flows::Flows;
 use super::outbox::{Contents, Outbox};
 use super::overlay::Overlay;
 use super::table::NodeTable;
-use super::window::Window;
+use super::window::Windows;
 use crate::account::Account;
 use crate::disk::Room;
 use crate::interface::Output;
@@ -104,7 +104,7 @@ struct Neighbour {
     is_disk_hung: bool,
     is_stopping: bool,
     load_report: LoadReport,
-    window: Window,
+    window: Windows,
     /// Its time of day in the last packet that had it, and when that packet came.
     wall_clock: Option<(Timestamp, Moment)>,
 }
@@ -205,6 +205,7 @@ impl Peers {
             account: self.account,
             is_disk_hung: self.is_disk_hung,
             receiving_at: Default::default(),
+            is_far: false,
         };
         let state_of = |id, neighbour: &Neighbour| NodeState {
             alive_since: neighbour.confirmed_at.is_some().then_some(neighbour.alive_since),
@@ -214,6 +215,7 @@ impl Peers {
             account: neighbour.account,
             is_disk_hung: neighbour.is_disk_hung,
             receiving_at: self.flows.receiving_at(id),
+            is_far: self.flows.is_far(id),
         };
         let neighbours =
             self.neighbours().filter_map(|id| Some((id, state_of(id, self.neighbours.get(id)?))));
@@ -291,7 +293,7 @@ impl Peers {
         neighbour.has_crashed = false;
         neighbour.age_seen = neighbour.age_seen.max(envelope.age);
         neighbour.slowdown = envelope.slowdown.min(SLOWDOWN_MAX);
-        if envelope.is_control {
+        if envelope.lane == Lane::Control {
             neighbour.control_heard_at = Some(now);
         }
         let allowed = self.settings.dead_after * self.slowdown.max(neighbour.slowdown).into()
@@ -325,8 +327,8 @@ impl Peers {
             neighbour.window.handle_envelope(&envelope);
         }
         let bytes_max = self.settings.peer_flight_bytes_max;
-        while let Some((append, bytes)) = neighbour.window.release(bytes_max) {
-            self.outbox.push(from, Lane::Normal, append, bytes);
+        while let Some((lane, append, bytes)) = neighbour.window.release(bytes_max) {
+            self.outbox.push(from, lane, append, bytes);
         }
         if is_new_to_us {
             self.outbox.open(from, Lane::Control);
@@ -437,9 +439,7 @@ impl Peers {
             }
             // If the appends that fill the window were lost, only a later packet in their lane can show
             // that.
-            if neighbour.window.is_blocked() {
-                self.outbox.open(id, Lane::Normal);
-            }
+            neighbour.window.blocked_lanes().for_each(|lane| self.outbox.open(id, lane));
         }
     }
 
@@ -492,9 +492,13 @@ impl Peers {
             self.overlay.send(to, lane, item, bytes, &mut self.outbox);
         } else if let Some(neighbour) = self.neighbours.get_mut(to)
             && neighbour.confirmed_at.is_some()
-            && let Some(append) = neighbour.window.admit(item, bytes, bytes_max)
+            && let Item::Raft { group, .. } = item
         {
-            self.outbox.push(to, Lane::Normal, append, bytes);
+            let is_slow = bytes >= self.settings.bulk_bytes_min && self.flows.is_far(to);
+            neighbour.window.admit(group, item, bytes, is_slow);
+            while let Some((lane, append, bytes)) = neighbour.window.release(bytes_max) {
+                self.outbox.push(to, lane, append, bytes);
+            }
         }
     }
 
@@ -569,7 +573,7 @@ impl Peers {
     /// that lane needs its own packet anyway.
     fn may_piggyback(&self, now: Moment, to: NodeId) -> bool {
         self.neighbours.get(to).is_some_and(|neighbour| {
-            neighbour.window.bytes_in_flight() <= PIGGYBACK_FLIGHT_BYTES_MAX
+            neighbour.window.normal_bytes_in_flight() <= PIGGYBACK_FLIGHT_BYTES_MAX
                 && now.since(neighbour.control_sent_at)
                     < self.settings.ping_interval / 2 * self.slowdown.into()
         })
@@ -600,7 +604,7 @@ impl Peers {
         let envelope = self.neighbours.get(to).map(|neighbour| Envelope {
             sender: self.incarnation,
             receiver: neighbour.incarnation,
-            is_control: lane == Lane::Control,
+            lane,
             is_hearing: neighbour.heard_at.is_some(),
             is_short_of_disk: self.room != Room::Plenty,
             account: self.account,
@@ -608,8 +612,8 @@ impl Peers {
             is_stopping: self.is_stopping,
             slowdown: self.slowdown,
             load_report: self.load_report,
-            appends_sent: if lane == Lane::Normal { neighbour.window.sent } else { 0 },
-            appends_seen: neighbour.window.seen,
+            appends_sent: neighbour.window.sent(lane),
+            appends_seen: neighbour.window.seen(),
             age: self.age,
             age_seen: neighbour.age_seen,
             options: waypoint_place::Options,

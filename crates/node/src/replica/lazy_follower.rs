@@ -5,7 +5,8 @@
 //! other follower is *lazy*. The leader sends it each entry a moment later, on a periodic *tick*. By
 //! then the entry is committed and most of its agents have left the place, so their images can be
 //! elided (left out). To Raft, the lazy follower is just a follower that lags, so safety is unaffected.
-//! An agent that stays at the place gets its third copy within [`TICKS_MAX`] ticks.
+//! An agent that stays at the place gets its third copy within [`TICKS_MAX`] ticks, or [`FAR_TICKS_MAX`] more if it is large and the
+//! lazy follower is far away.
 //!
 //! The cost is that a commit waits for one chosen follower instead of the faster of two. The followers
 //! therefore swap roles if the partner is much slower than partners usually are, or consistently slower
@@ -26,6 +27,11 @@ use crate::health::Stopwatch;
 /// The most ticks that an entry waits for its agents to leave. The lazy follower has the same time to
 /// acknowledge an entry.
 const TICKS_MAX: usize = 4;
+/// A large agent takes long to leave over a wide area, so there its entry waits up to this many ticks more.
+const FAR_TICKS_MAX: usize = 64;
+/// A distant partner is given at least this long. The queues of its link delay it whenever a large agent passes,
+/// and a swap would send that agent once more.
+const FAR_TIMEOUT_MIN: Duration = Duration::from_millis(400);
 /// A partner is given this many times as long as acknowledgements have lately taken.
 const TIMEOUT_FACTOR: u32 = 4;
 /// How long the group goes without a lazy follower after one has failed to keep up.
@@ -41,6 +47,8 @@ pub struct LazyFollower {
     marks: VecDeque<Mark>,
     /// Elision is finished for all entries up to this index, so they may be sent to the lazy follower.
     elided: u64,
+    /// For how many ticks the next entry has been overdue.
+    overdue_ticks: usize,
     rests_until: Moment,
 }
 
@@ -132,9 +140,14 @@ impl LazyFollower {
         outputs: &mut OutputQueue,
         place: &Place,
     ) -> Option<Moment> {
-        let matched = raft.progress(self.roles?.partner).matched;
-        let timeout =
-            (view.followers.usual() * TIMEOUT_FACTOR).max(view.settings.partner_timeout_min);
+        let partner = self.roles?.partner;
+        let least = if view.node(partner).is_far {
+            FAR_TIMEOUT_MIN
+        } else {
+            view.settings.partner_timeout_min
+        };
+        let timeout = (view.followers.usual() * TIMEOUT_FACTOR).max(least);
+        let matched = raft.progress(partner).matched;
         let lap = self.stopwatch.lap(view.now, raft.last_index(), matched, timeout);
         if lap.is_some_and(|lap| lap.is_overdue) {
             self.swap_roles(raft, outputs, place);
@@ -170,7 +183,7 @@ impl LazyFollower {
         let applied = raft.applied().index;
         let overdue = match view.pressure.retains_much {
             true => applied,
-            false => oldest.map_or(0, |mark| mark.applied),
+            false => self.unless_slow_to_send(view, raft, oldest.map_or(0, |mark| mark.applied)),
         };
         self.elide(raft, place, overdue);
         let mut sent = 0;
@@ -184,6 +197,19 @@ impl LazyFollower {
             }
         }
         self.marks.push_back(Mark { applied, sent });
+    }
+
+    /// Lowers the index of the last overdue entry to before the first that is large, if the lazy follower is far away.
+    fn unless_slow_to_send(&mut self, view: &View, raft: &Raft, overdue: u64) -> u64 {
+        let is_far = self.roles.is_some_and(|roles| view.node(roles.lazy).is_far);
+        let first = self.elided.max(raft.log().base().index) + 1;
+        let entries =
+            (is_far && first <= overdue).then(|| raft.log().run(first, overdue + 1, u64::MAX));
+        let large = entries
+            .flatten()
+            .and_then(|mut all| all.find(|it| it.data.len() >= view.settings.bulk_bytes_min));
+        self.overdue_ticks = if large.is_some() { self.overdue_ticks + 1 } else { 0 };
+        large.filter(|_| self.overdue_ticks <= FAR_TICKS_MAX).map_or(overdue, |it| it.index - 1)
     }
 
     /// Elides the applied entries. Those up to `overdue` count as finished even if they still have

@@ -23,6 +23,7 @@ mod interface;
 mod lazy_follower;
 mod log;
 mod membership;
+mod preload;
 mod progress;
 mod provenance;
 mod raft;
@@ -80,6 +81,7 @@ pub struct Replica {
     followers: Vec<Follower>,
     progress: Progress,
     lazy_follower: LazyFollower,
+    preloads: preload::Preloads,
     checkpoints: Checkpoints,
     /// Present while the place acts as leader, which begins shortly after Raft's election is won.
     tenure: Option<Tenure>,
@@ -173,6 +175,7 @@ impl Replica {
             followers: peers.map(Follower::new).collect(),
             progress: Progress::default(),
             lazy_follower: LazyFollower::default(),
+            preloads: Default::default(),
             checkpoints,
             tenure: None,
             record_term: stored.base().term,
@@ -215,6 +218,7 @@ impl Replica {
         self.handle_ready(view);
         self.propose_barrier();
         let fuel_before = self.place.inline_fuel();
+        let preloads = self.advance_preloads(view);
         self.take_turn(view);
         let fuel = self.place.inline_fuel() - fuel_before;
         let tick = self.advance_lazy_follower(view);
@@ -237,7 +241,8 @@ impl Replica {
 
         let more = self.raft.has_ready().then_some(view.now);
         let deadlines = [
-            recovery, election, transfer, tick, turn, reads, followers, snapshot, checkpoint, more,
+            recovery, election, transfer, tick, turn, reads, followers, snapshot, preloads,
+            checkpoint, more,
         ];
         self.outputs.counted_bytes = self.place.size_bytes();
         let usage = self.place.state().usage();
@@ -342,6 +347,7 @@ impl Replica {
             self.outputs.push(Output::AwaitSync(number));
         }
         for Outgoing { to, term, message, awaits_sync } in ready.messages {
+            let message = self.preloads.abridge(view, to, message);
             let item = self.outputs.raft_item(view.now, term, message);
             if let Some(follower) = self.follower(to).filter(|_| item.is_append()) {
                 follower.note_append_sent(view.now);

@@ -713,7 +713,9 @@ fn to_raft(message: RaftMessage) -> Option<Message> {
         RaftMessage::HeartbeatHeard { commit, .. } => {
             Message { commit, ..of(MessageType::MsgHeartbeatResponse) }
         }
-        RaftMessage::Snapshot(_) | RaftMessage::WantPages(_) => return None,
+        RaftMessage::Snapshot(_) | RaftMessage::WantPages(_) | RaftMessage::Preload(_) => {
+            return None;
+        }
         RaftMessage::WantVote { is_pre_vote, last } => {
             let kind = match is_pre_vote {
                 true => MessageType::MsgRequestPreVote,

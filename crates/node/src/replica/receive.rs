@@ -137,6 +137,14 @@ impl Replica {
     }
 
     fn handle_message(&mut self, view: &View, from: NodeId, term: u64, message: Message) {
+        let message = match self.leading_term() {
+            Some(_) => self.unless_preloading(view, (from, term), message),
+            None => Some(message),
+        };
+        message.into_iter().for_each(|message| self.give_to_place(view, from, term, message));
+    }
+
+    pub(super) fn give_to_place(&mut self, view: &View, from: NodeId, term: u64, message: Message) {
         if self.leading_term().is_none() {
             return self.tell_leader(view, from, true);
         }
@@ -209,6 +217,11 @@ impl Replica {
                 self.election.handle_want_vote(view, &mut self.raft, &self.recovery, candidate);
             }
             RaftMessage::Snapshot(part) => self.handle_snapshot_part(view, (from, term), *part),
+            RaftMessage::Preload(preload) => {
+                if let Some(append) = self.handle_preload(view, from, *preload) {
+                    self.handle_raft(view, from, term, append, clock, history);
+                }
+            }
             RaftMessage::WantPages(wanted) => {
                 if let Some(follower) = self.followers.iter_mut().find(|it| it.node == from) {
                     follower.handle_wanted_pages(

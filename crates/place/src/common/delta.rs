@@ -44,14 +44,16 @@ impl Delta {
 
     /// Rebuilds the new image. `old` must be the image that the delta was made from.
     pub fn apply(&self, old: &[u8]) -> Bytes {
+        self.try_apply(old).expect("a delta copies only what the earlier image has")
+    }
+
+    /// The same for a delta that a peer has sent.
+    pub fn try_apply(&self, old: &[u8]) -> Option<Bytes> {
         let parts = self.0.iter().map(|piece| match piece {
-            Piece::Old { start, length } => {
-                let part = old.get(*start..).and_then(|rest| rest.get(..*length));
-                part.expect("a delta copies only what the earlier image has")
-            }
-            Piece::New(bytes) => &bytes[..],
+            Piece::Old { start, length } => old.get(*start..)?.get(..*length),
+            Piece::New(bytes) => Some(&bytes[..]),
         });
-        parts.collect::<Vec<&[u8]>>().concat().into()
+        Some(parts.collect::<Option<Vec<&[u8]>>>()?.concat().into())
     }
 
     /// Roughly what it takes to store.

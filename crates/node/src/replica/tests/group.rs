@@ -477,6 +477,7 @@ fn describe_message(term: u64, message: &RaftMessage) -> String {
         RaftMessage::Vote { is_pre_vote, is_granted } => {
             format!("{} {}", if *is_granted { "grants" } else { "refuses" }, vote(is_pre_vote))
         }
+        RaftMessage::Preload(_) => panic!("these tests run no agents"),
         RaftMessage::TimeoutNow => "campaign now".to_owned(),
     }
 }

@@ -1,0 +1,177 @@
+//! *Preloading*, which keeps a large agent from holding up its place's other commits over a wide area.
+//!
+//! Entries commit in order, so all that follow a large one would wait while it crosses the link. Instead the leader
+//! holds the agent's offer back, and first sends its image to the partner, in the bulk lane. Only after the receipt does the
+//! place see the offer. The entry that results is sent *abridged*: as its differences from that image. The follower
+//! makes it whole again before Raft sees it.
+//!
+//! To the handoff this is a delay, and to Raft at worst a lost append. An image serves for one append, so an entry
+//! that has to be sent again is sent whole.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use waypoint_map::NodeId;
+use waypoint_place::{Body, Cargo, Delta, Message, Moment};
+
+use super::Replica;
+use super::view::View;
+use crate::disk::Entry;
+use crate::packet::{Abridgement, Lane, Preload, RaftMessage};
+
+/// A leader that holds this much passes further offers straight to its place.
+const IMAGE_BYTES_MAX: usize = 32 << 20;
+
+/// The images that a leader has sent, or that a follower has received, oldest first.
+#[derive(Default)]
+pub struct Preloads(VecDeque<Preloaded>);
+
+struct Preloaded {
+    id: u64,
+    peer: NodeId,
+    image: Bytes,
+    /// When it was last known to be on its way, or arrived.
+    at: Moment,
+    /// Until the receipt comes: the offer, with its sender and that one's term.
+    held: Option<(NodeId, u64, Message)>,
+}
+
+impl Preloads {
+    fn size_bytes(&self) -> usize {
+        self.0.iter().map(|it| it.image.len()).sum()
+    }
+
+    /// Shortens an append if the follower has images that help.
+    pub fn abridge(&mut self, view: &View, to: NodeId, message: RaftMessage) -> RaftMessage {
+        let is_large = |entry: &Entry| entry.data.len() >= view.settings.bulk_bytes_min;
+        match message {
+            RaftMessage::Append { after, entries, commit, held_by_all }
+                if !self.0.is_empty() && entries.iter().any(is_large) =>
+            {
+                let abridge = |entry: Entry| match is_large(&entry)
+                    .then(|| self.abridge_data(to, &entry.data))
+                    .flatten()
+                {
+                    None => (entry, None),
+                    abridged => (Entry { data: Bytes::new(), ..entry }, abridged),
+                };
+                let entries = entries.into_iter().map(abridge).collect();
+                RaftMessage::Preload(Preload::Append { after, entries, commit, held_by_all }.into())
+            }
+            other => other,
+        }
+    }
+
+    fn abridge_data(&mut self, to: NodeId, data: &Bytes) -> Option<Abridgement> {
+        let arrived =
+            self.0.iter().enumerate().filter(|(_, it)| it.peer == to && it.held.is_none());
+        let mut deltas = arrived.map(|(index, it)| (index, Delta::between(&it.image, data)));
+        let (index, delta) = deltas.find(|(_, delta)| delta.size_bytes() < data.len() / 2)?;
+        Some(Abridgement {
+            image: self.0.remove(index)?.id,
+            delta,
+            checksum: crc32fast::hash(data),
+        })
+    }
+
+    fn make_whole(&mut self, (entry, abridgement): (Entry, Option<Abridgement>)) -> Option<Entry> {
+        let Some(Abridgement { image, delta, checksum }) = abridgement else { return Some(entry) };
+        let image = self.0.remove(self.0.iter().position(|it| it.id == image)?)?.image;
+        let data = delta.try_apply(&image).filter(|data| crc32fast::hash(data) == checksum)?;
+        Some(Entry { data, ..entry })
+    }
+}
+
+impl Replica {
+    /// Returns the message unless its image must first reach the partner.
+    pub(super) fn unless_preloading(
+        &mut self,
+        view: &View,
+        (from, term): (NodeId, u64),
+        message: Message,
+    ) -> Option<Message> {
+        let key = |it: &Message| (it.from, it.to, it.sequence);
+        let mut held = self.preloads.0.iter().flat_map(|it| &it.held);
+        // The place would answer a probe by asking for the image again.
+        if message.cargo_bytes() > 0 && held.any(|(.., offer)| key(offer) == key(&message)) {
+            return None;
+        }
+        if let Body::Offer { cargo: Cargo::Agent(traveller), .. } = &message.body
+            && traveller.form.bytes().len() >= view.settings.bulk_bytes_min
+            && self.preloads.size_bytes() < IMAGE_BYTES_MAX
+            && let Some(peer) = self.follower_that_commits(view).filter(|it| view.node(*it).is_far)
+        {
+            let (id, image) =
+                (u64::from_le_bytes(self.random.bytes()), traveller.form.bytes().clone());
+            let preload = RaftMessage::Preload(Preload::Image(id, image.clone()).into());
+            self.outputs.send_raft(view.now, peer, self.raft.term(), preload);
+            let held = Some((from, term, message));
+            self.preloads.0.push_back(Preloaded { id, peer, image, at: view.now, held });
+            return None;
+        }
+        Some(message)
+    }
+
+    fn follower_that_commits(&self, view: &View) -> Option<NodeId> {
+        let nodes = self.followers.iter().map(|it| it.node).filter(|node| view.is_alive(*node));
+        nodes.max_by_key(|it| (self.lazy_follower.is_partner(*it), self.raft.progress(*it).matched))
+    }
+
+    /// Returns an append for Raft, if this is one and can be made whole.
+    pub(super) fn handle_preload(
+        &mut self,
+        view: &View,
+        from: NodeId,
+        message: Preload,
+    ) -> Option<RaftMessage> {
+        match message {
+            Preload::Image(id, image) => {
+                while self.preloads.size_bytes() >= IMAGE_BYTES_MAX {
+                    self.preloads.0.pop_front();
+                }
+                self.preloads.0.push_back(Preloaded {
+                    id,
+                    peer: from,
+                    image,
+                    at: view.now,
+                    held: None,
+                });
+                let receipt = RaftMessage::Preload(Preload::Receipt(id).into());
+                self.outputs.send_raft(view.now, from, self.raft.term(), receipt);
+                None
+            }
+            Preload::Receipt(id) => {
+                let preloaded = self.preloads.0.iter_mut().find(|it| it.id == id)?;
+                preloaded.at = view.now;
+                let (sender, term, offer) = preloaded.held.take()?;
+                self.give_to_place(view, sender, term, offer);
+                None
+            }
+            Preload::Append { after, entries, commit, held_by_all } => {
+                let entries = entries.into_iter().map(|entry| self.preloads.make_whole(entry));
+                Some(RaftMessage::Append {
+                    after,
+                    entries: entries.collect::<Option<_>>()?,
+                    commit,
+                    held_by_all,
+                })
+            }
+        }
+    }
+
+    /// Gives up the images that were lost or never used, and returns when to call it again.
+    pub(super) fn advance_preloads(&mut self, view: &View) -> Option<Moment> {
+        let expiry = |it: &Preloaded| match view.node(it.peer).receiving_at[Lane::Bulk as usize] {
+            _ if it.held.is_none() => it.at + view.settings.stall_after,
+            receiving_at => {
+                it.at.max(receiving_at.unwrap_or_default()) + view.settings.request_retry
+            }
+        };
+        while let Some(index) = self.preloads.0.iter().position(|it| expiry(it) <= view.now) {
+            if let Some((sender, term, offer)) = self.preloads.0.remove(index)?.held {
+                self.give_to_place(view, sender, term, offer);
+            }
+        }
+        self.preloads.0.iter().map(expiry).min()
+    }
+}

@@ -1,0 +1,54 @@
+//! A large agent that arrives over slow, distant links holds up no other commit.
+
+use std::time::Duration;
+
+use waypoint_node::{Request, Response};
+use waypoint_place::{Command, PlaceId};
+
+use super::{SECOND, cluster, launch_in, run};
+use crate::check::require;
+use crate::programs::{Source, release};
+use crate::world::Stop;
+
+const HEAVY: &str = "\
+from waypoint import sleep, travel
+def main():
+    cargo = 'x' * 4_000_000
+    sleep(20)
+    travel('depot-1')
+    sleep(1000)
+    return len(cargo)
+";
+
+#[test]
+fn a_place_commits_while_a_large_agent_crosses_to_its_followers() {
+    run(
+        || cluster(3, 3),
+        async |sim| {
+            for node in sim.nodes() {
+                let links =
+                    sim.nodes().into_iter().map(|to| ((node, to), Duration::from_millis(10)));
+                sim.world().network.distances.extend(links);
+                sim.world().stop(node, Stop::Killed)?;
+                sim.world().start(node)?;
+            }
+            sim.sleep(10 * SECOND).await;
+            let code = release(Source { name: "heavy", text: HEAVY }, 0);
+            launch_in(sim, "batch", PlaceId(0), &code, "[]").await;
+            sim.sleep(19 * SECOND).await;
+            // The agent takes over 3 s to cross a link.
+            sim.world().network.bytes_per_second = 1_250_000;
+            let sent = || sim.world().hosts.iter().map(|host| host.sent.bytes).sum::<u64>();
+            let (before, end) = (sent(), sim.now() + 25 * SECOND);
+            for place in sim.places().into_iter().cycle().take_while(|_| sim.now() < end) {
+                let write = Request::Command { place, command: Command::OpenSession };
+                let response = sim.ask(sim.map().replicas(place)[0], write, SECOND / 2).await;
+                require!(matches!(response, Some(Response::Reply(_))), "{place:?} was held up");
+                sim.sleep(SECOND / 10).await;
+            }
+            let megabytes = (sent() - before) / 1_000_000;
+            require!(megabytes == 12, "three copies of 4 MB took {megabytes} MB");
+            Ok(())
+        },
+    );
+}
