@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use hyper::Method;
-use waypoint_config::{Backup, Part};
-use waypoint_place::PlaceId;
+use waypoint_config::{Backup, BackupFile, Part};
+use waypoint_place::{LOAD_BYTES_MAX, PIECE_BYTES, PlaceId};
 
 use crate::api::Loaded;
 use crate::backup::{Copied, Tally, on_a_thread};
@@ -57,15 +57,24 @@ impl Client {
     async fn load_state(&self, place: PlaceId, backup: &Backup, tally: &Tally<'_>) -> Result<()> {
         let file = Arc::new(backup.file(Part::Place(place.0))?);
         let (directory, mut route) = (self.directory(), Route::to(place).for_a_large_answer());
-        let mut next = Some(0);
-        while let Some(offset) = next {
+        let read = |offset| {
             let file = file.clone();
-            let (piece, checksum) = on_a_thread(move || file.read_piece(offset)).await?;
+            on_a_thread(move || read_pieces(&file, offset))
+        };
+        let (mut next, mut read_ahead) = (Some(0), None);
+        while let Some(offset) = next {
+            let (piece, checksum) = match read_ahead.take() {
+                Some((at, pieces)) if at == offset => pieces,
+                _ => read(offset).await,
+            }?;
+            let end = offset + piece.len() as u64;
             let mut request =
                 Request::new(Method::PUT, &["restore", "places", directory.name(place)]);
             request.path += &format!("?offset={offset}&checksum={checksum}");
             request.body = piece.into();
-            Loaded { next } = self.call(&mut route, &request).await?;
+            let (loaded, pieces) = tokio::join!(self.call(&mut route, &request), read(end));
+            Loaded { next } = loaded?;
+            read_ahead = Some((end, pieces));
             tally.add(usize::from(next.is_none()), request.body.len());
         }
         Ok(())
@@ -75,4 +84,14 @@ impl Client {
     pub async fn resume(&self) -> Result<()> {
         self.tell(Route::anywhere(), Request::new(Method::POST, &["restore", "resume"])).await
     }
+}
+
+/// As many pieces from this offset as one request may carry, and their checksum.
+fn read_pieces(file: &BackupFile, offset: u64) -> Result<(Vec<u8>, blake3::Hash)> {
+    let mut bytes = Vec::new();
+    for at in (offset..file.size_bytes).step_by(PIECE_BYTES).take(LOAD_BYTES_MAX / PIECE_BYTES) {
+        bytes.extend(file.read_piece(at)?.0);
+    }
+    let checksum = blake3::hash(&bytes);
+    Ok((bytes, checksum))
 }

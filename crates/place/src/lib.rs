@@ -107,7 +107,7 @@ pub use command::view::{
     Undelivered, View, WaitGroup, Waited,
 };
 pub use command::{AuditCommand, Decided};
-pub use command::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
+pub use command::{BackupCommand, BackupReply, LOAD_BYTES_MAX, Load, PIECE_BYTES, Piece};
 pub use command::{
     ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,
     Rejection, Reply, Results, RowCursor, Ticket,

@@ -6,6 +6,8 @@ use waypoint_machine::ProgramHash;
 
 /// A backup is sent, checksummed and stored in pieces of this size.
 pub const PIECE_BYTES: usize = crate::store::pages::PAGE_BYTES;
+/// A place loads several pieces at a time, because each load waits for a commit.
+pub const LOAD_BYTES_MAX: usize = 4 * PIECE_BYTES;
 
 /// A backup is named by its number. Each variant's comment begins with its reply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

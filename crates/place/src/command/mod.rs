@@ -24,7 +24,7 @@ use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
 use crate::launchers::LauncherCommand;
 
 pub use audit::{AuditCommand, Decided};
-pub use backup::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
+pub use backup::{BackupCommand, BackupReply, LOAD_BYTES_MAX, Load, PIECE_BYTES, Piece};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
 pub use outside::{OutsideCommand, OutsideReply, ResourceStatus};

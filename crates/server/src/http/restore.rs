@@ -7,7 +7,7 @@ use utoipa::IntoParams;
 use waypoint_api::{Code, Loaded, Problem};
 use waypoint_machine::Module;
 use waypoint_node::{BackupEdit, Edit};
-use waypoint_place::{BackupCommand, BackupReply, Command, Load, PIECE_BYTES, Reply};
+use waypoint_place::{BackupCommand, BackupReply, Command, LOAD_BYTES_MAX, Load, Reply};
 
 use super::backups::OCTETS;
 use super::body::{Done, Payload, done, in_proportion, json};
@@ -72,8 +72,10 @@ pub async fn piece(
             Err(Problem::new(Code::Invalid, "the piece does not have this checksum"))
         }
         0 => Ok(Load::Finish { size_bytes: offset }),
-        1..=PIECE_BYTES => Ok(Load::Piece { offset, bytes }),
-        _ => Err(Problem::new(Code::TooLarge, format!("a piece has {PIECE_BYTES} bytes at most"))),
+        1..=LOAD_BYTES_MAX => Ok(Load::Piece { offset, bytes }),
+        _ => {
+            Err(Problem::new(Code::TooLarge, format!("a piece has {LOAD_BYTES_MAX} bytes at most")))
+        }
     });
     load(&call, &place, step.await?).await
 }
