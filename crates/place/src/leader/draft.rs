@@ -220,6 +220,10 @@ impl Draft {
     pub fn change(&mut self, change: Change) {
         self.due = Some(Moment(0));
         self.apply(change);
+        #[cfg(feature = "trial-version")]
+        if self.state.version == crate::VERSION {
+            self.apply(Change::Trial);
+        }
     }
 
     /// When the open record must be proposed, if it has anything in it.

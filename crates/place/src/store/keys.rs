@@ -40,6 +40,8 @@ pub enum Kind {
     Timeout = 46,
     /// By list, and a hash of the launch and the sender.
     Sender = 47,
+    /// By list, cause and id.
+    HeldLaunch = 48,
 }
 
 /// What the keys of one collection begin with. It is also the key of the collection's list of dropped groups.

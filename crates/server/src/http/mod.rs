@@ -24,6 +24,7 @@ pub mod founding;
 mod gateway;
 mod guard;
 mod halts;
+mod holds;
 mod homes;
 mod identify;
 mod inspect;
@@ -45,11 +46,13 @@ mod resources;
 mod restore;
 mod results;
 mod retire;
+mod retry;
 mod send;
 mod status;
 mod tables;
 mod tokens;
 mod trace;
+mod upgrade;
 mod uploads;
 
 pub(crate) use outcomes::publish as publish_outcome;
@@ -109,6 +112,7 @@ fn routes() -> Vec<Route> {
         routes!(batch_names::next),
         routes!(batches::forget),
         routes!(batches::cancel),
+        routes!(retry::retry),
         routes!(launches::launch),
         routes!(launches::follow),
         routes!(launches::cancel),
@@ -149,6 +153,7 @@ fn routes() -> Vec<Route> {
         routes!(restore::piece),
         routes!(restore::finish),
         routes!(restore::resume),
+        routes!(upgrade::finalize),
         routes!(founding::found),
     ]
 }

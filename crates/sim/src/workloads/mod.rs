@@ -12,7 +12,7 @@ mod travel;
 use std::collections::BTreeMap;
 
 use serde_json::Value;
-use waypoint_place::{Limits, PlaceId};
+use waypoint_place::{Limits, OnFailure, PlaceId};
 
 use crate::programs::Source;
 use crate::random::Random;
@@ -51,12 +51,16 @@ pub const BORROWERS: Workload = failures::borrowers;
 /// Agents whose steps run side by side, and want the same rows.
 pub const STOCKTAKE: Workload = stocktake::stocktake;
 
+/// Agents that are held when they fail, until their owner retries them.
+pub const STUMBLERS: Workload = failures::stumblers;
+
 /// One launch, and what it is expected to produce.
 pub struct Plan {
     pub source: Source,
     /// The arguments of `main`, except the first, which is the launch's id.
     pub arguments: Value,
     pub limits: Limits,
+    pub on_failure: OnFailure,
     /// The marks that each actor leaves, in order, each as its label and its place.
     pub trails: BTreeMap<String, Vec<(&'static str, String)>>,
     pub ending: Ending,
@@ -137,6 +141,7 @@ impl Plan {
             source,
             arguments,
             limits: Limits::default(),
+            on_failure: OnFailure::Fail,
             trails: BTreeMap::new(),
             ending,
             failures: Vec::new(),
