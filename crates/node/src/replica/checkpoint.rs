@@ -173,7 +173,7 @@ impl Checkpoints {
         self.changed_bytes = place.state().unflushed_bytes() as usize;
         let has_changed = applied.index > self.index || self.whole_bytes + self.changed_bytes > 0;
         if has_changed && matches!(self.stage, Stage::Idle) {
-            let due = self.due(view, place.state().size_bytes() as usize).max(self.retry_at);
+            let due = self.due(view, place.state()).max(self.retry_at);
             if view.now < due {
                 return Some(due);
             }
@@ -209,11 +209,12 @@ impl Checkpoints {
         (self.changed_since, self.due_since, self.is_wanted, self.is_urgent) = Default::default();
     }
 
-    fn due(&mut self, view: &View, state_bytes: usize) -> Moment {
-        let settings = &view.settings;
+    fn due(&mut self, view: &View, state: &VersionedState) -> Moment {
+        let (settings, state_bytes) = (&view.settings, state.size_bytes() as usize);
+        let busy_bytes = state.current().map_or(0, |it| it.busy_bytes()) as usize;
         self.peak_bytes = self.peak_bytes.max(state_bytes);
         let freed_bytes = self.log_bytes.max(self.changed_bytes) + self.peak_bytes - state_bytes;
-        let header_bytes = self.header_bytes.min(state_bytes);
+        let header_bytes = (self.header_bytes + busy_bytes).min(state_bytes);
         let needs_room = is_short_of_disk(view) && freed_bytes > header_bytes / 4 + FREED_BYTES_MIN;
         if self.is_urgent || needs_room {
             return view.now;

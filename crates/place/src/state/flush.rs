@@ -66,6 +66,12 @@ impl State {
         self.tables.unflushed_bytes() + self.weight().unflushed_bytes
     }
 
+    /// The size of the large values that are in constant use. Like the header, each flush may write them again.
+    pub fn busy_bytes(&self) -> u64 {
+        let weight = self.weight();
+        weight.memory_bytes.saturating_sub(weight.unflushed_bytes)
+    }
+
     fn weight(&self) -> Weight {
         let own = self.own_collections().map(|(_, it)| it.weight());
         own.chain(self.stored_homes().chain(&self.storage.dropped_homes).map(Home::weight)).sum()

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use elsa::sync::FrozenMap;
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use serde::de::DeserializeOwned;
 
 use super::dropped::Dropped;
-use super::{ENTRY_BYTES, Entry, Value, weigh};
+use super::{ENTRY_BYTES, TOUCH_BYTES_MAX, Value, weigh};
 use crate::store::base::Base;
 use crate::store::collection::{Weight, decode_value};
 use crate::store::key::{Key, decode_key, encode_key};
@@ -25,8 +25,10 @@ const FRONT_KEYS_MAX: usize = 21;
 pub struct Beneath<K: Key, V> {
     pub base: Arc<dyn Base>,
     pub prefix: Prefix,
-    /// The keys of the base that the map no longer has, each with the size of its value.
-    pub removed: OrdMap<K, usize>,
+    /// The keys of the base that the map no longer has.
+    pub removed: OrdSet<K>,
+    /// The sizes of the busy values. See [`TOUCH_BYTES_MAX`].
+    busy: OrdMap<K, usize>,
     /// No key of the base is greater. `None` if that is not known.
     pub greatest: Option<K>,
     pub front: Front<K>,
@@ -75,7 +77,8 @@ impl<K: Key, V: Value> Beneath<K, V> {
         Box::new(Beneath {
             base: base.clone(),
             prefix,
-            removed: OrdMap::new(),
+            removed: OrdSet::new(),
+            busy: OrdMap::new(),
             greatest: None,
             front: Front { keys: VecDeque::new(), rest: Rest::From(None) },
             cache: Cache::default(),
@@ -106,7 +109,7 @@ impl<K: Key, V: Value> Beneath<K, V> {
         let Cache { values, memory_bytes, unflushed_bytes } = &self.cache;
         self.may_have(key).then(|| values.get(key))?.or_else(|| {
             let value = self.fetch(key)?;
-            let weight = weigh(value.memory_bytes(), Some(value.memory_bytes()));
+            let weight = weigh(value.memory_bytes(), self.excused_bytes(key));
             memory_bytes.fetch_add(weight.memory_bytes, Relaxed);
             unflushed_bytes.fetch_add(weight.unflushed_bytes, Relaxed);
             Some(values.insert(key.clone(), Box::new(value)))
@@ -117,12 +120,26 @@ impl<K: Key, V: Value> Beneath<K, V> {
     pub(super) fn take(&mut self, key: &K) -> Option<Entry<V>> {
         let cached = self.may_have(key).then(|| self.cache.values.as_mut().remove(key))?;
         if let Some(value) = &cached {
-            let weight = weigh(value.memory_bytes(), Some(value.memory_bytes()));
+            let weight = weigh(value.memory_bytes(), self.excused_bytes(key));
             *self.cache.memory_bytes.get_mut() -= weight.memory_bytes;
             *self.cache.unflushed_bytes.get_mut() -= weight.unflushed_bytes;
         }
-        let value = cached.map(|value| *value).or_else(|| self.fetch(key))?;
-        Some(Entry { stored_bytes: Some(value.memory_bytes()), value })
+        cached.map(|value| *value).or_else(|| self.fetch(key))
+    }
+
+    pub fn excused_bytes(&self, key: &K) -> usize {
+        self.busy.get(key).map_or(0, |bytes| bytes - TOUCH_BYTES_MAX)
+    }
+
+    /// Notes that a value was in use before this base was made.
+    pub fn note_use(&mut self, key: &K, value: &V) {
+        if value.memory_bytes() > TOUCH_BYTES_MAX {
+            self.busy.insert(key.clone(), value.memory_bytes());
+        }
+    }
+
+    pub fn note_reads_of(&mut self, earlier: &mut Self) {
+        earlier.cache.values.as_mut().iter().for_each(|(key, value)| self.note_use(key, value));
     }
 
     /// The base's entries whose keys begin with `head`, removed ones included, with their values still encoded.

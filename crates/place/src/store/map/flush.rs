@@ -52,20 +52,26 @@ impl<K: Key, V: Value> Collection for Map<K, V> {
         if !copy.dropped.is_empty() {
             self.dropped.extend(dropped::open(prefix, &**base));
         }
-        let was_deleted = |key: &K| copy.beneath.iter().any(|it| it.removed.contains_key(key));
-        let removed = self.beneath.take().map(|it| it.removed).unwrap_or_default();
-        beneath.removed.extend(removed.into_iter().filter(|(key, _)| !was_deleted(key)));
-        // These were removed during the flush, when the base may not have had them yet.
-        let gone = copy.changed.iter().filter(|(key, _)| !self.changed.contains_key(*key));
-        beneath.removed.extend(gone.map(|(key, it)| (key.clone(), it.value.memory_bytes())));
+        let was_deleted = |key: &K| copy.beneath.iter().any(|it| it.removed.contains(key));
+        if let Some(mut earlier) = self.beneath.take() {
+            beneath.note_reads_of(&mut earlier);
+            beneath.removed.extend(earlier.removed.into_iter().filter(|key| !was_deleted(key)));
+        }
+        for (key, flushed) in &copy.changed {
+            beneath.note_use(key, &flushed.value);
+            // It was removed during the flush, when the base may not have had it yet.
+            if !self.changed.contains_key(key) {
+                beneath.removed.insert(key.clone());
+            }
+        }
         (self.beneath, self.weight) = (Some(beneath), Default::default());
-        for (key, Entry { value, stored_bytes }) in &std::mem::take(&mut self.changed) {
-            let stored_bytes = match copy.changed.get(key) {
+        for (key, Entry { value, is_stored, .. }) in &std::mem::take(&mut self.changed) {
+            let is_stored = match copy.changed.get(key) {
                 Some(flushed) if flushed.value.is_same(value) => continue,
-                Some(flushed) => Some(flushed.value.memory_bytes()),
-                None => stored_bytes.filter(|_| !was_deleted(key)),
+                Some(_) => true,
+                None => *is_stored && !was_deleted(key),
             };
-            self.put(key.clone(), Entry { value: value.clone(), stored_bytes });
+            self.put(key.clone(), value.clone(), is_stored);
         }
     }
 }

@@ -29,8 +29,8 @@ use super::key::{Key, encode_key};
 
 /// What an entry of the overlay takes besides its value's contents.
 const ENTRY_BYTES: usize = 128;
-/// Reading or changing a large value of the base counts for only this much, and for its growth. Otherwise a value that
-/// is in constant use would make a flush due as soon as one had ended.
+/// A larger value is *busy* if it was in use before the last flush too. To use it again counts as only this much, and as
+/// its growth. Otherwise it would make a flush due as soon as one had ended.
 const TOUCH_BYTES_MAX: usize = 256 << 10;
 
 pub trait Value: Clone + PartialEq + Serialize + DeserializeOwned + 'static {
@@ -71,12 +71,13 @@ pub struct Map<K: Key, V: Value> {
 #[derive(Clone)]
 struct Entry<V> {
     value: V,
-    /// The size of the value that it hides in the base, if there is one.
-    stored_bytes: Option<usize>,
+    /// Whether it hides a value in the base.
+    is_stored: bool,
+    /// How much of its size does not make a flush due.
+    excused_bytes: usize,
 }
 
-fn weigh(bytes: usize, stored_bytes: Option<usize>) -> Weight {
-    let excused = stored_bytes.unwrap_or(0).saturating_sub(TOUCH_BYTES_MAX);
+fn weigh(bytes: usize, excused: usize) -> Weight {
     Weight {
         memory_bytes: (ENTRY_BYTES + bytes) as u64,
         unflushed_bytes: (ENTRY_BYTES + bytes.saturating_sub(excused)) as u64,
@@ -85,7 +86,7 @@ fn weigh(bytes: usize, stored_bytes: Option<usize>) -> Weight {
 
 impl<V: Value> Entry<V> {
     fn weight(&self) -> Weight {
-        weigh(self.value.memory_bytes(), self.stored_bytes)
+        weigh(self.value.memory_bytes(), self.excused_bytes)
     }
 }
 
@@ -114,25 +115,27 @@ impl<K: Key, V: Value> Map<K, V> {
 
     /// The key must not be in the map.
     pub fn insert_new(&mut self, key: K, value: V) {
-        let stored_bytes = self.beneath.as_mut().and_then(|it| it.removed.remove(&key));
-        self.put(key, Entry { value, stored_bytes });
+        let is_stored = self.beneath.as_mut().is_some_and(|it| it.removed.remove(&key).is_some());
+        self.put(key, value, is_stored);
     }
 
-    fn put(&mut self, key: K, entry: Entry<V>) {
+    fn put(&mut self, key: K, value: V, is_stored: bool) {
+        let excused_bytes = self.beneath.as_ref().map_or(0, |it| it.excused_bytes(&key));
+        let entry = Entry { value, is_stored, excused_bytes };
         self.weight += entry.weight();
         assert!(self.changed.insert(key, entry).is_none(), "a new key is in the map already");
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let Entry { value, stored_bytes } = match self.changed.remove(key) {
+        let (value, is_stored) = match self.changed.remove(key) {
             Some(entry) => {
                 self.weight -= entry.weight();
-                entry
+                (entry.value, entry.is_stored)
             }
-            None => self.beneath.as_mut()?.take(key)?,
+            None => (self.beneath.as_mut()?.take(key)?, true),
         };
-        if let Some((beneath, stored_bytes)) = self.beneath.as_mut().zip(stored_bytes) {
-            beneath.removed.insert(key.clone(), stored_bytes);
+        if is_stored && let Some(beneath) = &mut self.beneath {
+            beneath.removed.insert(key.clone());
         }
         Some(value)
     }
@@ -140,8 +143,8 @@ impl<K: Key, V: Value> Map<K, V> {
     /// Brings a value into the overlay, if there is one.
     fn fetch(&mut self, key: &K) -> Option<()> {
         if !self.changed.contains_key(key) {
-            let entry = self.beneath.as_mut()?.take(key)?;
-            self.put(key.clone(), entry);
+            let value = self.beneath.as_mut()?.take(key)?;
+            self.put(key.clone(), value, true);
         }
         Some(())
     }

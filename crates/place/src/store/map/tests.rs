@@ -160,12 +160,15 @@ fn a_group_is_dropped_without_a_read_and_leaves_the_base_a_part_at_a_time() {
 }
 
 #[test]
-fn a_small_change_to_a_large_value_counts_as_memory_but_hardly_makes_a_flush_due() {
+fn a_large_value_makes_a_flush_due_unless_it_is_in_constant_use() {
     let (mut map, mut store) = flushed(0);
     map.insert_new(key(0), "7".repeat(8 << 20));
-    store.flush_and_rebase(&mut map);
-    map.update(&key(0), |text| text.push('7'));
-    assert!(map.weight().memory_bytes > 8 << 20 && map.weight().unflushed_bytes < 1 << 20);
+    for (flushes, unflushed_mib) in [(1, 0), (1, 0), (2, 8), (1, 0)] {
+        (0..flushes).for_each(|_| store.flush_and_rebase(&mut map));
+        map.update(&key(0), |text| text.push('7'));
+        let Weight { memory_bytes, unflushed_bytes } = map.weight();
+        assert_eq!((memory_bytes >> 20, unflushed_bytes >> 20), (8, unflushed_mib));
+    }
 }
 
 /// With so few keys and values, the map that is ahead often returns to what an earlier copy had.
