@@ -87,6 +87,8 @@ pub struct Leader {
     draft: Draft,
     clock: Clock,
     next_rousing: Moment,
+    /// The least size of the active agents, since waits began to be overdue.
+    rousing_floor: Option<u64>,
     doubted_offers: transit::DoubtedOffers,
     /// Owners take turns. The clients' commands together have one, and so have the operator's agents.
     inputs: FairQueue<Input>,
@@ -176,6 +178,7 @@ impl Leader {
             doubted_offers: Default::default(),
             clock: Clock::new(committed, heard, context),
             next_rousing: Moment(0),
+            rousing_floor: None,
             inputs: FairQueue::default(),
             input_bytes: 0,
             queued_offers: BTreeSet::new(),

@@ -7,11 +7,12 @@ use crate::host::Context;
 use crate::ids::Moment;
 use crate::record::Change;
 
-/// One turn wakes about as many agents as it can run.
-const ROUSED_PER_TURN_MAX: usize = 32;
-const ROUSED_BYTES_PER_TURN_MAX: u64 = 2 << 20;
-/// While the active agents take more memory than this, a pause follows each turn that wakes some. It never ends their
-/// waking, because the active ones may be waiting for them.
+const ROUSED_PER_TURN_MAX: usize = 512;
+/// One turn reads about as many small agents from the store as it can run. Those that are in memory do not count, so
+/// a crowd that takes short sleeps holds up no other owner's timers.
+const ROUSED_BYTES_PER_TURN_MAX: u64 = 192 << 10;
+/// Once the active agents have grown by this much during a backlog, a pause follows each turn. It never ends the
+/// waking, because the active ones may be waiting for the others.
 const ACTIVE_BYTES_MAX: u64 = 1 << 20;
 /// That pause, for each byte that was woken and each `ACTIVE_BYTES_MAX` that are active.
 const PAUSE_NANOS_PER_BYTE: u64 = 32;
@@ -24,6 +25,9 @@ impl Leader {
         }
         self.draft.change(Change::Clock(self.clock.now()));
         let active_bytes = self.draft.state().residents.active_bytes();
+        let floor = self.rousing_floor.map_or(active_bytes, |floor| floor.min(active_bytes));
+        let (active_bytes, memory_bytes) =
+            (active_bytes - floor, self.draft.state().memory_bytes());
         let (mut count, mut bytes) = (0, 0);
         while count < ROUSED_PER_TURN_MAX
             && bytes < ROUSED_BYTES_PER_TURN_MAX
@@ -31,8 +35,9 @@ impl Leader {
         {
             self.draft.change(Change::Rouse);
             count += 1;
-            bytes = self.draft.state().residents.active_bytes().saturating_sub(active_bytes);
+            bytes = self.draft.state().memory_bytes().saturating_sub(memory_bytes);
         }
+        self.rousing_floor = self.is_any_overdue().then_some(floor);
         if self.is_any_overdue() {
             let nanos = PAUSE_NANOS_PER_BYTE * bytes * (active_bytes / ACTIVE_BYTES_MAX);
             self.next_rousing = context.now + Duration::from_nanos(nanos).min(PAUSE_MAX);
