@@ -2,9 +2,8 @@
 //!
 //! The counts are estimates of memory. They are never much below the size of a checkpoint.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::common::sizes;
 use crate::ids::Name;
@@ -21,8 +20,8 @@ pub fn name_bytes(name: &str) -> usize {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
     total: u64,
-    /// No count is zero.
-    by_owner: BTreeMap<Name, u64>,
+    /// Sorted, and no count is zero. There is usually one, which each hop changes several times.
+    by_owner: SmallVec<[(Name, u64); 1]>,
 }
 
 impl Ledger {
@@ -31,11 +30,15 @@ impl Ledger {
     }
 
     pub fn of(&self, owner: &str) -> u64 {
-        self.by_owner.get(owner).copied().unwrap_or(0)
+        self.find(owner).map_or(0, |at| self.by_owner[at].1)
+    }
+
+    fn find(&self, owner: &str) -> Result<usize, usize> {
+        self.by_owner.binary_search_by(|(name, _)| name.bytes().cmp(owner.bytes()))
     }
 
     pub fn owners(&self) -> impl Iterator<Item = &Name> {
-        self.by_owner.keys()
+        self.by_owner.iter().map(|(name, _)| name)
     }
 
     /// Notes that something of this owner's has changed its size.
@@ -46,10 +49,14 @@ impl Ledger {
         let change =
             |sum: u64| sum.saturating_add(new_bytes as u64).saturating_sub(old_bytes as u64);
         self.total = change(self.total);
-        match change(self.of(owner)) {
-            0 => self.by_owner.remove(owner),
-            bytes => self.by_owner.insert(owner.into(), bytes),
-        };
+        match self.find(owner) {
+            Ok(at) => match change(self.by_owner[at].1) {
+                0 => drop(self.by_owner.remove(at)),
+                bytes => self.by_owner[at].1 = bytes,
+            },
+            Err(at) if change(0) > 0 => self.by_owner.insert(at, (owner.into(), change(0))),
+            Err(_) => {}
+        }
     }
 
     pub fn add(&mut self, owner: &str, bytes: usize) {
