@@ -98,7 +98,7 @@ impl<K: Key, V: Value> Beneath<K, V> {
     }
 
     pub fn may_have(&self, key: &K) -> bool {
-        !self.ends_before(key) && !self.removed.contains_key(key)
+        !self.ends_before(key) && !self.removed.contains(key)
     }
 
     fn fetch(&self, key: &K) -> Option<V> {
@@ -117,7 +117,7 @@ impl<K: Key, V: Value> Beneath<K, V> {
     }
 
     /// Reads a value that is about to be changed or removed.
-    pub(super) fn take(&mut self, key: &K) -> Option<Entry<V>> {
+    pub(super) fn take(&mut self, key: &K) -> Option<V> {
         let cached = self.may_have(key).then(|| self.cache.values.as_mut().remove(key))?;
         if let Some(value) = &cached {
             let weight = weigh(value.memory_bytes(), self.excused_bytes(key));
@@ -176,12 +176,12 @@ impl<K: Key, V: Value> Beneath<K, V> {
     }
 
     pub fn first_key(&mut self, dropped: &[Dropped]) -> Option<&K> {
-        while self.front.keys.pop_front_if(|key| self.removed.contains_key(key)).is_some() {}
+        while self.front.keys.pop_front_if(|key| self.removed.contains(key)).is_some() {}
         if self.front.keys.is_empty()
             && let Rest::From(from) = &self.front.rest
         {
             let keys = self.scan(&(), from.as_ref(), dropped).map(|(key, _)| key);
-            let keys = keys.filter(|key| !self.removed.contains_key(key));
+            let keys = keys.filter(|key| !self.removed.contains(key));
             let mut keys = VecDeque::from_iter(keys.take(FRONT_KEYS_MAX));
             let has_more = keys.len() == FRONT_KEYS_MAX;
             let rest = if has_more { Rest::From(keys.pop_back()) } else { Rest::None };

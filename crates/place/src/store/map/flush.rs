@@ -19,7 +19,7 @@ impl<K: Key, V: Value> Collection for Map<K, V> {
         if let Some(beneath) = &self.beneath {
             assert_eq!(beneath.prefix, prefix, "a map has moved to other keys");
             dropped::flush(&self.dropped, prefix, &*beneath.base, set);
-            beneath.removed.keys().for_each(|key| set(&encode_key(&prefix, key), None));
+            beneath.removed.iter().for_each(|key| set(&encode_key(&prefix, key), None));
         }
         for (key, Entry { value, .. }) in &self.changed {
             set(&encode_key(&prefix, key), Some(&encode_value(value, value.memory_bytes())));
@@ -81,8 +81,8 @@ impl<K: Key, V: Value> Map<K, V> {
     /// trace of changes that `copy` got later. Its value is then only in the base that it is about to leave.
     fn fetch_what_changed_in(&mut self, copy: &Self) {
         let Some(beneath) = &copy.beneath else { return };
-        let replaced = copy.changed.iter().filter(|(_, it)| it.stored_bytes.is_some());
-        for key in replaced.map(|(key, _)| key).chain(beneath.removed.keys()) {
+        let replaced = copy.changed.iter().filter(|(_, it)| it.is_stored);
+        for key in replaced.map(|(key, _)| key).chain(beneath.removed.iter()) {
             if !self.dropped.iter().any(|it| it.contains(&encode_key(&beneath.prefix, key))) {
                 self.fetch(key);
             }
