@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use waypoint_machine::Failure;
+use waypoint_machine::{Answer, Failure};
 
 use super::run::Run;
 use super::{AgentStep, Dropped, Effects};
@@ -26,7 +26,11 @@ impl AgentStep {
         let report = Report::new(Failure { parting: None, ..failure }, self.place, agent);
         let awaited = Awaited::Retry(Arc::new(Hold { report, has_crossed_a_wait }));
         effects.posts.push(Post::Await { agent: agent.agent, awaited });
-        let mut wakeup = wakeup.clone();
+        let mut wakeup = match wakeup {
+            // The transaction has left nothing in its database, so a retry asks again.
+            Wakeup::Receipt(it) if !it.has_written => Wakeup::Answer(Answer::Missing),
+            _ => wakeup.clone(),
+        };
         // An inner agent has left for good, so its frames must not get the caller's `Cancelled`.
         let without_it = || self.machine_before()?.save().ok();
         if wakeup.drops_a_boundary()
