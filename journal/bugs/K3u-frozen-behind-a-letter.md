@@ -8,6 +8,8 @@ A tester who read [K3t's fix](K3t-frozen-behind-a-lease.md) found it, with two m
 
 **Cause.** A place freezes without looking at any letters but leases, and hands over only once its outbox is empty. It looks for leases only after the map has given it the turn to hand over, and its successor has been asked whether it is up.
 
-**What was tried.** No fix was built. A place that froze only with an empty outbox would still hold the map's turn, and a busy one might never freeze. It should report old letters in its `Occupancy`, so that the coordinator does not count it as ready. K3t's fix stays, because without it launches wait in place of retirements.
+**What is fixed.** A place does not freeze while it owes anything to a place that is silent. It says so in its `Occupancy`, so the coordinator does not give it the turn, and other places can retire meanwhile.
 
-**Test.** `a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down`, in `crates/place/tests/transcripts/retirement.rs`, passes now.
+**What is left.** A place may go down between that check and the end of the handover.
+
+**Test.** `a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down`, in `crates/place/tests/transcripts/retirement.rs`, covers what is fixed.

@@ -72,7 +72,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [D3h](D3h-a-consumer-beside-its-producer.md) | A consumer whose messages have filled its home's disk waits for ever if it is at the same place as its producer (open). |
 | [D3m](D3m-a-successor-without-room.md) | A retirement or a loss filled the disks of the successor for good. |
 | [D3n](D3n-outcomes-that-do-not-fit.md) | Outcomes that the stand-in's disks cannot hold read `PlaceLost` (open). |
-| [D3p](D3p-a-handover-and-little-memory.md) | A large handover can abort nodes that have little memory (open). |
+| [D3p](D3p-a-handover-and-little-memory.md) | A large handover can abort nodes that have little memory. |
 | [D3q](D3q-offers-that-filled-the-disks.md) | The offers of outcomes that did not fit filled the disks of the stand-in by themselves. |
 | [D3r](D3r-a-checkpoint-during-a-salvage.md) | A checkpoint during a salvage took the last room on the disks of the stand-in. |
 | [D4](D4-log-fills-a-small-disk.md) | The log filled a small disk although the data did not grow. |
