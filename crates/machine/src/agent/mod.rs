@@ -11,6 +11,7 @@ mod departure;
 mod exact_sum;
 mod held;
 mod help;
+mod hold;
 pub(crate) mod legacy;
 mod lending;
 mod memory;
@@ -29,7 +30,7 @@ use bytes::Bytes;
 pub use clause::{Clause, Tags};
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
-pub use outside::{HttpRequest, OutsideRequest};
+pub use outside::{HttpRequest, Isolation, OutsideRequest, Statement};
 pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};
 pub use request::{
     Answer, Ending, Problem, ROW_BYTES_MAX, RefusalReason, Request, TableOperation, add_json,
@@ -185,6 +186,10 @@ impl Machine {
             Answer::Ended => self.leave_boundary()?,
             Answer::Unwound(message) => {
                 self.leave_boundary()?;
+                return Err(raise(Problem::Cancelled.class(), message));
+            }
+            // A held agent may stand between two instructions.
+            Answer::Error(Problem::Cancelled, message) => {
                 return Err(raise(Problem::Cancelled.class(), message));
             }
             _ if !was_waiting => {
