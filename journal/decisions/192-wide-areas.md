@@ -29,3 +29,6 @@ A large entry held up every group in its lane, and its own group until it had cr
 | the large agents' median | 1,500 | 1,300 |
 
 The three were not timed separately. A node on a slow link still keeps its leaderships unless agents queue there.
+So with one host on 10 Mbit/s, small hops still had a p99 of 17 s and took up to 34 s, and there were five changes of leader. That has not been traced further.
+
+Alone, hops of 64 KiB had a median of 83 ms near and 140 ms far, where the floors are 41 and 71.
