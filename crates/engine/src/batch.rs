@@ -1,28 +1,78 @@
 //! The changes of one flush, which may be those of many replicas.
 
+use std::collections::BTreeMap;
+
 use lsm_tree::Slice;
 
 use crate::keys::{Space, join_tail, tail_of};
 
+/// A smaller value is packed beside its key, which saves an allocation. A larger one is not copied twice.
+const PACKED_BYTES_MAX: usize = 1024;
+
 #[derive(Default)]
 pub struct Batch {
-    /// As they are stored. `None` deletes the key.
-    changes: Vec<(Slice, Option<Slice>)>,
+    spaces: BTreeMap<Space, Changes>,
+}
+
+#[derive(Default)]
+struct Changes {
+    /// Keys and values, as they are stored.
+    packed: Vec<u8>,
+    large: Vec<Slice>,
+    changes: Vec<Change>,
+}
+
+struct Change {
+    at: usize,
+    key_bytes: u16,
+    value: Value,
+}
+
+enum Value {
+    Deleted,
+    /// So many bytes follow the key.
+    Packed(u16),
+    Large(u32),
 }
 
 impl Batch {
     /// With `None` it deletes the key. Of two changes to one key, the later counts.
     pub fn set(&mut self, space: Space, key: &[u8], value: Option<&[u8]>) {
-        let value = value.map(|value| match tail_of(key) {
-            Some(tail) => join_tail(tail, value).into(),
-            None => value.into(),
-        });
-        self.changes.push((space.stored_key(key).into(), value));
+        let joined = tail_of(key).zip(value).map(|(tail, value)| join_tail(tail, value));
+        let Changes { packed, large, changes } = self.spaces.entry(space).or_default();
+        let at = packed.len();
+        space.push_stored_key(key, packed);
+        let key_bytes = (packed.len() - at) as u16;
+        let value = match joined.as_deref().or(value) {
+            None => Value::Deleted,
+            Some(value) if value.len() <= PACKED_BYTES_MAX => {
+                packed.extend_from_slice(value);
+                Value::Packed(value.len() as u16)
+            }
+            Some(value) => {
+                large.push(value.into());
+                Value::Large(large.len() as u32 - 1)
+            }
+        };
+        changes.push(Change { at, key_bytes, value });
     }
 
-    pub(crate) fn sorted(&mut self) -> impl Iterator<Item = &(Slice, Option<Slice>)> {
-        // The sort is stable, and quick on the sorted runs that replicas add.
-        self.changes.sort_by(|a, b| a.0.cmp(&b.0));
-        self.changes.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last)
+    pub(crate) fn sorted(&mut self) -> impl Iterator<Item = (Slice, Option<Slice>)> {
+        self.spaces.values_mut().flat_map(|Changes { packed, large, changes }| {
+            let (packed, large) = (&*packed, &*large);
+            let key = move |change: &Change| &packed[change.at..][..change.key_bytes.into()];
+            // The sort is stable, and quick on the sorted runs that replicas add.
+            changes.sort_by(|a, b| key(a).cmp(key(b)));
+            let latest = changes.chunk_by(move |a, b| key(a) == key(b)).filter_map(<[_]>::last);
+            latest.map(move |change| {
+                let rest = &packed[change.at + usize::from(change.key_bytes)..];
+                let value = match change.value {
+                    Value::Deleted => None,
+                    Value::Packed(bytes) => Some(rest[..bytes.into()].into()),
+                    Value::Large(position) => Some(large[position as usize].clone()),
+                };
+                (key(change).into(), value)
+            })
+        })
     }
 }

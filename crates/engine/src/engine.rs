@@ -99,7 +99,7 @@ impl Engine {
         let starts = Vec::from_iter(self.snapshot().shards.0.iter().map(|it| it.from.clone()));
         let mut starts = starts.iter().peekable();
         let mut writer = Writer::new(&self.folder, false, self.file_bytes);
-        for (key, value) in batch.sorted().cloned() {
+        for (key, value) in batch.sorted() {
             while starts.next_if(|start| start[..] <= key[..]).is_some() {
                 writer.end_run();
             }

@@ -38,11 +38,18 @@ impl Space {
     }
 
     pub(crate) fn stored_key(self, key: &[u8]) -> Vec<u8> {
-        let mut stored = self.head(key);
+        let mut stored = Vec::with_capacity(SPACE_BYTES + key.len().min(HEAD_BYTES));
+        self.push_stored_key(key, &mut stored);
+        stored
+    }
+
+    pub(crate) fn push_stored_key(self, key: &[u8], stored: &mut Vec<u8>) {
+        stored.extend(self.group.to_be_bytes());
+        stored.extend(self.generation.to_be_bytes());
+        stored.extend(&key[..key.len().min(HEAD_BYTES)]);
         if let Some(tail) = tail_of(key) {
             stored.extend(blake3::hash(tail).as_bytes());
         }
-        stored
     }
 }
 
