@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import shlex
 import sys
 import tomllib
 from collections.abc import Iterator
@@ -29,10 +30,17 @@ TESTED_THROUGH = {
     **{name: ["cli"] for name in ("api", "client", "config", "local", "night", "server")},
 }
 
+PROJECT = tomllib.loads((Path(__file__).parents[1] / "pyproject.toml").read_text())["project"]
+TEST_TOOLS = PROJECT["optional-dependencies"]["test"]
 # Debian's Python cannot put pip into a new environment, so the pip outside fills it.
-VENV = """
+VENV = f"""
 python3 -m venv --clear --without-pip "$WORK/venv"
-python3 -m pip --python "$WORK/venv/bin/python" install --quiet '.[test]'
+python3 -m pip --python "$WORK/venv/bin/python" install --quiet {shlex.join(TEST_TOOLS)}
+"""
+# Only its packaging is tested, so a debug build will do.
+WHEEL = """
+export CARGO_TARGET_DIR="$WORK/trial" MATURIN_PEP517_ARGS="--profile dev"
+python3 -m pip --python "$WORK/venv/bin/python" install --quiet .
 """
 
 
@@ -55,12 +63,13 @@ def all_stages() -> Iterator[Stage]:
     test_nodes = f"RUST_TEST_THREADS={max(2, CORES // 3)} {cargo_test('nodes')}"
     yield on_debug_build("test-nodes", test_nodes, cores=max(2, CORES / 4))
     trial = 'cargo build --locked -p waypoint --features trial-version --target-dir "$WORK/trial"'
-    yield Stage("build-trial", trial, priority=Priority.IDLE)
+    yield Stage("wheel", WHEEL, needs=("venv",), priority=Priority.LOW)
+    yield Stage("build-trial", trial, after=("wheel",), priority=Priority.LOW)
     upgrade = f"{cargo_test('nodes')} -- --ignored rolling::"
     yield on_debug_build(
         "upgrade", f'WAYPOINT_TRIAL="$WORK/trial/debug/waypoint" {upgrade}', "build-trial"
     )
-    yield on_debug_build("python", '"$WORK/venv/bin/pytest"', "venv")
+    yield on_debug_build("python", '"$WORK/venv/bin/pytest"', "wheel")
     # Real processes under every fault, while an operator changes the cluster.
     for seed, flags in HARNESS_RUNS.items():
         run = f'"$BUILT/debug/waypoint-harness" run "$LOGS/harness-{seed}.jsonl" --seconds 240'

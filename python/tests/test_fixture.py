@@ -213,13 +213,20 @@ def test_pytest_shows_none_of_the_packages_own_frames(tmp_path):
     assert b"no table `stock`" in done.stdout and b"waypoint/client" not in done.stdout
 
 
+def test_the_package_brings_a_binary_that_runs_a_night_anywhere(monkeypatch, tmp_path):
+    monkeypatch.delenv("WAYPOINT_BINARY", raising=False)
+    monkeypatch.setenv("PATH", "")
+    command = [binary.find_binary(), "night", "--agents", "20"]
+    done = subprocess.run(command, cwd=tmp_path, env={}, capture_output=True)
+    assert b"Every answer is right" in done.stdout, done.stderr
+
+
 def test_a_missing_binary_says_how_to_get_it(monkeypatch):
     monkeypatch.setenv("WAYPOINT_BINARY", "/no/such/file")
     with pytest.raises(NoBinary, match="WAYPOINT_BINARY is /no/such/file"):
         Cluster()
     monkeypatch.delenv("WAYPOINT_BINARY")
     monkeypatch.setenv("PATH", "")
-    assert next(binary._checkouts()) == ROOT
-    monkeypatch.setattr(binary, "_checkouts", list)
+    monkeypatch.setattr(binary, "DISTRIBUTION", "not-installed")
     with pytest.raises(NoBinary, match="cargo build --release"):
         Cluster()
