@@ -34,6 +34,7 @@ mod resource;
 mod restore;
 mod results;
 mod retire;
+mod retry;
 mod route;
 mod send;
 mod status;

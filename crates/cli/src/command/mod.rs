@@ -18,6 +18,7 @@ mod node;
 mod place;
 mod resource;
 mod results;
+mod retry;
 mod run;
 mod send;
 mod serve;
@@ -48,6 +49,8 @@ pub enum Command {
     Inspect(inspect::Inspect),
     /// Show the longest waits, grouped by cause, and what to do about them
     Stuck(stuck::Stuck),
+    /// Resume held agents from their last waits
+    Retry(retry::Retry),
     /// Cancel a batch, or one launch of it, by raising `Cancelled` in its agents
     Cancel(cancel::Cancel),
     /// Give up a batch's unfinished launchers, so that `results --wait` can succeed without them
@@ -104,6 +107,7 @@ impl Command {
             Command::Batches(batches) => batches.run(named),
             Command::Inspect(inspect) => inspect.run(named),
             Command::Stuck(stuck) => stuck.run(named),
+            Command::Retry(retry) => retry.run(named),
             Command::Cancel(cancel) => cancel.run(named),
             Command::Close(close) => close.run(named),
             Command::Forget(forget) => forget.run(named),

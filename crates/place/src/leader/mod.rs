@@ -18,6 +18,7 @@ mod data_loss;
 mod draft;
 mod fair;
 mod gridlock;
+mod hold;
 mod inspect;
 mod launch;
 mod launchers;
@@ -86,6 +87,8 @@ pub struct Leader {
     draft: Draft,
     clock: Clock,
     next_rousing: Moment,
+    /// The least size of the active agents, since waits began to be overdue.
+    rousing_floor: Option<u64>,
     doubted_offers: transit::DoubtedOffers,
     /// Owners take turns. The clients' commands together have one, and so have the operator's agents.
     inputs: FairQueue<Input>,
@@ -175,6 +178,7 @@ impl Leader {
             doubted_offers: Default::default(),
             clock: Clock::new(committed, heard, context),
             next_rousing: Moment(0),
+            rousing_floor: None,
             inputs: FairQueue::default(),
             input_bytes: 0,
             queued_offers: BTreeSet::new(),
@@ -201,7 +205,7 @@ impl Leader {
             pulses: launchers::Pulses::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
-            dispatcher: outside::Dispatcher::new(seed),
+            dispatcher: outside::Dispatcher::new(committed, seed),
             watchers: Vec::new(),
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),

@@ -199,6 +199,7 @@ pub enum Change {
         message: Box<crate::agent::sent::OwnerMessage>,
     },
     Outside(Box<OutsideChange>),
+    Retry(Box<crate::command::hold::RetryChange>),
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]
@@ -313,7 +314,7 @@ impl ResidentDelta {
 
     pub fn apply(self, earlier: &Resident) -> Resident {
         let (old, mut resident) = (earlier.form.bytes(), self.resident);
-        // A resident's terms never change, and the earlier ones name code that the replica is known to
+        // A step never changes a resident's terms, and the earlier ones name code that the replica is known to
         // have.
         resident.terms = earlier.terms.clone();
         let apply_delta =

@@ -286,6 +286,7 @@ impl State {
             launch.has_ended() && !launch.is_rebuilt()
         };
         let Some(has_ended) = held.update_record(key, update) else { return };
+        effects.holds.drain(..).for_each(|news| held.note_hold(key, news));
         if !effects.failed_children.is_empty() {
             held.batch_mut(&key.batch).note_failed_children(&key.id, &effects.failed_children);
         }

@@ -24,6 +24,7 @@ pub mod founding;
 mod gateway;
 mod guard;
 mod halts;
+mod holds;
 mod homes;
 mod identify;
 mod inspect;
@@ -45,6 +46,7 @@ mod resources;
 mod restore;
 mod results;
 mod retire;
+mod retry;
 mod send;
 mod status;
 mod tables;
@@ -110,6 +112,7 @@ fn routes() -> Vec<Route> {
         routes!(batch_names::next),
         routes!(batches::forget),
         routes!(batches::cancel),
+        routes!(retry::retry),
         routes!(launches::launch),
         routes!(launches::follow),
         routes!(launches::cancel),
@@ -135,6 +138,7 @@ fn routes() -> Vec<Route> {
         routes!(resources::bind),
         routes!(resources::unbind),
         routes!(resources::list),
+        routes!(resources::resume),
         routes!(members::add_node),
         routes!(members::remove_node),
         routes!(members::add_place),
