@@ -72,7 +72,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [D3h](D3h-a-consumer-beside-its-producer.md) | A consumer whose messages have filled its home's disk waits for ever if it is at the same place as its producer (open). |
 | [D3m](D3m-a-successor-without-room.md) | A retirement or a loss filled the disks of the successor for good. |
 | [D3n](D3n-outcomes-that-do-not-fit.md) | Outcomes that the stand-in's disks cannot hold read `PlaceLost` (open). |
-| [D3p](D3p-a-handover-and-little-memory.md) | A large handover can abort nodes that have little memory (open). |
+| [D3p](D3p-a-handover-and-little-memory.md) | A large handover can abort nodes that have little memory. |
 | [D3q](D3q-offers-that-filled-the-disks.md) | The offers of outcomes that did not fit filled the disks of the stand-in by themselves. |
 | [D3r](D3r-a-checkpoint-during-a-salvage.md) | A checkpoint during a salvage took the last room on the disks of the stand-in. |
 | [D4](D4-log-fills-a-small-disk.md) | The log filled a small disk although the data did not grow. |
@@ -92,7 +92,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [H1f](H1f-steps-that-ended-after-a-stop.md) | Children that returned large values killed their nodes, again at every start. |
 | [H1g](H1g-an-outage-failed-agents.md) | An outage of one place failed agents with `BudgetExceeded` (the rest, H1h, is open). |
 | [H1i](H1i-a-runaway-during-an-outage.md) | During an outage, a runaway launch holds up its owner's other launches (open). |
-| [H1j](H1j-a-runaway-away-from-home.md) | A launch that keeps spawning away from its home waits for ever, instead of failing (open). |
+| [H1j](H1j-a-runaway-away-from-home.md) | A launch that keeps spawning away from its home waits for ever, instead of failing. |
 | [H2](H2-messages-and-rows.md) | Unread messages, or rows, grew until the cluster was down for good. |
 | [H2b](H2b-states-that-stay.md) | A failed agent's whole state was dropped when its home had no memory left. |
 | [H2c](H2c-leases-and-names.md) | Leases, sessions and the names of closed batches were in no account of memory. |
