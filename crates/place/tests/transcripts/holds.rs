@@ -213,6 +213,7 @@ fn a_retry_runs_a_block_again_only_if_it_was_rolled_back() {
     world.bind(Some(Binding::new(Kind::Postgres, String::new())));
     let source = "
 def main():
+    travel('a')
     with rebind('r').transaction() as db:
         got = 6 // db.execute('a')
     stumble()
