@@ -96,6 +96,13 @@ fn statements_and_blocks_do_what_the_reference_says() {
         db.execute('insert into ledger values (1)')\n        os.fork()\n";
     cluster.write("job.py", stopped);
     cluster.run(&["run", "job.py"], "").fails(1, "Unsupported");
+    cluster.write(
+        "job.py",
+        &WRITER
+            .replace("agent):", "agent=1):")
+            .replace(".execute", ".transaction().__enter__().execute"),
+    );
+    cluster.run(&["run", "job.py"], "").fails(1, "without leaving its transaction block");
     assert_eq!(lines(&postgres), 0);
 }
 

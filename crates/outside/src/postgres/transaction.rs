@@ -20,6 +20,8 @@ const MESSAGE_CHARACTERS_MAX: usize = 2000;
 const HAS_WRITTEN: &str = "select pg_catalog.pg_current_xact_id_if_assigned() is not null";
 const HAS_TOUCHED_SLOTS: &str = "select exists (select from pg_catalog.pg_locks where pid = pg_catalog.pg_backend_pid() \
     and relation = 'waypoint.slots'::text::regclass)";
+/// The error that `schema.sql` raises.
+const FENCED: &str = "WP001";
 const USE_SLOT: &str = "select waypoint.use_slot($1, $2, $3, $4, $5, $6)";
 
 pub struct Transaction<'a> {
@@ -178,6 +180,12 @@ impl<'a> Transaction<'a> {
         }
     }
 
+    /// Whether its own statements may have kept it from using its slot, as they then would at every attempt.
+    fn has_caused(&self, error: &DbError) -> bool {
+        *error.code() == SqlState::READ_ONLY_SQL_TRANSACTION
+            || (self.traits.is_unusual && error.code().code() != FENCED)
+    }
+
     async fn commit(&mut self, rehearsal: Rehearsal) -> Result<Ending, Failure> {
         let (receipt, client) = (rehearsal.receipt_of_commit(), &self.session.client);
         if self.unsent_begin.is_some() {
@@ -198,6 +206,9 @@ impl<'a> Transaction<'a> {
         match (used.map_err(Failure::from), committed.map_err(Failure::from)) {
             (Ok(true), Ok(())) => Ok(Ending::Ended(receipt)),
             (Ok(false), Ok(())) => Ok(Ending::Ended(receipt.without_writes())),
+            (Err(Failure::Refused(error)), _) if self.has_caused(&error) => {
+                Ok(Ending::Ended(rehearsal.into_receipt(Some(answer_to(&error)))))
+            }
             (Ok(_), Err(Failure::Refused(error))) => {
                 Ok(Ending::Ended(rehearsal.into_receipt(Some(answer_to(&error)))))
             }

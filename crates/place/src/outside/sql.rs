@@ -59,6 +59,13 @@ pub(super) fn check(sql: &str) -> Result<(), Answer> {
         let message = "SQL cannot control transactions: use `with db.transaction():`";
         return Err(Answer::Error(Problem::RuntimeError, message.to_owned()));
     }
+    if tokens.first() == Some(&"copy") && (tokens.contains(&"stdin") || tokens.contains(&"stdout"))
+    {
+        return Err(sql_error(
+            "0A000",
+            "an agent has no stdin or stdout to copy with: use `insert` or `select`",
+        ));
+    }
     // A statement that is not plain may name a schema by itself, or have code in a string.
     let names_schema = match is_plain(&tokens) {
         true => tokens.windows(2).any(|pair| pair[0].trim_matches('"') == SCHEMA && pair[1] == "."),

@@ -206,6 +206,12 @@ impl Run<'_> {
             let depth = self.effects.resident.boundaries.len();
             let next = match stop {
                 Stop::Request(request) => self.request(request)?,
+                Stop::Ended(_) if self.meters.block.is_some() => {
+                    return Err(dropped(
+                        "RuntimeError",
+                        "the agent has ended without leaving its transaction block, which was rolled back",
+                    ));
+                }
                 Stop::Ended(Ending::Json(value)) => self.end(End::Json(value))?,
                 Stop::Ended(Ending::Parcel(value)) => {
                     self.end(End::Parcel(value, self.step.resident.terms.program))?

@@ -64,6 +64,8 @@ def errors() -> None:
     assert raised(db.execute, "begin") == raised(db.execute, "do 'begin commit; end'") == "RuntimeError"
     hidden = "do $$ begin execute 'delete from way' || 'point.slots'; end $$"
     assert raised(db.execute, "delete from waypoint.slots") == raised(db.execute, hidden) == "42501"
+    assert raised(db.query, "copy notes to stdout") == "0A000"
+    assert raised(in_block, db.execute, "set local transaction_read_only = on") == "25006"
     db.execute("set search_path = nowhere")
     assert take_notes() == []
 
