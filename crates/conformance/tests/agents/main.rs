@@ -1029,7 +1029,8 @@ def main():
     let world = run(&with_late_module(main, late), Mode::Plain);
     let expected = "[[1], [], None] True [7] True\n[(470, [2]), (1, [])] True\n";
     assert_eq!(world.output, expected, "{:?}", world.failures);
-    assert!(world.hop_bytes[0] < 20_000, "{:?}", world.hop_bytes);
+    // The data is over 300 KB. The image is 20,000 bytes, give or take the lengths of 600 digests.
+    assert!(world.hop_bytes[0] < 20_100, "{:?}", world.hop_bytes);
 }
 
 #[test]
