@@ -65,7 +65,11 @@ impl Json {
 
     /// The `[key, value]` pairs of a scan.
     pub fn pairs(&self) -> Result<Vec<(String, Json)>, serde_json::Error> {
-        let pairs: Vec<(String, Box<RawValue>)> = from_slice(self.0.as_bytes())?;
+        Json::pairs_in(self.0.as_bytes())
+    }
+
+    pub fn pairs_in(text: &[u8]) -> Result<Vec<(String, Json)>, serde_json::Error> {
+        let pairs: Vec<(String, Box<RawValue>)> = from_slice(text)?;
         Ok(pairs.into_iter().map(|(key, raw)| (key, Json::undisguised(raw))).collect())
     }
 

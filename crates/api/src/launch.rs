@@ -73,7 +73,9 @@ pub struct Uploaded {
 #[serde(deny_unknown_fields)]
 pub struct Launch {
     #[schema(min_length = 1, max_length = 256)]
+    #[serde(deserialize_with = "super::names::text_or_integer")]
     pub id: String,
+    #[serde(deserialize_with = "super::names::text_or_integer")]
     pub place: String,
     /// The arguments of `main`.
     #[serde(default = "no_arguments")]

@@ -60,7 +60,9 @@ pub use retire::{Retire, Retirement};
 pub use retry::{Retried, Retry, RetryRefusal};
 pub use send::{Message, SendOnce};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
-pub use table::{Answer, Answers, Once, Operation, Row, RowPage, Session, Transaction};
+pub use table::{
+    Answer, Answers, Once, Operation, Row, RowPage, Session, TableSize, Tables, Transaction,
+};
 pub use token::{
     AuditEntry, AuditLog, DEFAULT_CEILINGS, Grant, ListedToken, RevokedToken, Role, Spread, Tokens,
     full_batch_name, owner_of_batch,
@@ -117,11 +119,24 @@ fn check_size(what: &str, bytes: usize) -> Result<(), Problem> {
 
 /// Reads one JSON object. Left to itself, serde would also take an array of the fields.
 pub fn parse_object<T: serde::de::DeserializeOwned>(text: &[u8]) -> Result<T, Problem> {
-    if !text.trim_ascii_start().starts_with(b"{") {
-        return Err(Problem::new(Code::Invalid, "expected a JSON object"));
+    let invalid = |message| Err(Problem::new(Code::Invalid, message));
+    match text.trim_ascii_start().first() {
+        Some(b'{') => {}
+        Some(b'[') => {
+            return invalid(
+                "expected a JSON object, not an array: `jq -c '.[]'` makes a line of each item",
+            );
+        }
+        _ => return invalid("expected a JSON object"),
     }
     from_slice(text).map_err(|error| {
         // Input is usually one line of many, and the caller knows which.
-        Problem::new(Code::Invalid, error.to_string().replace(" at line 1 column ", " at column "))
+        let mut message = error.to_string().replace(" at line 1 column ", " at column ");
+        let rest = text.get(error.column().saturating_sub(1)..).filter(|_| error.line() == 1);
+        let is_there = |word: &&str| rest.is_some_and(|rest| rest.starts_with(word.as_bytes()));
+        if let Some(word) = ["NaN", "Infinity"].into_iter().find(is_there) {
+            message += &format!(": JSON has no `{word}`, so write `null` or text instead");
+        }
+        Problem::new(Code::Invalid, message)
     })
 }

@@ -1,6 +1,7 @@
 //! The names that an operator gives to places, regions and tables. Such a name is permanent, so one
 //! that only looks like another is refused.
 
+use serde::de::{Deserializer, Visitor};
 use unicode_general_category::{GeneralCategory, get_general_category};
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
@@ -32,6 +33,33 @@ pub fn check_new_name(what: &str, name: &str) -> Result<(), Problem> {
 pub fn look_alike(one: &str, other: &str) -> bool {
     let seen = |name: &str| -> String { name.chars().filter(|it| !is_unseen(*it)).nfc().collect() };
     seen(one).trim() == seen(other).trim()
+}
+
+/// Reads a key, an id or a name. An export from a database writes one that is a whole number without quotes.
+pub(crate) fn text_or_integer<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+    struct Text;
+
+    impl Visitor<'_> for Text {
+        type Value = String;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            formatter.write_str("a string, or a whole number of at most 64 bits")
+        }
+
+        fn visit_str<E>(self, text: &str) -> Result<String, E> {
+            Ok(text.to_owned())
+        }
+
+        fn visit_u64<E>(self, number: u64) -> Result<String, E> {
+            Ok(number.to_string())
+        }
+
+        fn visit_i64<E>(self, number: i64) -> Result<String, E> {
+            Ok(number.to_string())
+        }
+    }
+
+    from.deserialize_any(Text)
 }
 
 fn is_unseen(letter: char) -> bool {

@@ -67,7 +67,7 @@ codes! {
         "`waypoint batches` lists the batches";
     NoSuchLaunch, 404, "The batch has no launch with that id.",
         "check the batch and the id";
-    UnknownProgram, 409, "This node does not have the program.",
+    UnknownProgram, 409, "No node that answered has the program. Upload it again.",
         "upload the program to this node, and try again";
     StillRunning, 409, "The batch cannot be forgotten yet.",
         "wait for the batch to end, or cancel it";
@@ -93,7 +93,7 @@ codes! {
         "bring the place back, or give up those names too with --force";
     StillServing, 409, "The place still serves, so it was not declared lost.",
         "close it with `waypoint place retire`, which loses nothing, or give it up with --force";
-    HoldsRows, 409, "The place cannot retire without dropping rows.",
+    HoldsRows, 409, "The place cannot retire, or the table be dropped, without deleting rows.",
         "move and delete the rows, or give `--drop-tables`, which saves them to files first";
     HoldsResults, 409, "The place has more results than it can hand to a successor.",
         "read the largest batches' results, and `waypoint forget` them first";

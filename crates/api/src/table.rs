@@ -9,7 +9,9 @@ use super::{Code, Json, Problem, check_size, parse_object};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Row {
+    #[serde(deserialize_with = "super::names::text_or_integer")]
     pub place: String,
+    #[serde(deserialize_with = "super::names::text_or_integer")]
     pub key: String,
     pub value: Json,
 }
@@ -153,4 +155,18 @@ impl Operation {
     pub fn is_write(&self) -> bool {
         matches!(self, Operation::Put { .. } | Operation::Add { .. } | Operation::Delete { .. })
     }
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Tables {
+    /// By name.
+    pub tables: Vec<TableSize>,
+}
+
+/// A table's totals over all places, each counted at its own moment.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct TableSize {
+    pub name: String,
+    pub rows: u64,
+    pub bytes: u64,
 }

@@ -1,4 +1,4 @@
-//! Standard input as a stream of parsed lines, which ends early at a bad one.
+//! Standard input as a stream of parsed items, which ends early at a bad one.
 //!
 //! A thread reads and parses. It hands over what it has whenever the next line would mean waiting,
 //! so a fast writer costs few wake-ups and a slow one is never held back. The queue is short, so a
@@ -7,7 +7,8 @@
 use std::io::{self, BufRead, BufReader, IsTerminal, Read};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use futures_util::{Stream, StreamExt, stream};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use futures_util::stream::{self, BoxStream, StreamExt};
 use tokio::sync::mpsc;
 use waypoint_client::api::{BODY_BYTES_MAX, Problem};
 
@@ -16,6 +17,7 @@ use crate::output;
 
 const BUFFER_BYTES: usize = 64 << 10;
 const QUEUED_CHUNKS_MAX: usize = 2;
+const CHUNK_ITEMS_MAX: usize = 2048;
 const LINE_BYTES_MAX: usize = BODY_BYTES_MAX;
 
 /// What the stream of items leaves unsaid.
@@ -29,26 +31,77 @@ struct Notes {
     error: Option<Error>,
 }
 
+/// Where the items come from.
+pub trait Source: Send + 'static {
+    type Item: Send;
+
+    /// The next item, with the line on which it begins.
+    fn next(&mut self) -> Result<Option<(u64, Self::Item)>, String>;
+
+    /// Whether the next item has yet to arrive.
+    fn would_wait(&self) -> bool;
+}
+
+struct JsonLines<T> {
+    stdin: BufReader<Box<dyn Read + Send>>,
+    parse: fn(&[u8]) -> Result<T, Problem>,
+    line: Vec<u8>,
+    number: u64,
+}
+
+/// Text as UTF-8. A byte order mark is obeyed, and left out.
+pub fn decoded(bytes: impl Read + Send) -> impl Read + Send {
+    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes)
+}
+
+impl<T: Send + 'static> Source for JsonLines<T> {
+    type Item = T;
+
+    fn next(&mut self) -> Result<Option<(u64, T)>, String> {
+        loop {
+            self.number += 1;
+            let bad = |reason: String| format!("line {}: {reason}", self.number);
+            read_line(&mut self.stdin, &mut self.line).map_err(|error| bad(error.to_string()))?;
+            if self.line.is_empty() {
+                return Ok(None);
+            } else if !self.line.trim_ascii().is_empty() {
+                let item = (self.parse)(self.line.trim_ascii_end());
+                return Ok(Some((self.number, item.map_err(|problem| bad(problem.message))?)));
+            }
+        }
+    }
+
+    fn would_wait(&self) -> bool {
+        !self.stdin.buffer().trim_ascii_start().contains(&b'\n')
+    }
+}
+
 impl Input {
+    /// Reads lines of JSON.
     pub fn read<T: Send + 'static>(
         parse: fn(&[u8]) -> Result<T, Problem>,
-    ) -> (Input, impl Stream<Item = T> + Send + 'static) {
+    ) -> (Input, BoxStream<'static, T>) {
         if io::stdin().is_terminal() {
             output::note("reading lines of JSON from the terminal, until Ctrl-D: see --help");
         }
-        let (sender, mut receiver) = mpsc::channel::<Vec<T>>(QUEUED_CHUNKS_MAX);
+        let stdin = BufReader::with_capacity(BUFFER_BYTES, Box::new(decoded(io::stdin())) as _);
+        Input::read_from(JsonLines { stdin, parse, line: Vec::new(), number: 0 })
+    }
+
+    pub fn read_from<S: Source>(source: S) -> (Input, BoxStream<'static, S::Item>) {
+        let (sender, mut receiver) = mpsc::channel(QUEUED_CHUNKS_MAX);
         let input = Input::default();
         let reader = input.clone();
         // Never joined: it may be blocked on a terminal when the command is done.
         std::thread::spawn(move || {
             let mut chunk = Vec::new();
-            let error = reader.send_lines(parse, &sender, &mut chunk).err();
-            reader.notes().error = error;
+            let error = reader.send_items(source, &sender, &mut chunk).err();
+            reader.notes().error = error.map(Error::Input);
             // If nobody listens, the command has failed already.
             let _ = sender.blocking_send(chunk);
         });
         let chunks = stream::poll_fn(move |context| receiver.poll_recv(context));
-        (input, chunks.flat_map(stream::iter))
+        (input, chunks.flat_map(stream::iter).boxed())
     }
 
     /// Fails if the stream ended at a bad line. Ask once all of its items have been dealt with.
@@ -68,28 +121,21 @@ impl Input {
         item + self.notes().blank_lines.partition_point(|items_before| *items_before < item) as u64
     }
 
-    fn send_lines<T>(
+    fn send_items<S: Source>(
         &self,
-        parse: fn(&[u8]) -> Result<T, Problem>,
-        sender: &mpsc::Sender<Vec<T>>,
-        chunk: &mut Vec<T>,
-    ) -> Result<(), Error> {
-        let mut stdin = BufReader::with_capacity(BUFFER_BYTES, io::stdin());
-        let mut line = Vec::new();
-        for number in 1.. {
-            let bad = |reason: String| Error::Input(format!("line {number}: {reason}"));
-            read_line(&mut stdin, &mut line).map_err(|error| bad(error.to_string()))?;
-            if line.is_empty() {
-                break;
-            } else if line.trim_ascii().is_empty() {
-                let blank_lines = &mut self.notes().blank_lines;
-                blank_lines.push(number - 1 - blank_lines.len() as u64);
-            } else {
-                let item = parse(line.trim_ascii_end());
-                chunk.push(item.map_err(|problem| bad(problem.to_string()))?);
+        mut source: S,
+        sender: &mpsc::Sender<Vec<S::Item>>,
+        chunk: &mut Vec<S::Item>,
+    ) -> Result<(), String> {
+        let (mut items, mut last_line) = (0, 0);
+        while let Some((line, item)) = source.next()? {
+            if line > last_line + 1 {
+                self.notes().blank_lines.extend((last_line + 1..line).map(|_| items));
             }
-            let would_wait = !stdin.buffer().contains(&b'\n');
-            if would_wait && sender.blocking_send(std::mem::take(chunk)).is_err() {
+            (items, last_line) = (items + 1, line);
+            chunk.push(item);
+            let is_due = chunk.len() == CHUNK_ITEMS_MAX || source.would_wait();
+            if is_due && sender.blocking_send(std::mem::take(chunk)).is_err() {
                 break;
             }
         }

@@ -12,6 +12,7 @@ mod error;
 mod input;
 mod narrator;
 mod output;
+mod places_file;
 mod program;
 mod progress;
 mod report;

@@ -1,5 +1,6 @@
-//! The progress bar of a backup or a restore. It is drawn on standard error, and only if that is a terminal.
+//! Progress bars. They are drawn on standard error, and only if that is a terminal.
 
+use futures_util::{Stream, StreamExt};
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use waypoint_client::Copied;
 
@@ -43,4 +44,24 @@ impl Drop for Bar {
     fn drop(&mut self) {
         self.0.finish_and_clear();
     }
+}
+
+/// Shows how many of the rows have passed, once there have been many.
+pub fn count_rows<S: Stream>(
+    work: &str,
+    rows: S,
+    is_shown: bool,
+) -> impl Stream<Item = S::Item> + use<S> {
+    const ROWS_PER_TICK: u64 = 1 << 14;
+    let style = ProgressStyle::with_template(&format!(
+        "{work} {{spinner}} {{human_pos}} rows in {{elapsed}}"
+    ));
+    let bar = ProgressBar::no_length().with_style(style.expect("the template is valid"));
+    let (bar, mut count) = (bar.with_finish(ProgressFinish::AndClear), 0_u64);
+    rows.inspect(move |_| {
+        count += 1;
+        if is_shown && count.is_multiple_of(ROWS_PER_TICK) {
+            bar.set_position(count);
+        }
+    })
 }

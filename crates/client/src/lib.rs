@@ -16,6 +16,7 @@ mod backup;
 mod batch;
 mod console;
 mod due_queue;
+mod dump;
 mod error;
 mod founding;
 mod health;
@@ -23,9 +24,11 @@ mod hedge;
 mod inspect;
 mod launch;
 mod launcher;
+mod load;
 mod lost;
 mod map_cache;
 mod members;
+mod names;
 mod nodes;
 mod program;
 mod removed;
@@ -82,8 +85,10 @@ impl Client {
         let cluster = Cluster::open(cluster_dir.as_ref())?;
         let token = token.map_or_else(|| cluster.token(), Ok)?;
         let is_directorys = cluster.token().is_ok_and(|it| it.hash() == token.hash());
+        let names = names::Names::default();
+        names.prepare(cluster.map().nodes.iter().map(|node| node.host.clone()).collect()).await;
         Ok(Client {
-            nodes: Arc::new(Nodes::new(&cluster, &token)?),
+            nodes: Arc::new(Nodes::new(&cluster, &token, names)?),
             ticket_holder: Arc::new(is_directorys.then_some(cluster).into()),
             on_loading: Arc::new(|_| ()),
             token: Arc::new(token),

@@ -37,6 +37,7 @@ use crate::api::{
 };
 use crate::error::Result;
 use crate::map_cache::MapCache;
+use crate::names::Names;
 use crate::removed::find_removed;
 use crate::request::{Request, Response, RetryReason};
 
@@ -63,7 +64,7 @@ pub struct Nodes {
     /// Held while a newer map is fetched, so that concurrent requests do not all fetch it.
     catching_up: tokio::sync::Mutex<()>,
     /// The HTTP client. It connects directly, and ignores any proxies that the environment names.
-    http: Http<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    http: Http<HttpsConnector<HttpConnector<Names>>, Full<Bytes>>,
     cluster: String,
     token: Token,
     /// The names of the nodes that were removed before this client began, whatever its map says.
@@ -98,9 +99,9 @@ struct Health {
 }
 
 impl Nodes {
-    pub fn new(cluster: &Cluster, token: &Token) -> Result<Nodes> {
+    pub fn new(cluster: &Cluster, token: &Token, names: Names) -> Result<Nodes> {
         Ok(Nodes {
-            http: connection_pool(cluster.http_client_tls()?),
+            http: connection_pool(names, cluster.http_client_tls()?),
             cluster: cluster.id().to_string(),
             token: token.clone(),
             removed: Default::default(),
@@ -364,8 +365,11 @@ impl Nodes {
     }
 }
 
-fn connection_pool(tls: rustls::ClientConfig) -> Http<HttpsConnector<HttpConnector>, Full<Bytes>> {
-    let mut tcp = HttpConnector::new();
+fn connection_pool(
+    names: Names,
+    tls: rustls::ClientConfig,
+) -> Http<HttpsConnector<HttpConnector<Names>>, Full<Bytes>> {
+    let mut tcp = HttpConnector::new_with_resolver(names);
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));

@@ -1,18 +1,16 @@
 //! Tables. A write is numbered in a session of its place, so that it applies once however many
 //! nodes it is sent to.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::future::ready;
-use std::pin::pin;
+use std::collections::HashMap;
 use std::time::Duration;
 
-use futures_util::stream::{self, BoxStream, FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use hyper::Method;
+use serde::Deserialize;
 use tokio::time::Instant;
 use waypoint_place::PlaceId;
 
 use crate::api::{
-    Answer, Answers, Code, Json, Once, Operation, Problem, Row, RowPage, Session, Transaction,
+    Answer, Answers, Code, Json, Once, Operation, Problem, Session, TableSize, Tables, Transaction,
     check_name,
 };
 use crate::request::{Request, Response, RetryReason};
@@ -22,35 +20,45 @@ use crate::{Client, Error, Result};
 /// A place forgets its idlest sessions, and the client cannot tell whether a write in a forgotten
 /// session was applied. So a session is reused only if it has been idle for less than this.
 const SESSION_IDLE_MAX: Duration = Duration::from_secs(1);
-/// The most bytes of rows that `load` may have read but not yet made durable.
-const LOAD_BYTES_MAX: usize = 64 << 20;
-const LOAD_WRITES_MAX: usize = 128;
-/// A write is full once it has reached either of these.
-const WRITE_ROWS_MAX: usize = 4096;
-const WRITE_BYTES_MAX: usize = 1 << 20;
-const DUMP_SCANS_MAX: usize = 8;
-
-/// One place's rows.
-type Scanned = Box<dyn Iterator<Item = Result<Row>> + Send>;
 
 /// The sessions that have no write under way, by place, with each one's next write.
 #[derive(Default)]
 pub struct Sessions(HashMap<PlaceId, Vec<(Once, Instant)>>);
 
-/// The rows that wait to be loaded. A place has one write at a time, which keeps its rows in order.
-#[derive(Default)]
-struct Backlog {
-    /// A place has an entry while it has waiting rows or a write in flight.
-    queues: BTreeMap<PlaceId, VecDeque<Row>>,
-    /// The places that have waiting rows and no write in flight.
-    ready: VecDeque<PlaceId>,
-    bytes: usize,
+#[derive(Deserialize)]
+struct Dropped {
+    error: Option<Problem>,
 }
 
 impl Client {
     pub async fn create_table(&self, table: &str) -> Result<()> {
         check_name("a table's name", table)?;
         self.tell(Route::anywhere(), Request::new(Method::PUT, &["tables", table])).await
+    }
+
+    pub async fn tables(&self) -> Result<Vec<TableSize>> {
+        let request = Request::new(Method::GET, &["tables"]);
+        Ok(self.call::<Tables>(&mut Route::anywhere(), &request).await?.tables)
+    }
+
+    /// Fails with `HoldsRows` if the table has rows, unless `force` is set.
+    pub async fn drop_table(&self, table: &str, force: bool) -> Result<()> {
+        // The request itself cannot say this, since it may be a repeat.
+        if self.tables().await?.iter().all(|it| it.name != table) {
+            let missing = Problem::new(Code::NoSuchTable, format!("there is no table `{table}`"));
+            return Err(Problem {
+                remedy: "`waypoint table list` names them".to_owned(),
+                ..missing
+            }
+            .into());
+        }
+        let mut request = Request::new(Method::DELETE, &["tables", table]);
+        request.path += &format!("?force={force}");
+        let read = async |response: Response| {
+            let Dropped { error } = response.whole().await?;
+            error.map_or(Ok(()), |problem| Err(RetryReason::Refused(problem)))
+        };
+        self.call_and_read(&mut Route::anywhere(), &request, read).await
     }
 
     /// Runs the operations as one atomic step, which is applied exactly once. If one of their conditions does
@@ -100,105 +108,6 @@ impl Client {
         self.perform(place, table, Operation::Delete { key: key.to_owned() }).await.map(drop)
     }
 
-    /// Writes the rows, and returns their number once all are durable. If two rows have the same
-    /// key, the later one wins. An invalid row gives `BadLine`, after all earlier rows are durable.
-    pub async fn load(&self, table: &str, rows: impl Stream<Item = Row>) -> Result<u64> {
-        check_name("a table's name", table)?;
-        // An old map would show a retired place as open.
-        self.refresh_map().await;
-        let mut rows = pin!(rows);
-        let (mut backlog, mut writes) = (Backlog::default(), FuturesUnordered::new());
-        // How the input ended, once it has.
-        let (mut number, mut ending) = (0, None);
-        loop {
-            while writes.len() < LOAD_WRITES_MAX
-                && let Some((place, rows)) = backlog.take_write()
-            {
-                writes.push(self.write_rows(place, table, rows));
-            }
-            if let Some(ending) = ending.take_if(|_| writes.is_empty()) {
-                return ending;
-            }
-            tokio::select! {
-                Some(written) = writes.next() => match written {
-                    Ok((place, bytes)) => backlog.end_write(place, bytes),
-                    // It has retired meanwhile. The rows that were read for other places still stand.
-                    Err(error) if error.code() == Some(Code::PlaceRetired) => {
-                        ending = Some(Err(error));
-                    }
-                    Err(error) => return Err(error),
-                },
-                row = rows.next(), if ending.is_none() && backlog.bytes < LOAD_BYTES_MAX => {
-                    let Some(row) = row else {
-                        ending = Some(Ok(number));
-                        continue;
-                    };
-                    number += 1;
-                    match row.check().and(self.find_living_place(&row.place).await) {
-                        Ok(place) => backlog.push(place, row),
-                        Err(problem) => ending = Some(Err(Error::BadLine { number, problem })),
-                    }
-                }
-            }
-        }
-    }
-
-    async fn find_living_place(&self, name: &str) -> std::result::Result<PlaceId, Problem> {
-        let place = self.find_place(name).await?;
-        if self.directory().resolve(place) != place {
-            return Err(Problem::new(Code::PlaceRetired, format!("{name} has retired or is lost")));
-        }
-        Ok(place)
-    }
-
-    /// Streams a table's rows, place by place and in key order. Each place's rows come from one
-    /// snapshot, so they are consistent with each other.
-    pub fn dump(&self, table: &str, place: Option<&str>) -> BoxStream<'static, Result<Row>> {
-        let (client, table) = (self.clone(), table.to_owned());
-        let scans = match place {
-            Some(place) => stream::once(client.scan(place.to_owned(), table)).boxed(),
-            None => stream::once(client.scan_everywhere(table)).try_flatten().boxed(),
-        };
-        scans.map_ok(stream::iter).try_flatten().boxed()
-    }
-
-    /// Scans every place. A place that retires during the dump is skipped.
-    async fn scan_everywhere(self, table: String) -> Result<impl Stream<Item = Result<Scanned>>> {
-        let directory = self.current_directory().await?;
-        let names = directory.living().map(|place| directory.name(place).to_owned());
-        let places = stream::iter(names.collect::<Vec<_>>());
-        let scans = places.map(move |place| self.clone().scan(place, table.clone()));
-        Ok(scans.buffered(DUMP_SCANS_MAX).filter(|scanned| {
-            ready(scanned.as_ref().err().and_then(Error::code) != Some(Code::PlaceRetired))
-        }))
-    }
-
-    /// No row is given until all have arrived, because a dump that breaks off begins again from a new
-    /// snapshot.
-    async fn scan(self, place: String, table: String) -> Result<Scanned> {
-        check_name("a table's name", &table)?;
-        let mut route = Route::to(self.find_place(&place).await?);
-        let request = Request::new(Method::GET, &["places", &place, "dumps", &table]);
-        let pages = self.call_and_read(&mut route, &request, read_pages).await?;
-        Ok(Box::new(pages.into_iter().flat_map(move |page| {
-            let row = |(key, value)| Ok(Row { place: place.clone(), key, value });
-            let pairs = page.pairs();
-            pairs.map_or_else(|_| vec![Err(no_answer())], |it| it.into_iter().map(row).collect())
-        })))
-    }
-
-    /// Returns the place, and the size of the rows.
-    async fn write_rows(
-        &self,
-        id: PlaceId,
-        table: &str,
-        rows: Vec<Row>,
-    ) -> Result<(PlaceId, usize)> {
-        let bytes = rows.iter().map(row_bytes).sum();
-        let puts = rows.into_iter().map(|Row { key, value, .. }| Operation::Put { key, value });
-        self.transact(self.directory().name(id), table, puts.collect()).await.map(|_| (id, bytes))
-    }
-
     async fn perform(&self, place: &str, table: &str, what: Operation) -> Result<Option<Json>> {
         Ok(self.transact(place, table, vec![what]).await?.pop().ok_or_else(no_answer)?.value)
     }
@@ -216,59 +125,6 @@ impl Client {
     }
 }
 
-impl Backlog {
-    fn push(&mut self, place: PlaceId, row: Row) {
-        self.bytes += row_bytes(&row);
-        let queue = self.queues.entry(place).or_insert_with(|| {
-            self.ready.push_back(place);
-            VecDeque::new()
-        });
-        queue.push_back(row);
-    }
-
-    fn take_write(&mut self) -> Option<(PlaceId, Vec<Row>)> {
-        let place = self.ready.pop_front()?;
-        let queue = self.queues.get_mut(&place)?;
-        let (mut rows, mut bytes) = (Vec::new(), 0);
-        while rows.len() < WRITE_ROWS_MAX
-            && bytes < WRITE_BYTES_MAX
-            && let Some(row) = queue.pop_front()
-        {
-            bytes += row_bytes(&row);
-            rows.push(row);
-        }
-        Some((place, rows))
-    }
-
-    fn end_write(&mut self, place: PlaceId, bytes: usize) {
-        self.bytes -= bytes;
-        if self.queues.get(&place).is_some_and(VecDeque::is_empty) {
-            self.queues.remove(&place);
-        } else {
-            self.ready.push_back(place);
-        }
-    }
-}
-
-async fn read_pages(mut response: Response) -> std::result::Result<Vec<Json>, RetryReason> {
-    let (mut pages, mut is_finished) = (Vec::new(), false);
-    loop {
-        let lines: Vec<RowPage> = response.lines().await?;
-        if lines.is_empty() {
-            return if is_finished { Ok(pages) } else { Err(RetryReason::cut_short()) };
-        }
-        for RowPage { rows, finished, error } in lines {
-            error.map_or(Ok(()), |problem| Err(RetryReason::Refused(problem)))?;
-            pages.extend(rows);
-            is_finished = finished;
-        }
-    }
-}
-
-fn row_bytes(row: &Row) -> usize {
-    size_of::<Row>() + row.size_bytes()
-}
-
-fn no_answer() -> Error {
+pub(crate) fn no_answer() -> Error {
     Problem::new(Code::Internal, "a node's answer to a table operation makes no sense").into()
 }

@@ -1,6 +1,6 @@
 //! The flags of `waypoint cluster init`, and the map that they describe.
 
-use waypoint_map::{ClusterMap, Membership, NodeEntry};
+use waypoint_map::{ClusterMap, Membership, NodeEntry, PlannedPlace};
 
 use crate::{Error, address};
 
@@ -16,6 +16,8 @@ const PLACES_MAX: u32 = 100_000;
 pub struct InitOptions {
     pub nodes: u32,
     pub places: u32,
+    /// Unless this is empty, it stands for `places`.
+    pub planned_places: Vec<PlannedPlace>,
     /// Host names or addresses, to which the nodes are assigned round-robin. An empty list means
     /// loopback. Either every host is written `REGION=HOST`, or none is.
     pub hosts: Vec<String>,
@@ -29,6 +31,7 @@ impl InitOptions {
         InitOptions {
             nodes,
             places,
+            planned_places: Vec::new(),
             hosts: Vec::new(),
             base_port: DEFAULT_BASE_PORT,
             capacity: DEFAULT_CAPACITY,
@@ -36,9 +39,28 @@ impl InitOptions {
     }
 
     pub(crate) fn to_map(&self) -> Result<ClusterMap, Error> {
-        let map = ClusterMap::new(self.to_nodes()?, self.places, self.capacity);
+        let map = match self.planned_places.is_empty() {
+            true => ClusterMap::new(self.to_nodes()?, self.places, self.capacity),
+            false => self.to_planned_map()?,
+        };
         map.check_regions().map_err(|error| Error::BadOptions(error.to_string()))?;
         Ok(map)
+    }
+
+    fn to_planned_map(&self) -> Result<ClusterMap, Error> {
+        let mut places = self.planned_places.clone();
+        for host in places.iter_mut().filter_map(|place| place.host.as_mut()) {
+            *host = address::normalise_host(host)?;
+        }
+        ClusterMap::planned(self.to_nodes()?, &places, self.capacity).map_err(|place| {
+            let host = place.host.iter().map(|host| format!(" on the host `{host}`"));
+            let region = place.region.iter().map(|region| format!(" in the region `{region}`"));
+            Error::BadOptions(format!(
+                "`{}` needs a node{}, and there is none: see --nodes, and --hosts, which takes REGION=HOST",
+                place.name,
+                String::from_iter(host.chain(region))
+            ))
+        })
     }
 
     pub(crate) fn to_nodes(&self) -> Result<Vec<NodeEntry>, Error> {

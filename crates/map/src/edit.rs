@@ -73,6 +73,8 @@ pub enum Edit {
     FinishAudit(u64),
     /// Switches the cluster to this version, which every node must support.
     RaiseVersion(u8),
+    /// Places that are added from now on begin without this table.
+    DropTable(Name),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -178,7 +180,8 @@ impl ClusterMap {
             Edit::AddPlace { ref name, ref region, ref up } => {
                 next.add_place(name, region.as_deref(), up)?
             }
-            Edit::AddTable(ref name) => next.add_table(name),
+            Edit::AddTable(ref name) => next.set_table(name, true),
+            Edit::DropTable(ref name) => next.set_table(name, false),
             Edit::CopiesDelivered(place) => next.entry_mut(place)?.owes_copies = false,
             Edit::BeginAudit(ref places) => {
                 let audit = next.audit.get_or_insert_default();
@@ -327,8 +330,8 @@ impl ClusterMap {
         open.all(|place| self.is_beyond_repair(place, &removed))
     }
 
-    fn add_table(&mut self, name: &Name) {
-        if !self.initial_tables.contains(name) && !self.added_tables.contains(name) {
+    fn set_table(&mut self, name: &Name, exists: bool) {
+        if self.tables_after(self.added_tables.len()).contains(name) != exists {
             self.added_tables.push(name.clone());
         }
     }

@@ -85,6 +85,7 @@ impl From<ClusterMap> for crate::ClusterMap {
             places: old.places,
             registrars: old.homes,
             initial_capacity: old.initial_capacity,
+            initial_capacities: Vec::new(),
             initial_tables: old.initial_tables,
             access: crate::Access {
                 grants: old.access.grants.into_iter().map(Into::into).collect(),

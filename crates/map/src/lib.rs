@@ -11,6 +11,7 @@ mod edit;
 mod founding;
 mod ids;
 mod legacy;
+mod plan;
 mod regions;
 mod slots;
 
@@ -29,6 +30,7 @@ pub use configuration::{Arrival, Configuration, Stage};
 pub use edit::{Edit, EditError};
 pub use founding::{DiskId, Founding};
 pub use ids::{Incarnation, NodeId, Position};
+pub use plan::PlannedPlace;
 pub use slots::SlotAssignment;
 
 /// The first byte of an encoded packet. A node and a client talk only if they have the same one.
@@ -64,6 +66,9 @@ pub struct ClusterMap {
     pub registrars: u32,
     /// How many agents a new place holds before it refuses.
     pub initial_capacity: u64,
+    /// Those of the first places, if they were given one by one.
+    #[serde(default)]
+    pub initial_capacities: Vec<u64>,
     pub initial_tables: Vec<Name>,
     #[serde(default)]
     pub access: Access,
@@ -76,6 +81,7 @@ pub struct ClusterMap {
     /// The tables that were created after the cluster, in order, so that a new place can start with
     /// them.
     #[serde(default)]
+    /// A name that is listed while that table exists stands for its being dropped.
     pub added_tables: Vec<Name>,
     /// The state of each group's slots, by the place's number. A group that is still as it was when the
     /// cluster was created has no entry.
@@ -211,6 +217,7 @@ impl ClusterMap {
             places,
             registrars,
             initial_capacity,
+            initial_capacities: Vec::new(),
             initial_tables,
             access: Access::default(),
             metadata_replicas,
@@ -352,7 +359,18 @@ impl ClusterMap {
     /// The tables that a replica of the place has before its first entry.
     pub fn first_tables(&self, place: PlaceId) -> Vec<Name> {
         let added = self.places.get(place.0 as usize).map_or(0, |place| place.added_tables);
-        self.initial_tables.iter().chain(self.added_tables.iter().take(added)).cloned().collect()
+        self.tables_after(added)
+    }
+
+    /// The tables that there were after so many of [`ClusterMap::added_tables`].
+    fn tables_after(&self, changes: usize) -> Vec<Name> {
+        let mut tables = self.initial_tables.clone();
+        for name in self.added_tables.iter().take(changes) {
+            if tables.extract_if(.., |it| it == name).count() == 0 {
+                tables.push(name.clone());
+            }
+        }
+        tables
     }
 
     pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {

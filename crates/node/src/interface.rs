@@ -97,6 +97,9 @@ pub enum Request {
     /// Answered by `Program`, or at once by `UnknownProgram` if this node lacks the program. The node
     /// then fetches it from the replicas of the place `from`, and the host should ask again.
     GetProgram { program: ProgramHash, from: PlaceId },
+    /// Answered at once by `ProgramStored`, or by `UnknownProgram`. The node then asks all others for the
+    /// program, and the host should ask again for a while.
+    FindProgram(ProgramHash),
     /// Answered by `Map` once the edit is committed, or by `EditRefused`.
     EditMap(Edit),
     /// Like [`Edit::ForceRemoval`], but works even if the metadata group has no quorum. Answered at

@@ -116,6 +116,7 @@ pub use command::view::{
 };
 pub use command::{AuditCommand, Decided};
 pub use command::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
+pub use command::{Catalogue, CatalogueCommand};
 pub use command::{
     ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,
     Rejection, Reply, Results, RowCursor, Ticket,

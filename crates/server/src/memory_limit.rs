@@ -93,13 +93,15 @@ fn control_group_bytes() -> Option<u64> {
     let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
     let limits = groups.lines().filter_map(|line| {
         let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
-        let (root, file) = match controllers {
-            "" => ("/sys/fs/cgroup", "memory.max"),
-            "memory" => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes"),
+        let (root, files): (_, &[_]) = match controllers {
+            "" => ("/sys/fs/cgroup", &["memory.max", "memory.high"]),
+            "memory" => ("/sys/fs/cgroup/memory", &["memory.limit_in_bytes"]),
             _ => return None,
         };
-        let read = |group: &Path| fs::read_to_string(format!("{root}{}/{file}", group.display()));
-        Path::new(group).ancestors().filter_map(|it| read(it).ok()?.trim().parse().ok()).min()
+        let groups = Path::new(group).ancestors().map(Path::display);
+        let paths =
+            groups.flat_map(|group| files.iter().map(move |it| format!("{root}{group}/{it}")));
+        paths.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok()).min()
     });
     limits.min()
 }

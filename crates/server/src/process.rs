@@ -107,7 +107,8 @@ pub fn is_told_to_stop() -> bool {
     IS_TOLD_TO_STOP.load(Relaxed)
 }
 
-/// SIGTERM and SIGINT, which are caught from the moment that this is made.
+/// SIGTERM and SIGINT, which are caught from the moment that this is made. SIGHUP is ignored from then on, because
+/// systemd would take a death by that for a clean exit, and not start the node again.
 pub struct StopSignals {
     terminate: Signal,
     interrupt: Signal,
@@ -115,6 +116,7 @@ pub struct StopSignals {
 
 impl StopSignals {
     pub fn catch() -> io::Result<StopSignals> {
+        drop(signal(SignalKind::hangup())?);
         Ok(StopSignals {
             terminate: signal(SignalKind::terminate())?,
             interrupt: signal(SignalKind::interrupt())?,

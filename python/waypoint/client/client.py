@@ -6,12 +6,12 @@ from dataclasses import asdict
 from typing import Any, Self, get_args
 from urllib.parse import urlencode
 
-from . import retries, status, tables
+from . import bulk, retries, status
 from .directory import Directory
 from .errors import Invalid, Unavailable
 from .launches import Launcher, LaunchLike, Limits, OnFailure, first_id
 from .launchers import Reporter
-from .nodes import Nodes, Request
+from .nodes import Nodes, Request, Response
 from .outcome import Outcome, Status, parse_outcome
 from .program import ProgramLike, Upload, as_program
 from .results import Reader
@@ -217,11 +217,24 @@ class Client:
 
         Of two for one key, the later stands. A bad row raises, once all before it are durable.
         """
-        return tables.load(self._sessions, check_name("a table's name", table), rows)
+        return bulk.load(self._sessions, check_name("a table's name", table), rows)
 
-    def dump(self, table: str) -> Iterator[Row]:
-        """Every place's rows. Those of one place are one consistent, current view."""
-        return tables.dump_everywhere(self._sessions, table)
+    def dump(self, table: str, place: str | None = None) -> Iterator[Row]:
+        """Every place's rows, or one's. Those of one place are one consistent, current view.
+
+        A table may be larger than memory: a place's rows wait in a temporary file.
+        """
+        return bulk.dump(self._nodes, table, place)
+
+    def tables(self) -> dict[str, int]:
+        """How many rows each table has, at all places together."""
+        return {each["name"]: each["rows"] for each in self._call("GET", "/v1/tables")["tables"]}
+
+    def drop_table(self, name: str, *, force: bool = False) -> None:
+        """At every place, if it exists. Without `force`, it must be empty."""
+        target = path("tables", check_name("a table's name", name))
+        request = Request("DELETE", f"{target}?force=true" if force else target)
+        Route(self._nodes).call_somewhere(request, Response.last_word)
 
     # Outside resources
 

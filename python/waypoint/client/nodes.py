@@ -60,19 +60,29 @@ class Response:
         self._chunks = connection.chunks()
 
     def whole(self) -> Any:
-        return self._decode(b"".join(self._chunks))
+        return self.decode(b"".join(self._chunks))
+
+    def last_word(self) -> Any:
+        """The one line of a stream that answers when its work is done. It may hold an error."""
+        answer = self.whole()
+        if "error" in answer:
+            raise parse_problem(answer["error"])
+        return answer
 
     def lines(self) -> Iterator[Any]:
         """Gives `None` for the empty line that a stream with nothing to say sends each second."""
+        return (self.decode(line) if line else None for line in self.raw_lines())
+
+    def raw_lines(self) -> Iterator[bytes]:
         unfinished: list[bytes] = []
         for chunk in self._chunks:
             *ends, rest = chunk.split(b"\n")
             for end in ends:
                 line, unfinished = b"".join([*unfinished, end]), []
-                yield self._decode(line) if line else None
+                yield line
             unfinished.append(rest)
 
-    def _decode(self, text: bytes) -> Any:
+    def decode(self, text: bytes) -> Any:
         try:
             return parse(text)
         except ValueError:
@@ -122,6 +132,8 @@ class Nodes:
         self.map_cache = directory.map_cache
         self.timeout = timeout
         self.reported_at = float("-inf")
+        self.builds: dict[bytes, dict[Node, Any]] = {}
+        """What nodes have answered to the latest programs, by a digest of the request."""
         self._directory = directory
         self._pool = _Pool()
         self._removed: set[str] | None = None

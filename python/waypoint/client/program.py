@@ -8,6 +8,7 @@ node says `unknown_program`.
 """
 
 import base64
+import hashlib
 import io
 import os
 import threading
@@ -32,6 +33,7 @@ FILE_BYTES_MAX = 24 << 20
 # Guesses only save round trips, so they must leave room in a request for what is really needed.
 GUESSED_FILES_MAX = 4096
 GUESSED_BYTES_MAX = 4 << 20
+BUILDS_REMEMBERED_MAX = 256
 
 
 class _Directory:
@@ -229,7 +231,11 @@ class Upload:
             nodes, first_timeout=BUILD_TIMEOUT_SECONDS, timeout_max=BUILD_TIMEOUT_SECONDS
         )
         while True:
-            node, uploaded = self._route.call_somewhere(program._request(limits))
+            request = program._request(limits)
+            answers = self._answers_to(request)
+            known = [each for each in list(answers.items()) if each[0] in nodes.map_cache.nodes]
+            node, uploaded = known[0] if known else self._route.call_somewhere(request)
+            answers[node] = uploaded
             if "wanted" not in uploaded:
                 break
             program._fetch(uploaded)
@@ -260,8 +266,19 @@ class Upload:
 
     def _send(self, node: Node) -> Any:
         request = self._program._request(self._limits)
-        with self._route.nodes.send(node, request, self._route.timeout(request)) as response:
-            return response.whole()
+        answers = self._answers_to(request)
+        if (answer := answers.get(node)) is None:
+            with self._route.nodes.send(node, request, self._route.timeout(request)) as response:
+                answer = answers[node] = response.whole()
+        return answer
+
+    def _answers_to(self, request: Request) -> dict[Node, Any]:
+        """A build depends only on its request, so a node need not do the same one again."""
+        builds = self._route.nodes.builds
+        if len(builds) > BUILDS_REMEMBERED_MAX:
+            builds.clear()
+        return builds.setdefault(hashlib.sha256(request.body).digest(), {})
 
     def note_unknown_at(self, node: Node) -> None:
+        self._answers_to(self._program._request(self._limits)).pop(node, None)
         self._names.pop(node, None)

@@ -2,9 +2,8 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Any
 
-from .errors import Error, parse_problem
+from .errors import Error
 from .nodes import Nodes, Request, Response
 from .route import Route, chance
 from .values import batch_path, dump
@@ -41,13 +40,6 @@ def retry(nodes: Nodes, batch: str, fields: Mapping[str, object]) -> Retried:
     # With this number, a repeat of the request retries no launch again.
     body = dump({**fields, "once": chance.getrandbits(53)})
     request = Request("POST", batch_path(batch, "retry"), body)
-    _, answer = Route(nodes).call_somewhere(request, _read_answer)
+    _, answer = Route(nodes).call_somewhere(request, Response.last_word)
     refusals = {each["id"]: each["reason"] for each in answer["refusals"]}
     return Retried(answer["retried"], answer["refused"], refusals)
-
-
-def _read_answer(response: Response) -> dict[str, Any]:
-    answer: dict[str, Any] = response.whole()
-    if "error" in answer:
-        raise parse_problem(answer["error"])
-    return answer

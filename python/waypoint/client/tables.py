@@ -5,15 +5,14 @@ it is sent to.
 import re
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from .errors import ConditionFailed, PlaceRetired, Problem, Silent, TooLarge, parse_problem
+from .errors import ConditionFailed, TooLarge
 from .forks import keep_from_children
-from .nodes import Nodes, Request, Response
-from .route import TIMEOUT_SECONDS_MAX, Route, check_place, refresh_map
-from .threads import for_each
+from .nodes import Nodes, Request
+from .route import TIMEOUT_SECONDS_MAX, Route, check_place
 from .values import VALUE_BYTES_MAX, check_name, dump, encode, encode_text, path
 
 # A place forgets its idlest sessions, and a write in a forgotten one has an unknown fate. So only a
@@ -21,12 +20,6 @@ from .values import VALUE_BYTES_MAX, check_name, dump, encode, encode_text, path
 SESSION_IDLE_SECONDS_MAX = 1.0
 # A scan's answer may be hundreds of megabytes.
 SCAN_TIMEOUT_SECONDS_MAX = 128.0
-# Of rows that `load` has read, and that are not durable yet.
-LOAD_BYTES_MAX = 32 << 20
-LOAD_THREADS_MAX = 32
-# A write is full once it has reached either of these.
-WRITE_ROWS_MAX = 4096
-WRITE_BYTES_MAX = 1 << 20
 # A dump escapes these, because they would steer a terminal.
 _STEERING = re.compile("[\x80-\x9f\u202a-\u202e\u2066-\u2069]")
 # `None` is a value that a row may have.
@@ -203,87 +196,3 @@ class Table:
             [tuple(row) for row in answer["value"]] if operation._is_scan else answer.get("value")
             for operation, answer in zip(operations, answers)
         ]
-
-
-def load(sessions: Sessions, table: str, rows: Iterable[tuple[str, str, object]]) -> int:
-    backlog: dict[str, list[Operation]] = {}
-    count = size = 0
-    try:
-        for count, (place, key, value) in enumerate(rows, 1):
-            if count == 1:
-                # An old map would show a retired place as open.
-                sessions.nodes.adopt(Route(sessions.nodes).call(Request("GET", "/v1/map")))
-            put = _check_row(sessions.nodes, count, Row(place, key, value))
-            backlog.setdefault(place, []).append(put)
-            size += len(put._text)
-            if size >= LOAD_BYTES_MAX:
-                full, backlog, size = backlog, {}, 0
-                _write_backlog(sessions, table, full)
-    except Exception:
-        # Those that came before a bad one stand.
-        _write_backlog(sessions, table, backlog)
-        raise
-    _write_backlog(sessions, table, backlog)
-    return count
-
-
-def _check_row(nodes: Nodes, number: int, row: Row) -> Operation:
-    try:
-        if check_place(nodes, row.place) not in nodes.map_cache.living_places:
-            raise PlaceRetired(f"{row.place} has retired or is lost")
-        return Operation.put(row.key, row.value)
-    except Problem as problem:
-        raise type(problem)(f"row {number}: {problem.message}", problem.remedy) from None
-
-
-def _write_backlog(sessions: Sessions, table: str, backlog: dict[str, list[Operation]]) -> None:
-    """A place has one write at a time, which keeps its rows in order."""
-    abandoned = threading.Event()
-    retired: list[PlaceRetired] = []
-
-    def write(place: str) -> None:
-        try:
-            for puts in _writes(backlog[place]):
-                if not abandoned.is_set():
-                    sessions.transact(place, table, puts, abandoned)
-        except PlaceRetired as problem:
-            # It has retired meanwhile. The rows that were read for other places still stand.
-            retired.append(problem)
-
-    for_each(backlog, write, LOAD_THREADS_MAX, abandoned)
-    if retired:
-        raise retired[0]
-
-
-def _writes(puts: list[Operation]) -> Iterator[list[Operation]]:
-    start = size = 0
-    for end, put in enumerate(puts, 1):
-        size += len(put._text)
-        if end - start == WRITE_ROWS_MAX or size >= WRITE_BYTES_MAX or end == len(puts):
-            yield puts[start:end]
-            start, size = end, 0
-
-
-def dump_everywhere(sessions: Sessions, table: str) -> Iterator[Row]:
-    check_name("a table's name", table)
-    refresh_map(sessions.nodes)
-    for place in sessions.nodes.map_cache.living_places:
-        request = Request("GET", path("places", place, "dumps", table))
-        try:
-            _, rows = Route(sessions.nodes, place).call_somewhere(request, _read_rows)
-        except PlaceRetired:
-            continue
-        yield from (Row(place, key, value) for key, value in rows)
-
-
-def _read_rows(response: Response) -> list[Any]:
-    """It gives none until it has all, since a dump that breaks off begins with a new snapshot."""
-    rows, is_finished = [], False
-    for page in filter(None, response.lines()):
-        if "error" in page:
-            raise parse_problem(page["error"])
-        rows += page["rows"]
-        is_finished = page["finished"]
-    if not is_finished:
-        raise Silent("a node's response was cut short")
-    return rows

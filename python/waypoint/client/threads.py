@@ -7,7 +7,8 @@ caller's other threads may go on.
 import queue
 import threading
 from collections.abc import Callable, Collection
-from typing import TypeVar
+from concurrent.futures import Future
+from typing import Generic, TypeVar
 
 Item = TypeVar("Item")
 
@@ -42,7 +43,26 @@ def for_each(
         for _ in threads:
             if (failure := ends.get()) is not None:
                 raise failure
-    finally:
+    except BaseException:
         abandoned.set()
+        raise
+    finally:
         for thread in threads:
             thread.join()
+
+
+class Background(Generic[Item]):
+    """Work on a thread of its own."""
+
+    def __init__(self, work: Callable[[], Item]) -> None:
+        self._future: Future[Item] = Future()
+        threading.Thread(target=self._run, args=(work,), daemon=True).start()
+
+    def _run(self, work: Callable[[], Item]) -> None:
+        try:
+            self._future.set_result(work())
+        except BaseException as failure:
+            self._future.set_exception(failure)
+
+    def result(self) -> Item:
+        return self._future.result()

@@ -59,6 +59,16 @@ def dump(value: object) -> bytes:
         raise Invalid(f"a value cannot be JSON ({error})", "correct it") from None
 
 
+def is_flat(value: Any) -> bool:
+    """Whether it is a scalar, or a list or an object of scalars, all of which `json` writes rightly."""
+    if type(value) is dict:
+        has_plain_keys = _PLAIN_KEYS.issuperset(map(type, value))
+        return has_plain_keys and _SCALARS.issuperset(map(type, value.values()))
+    if type(value) is list:
+        return _SCALARS.issuperset(map(type, value))
+    return type(value) in _SCALARS
+
+
 def _needs_own_writer(value: object) -> bool:
     """Whether `json` would drop a float's digits, or might write a key twice, as `7` and `"7"`."""
     waiting = [value]

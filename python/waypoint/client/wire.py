@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 
 from .directory import Directory, Node, is_loopback
 from .errors import Silent, WrongCluster
+from .names import connect
 
 TICK_SECONDS = 0.25
 CONNECT_TIMEOUT_SECONDS = 2.0
@@ -73,7 +74,8 @@ class Connection:
         # certificate names `localhost`, which stands for all the loopback addresses.
         tls, name = directory.tls, "localhost" if is_loopback(self._http.host) else self._http.host
         with _as_silence(node):
-            self._http.connect()
+            self._http.sock = connect(self._http.host, self._http.port, CONNECT_TIMEOUT_SECONDS)
+            self._http.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self._http.sock.settimeout(timeout)
             plain = tls.wrap_socket(self._http.sock, server_hostname=name)
         self._node = node

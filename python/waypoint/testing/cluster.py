@@ -6,6 +6,7 @@ on a node, and the first is the registrar of every launch. To make a place unrea
 kill one process, and the runtime needs no switch for pretending.
 """
 
+import csv
 import itertools
 import json
 import os
@@ -110,20 +111,24 @@ def _describe_waits(inspection: dict[str, Any]) -> Iterator[str]:
 
 
 class Cluster:
-    """A running cluster of `depot-0`, `depot-1`, …. It leaves nothing, however its owner ends.
+    """A running cluster of these places, or of `depot-0` and up. It leaves nothing behind.
 
     With `nodes`, it is an ordinary replicated cluster of so many, for tests that kill nodes. No
     wait lasts longer than about `timeout` seconds, so that a test fails rather than hangs.
     """
 
-    def __init__(self, places: int = 4, *, nodes: int | None = None, timeout: float = 30) -> None:
+    def __init__(
+        self, places: int | Sequence[str] = 4, *, nodes: int | None = None, timeout: float = 30
+    ) -> None:
         self.binary = find_binary()
-        self.places = [f"depot-{number}" for number in range(places)]
+        if isinstance(places, int):
+            places = [f"depot-{number}" for number in range(places)]
+        self.places = list(places)
         self.timeout = timeout
         self._is_replicated = nodes is not None
         self._ids = itertools.count(1)
         self._pid = os.getpid()
-        node_count = places if nodes is None else nodes
+        node_count = len(places) if nodes is None else nodes
         with ExitStack() as resources:
             first_port = claim_ports(node_count, resources)
             self._sweeper = Sweeper(self.binary)
@@ -163,7 +168,7 @@ class Cluster:
         self,
         program: ProgramLike,
         *args: object,
-        place: str = "depot-0",
+        place: str | None = None,
         limits: Limits = Limits(),
         timeout: float | None = None,
     ) -> Any:
@@ -174,7 +179,7 @@ class Cluster:
         self,
         program: ProgramLike,
         *args: object,
-        place: str = "depot-0",
+        place: str | None = None,
         limits: Limits = Limits(),
         on_failure: OnFailure = "fail",
     ) -> Run:
@@ -182,7 +187,8 @@ class Cluster:
         # A forked process counts on from where its parent was.
         fork = "" if os.getpid() == self._pid else f"-{secrets.token_hex(8)}"
         id = f"run-{next(self._ids)}{fork}"
-        self.client.launch(program, BATCH, [(id, place, args)], limits=limits, on_failure=on_failure)
+        launch = id, self.places[0] if place is None else place, args
+        self.client.launch(program, BATCH, [launch], limits=limits, on_failure=on_failure)
         return Run(self, id)
 
     def service(self, name: str, handler: Handler | None = None, **binding: object) -> Service:
@@ -263,9 +269,12 @@ class Cluster:
         return self.nodes[self.places.index(place)]
 
     def _init(self, nodes: int, first_port: int) -> None:
+        places = self._sweeper.directory / "places.csv"
+        with places.open("w", encoding="utf-8", newline="") as file:
+            csv.writer(file).writerows([name] for name in ["name", *self.places])
         command: Sequence[str | Path] = [
             *(self.binary, "cluster", "init", self.directory),
-            *(f"--nodes={nodes}", f"--places={len(self.places)}"),
+            *(f"--nodes={nodes}", f"--places-file={places}"),
             *(f"--base-port={first_port}", f"--capacity={CAPACITY}"),
         ]
         log = self._sweeper.directory / "init.log"

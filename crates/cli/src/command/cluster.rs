@@ -13,6 +13,7 @@ use super::backup::open_and_verify;
 use crate::connection::{self, ClusterOption};
 use crate::error::Error;
 use crate::output::{count, note};
+use crate::places_file;
 
 const DEFAULT_NODES: u32 = 3;
 const DEFAULT_PLACES: u32 = 4;
@@ -58,6 +59,11 @@ pub struct Layout {
     machines: Machines,
     #[arg(long, value_name = "M", help = defaulted("How many places: depot-0, …", DEFAULT_PLACES))]
     places: Option<u32>,
+    /// Take the places from a CSV file with the column `name`, and perhaps `region`, `host` and `capacity`
+    ///
+    /// A place prefers to be led on its host. Without --hosts and --nodes, each host of the file gets one node.
+    #[arg(long, value_name = "FILE", conflicts_with = "places")]
+    places_file: Option<PathBuf>,
     #[arg(long, value_name = "C", help = defaulted("Agents that fill a place", DEFAULT_CAPACITY))]
     capacity: Option<u64>,
 }
@@ -121,11 +127,20 @@ impl Machines {
 
 impl Layout {
     fn init(self) -> Result<waypoint_config::Cluster, Error> {
-        let options = InitOptions {
+        let mut options = InitOptions {
             places: self.places.unwrap_or(DEFAULT_PLACES),
             capacity: self.capacity.unwrap_or(DEFAULT_CAPACITY),
             ..self.machines.options()
         };
+        if let Some(file) = &self.places_file {
+            options.planned_places = places_file::read(file)?;
+            options.places = options.planned_places.len() as u32;
+            if options.hosts.is_empty() {
+                options.hosts = places_file::hosts_of(&options.planned_places);
+            }
+            options.nodes =
+                self.machines.nodes.unwrap_or(DEFAULT_NODES.max(options.hosts.len() as u32));
+        }
         let cluster = waypoint_config::Cluster::init(&self.machines.directory, &options)?;
         note(&format!("made a cluster of {} in {}", size(cluster.map()), cluster.dir().display()));
         Ok(cluster)
@@ -143,6 +158,15 @@ impl Layout {
         if differs(*nodes, map.nodes.len()) || differs(self.places, map.places.len()) {
             let remedy = "leave out --nodes and --places, or name a new directory";
             return Err(Error::Input(format!("{directory} already has {}: {remedy}", size(map))));
+        }
+        let (planned, known) =
+            (self.places_file.as_deref().map(places_file::read), map.directory());
+        if let Some(new) =
+            planned.transpose()?.iter().flatten().find(|it| known.find(&it.name).is_none())
+        {
+            let message =
+                format!("{directory} exists, and lacks `{}`: use `waypoint place add`", new.name);
+            return Err(Error::Input(message));
         }
         if !hosts.is_empty() || base_port.is_some() || self.capacity.is_some() {
             note(&format!("{directory} keeps the hosts, ports and capacities that it has"));

@@ -1,12 +1,18 @@
-//! `waypoint table`: depot data, in and out as lines of JSON.
+//! `waypoint table`: depot data, in and out as lines of JSON or as CSV.
 
+use std::io::{self, IsTerminal};
+
+use bytesize::ByteSize;
+use futures_util::TryStreamExt;
 use waypoint_client::Client;
-use waypoint_client::api::Row;
+use waypoint_client::api::{Row, TableSize};
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
 use crate::input::Input;
-use crate::output;
+use crate::progress::count_rows;
+use crate::spreadsheet::rows::{Columns, RowReader, print_rows};
+use crate::{output, table};
 
 #[derive(clap::Subcommand)]
 pub enum Table {
@@ -15,35 +21,116 @@ pub enum Table {
         /// The table's name
         name: String,
     },
-    /// Write the rows on standard input, a line each: {"place": …, "key": …, "value": …}
-    Load {
-        /// The table's name
-        name: String,
-    },
-    /// Print a table's rows, as `load` takes them
-    Dump {
-        /// The table's name
-        name: String,
-        /// Only this place's rows
+    /// Show each table, with how many rows it has at all places together
+    List {
+        /// Print a line of JSON for each
         #[arg(long)]
-        place: Option<String>,
+        json: bool,
     },
+    /// Print one row's value
+    Get {
+        /// The table's name
+        name: String,
+        /// The row's key
+        key: String,
+        /// The place that has the row
+        #[arg(long)]
+        place: String,
+    },
+    /// Write the rows on standard input, a line each: {"place": …, "key": …, "value": …}
+    Load(Load),
+    /// Print a table's rows, as `load` takes them
+    Dump(Dump),
+    /// Drop a table at every place
+    Drop {
+        /// The table's name
+        name: String,
+        /// Delete its rows too. Without this, it must be empty
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Load {
+    /// The table's name
+    name: String,
+    /// Read CSV with a header. The columns other than the place and the key are the row's fields
+    #[arg(long)]
+    csv: bool,
+    #[command(flatten)]
+    columns: Columns,
+    /// The columns that have numbers. The others are text, so 007 stays 007
+    #[arg(long, value_name = "C,…", value_delimiter = ',', requires = "csv")]
+    numbers: Vec<String>,
+    /// Numbers have a comma before their fraction, as in 19,90
+    #[arg(long, requires = "numbers")]
+    decimal_comma: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Dump {
+    /// The table's name
+    name: String,
+    /// Only this place's rows
+    #[arg(long)]
+    place: Option<String>,
+    /// Print CSV, with a column for each field
+    #[arg(long)]
+    csv: bool,
+    #[command(flatten)]
+    columns: Columns,
 }
 
 impl Table {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         named.with_client(async |client| match self {
             Table::Create { name } => Ok(client.create_table(&name).await?),
-            Table::Load { name } => load(&client, &name).await,
-            Table::Dump { name, place } => {
-                output::json_lines(client.dump(&name, place.as_deref())).await
-            }
+            Table::List { json } => list(&client.tables().await?, json),
+            Table::Get { name, key, place } => match client.get(&place, &name, &key).await? {
+                Some(value) => output::write(&output::json_line(&value)?),
+                None => Err(Error::Work(format!("{place} has no `{key}` in `{name}`"))),
+            },
+            Table::Load(load) => load.run(&client).await,
+            Table::Dump(dump) => dump.run(&client).await,
+            Table::Drop { name, force } => Ok(client.drop_table(&name, force).await?),
         })
     }
 }
 
-async fn load(client: &Client, table: &str) -> Result<(), Error> {
-    let (input, rows) = Input::read(Row::parse);
-    client.load(table, rows).await.map_err(|error| input.locate(error))?;
-    input.finish()
+fn list(sizes: &[TableSize], is_json: bool) -> Result<(), Error> {
+    if is_json {
+        return sizes.iter().try_for_each(|size| output::write(&output::json_line(size)?));
+    }
+    let row =
+        |it: &TableSize| [it.name.clone(), it.rows.to_string(), ByteSize(it.bytes).to_string()];
+    output::write(&table::table(["TABLE", "ROWS", "SIZE"], 1, sizes.iter().map(row), usize::MAX))
+}
+
+impl Load {
+    async fn run(self, client: &Client) -> Result<(), Error> {
+        let (input, rows) = if self.csv {
+            let point = if self.decimal_comma { ',' } else { '.' };
+            Input::read_from(
+                RowReader::open(&self.columns, &self.numbers, point).map_err(Error::Input)?,
+            )
+        } else {
+            Input::read(Row::parse)
+        };
+        let rows = count_rows("loading", rows, !io::stdin().is_terminal());
+        client.load(&self.name, rows).await.map_err(|error| input.locate(error))?;
+        input.finish()
+    }
+}
+
+impl Dump {
+    async fn run(self, client: &Client) -> Result<(), Error> {
+        let rows = client.dump(&self.name, self.place.as_deref()).err_into();
+        let rows = count_rows("dumping", rows, !io::stdout().is_terminal());
+        if self.csv {
+            print_rows(&self.columns, rows).await
+        } else {
+            output::json_lines(rows).await
+        }
+    }
 }

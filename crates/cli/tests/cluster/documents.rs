@@ -49,6 +49,16 @@ fn the_guide_to_repairs_does_what_it_shows() {
 }
 
 #[test]
+fn the_guide_to_depots_does_what_it_shows() {
+    follow("docs/guides/depots.md");
+}
+
+#[test]
+fn the_guide_to_the_nightly_run_does_what_it_shows() {
+    follow("docs/guides/nightly.md");
+}
+
+#[test]
 fn only_an_ellipsis_forgives_a_difference() {
     assert!(is_like("for 7s, 12 tries", "for …, … tries") && is_like("a", "a…"));
     assert!(!is_like("for 7s, 12 tries!", "for …, … tries") && !is_like("1001", "100"));
@@ -90,7 +100,9 @@ impl Reader {
         symlink(BINARY, directory.join("target/release/waypoint")).unwrap();
         Reader {
             directory,
-            exports: "export PATH=\"$PWD/target/release:$PATH\"\n".to_owned(),
+            exports: format!(
+                "export PATH=\"$PWD/target/release:$PATH\" PYTHONPATH='{REPOSITORY}/python'\n"
+            ),
             commands_checked: 0,
             ports: Ports::claim(NODES_MAX).unwrap(),
             janitor,

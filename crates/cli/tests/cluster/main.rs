@@ -42,6 +42,7 @@ mod saved_tables;
 mod scripts;
 mod sends;
 mod services;
+mod spreadsheets;
 mod stale_maps;
 mod storm;
 mod strangers;

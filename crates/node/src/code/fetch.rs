@@ -5,6 +5,7 @@
 //! each module is requested once, and again only if it is no longer on its way (`net/flows.rs`).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use waypoint_machine::{Manifest, Module, ModuleHash, ProgramHash};
@@ -24,6 +25,8 @@ const FETCHES_PER_ITEM_MAX: usize = 64;
 const FETCHES_MAX: usize = 1024;
 /// How many of the nodes that named a program are remembered as sources of it.
 const SOURCES_MAX: usize = 8;
+/// How long an answer to a search for a program is waited for.
+const SOUGHT_FOR: Duration = Duration::from_secs(10);
 
 pub struct Parked {
     pub from: NodeId,
@@ -37,6 +40,8 @@ pub struct Fetches {
     retries: Timers<ProgramHash>,
     /// Modules that are on their way, and until when they are not asked for again.
     asked: BTreeMap<ModuleHash, Moment>,
+    /// Programs that every node has been asked for, and when.
+    sought: BTreeMap<ProgramHash, Moment>,
     parked_bytes: usize,
     /// Whether some program may have got its manifest or its last module in this round.
     may_be_complete: bool,
@@ -138,6 +143,28 @@ impl Code {
         }
     }
 
+    /// Asks these nodes for a program that may have been uploaded to any of them, or to none. It is
+    /// fetched from the first that answers.
+    pub(super) fn seek(
+        &mut self,
+        now: Moment,
+        peers: &mut Peers,
+        hash: ProgramHash,
+        nodes: impl Iterator<Item = NodeId>,
+    ) {
+        let is_fetching = self.is_fetching(hash);
+        let sought = &mut self.fetches.sought;
+        sought.retain(|_, at| now.since(*at) < SOUGHT_FOR);
+        let is_due = match sought.get(&hash) {
+            Some(at) => now.since(*at) >= self.settings.ask_again_after,
+            None => sought.len() < FETCHES_MAX,
+        };
+        if is_due && !is_fetching {
+            sought.insert(hash, now);
+            nodes.for_each(|node| peers.send(node, Item::WantManifest(hash)));
+        }
+    }
+
     pub fn purge_parked_raft_messages(&mut self, peer: NodeId) {
         let fetches = &mut self.fetches;
         for fetch in fetches.by_program.values_mut() {
@@ -236,6 +263,9 @@ impl Code {
         manifest: Manifest,
     ) {
         let hash = manifest.hash();
+        if self.fetches.sought.remove(&hash).is_some() && !self.touch(now, hash) {
+            self.fetch(now, peers, hash, from);
+        }
         if let Some(fetch) = self.fetches.by_program.get_mut(&hash)
             && fetch.manifest.is_none()
         {

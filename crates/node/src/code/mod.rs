@@ -162,6 +162,22 @@ impl Code {
         }
     }
 
+    /// Says whether the store has a program. If not, it is looked for at these nodes.
+    pub fn handle_find_program(
+        &mut self,
+        now: Moment,
+        peers: &mut Peers,
+        hash: ProgramHash,
+        nodes: impl Iterator<Item = NodeId>,
+    ) -> Response {
+        if self.touch(now, hash) {
+            let has_main = self.programs[&hash].has_main();
+            return Response::ProgramStored { program: hash, has_main };
+        }
+        self.seek(now, peers, hash, nodes);
+        Response::UnknownProgram(hash)
+    }
+
     /// Answers a client that asks for a program. If the store lacks it, it is fetched from the sources.
     pub fn handle_get_program(
         &mut self,

@@ -373,6 +373,14 @@ impl Node {
             Request::PutProgram { manifest, modules } => {
                 self.code.handle_put_program(now.moment, &mut self.outputs, id, manifest, modules);
             }
+            Request::FindProgram(program) => {
+                let removed = self.topology.map.removed();
+                let nodes = self.topology.map.node_ids();
+                let others = nodes.filter(|node| *node != self.me && !removed.contains(node));
+                let response =
+                    self.code.handle_find_program(now.moment, &mut self.peers, program, others);
+                self.outputs.respond(id, response);
+            }
             Request::GetProgram { program, from } => {
                 let replicas = self.topology.map.replicas(self.topology.directory.resolve(from));
                 let sources = replicas.iter().copied().filter(|node| *node != self.me);

@@ -3,6 +3,7 @@
 
 mod audit;
 mod backup;
+mod catalogue;
 pub mod hold;
 mod loss_recovery;
 mod occupancy;
@@ -26,6 +27,7 @@ use crate::launchers::LauncherCommand;
 
 pub use audit::{AuditCommand, Decided};
 pub use backup::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
+pub use catalogue::{Catalogue, CatalogueCommand};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
 pub use outside::{OutsideCommand, OutsideReply, ResourceStatus};
@@ -161,6 +163,7 @@ pub enum Command {
     Send(Box<crate::agent::sent::OwnerMessage>),
     Outside(Box<OutsideCommand>),
     Hold(Box<hold::HoldCommand>),
+    Catalogue(CatalogueCommand),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the

@@ -54,6 +54,7 @@ pub enum Reply {
     Decided(Vec<super::Decided>),
     Outside(super::OutsideReply),
     Hold(Box<super::hold::HoldReply>),
+    Catalogue(super::Catalogue),
 }
 
 impl Reply {

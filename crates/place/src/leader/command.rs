@@ -206,6 +206,9 @@ impl Leader {
                 Change::Read { at, from: at, letter }
             }
             Command::Hold(command) => return self.perform_hold(at, *command),
+            Command::Catalogue(it) => {
+                return own(state, at).map(|()| self.perform_on_catalogue(it));
+            }
             Command::CreateTable(name) => Change::CreateTable(name),
             Command::Launchers(it) => return self.pulses.perform(&mut self.draft, context, *it),
             Command::KnowsBatch(batch) => {

@@ -11,6 +11,7 @@ mod arrive;
 mod audit;
 mod backup;
 mod cancel;
+mod catalogue;
 mod clock;
 mod command;
 mod credits;
@@ -123,6 +124,7 @@ pub struct Leader {
     transmitter: Transmitter,
     dispatcher: outside::Dispatcher,
     watchers: Vec<Watcher>,
+    tables_dropped: u64,
     inspect_queue: InspectQueue,
     outputs: VecDeque<Output>,
     cutter: backup::Cutter,
@@ -204,6 +206,7 @@ impl Leader {
             transmitter: Transmitter::new(committed, context.now),
             dispatcher: outside::Dispatcher::new(seed),
             watchers: Vec::new(),
+            tables_dropped: 0,
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),
             cutter: backup::Cutter::default(),

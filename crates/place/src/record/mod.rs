@@ -200,6 +200,8 @@ pub enum Change {
     },
     Outside(Box<OutsideChange>),
     Retry(Box<crate::command::hold::RetryChange>),
+    /// The table is empty.
+    DropTable(Name),
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]

@@ -35,6 +35,9 @@ pub struct Tables {
     /// Values are JSON text.
     #[serde(deserialize_with = "crate::common::encoding::read_map")]
     tables: OrdMap<Name, Table>,
+    /// The tables that have been dropped. They are empty, but the base may not have heard of their last deletions.
+    #[serde(skip)]
+    dropped: OrdMap<Name, Table>,
     /// Counts the changes to this copy and to the copies that it came from. Replicas need not agree on
     /// it.
     #[serde(skip)]
@@ -63,9 +66,31 @@ pub struct Write {
 
 impl Tables {
     pub fn create(&mut self, name: Name) {
-        self.tables.entry(name.clone()).or_default();
+        self.tables.entry(name.clone()).or_insert(self.dropped.remove(&name).unwrap_or_default());
         self.version += 1;
         self.changed_at.insert(name, self.version);
+    }
+
+    pub fn drop_empty(&mut self, name: Name) {
+        self.dropped.extend(self.tables.remove_with_key(&name));
+        self.version += 1;
+        self.changed_at.insert(name, self.version);
+    }
+
+    /// The writes that delete the table's first rows: so many, or about a megabyte of keys.
+    pub fn first_deletions(&self, name: &Name, count: usize) -> Vec<Write> {
+        let (mut writes, mut key_bytes) = (Vec::new(), 0);
+        let Some(table) = self.tables.get(name) else { return writes };
+        let _ = table.scan("", |key, value| {
+            if writes.len() == count || key_bytes >= 1 << 20 {
+                return ControlFlow::Break(());
+            }
+            key_bytes += key.len();
+            let old_bytes = Some(size(key, Some(value)));
+            writes.push(Write { table: name.clone(), key: key.into(), value: None, old_bytes });
+            ControlFlow::Continue(())
+        });
+        writes
     }
 
     /// A copy that has only this table.
@@ -182,13 +207,14 @@ impl Tables {
     }
 
     pub fn flush(&self, set: &mut Setter<'_>) {
-        self.tables.iter().for_each(|(name, table)| table.flush(name, set));
+        self.tables.iter().chain(&self.dropped).for_each(|(name, table)| table.flush(name, set));
     }
 
     pub fn rebase(&mut self, copy: &Tables, base: &Arc<dyn Base>) {
         let room = &mut base.small_tables_bytes();
-        for (name, copy) in &copy.tables {
-            self.tables.get_mut(name).expect("no table is dropped").rebase(name, copy, base, room);
+        for (name, copy) in copy.tables.iter().chain(&copy.dropped) {
+            let own = self.tables.get_mut(name).or_else(|| self.dropped.get_mut(name));
+            own.expect("a dropped table is kept").rebase(name, copy, base, room);
         }
     }
 

@@ -215,5 +215,6 @@ pub fn lines(lines: impl Stream<Item: Into<Bytes>> + Send + 'static) -> Response
         (!chunks.is_empty()).then(|| (stream::iter(chunks), lines))
     });
     let body = Body::from_stream(chunks.flatten().map(Ok::<Bytes, Infallible>));
-    ([(CONTENT_TYPE, JSON_LINES)], body).into_response()
+    // Otherwise nginx holds the lines back until its buffer is full.
+    ([(CONTENT_TYPE.as_str(), JSON_LINES), ("x-accel-buffering", "no")], body).into_response()
 }

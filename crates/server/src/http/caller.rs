@@ -34,6 +34,7 @@ const OWNERS_ROUTES: &[&str] = &[
     "/v1/sources",
     "/v1/sources/{file}",
     "/v1/stuck",
+    "/v1/tables",
     "/v1/resources",
     "/v1/names",
     "/v1/batches",

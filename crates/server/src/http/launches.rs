@@ -51,6 +51,8 @@ pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload)
     let (batch, request): (_, Launches) = (call.batch_name(&batch)?, payload.parse_list().await?);
     // From here on, a place that this node's directory lacks does not exist.
     call.directory_with(request.launches.iter().map(|it| &*it.place).collect()).await?;
+    // If no node has the program, each launch's verdict says so.
+    let _ = call.find_program(programs::parse_name(&call, &request.program)?).await;
     let preparer = call.clone();
     let bytes = request.launches.iter().map(|launch| launch.args.text().len()).sum();
     let distinct = in_proportion(bytes, move || prepare(&preparer, batch, request)).await?;

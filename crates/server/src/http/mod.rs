@@ -17,6 +17,7 @@ mod batches;
 mod body;
 pub mod budgets;
 mod caller;
+mod catalogue;
 mod connection;
 mod console;
 mod current;
@@ -128,6 +129,8 @@ fn routes() -> Vec<Route> {
         routes!(results::all),
         routes!(results::pages),
         routes!(tables::create),
+        routes!(catalogue::list),
+        routes!(catalogue::drop_table),
         routes!(tables::open_session),
         routes!(tables::scan),
         routes!(tables::dump),

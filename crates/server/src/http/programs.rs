@@ -28,6 +28,8 @@ use crate::backstop::{OPERATOR, Stop, isolate_within};
 use crate::memory_limit::build_bytes_max;
 
 const CODE_PAUSE: Duration = Duration::from_millis(10);
+/// Nodes that lack a program do not say so, and only time tells that none has it.
+const SEARCH_TIME: Duration = Duration::from_secs(2);
 
 /// Give this node a compiled program.
 #[utoipa::path(post, path = "/v1/programs", operation_id = "upload_program",
@@ -203,6 +205,22 @@ fn name(call: &Call, program: ProgramHash) -> String {
 }
 
 impl Call {
+    /// Makes sure that this node has a program. Behind a load balancer, another may have got the upload.
+    pub async fn find_program(&self, program: ProgramHash) -> Result<(), Problem> {
+        let deadline = Instant::now() + SEARCH_TIME.min(self.timeout / 4);
+        loop {
+            match self.gateway.node.request(Request::FindProgram(program)).await {
+                Response::UnknownProgram(_) if Instant::now() < deadline => sleep(CODE_PAUSE).await,
+                Response::UnknownProgram(_) => {
+                    let message =
+                        format!("{} does not have the program {program}", self.gateway.me);
+                    return Err(Problem::new(Code::UnknownProgram, message));
+                }
+                _ => return Ok(()),
+            }
+        }
+    }
+
     /// A program's modules. If this node lacks them, it fetches them from the place's replicas.
     pub async fn fetch_program(
         &self,

@@ -1,0 +1,176 @@
+//! A table's rows as CSV: a column for the place, one for the key, and one for each field.
+
+use std::borrow::Cow;
+use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
+
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use indexmap::{IndexMap, IndexSet};
+use serde_json::value::RawValue;
+use waypoint_client::api::{Json, Row};
+
+use super::number::push_number;
+use super::{Sheet, print_records};
+use crate::error::Error;
+use crate::input::Source;
+
+/// The column of the rows that are not objects.
+const VALUE_COLUMN: &str = "value";
+const IN_MEMORY_BYTES_MAX: usize = 32 << 20;
+
+#[derive(Clone, clap::Args)]
+pub struct Columns {
+    /// The column that has each row's place
+    #[arg(long, value_name = "C", default_value = "place", requires = "csv")]
+    place_column: String,
+    /// The column that has each row's key
+    #[arg(long, value_name = "C", default_value = "key", requires = "csv")]
+    key_column: String,
+}
+
+pub struct RowReader {
+    sheet: Sheet,
+    place: usize,
+    key: usize,
+    fields: Vec<Field>,
+    point: char,
+    json: String,
+}
+
+struct Field {
+    column: usize,
+    /// Its name as JSON, and a colon.
+    label: String,
+    is_number: bool,
+}
+
+impl RowReader {
+    /// Reads the header from standard input.
+    pub fn open(columns: &Columns, numbers: &[String], point: char) -> Result<RowReader, String> {
+        let named = [&columns.place_column, &columns.key_column].into_iter().chain(numbers);
+        let needed = Vec::from_iter(named.map(String::as_str));
+        let sheet = Sheet::open(io::stdin(), &needed)?;
+        let find =
+            |name: &str| sheet.column(name).ok_or(format!("the header has no column `{name}`"));
+        let (place, key) = (find(needed[0])?, find(needed[1])?);
+        let field = |(column, name): (usize, &String)| {
+            let number = numbers.iter().find(|number| sheet.column(number) == Some(column));
+            let label = format!("{}:", serde_json::json!(number.unwrap_or(name)));
+            let is_field = column != place && column != key && !name.is_empty();
+            is_field.then_some(Field { column, label, is_number: number.is_some() })
+        };
+        let fields = sheet.header().iter().enumerate().filter_map(field).collect();
+        Ok(RowReader { sheet, place, key, fields, point, json: String::new() })
+    }
+
+    fn row(&mut self) -> Result<Row, String> {
+        let RowReader { sheet, json, .. } = self;
+        let name = |column: usize| sheet.header().get(column).map_or("", String::as_str);
+        let cell = |column| {
+            sheet
+                .cell(column)
+                .ok_or_else(|| format!("it ends before the column `{}`", name(column)))
+        };
+        let mut cells = (0..).map_while(|column| Some((column, sheet.cell(column)?)));
+        if let Some((column, text)) =
+            cells.find(|(at, it)| name(*at).is_empty() && !it.trim().is_empty())
+        {
+            return Err(format!(
+                "column {} has `{text:.80}`, but no name in the header",
+                column + 1
+            ));
+        }
+        json.clear();
+        json.push('{');
+        for Field { column, label, is_number } in &self.fields {
+            json.extend([if json.len() > 1 { "," } else { "" }, label]);
+            let text = cell(*column)?;
+            if *is_number {
+                let pushed = push_number(json, text, self.point);
+                pushed
+                    .map_err(|fault| format!("column `{}`: `{text:.80}` {fault}", name(*column)))?;
+            } else if text.bytes().any(|byte| matches!(byte, ..b' ' | b'"' | b'\\')) {
+                json.push_str(&serde_json::json!(text).to_string());
+            } else {
+                json.extend(["\"", text, "\""]);
+            }
+        }
+        json.push('}');
+        let (place, key) = (cell(self.place)?.trim().to_owned(), cell(self.key)?.to_owned());
+        if key.is_empty() {
+            return Err(format!("column `{}`: the key is empty", name(self.key)));
+        }
+        Ok(Row { place, key, value: Json::parse(json).map_err(|problem| problem.message)? })
+    }
+}
+
+impl Source for RowReader {
+    type Item = Row;
+
+    fn next(&mut self) -> Result<Option<(u64, Row)>, String> {
+        let Some(line) = self.sheet.next_row()? else { return Ok(None) };
+        self.row().map(|row| Some((line, row))).map_err(|reason| format!("line {line}: {reason}"))
+    }
+
+    fn would_wait(&self) -> bool {
+        false
+    }
+}
+
+/// The header must name every field of every row, so the rows are first set aside.
+pub async fn print_rows(
+    columns: &Columns,
+    rows: impl Stream<Item = Result<Row, Error>>,
+) -> Result<(), Error> {
+    let mut aside =
+        BufWriter::with_capacity(1 << 16, tempfile::spooled_tempfile(IN_MEMORY_BYTES_MAX));
+    let (mut rows, mut names) = (std::pin::pin!(rows), IndexSet::new());
+    while let Some(Row { place, key, value }) = rows.try_next().await? {
+        let mut cells = vec![Cow::from(place), Cow::from(key)];
+        for (name, text) in fields_of(&value) {
+            let column =
+                2 + names.get_index_of(&*name).unwrap_or_else(|| names.insert_full(name).0);
+            cells.resize(cells.len().max(column + 1), Cow::default());
+            cells[column] = text;
+        }
+        serde_json::to_writer(&mut aside, &cells).map_err(no_room)?;
+        aside.write_all(b"\n").map_err(no_room)?;
+    }
+    let mut header = vec![columns.place_column.clone(), columns.key_column.clone()];
+    if let Some(name) = header.iter().find(|name| names.contains(*name)) {
+        let remedy = "name the columns with --place-column and --key-column";
+        return Err(Error::Input(format!("the rows have a field `{name}`: {remedy}")));
+    }
+    header.extend(names);
+    let (mut aside, width) = (aside.into_inner().map_err(no_room)?, header.len());
+    aside.rewind().map_err(no_room)?;
+    let records = BufReader::with_capacity(1 << 16, aside).lines().map(|line| {
+        let mut cells: Vec<String> =
+            serde_json::from_str(&line.map_err(no_room)?).map_err(no_room)?;
+        cells.resize(width, String::new());
+        Ok(cells)
+    });
+    print_records(stream::iter([Ok(header)]).chain(stream::iter(records))).await
+}
+
+fn fields_of(value: &Json) -> Vec<(String, Cow<'_, str>)> {
+    match value.decode::<IndexMap<String, &RawValue>>() {
+        Ok(fields) => fields.into_iter().map(|(name, raw)| (name, cell_of(raw.get()))).collect(),
+        Err(_) => vec![(VALUE_COLUMN.to_owned(), cell_of(value.text()))],
+    }
+}
+
+/// A string is shown as its text, `null` as nothing, and anything else as its JSON.
+fn cell_of(json: &str) -> Cow<'_, str> {
+    match json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+        Some(text) if text.contains('\\') => {
+            serde_json::from_str(json).map_or(text.into(), Cow::Owned)
+        }
+        Some(text) => text.into(),
+        None if json == "null" => "".into(),
+        None => json.into(),
+    }
+}
+
+fn no_room(error: impl std::fmt::Display) -> Error {
+    Error::Work(format!("cannot keep the rows in a temporary file: {error}: set TMPDIR"))
+}

@@ -1,0 +1,32 @@
+//! The commands that list and drop a place's tables.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::Name;
+
+/// Both are answered by `Catalogue`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CatalogueCommand {
+    List,
+    /// Drops the table if it is empty. With `deletes_rows`, it first deletes a page of rows. It does nothing unless
+    /// the catalogue still has this `edition`, so a late copy cannot harm a new table of the same name.
+    Drop {
+        name: Name,
+        deletes_rows: bool,
+        edition: (u64, u64),
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Catalogue {
+    /// Each table's name, how many rows it has, and their size.
+    pub tables: Vec<(Name, u64, u64)>,
+    /// The leadership, and how many tables have been dropped in it.
+    pub edition: (u64, u64),
+}
+
+impl Catalogue {
+    pub fn rows_of(&self, table: &str) -> Option<u64> {
+        self.tables.iter().find(|(name, ..)| **name == *table).map(|(_, rows, _)| *rows)
+    }
+}

@@ -1,0 +1,115 @@
+//! Lists and drops tables, at every place.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::extract::{Path, Query};
+use futures_util::{StreamExt, stream};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use waypoint_api::{Code, Problem, Refusal, TableSize, Tables, check_name};
+use waypoint_node::Edit;
+use waypoint_place::{Catalogue, CatalogueCommand, Command, Name, PlaceId, Reply};
+
+use super::body::{Done, JSON_LINES, json, line, lines};
+use super::gateway::{Call, unexpected};
+use super::guard::Answered;
+
+const PLACES_AT_ONCE: usize = 32;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DropOptions {
+    /// Drop it even if it has rows.
+    #[serde(default)]
+    force: bool,
+}
+
+/// List the tables that the caller may use, with their sizes.
+#[utoipa::path(get, path = "/v1/tables", operation_id = "list_tables",
+    tag = "tables", responses((status = OK, body = Tables)))]
+pub async fn list(call: Call) -> Answered {
+    let sizes = sizes(&call).await?.into_values();
+    Ok(json(&Tables {
+        tables: sizes.filter(|it| call.caller.check_table(&it.name).is_ok()).collect(),
+    }))
+}
+
+/// Drop a table at every place, if it exists.
+///
+/// The answer is one line, which comes once the table is gone. If it has an `error`, repeat the request.
+#[utoipa::path(delete, path = "/v1/tables/{table}", operation_id = "drop_table", tag = "tables",
+    params(DropOptions), responses((status = OK, body = Done, content_type = JSON_LINES)))]
+pub async fn drop_table(
+    call: Call,
+    Path(table): Path<String>,
+    Query(DropOptions { force }): Query<DropOptions>,
+) -> Answered {
+    check_name("a table's name", &table)?;
+    let name = Name::from(table);
+    if let Some(size) = sizes(&call).await?.get(&name).filter(|size| size.rows > 0 && !force) {
+        return Err(has_rows(format!("the table `{name}` has {} rows", size.rows)).into());
+    }
+    Ok(lines(stream::once(async move {
+        let dropped = drop_everywhere(&call, &name, force).await;
+        dropped.map_or_else(|error| line(&Refusal { error }), |()| line(&Done {}))
+    })))
+}
+
+async fn sizes(call: &Call) -> Result<BTreeMap<Name, TableSize>, Problem> {
+    let mut sizes: BTreeMap<Name, TableSize> = BTreeMap::new();
+    for reply in call.ask_everywhere(Command::Catalogue(CatalogueCommand::List)).await? {
+        for (name, rows, bytes) in catalogue_in(reply)?.into_iter().flat_map(|it| it.tables) {
+            let empty = |name: &Name| TableSize { name: name.to_string(), ..TableSize::default() };
+            let size = sizes.entry(name).or_insert_with_key(empty);
+            (size.rows, size.bytes) = (size.rows + rows, size.bytes + bytes);
+        }
+    }
+    Ok(sizes)
+}
+
+async fn drop_everywhere(call: &Call, name: &Name, force: bool) -> Result<(), Problem> {
+    call.check_not_paused()?;
+    call.edit_map(Edit::DropTable(name.clone())).await?;
+    let mut asked = BTreeSet::new();
+    while let Some(places) = call.places_not_asked(&mut asked) {
+        let drops =
+            Vec::from_iter(places.into_iter().map(|place| drop_at(call, place, name, force)));
+        let mut drops = stream::iter(drops).buffer_unordered(PLACES_AT_ONCE);
+        while drops.next().await.transpose()?.is_some() {}
+    }
+    Ok(())
+}
+
+async fn drop_at(call: &Call, place: PlaceId, name: &Name, force: bool) -> Result<(), Problem> {
+    let mut command = CatalogueCommand::List;
+    while let Some(catalogue) = catalogue_in(call.ask(place, Command::Catalogue(command)).await)?
+        && let Some(rows) = catalogue.rows_of(name)
+    {
+        if rows > 0 && !force {
+            let place = call.directory().name(place).to_owned();
+            return Err(has_rows(format!(
+                "rows came to {place} while `{name}` was being dropped elsewhere"
+            )));
+        }
+        call.check_not_paused()?;
+        let (name, edition) = (name.clone(), catalogue.edition);
+        command = CatalogueCommand::Drop { name, deletes_rows: force, edition };
+    }
+    Ok(())
+}
+
+/// Returns `None` if the place has retired meanwhile.
+fn catalogue_in(reply: Result<Reply, Problem>) -> Result<Option<Catalogue>, Problem> {
+    match reply {
+        Ok(Reply::Catalogue(catalogue)) => Ok(Some(catalogue)),
+        Ok(_) => Err(unexpected()),
+        Err(problem) if problem.code == Code::PlaceRetired => Ok(None),
+        Err(problem) => Err(problem),
+    }
+}
+
+fn has_rows(message: String) -> Problem {
+    let remedy = "to delete them too, drop it with --force".to_owned();
+    Problem { remedy, ..Problem::new(Code::HoldsRows, message) }
+}

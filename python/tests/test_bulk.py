@@ -1,0 +1,40 @@
+"""Whole tables, named places, and programs that are built once."""
+
+from collections.abc import Iterator
+
+import pytest
+
+from waypoint.client import Invalid, Problem, Program, bulk
+from waypoint.testing import Cluster
+
+
+@pytest.mark.waypoint(places=["Leeds", "São Paulo, 2"])
+def test_rows_pass_in_rounds_and_through_files(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(bulk, "ROUND_BYTES", 10_000)
+    monkeypatch.setattr(bulk, "IN_MEMORY_BYTES_MAX", 1000)
+    client = cluster.client
+
+    def rows() -> Iterator[tuple[str, str, object]]:
+        value: dict[str, float] = {}
+        for number in range(3000):
+            value["n"] = number
+            yield cluster.places[number % 2], f"{number % 1000:03}", value
+        yield "Leeds", "bad", {"n": float("nan")}
+
+    with pytest.raises(Invalid, match="row 3001"):
+        client.load("inventory", rows())
+    assert sorted(row.value["n"] for row in client.dump("inventory")) == list(range(2000, 3000))
+    assert next(client.dump("inventory", "Leeds")) == ("Leeds", "000", {"n": 2000})
+    assert client.tables() == {"inventory": 1000, "manifests": 0}
+    with pytest.raises(Problem, match="has 1000 rows"):
+        client.drop_table("inventory")
+    client.drop_table("inventory", force=True)
+    assert client.tables() == {"manifests": 0}
+
+
+@pytest.mark.waypoint(places=["Leeds"])
+def test_a_changed_program_is_built_again(cluster: Cluster) -> None:
+    for number in [1, 2, 1]:
+        assert cluster.run(Program.from_source(f"def main(): return {number}")) == number

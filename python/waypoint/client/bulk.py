@@ -1,0 +1,198 @@
+"""Loading and dumping whole tables. The caller's thread encodes or decodes, and others carry the rows."""
+
+import json
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from itertools import islice, repeat
+from json.encoder import encode_basestring
+from operator import itemgetter
+from tempfile import SpooledTemporaryFile
+from typing import IO
+
+from .errors import PlaceRetired, Problem, Silent, parse_problem
+from .nodes import Nodes, Request, Response
+from .route import Route, check_place, refresh_map
+from .tables import Operation, Row, Sessions
+from .threads import Background, for_each
+from .values import check_name, is_flat, parse, path
+
+# Rows are written in rounds of this size, while the next round is read.
+ROUND_BYTES = 24 << 20
+LOAD_THREADS_MAX = 16
+# A write is full once it has reached either of these.
+WRITE_ROWS_MAX = 4096
+WRITE_BYTES_MAX = 1 << 20
+# No row of this length is near any limit.
+SMALL_ROW_LENGTH = 1 << 16
+DUMPS_AT_ONCE = 4
+IN_MEMORY_BYTES_MAX = 8 << 20
+
+
+def _flat_encoder() -> Callable[[object, int], Iterable[str]]:
+    """`json` makes a new encoder for each value, which takes longer than encoding a row."""
+    if make := getattr(json.encoder, "c_make_encoder", None):
+        encoder: Callable[[object, int], Iterable[str]]
+        encoder = make(None, None, encode_basestring, None, ":", ",", False, False, False)
+        return encoder
+    return lambda value, _: [json.dumps(value, ensure_ascii=False, allow_nan=False)]
+
+
+def load(sessions: Sessions, table: str, rows: Iterable[tuple[str, str, object]]) -> int:
+    encode_flat, abandoned = _flat_encoder(), threading.Event()
+    backlog: dict[str, list[bytes]] = {}
+    writing: Background[None] | None = None
+
+    def start_round() -> Background[None]:
+        if writing is not None:
+            writing.result()
+        return Background(partial(_write_round, sessions, table, backlog, abandoned))
+
+    count = size = 0
+    try:
+        for count, (place, key, value) in enumerate(rows, 1):
+            if (puts := backlog.get(place)) is None:
+                puts = backlog[_check_place(sessions.nodes, count, place)] = []
+            put = b""
+            try:
+                if is_flat(value):
+                    text = "".join(encode_flat(value, 0))
+                    put = f'{{"put":{{"key":{encode_basestring(key)},"value":{text}}}}}'.encode()
+            except (TypeError, ValueError):
+                pass
+            if not 0 < len(put) < SMALL_ROW_LENGTH:
+                put = _encode_with_checks(count, key, value)
+            puts.append(put)
+            size += len(put)
+            if size >= ROUND_BYTES:
+                writing, backlog, size = start_round(), {}, 0
+    except Exception:
+        # Those that came before a bad one stand.
+        start_round().result()
+        raise
+    else:
+        start_round().result()
+    finally:
+        abandoned.set()
+    return count
+
+
+def _check_place(nodes: Nodes, number: int, place: str) -> str:
+    if number == 1:
+        # An old map would show a retired place as open.
+        nodes.adopt(Route(nodes).call(Request("GET", "/v1/map")))
+    try:
+        if check_place(nodes, place) not in nodes.map_cache.living_places:
+            raise PlaceRetired(f"{place} has retired or is lost")
+    except Problem as problem:
+        raise _in_row(number, problem) from None
+    return place
+
+
+def _encode_with_checks(number: int, key: str, value: object) -> bytes:
+    try:
+        return Operation.put(key, value)._text
+    except Problem as problem:
+        raise _in_row(number, problem) from None
+
+
+def _in_row(number: int, problem: Problem) -> Problem:
+    return type(problem)(f"row {number}: {problem.message}", problem.remedy)
+
+
+def _write_round(
+    sessions: Sessions, table: str, backlog: dict[str, list[bytes]], abandoned: threading.Event
+) -> None:
+    """A place has one write at a time, which keeps its rows in order."""
+    retired: list[PlaceRetired] = []
+
+    def write(place: str) -> None:
+        try:
+            for puts in _writes(backlog[place]):
+                if not abandoned.is_set():
+                    sessions.transact(place, table, [Operation(puts, True)], abandoned)
+        except PlaceRetired as problem:
+            # It has retired meanwhile. The rows that were read for other places still stand.
+            retired.append(problem)
+
+    for_each(backlog, write, LOAD_THREADS_MAX, abandoned)
+    if retired:
+        raise retired[0]
+
+
+def _writes(puts: list[bytes]) -> Iterator[bytes]:
+    start = 0
+    while start < len(puts):
+        some = puts[start : start + WRITE_ROWS_MAX]
+        while len(some) > 1 and sum(map(len, some)) > WRITE_BYTES_MAX:
+            del some[len(some) // 2 :]
+        start += len(some)
+        yield b",".join(some)
+
+
+def dump(nodes: Nodes, table: str, place: str | None) -> Iterator[Row]:
+    check_name("a table's name", table)
+    if place is not None:
+        yield from _rows(place, _fetch(nodes, check_place(nodes, place), table, None))
+        return
+    refresh_map(nodes)
+    abandoned = threading.Event()
+    places = nodes.map_cache.living_places
+    fetches = ((it, Background(partial(_fetch, nodes, it, table, abandoned))) for it in places)
+    begun = deque(islice(fetches, DUMPS_AT_ONCE))
+    try:
+        while begun:
+            place, fetch = begun.popleft()
+            begun.extend(islice(fetches, 1))
+            try:
+                pages = fetch.result()
+            except PlaceRetired:
+                continue
+            yield from _rows(place, pages)
+    finally:
+        abandoned.set()
+
+
+def _fetch(
+    nodes: Nodes, place: str, table: str, abandoned: threading.Event | None
+) -> Iterator[bytes]:
+    request = Request("GET", path("places", place, "dumps", table))
+    return Route(nodes, place, abandoned=abandoned).call_somewhere(request, _set_aside)[1]
+
+
+def _set_aside(response: Response) -> Iterator[bytes]:
+    """No row is given until all have come, since a dump that breaks off begins with a new snapshot."""
+
+    def keep() -> Iterator[bytes]:
+        with SpooledTemporaryFile(IN_MEMORY_BYTES_MAX) as pages:
+            _copy_pages(response, pages)
+            yield b""
+            pages.seek(0)
+            yield from pages
+
+    # A generator that has begun closes its file even if it is never read.
+    kept = keep()
+    next(kept)
+    return kept
+
+
+def _copy_pages(response: Response, pages: IO[bytes]) -> None:
+    last = b""
+    for line in filter(None, response.raw_lines()):
+        pages.write(line + b"\n")
+        last = line
+    # Only the last page can be finished, and so end like this, or have an error.
+    if not last.endswith(b'"finished":true}'):
+        page = response.decode(last or b"{}")
+        if "error" in page:
+            raise parse_problem(page["error"])
+        if not page.get("finished"):
+            raise Silent("a node's response was cut short")
+
+
+def _rows(place: str, pages: Iterator[bytes]) -> Iterator[Row]:
+    for page in pages:
+        pairs = parse(page)["rows"]
+        columns = repeat(place), map(itemgetter(0), pairs), map(itemgetter(1), pairs)
+        yield from map(partial(tuple.__new__, Row), zip(*columns, strict=False))
