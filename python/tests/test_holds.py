@@ -70,3 +70,23 @@ def test_skipped_time_ends_only_the_waits_that_are_due(nodes: int | None) -> Non
         cluster.skip_time(3600)
         cluster.skip_time(3600)
         assert run.result() == 9
+
+
+def test_a_held_run_goes_on_with_corrected_code_and_its_childrens_results(cluster: Cluster) -> None:
+    source = """
+from waypoint import sleep, spawn
+
+class Count:
+    def __init__(self, n): self.n = n
+
+def main():
+    children = [spawn(Count, n) for n in (1, 2, 3)]
+    for child in children: child.join()
+    return [child.join().typo for child in children]
+"""
+    run = cluster.start(Program.from_source(source), on_failure="hold")
+    assert run.outcome().status == "held"
+    with pytest.raises(RetryRefused, match="in `main`"):
+        run.retry(Program.from_source("def main(): pass"))
+    run.retry(Program.from_source("import json" + source.replace("typo", "n")))
+    assert run.result() == [1, 2, 3]

@@ -12,6 +12,8 @@ pub struct Retry {
     pub id: Option<String>,
     /// Only the agents that are held for an error of this type.
     pub error: Option<String>,
+    /// A corrected program to go on with, as an upload has named it.
+    pub program: Option<String>,
     /// What is left out stays as each launch has it.
     pub limits: Limits,
     /// Change nothing, and say what would happen.

@@ -84,3 +84,20 @@ mod tests {
         assert_eq!(installed_in(environment.path()), [packages.clone(), packages.join("more")]);
     }
 }
+
+/// Builds a program that has a `main`, and gives it to the cluster. What its top level prints goes to standard error.
+pub async fn upload(
+    client: &waypoint_client::Client,
+    file: &Path,
+    imports: &ImportPaths,
+    budget: &crate::budget::BudgetOptions,
+) -> Result<waypoint_client::Program, Error> {
+    let built = build(&imports.sources(file)?, budget.top_level_budget(), |printed| {
+        printed.lines().for_each(crate::output::note);
+        Ok(())
+    })?;
+    if !built.has_main {
+        return Err(lacks_main(file));
+    }
+    Ok(client.put_program(&built.modules).await?)
+}

@@ -107,8 +107,8 @@ pub use agent::sent::OwnerMessage;
 pub use agent::trace::{Entry, Happening, Note, Trace, Tracing};
 pub use agent::trail::Trail;
 pub use command::hold::{
-    HeldAgent, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply, LaunchRetry,
-    Selection,
+    Detail, HeldAgent, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply,
+    LaunchRetry, Retries, Selection,
 };
 pub use command::view::{
     AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Resource, Seen, Shortfall, Tally,

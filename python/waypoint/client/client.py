@@ -169,17 +169,21 @@ class Client:
         id: str | None = None,
         *,
         error: str | None = None,
+        code: ProgramLike | None = None,
         limits: Limits = Limits(),
         dry_run: bool = False,
     ) -> Retried:
         """Resumes held agents from their last waits, and returns once that is durable.
 
         It takes the whole batch, one launch, or the agents that are held for one type of `error`.
+        With `code`, they go on in that corrected program.
+
         What `limits` leaves out stays as it is. If some launches cannot go on, it retries the others,
         and raises `RetryRefused`. A `dry_run` changes nothing, and returns those refusals instead.
         """
         fields = {"id": id, "error": error, "limits": asdict(limits), "dry_run": dry_run}
-        result = retries.retry(self._nodes, batch, fields)
+        upload = None if code is None else Upload(self._nodes, as_program(code), asdict(limits))
+        result = retries.retry(self._nodes, batch, fields, upload)
         if result.refused and not dry_run:
             raise RetryRefused(result)
         return result

@@ -3,8 +3,9 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from .errors import Error
-from .nodes import Nodes, Request, Response
+from .errors import Error, Problem
+from .nodes import Nodes, Request
+from .program import Upload
 from .route import Route, chance
 from .values import batch_path, dump
 
@@ -36,10 +37,20 @@ class RetryRefused(Error):
         return "\n  ".join([headline, *reasons[:REFUSALS_SHOWN_MAX]])
 
 
-def retry(nodes: Nodes, batch: str, fields: Mapping[str, object]) -> Retried:
+def retry(nodes: Nodes, batch: str, fields: Mapping[str, object], code: Upload | None) -> Retried:
     # With this number, a repeat of the request retries no launch again.
-    body = dump({**fields, "once": chance.getrandbits(53)})
-    request = Request("POST", batch_path(batch, "retry"), body)
-    _, answer = Route(nodes).call_somewhere(request, Response.last_word)
+    route, once = Route(nodes, first=code.first_node if code else None), chance.getrandbits(53)
+    while True:
+        node = route.pick()
+        try:
+            body = dump({**fields, "once": once, "program": code.name_at(node) if code else None})
+            request = Request("POST", batch_path(batch, "retry"), body)
+            with nodes.send(node, request, route.timeout(request)) as response:
+                answer = response.last_word()
+            break
+        except Problem as problem:
+            if code and problem.code == "unknown_program":
+                code.note_unknown_at(node)
+            route.suffer(problem)
     refusals = {each["id"]: each["reason"] for each in answer["refusals"]}
     return Retried(answer["retried"], answer["refused"], refusals)

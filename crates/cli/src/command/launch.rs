@@ -77,18 +77,7 @@ impl Launch {
         input: &Input,
         has_refusals: &mut bool,
     ) -> Result<(), Error> {
-        let built = program::build(
-            &self.imports.sources(&self.file)?,
-            self.budget.top_level_budget(),
-            |printed| {
-                printed.lines().for_each(output::note);
-                Ok(())
-            },
-        )?;
-        if !built.has_main {
-            return Err(program::lacks_main(&self.file));
-        }
-        let program = client.put_program(&built.modules).await?;
+        let program = program::upload(client, &self.file, &self.imports, &self.budget).await?;
         let lines = input.clone();
         let on_failure = match self.on_failure {
             OnFailure::Fail => api::OnFailure::Fail,

@@ -1,13 +1,14 @@
 //! `waypoint retry`: resumes held agents from their last waits.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
 use waypoint_client::api::{self, Retried};
 
 use crate::budget::BudgetOptions;
 use crate::connection::ClusterOption;
 use crate::error::Error;
-use crate::output;
+use crate::{output, program};
 
 #[derive(clap::Args)]
 #[command(after_help = "A part of the budget that is not given stays as each launch has it.")]
@@ -19,12 +20,17 @@ pub struct Retry {
     /// Retry only the agents that are held for this type of error, such as ValueError
     #[arg(long, value_name = "TYPE")]
     error: Option<String>,
+    /// Go on with this corrected program
+    #[arg(long, value_name = "FILE.py")]
+    code: Option<PathBuf>,
     /// Change nothing, and say how many launches could go on, and why the others could not
     #[arg(long)]
     dry_run: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    imports: program::ImportPaths,
     #[command(flatten)]
     budget: BudgetOptions,
 }
@@ -39,7 +45,13 @@ impl Retry {
             ..api::Retry::default()
         };
         named.with_client(async |client| {
-            let answer = client.retry(&self.batch, request).await?;
+            let code = match &self.code {
+                Some(file) => {
+                    Some(program::upload(&client, file, &self.imports, &self.budget).await?)
+                }
+                None => None,
+            };
+            let answer = client.retry(&self.batch, request, code.as_ref()).await?;
             let verb = if self.dry_run { "can be retried" } else { "retried" };
             output::write(&match self.json {
                 true => output::json_line(&answer)?,

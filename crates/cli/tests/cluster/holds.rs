@@ -64,3 +64,39 @@ fn held_launches_are_listed_grouped_and_retried_by_their_error() {
     assert_eq!([cluster.stock("depot-0", "left"), cluster.stock("depot-1", "booked")], [600, 600]);
     cluster.run(&["forget", "b"], "").succeeds();
 }
+
+const TOURER: &str = r#"from waypoint import randbytes, rebind, travel
+stock = rebind("inventory")
+def share(n, stop):
+    return 1 // (n % 20 != 1 or stop != 1)
+def main(n):
+    cargo, total = randbytes(700_000 if n < 3 else 100), 0
+    for stop in range(4):
+        travel(f"depot-{(n + stop) % 3}")
+        stock.add(f"{n} {stop}", 1)
+        total += share(n, stop)
+        total += 1 // (n % 20 != 2 or stop != 2)
+    return total + len(cargo) % 100
+"#;
+
+#[test]
+fn corrected_code_has_every_effect_once_while_a_node_is_killed() {
+    let mut cluster = Cluster::start(3, 3);
+    launch_and_hold(&cluster, TOURER, 1000);
+    assert_eq!(with_status(&cluster, "held").len(), 100);
+    cluster.write("unfit.py", &TOURER.replace("range(4)", "range(5)"));
+    let refusal = cluster
+        .run(&["retry", "b", "--code", "unfit.py"], "")
+        .fails(1, "in `main` (job.py, line 8)");
+    assert!(refusal.stderr.contains("a982") && with_status(&cluster, "held").len() == 100);
+    cluster.write("fixed.py", &TOURER.replace("1 // (", "1 or ("));
+    let retry =
+        crate::harness::Running::start(&mut cluster.command(&["retry", "b", "--code", "fixed.py"]));
+    cluster.kill_nodes([0]);
+    assert_eq!(retry.finish().succeeds().stdout, "100 launches retried\n");
+    cluster.cut_power();
+    cluster.start_nodes(0..3);
+    assert_eq!(cluster.results("b"), vec![json!(8); 1000]);
+    let rows = cluster.run(&["table", "dump", "inventory"], "").succeeds().lines();
+    assert!(rows.len() == 4000 && rows.iter().all(|row| row["value"] == 1));
+}

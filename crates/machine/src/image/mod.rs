@@ -10,12 +10,14 @@
 //! - `save` and `restore` handle whole machines, and `capture` parts of them.
 //! - `arrival` gives the receiver of a message its own classes and other named objects.
 //! - `frames` writes, reads and checks a continuation.
+//! - `migrate` translates an image for a corrected program.
 
 mod arrival;
 mod capture;
 mod codec;
 mod frames;
 mod header;
+mod migrate;
 mod restore;
 mod save;
 #[cfg(test)]
@@ -24,6 +26,7 @@ mod tests;
 pub use arrival::NATIVES;
 pub use codec::{Arena, Context, Decoder, Encoder, Externals, Leaf, Locals, Names};
 pub use header::program_named_in;
+pub use migrate::{Migration, Mismatch};
 pub(crate) use restore::read_identities;
 pub use save::History;
 

@@ -6,9 +6,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use waypoint_machine::Answer;
+use waypoint_machine::{Answer, ProgramHash, program_named_in};
 
 use super::cancellation::Cancellation;
 use super::launch::Limits;
@@ -38,6 +39,30 @@ pub struct Hold {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Release {
     pub limits: Limits,
+    pub code: Option<NewCode>,
+}
+
+/// All that a held machine has of its program, translated for another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewCode {
+    pub program: ProgramHash,
+    pub state: Bytes,
+    /// The messages and the answer that it has been given, and has yet to use.
+    pub parcels: Vec<Bytes>,
+}
+
+impl Release {
+    pub fn program(&self) -> Option<ProgramHash> {
+        self.code.as_ref().map(|code| code.program)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.code
+            .iter()
+            .flat_map(|code| code.parcels.iter().chain([&code.state]))
+            .map(Bytes::len)
+            .sum()
+    }
 }
 
 impl Resident {
@@ -46,10 +71,37 @@ impl Resident {
         let Wait::Over(answer) = &mut self.wait else { return };
         let Some(wakeup) = self.held.take() else { return };
         match std::mem::replace(answer, *wakeup) {
-            Wakeup::Retry(release) => Arc::make_mut(&mut self.terms).limits = release.limits,
+            Wakeup::Retry(release) => self.release(*release),
             Wakeup::Cancelled(cancellation) => self.cancel_hold(cancellation),
             _ => {}
         }
+    }
+
+    fn release(&mut self, Release { limits, code }: Release) {
+        let terms = Arc::make_mut(&mut self.terms);
+        terms.limits = limits;
+        if let Some(NewCode { program, state, parcels }) = code {
+            (terms.program, *self.form.bytes_mut()) = (program, state);
+            self.parcels_mut().zip(parcels).for_each(|(old, new)| *old = new);
+        }
+    }
+
+    /// See [`NewCode::parcels`]. A message from outside is JSON, which any program can read.
+    pub(crate) fn parcels_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        let wakeup = if let Wait::Over(wakeup) = &mut self.wait {
+            Some(wakeup)
+        } else {
+            self.held.as_deref_mut()
+        };
+        let answers = match wakeup {
+            Some(Wakeup::Messages(messages)) => &mut messages[..],
+            Some(Wakeup::Answer(Answer::Parcel(parcel) | Answer::Failed(_, parcel))) => {
+                std::slice::from_mut(parcel)
+            }
+            _ => &mut [],
+        };
+        let inboxes = self.boundaries.iter_mut().flat_map(|boundary| &mut boundary.inbox);
+        inboxes.chain(answers).filter(|parcel| program_named_in(parcel).is_some())
     }
 
     /// The step would only fail again, and never get to a wait at which `Cancelled` could be raised. So that is

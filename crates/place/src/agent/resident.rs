@@ -194,6 +194,7 @@ impl Wakeup {
         match self {
             Wakeup::Messages(all) => all.iter().map(Bytes::len).sum(),
             Wakeup::Answer(answer) => answer_bytes(answer),
+            Wakeup::Retry(release) => release.size_bytes(),
             _ => 0,
         }
     }

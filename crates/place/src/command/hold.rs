@@ -1,25 +1,27 @@
 //! The commands that list and retry held launches, and their replies.
 //!
-//! A retry takes two: the client lists a page of held launches, and then names those that are to go on.
+//! A retry takes two: the client lists a page of held launches, and then names those that are to go on. For new code, it
+//! reads their states in between, and translates them itself. So it knows which can go on before anything changes.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::SavedState;
+use waypoint_machine::{Encoding, Migration, Mismatch, ProgramHash, SavedState};
 
 use super::Command;
-use crate::agent::hold::{Hold, Release};
+use crate::agent::hold::{Hold, NewCode, Release};
 use crate::agent::launch::Limits;
 use crate::agent::post::Address;
 use crate::home::failure_groups::CauseId;
-use crate::ids::{LaunchKey, Name, PlaceId};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HoldCommand {
-    /// `Page`, from a home. Without `in_full`, each launch has no output, and only its first held agent.
-    List { selection: Selection, from: HeldCursor, in_full: bool },
+    /// `Page`, from a home.
+    List { selection: Selection, from: HeldCursor, detail: Detail },
     /// `Retried`, from a home. A launch whose holds have ended since it was listed is left out.
-    Retry { selection: Selection, launches: Vec<LaunchRetry> },
+    Retry(Retries),
     /// `State`, from the place of a held machine: its state at its last wait, from this byte on.
     State { launch: LaunchKey, address: Address, from: u64 },
 }
@@ -32,6 +34,19 @@ pub enum HoldReply {
     /// `None` if the machine is no longer held.
     State(Option<HeldState>),
 }
+
+/// What a list has of each launch, besides its first held agent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Detail {
+    None,
+    /// The other held agents, and the output.
+    Reports,
+    /// [`HeldLaunch::values`].
+    Values,
+}
+
+/// What a launch's ended children have returned. They can be joined at any time.
+pub type Values = Vec<(AgentId, Bytes)>;
 
 /// Some of a batch's holds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -68,6 +83,8 @@ pub struct HeldLaunch {
     /// `main` comes first, and the others in the order in which they were held.
     pub agents: Vec<HeldAgent>,
     pub output: String,
+    /// It is an error, which says why, if the launch cannot take new code.
+    pub values: Result<Values, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +98,8 @@ pub struct HeldState {
     pub saved: SavedState,
     /// How many of the state's bytes come after these.
     pub bytes_left: u64,
+    /// See [`NewCode::parcels`]. They come with the last part.
+    pub parcels: Vec<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -89,14 +108,44 @@ pub struct LaunchRetry {
     /// No later hold is ended.
     pub number: u64,
     pub release: Release,
+    /// Translated for the new code, if there is any.
+    pub values: Values,
 }
 
-/// At a home: ends the selected holds of these launches.
+/// Ends the selected holds of these launches. Any that get new code get the same.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Retries {
+    pub selection: Selection,
+    pub launches: Vec<LaunchRetry>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RetryChange {
     pub home: PlaceId,
-    pub selection: Selection,
-    pub launches: Vec<LaunchRetry>,
+    pub retries: Retries,
+}
+
+impl HoldCommand {
+    pub(crate) fn retries(&self) -> Option<&Retries> {
+        if let HoldCommand::Retry(retries) = self { Some(retries) } else { None }
+    }
+}
+
+impl Retries {
+    pub(crate) fn program(&self) -> Option<ProgramHash> {
+        self.launches.iter().find_map(|launch| launch.release.program())
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.launches
+            .iter()
+            .map(|it| it.id.len() + it.release.size_bytes() + values_bytes(&it.values))
+            .sum()
+    }
+}
+
+pub(crate) fn values_bytes(values: &Values) -> usize {
+    values.iter().map(|(_, value)| value.len()).sum()
 }
 
 impl From<HoldCommand> for Command {
@@ -124,6 +173,46 @@ impl From<LaunchKey> for Selection {
 impl HeldLaunch {
     pub fn size_bytes(&self) -> usize {
         let reports = self.agents.iter().map(|agent| agent.hold.report.size_bytes());
-        self.id.len() + self.output.len() + reports.sum::<usize>()
+        self.id.len()
+            + self.output.len()
+            + reports.sum::<usize>()
+            + self.values.as_ref().map_or(0, values_bytes)
+    }
+
+    pub fn retry(&self, limits: Limits) -> LaunchRetry {
+        let release = Release { limits, code: None };
+        LaunchRetry { id: self.id.clone(), number: self.number, release, values: Vec::new() }
+    }
+
+    /// A retry with the migration's new program. `state` is the whole state of the launch's one machine.
+    pub fn retry_with(
+        &self,
+        limits: Limits,
+        migration: &Migration,
+        state: &HeldState,
+    ) -> Result<LaunchRetry, Mismatch> {
+        let SavedState { encoding, bytes, .. } = &state.saved;
+        let code = NewCode {
+            program: migration.new_program(),
+            state: match encoding {
+                Encoding::Arguments => bytes.clone(),
+                Encoding::Task => migration.parcel(bytes)?,
+                _ => migration.image(bytes.clone())?,
+            },
+            parcels: state
+                .parcels
+                .iter()
+                .map(|it| migration.parcel(it))
+                .collect::<Result<_, _>>()?,
+        };
+        let mut values = self.values.clone().map_err(Mismatch)?;
+        for (_, value) in &mut values {
+            *value = migration.parcel(value)?;
+        }
+        Ok(LaunchRetry {
+            release: Release { limits, code: Some(code) },
+            values,
+            ..self.retry(limits)
+        })
     }
 }

@@ -240,6 +240,7 @@ impl Command {
     pub fn program(&self) -> Option<ProgramHash> {
         match self {
             Command::Launch(launch) => Some(launch.terms.program),
+            Command::Hold(command) => command.retries()?.program(),
             Command::SalvageOutcomes(salvaged) => salvaged.program,
             Command::Backup(BackupCommand::Load(load)) => load.program(),
             _ => None,
@@ -253,6 +254,7 @@ impl Command {
             Command::Outside(command) => command.size_bytes(),
             Command::Send(message) => message.json.len(),
             Command::Salvage(launches) => KnownLaunch::size_bytes(launches),
+            Command::Hold(command) => command.retries().map_or(0, hold::Retries::size_bytes),
             Command::SalvageOutcomes(salvaged) => salvaged.size_bytes(),
             Command::Read { read, .. } => match &**read {
                 Read::Table { operations, .. } => {

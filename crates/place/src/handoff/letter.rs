@@ -118,7 +118,11 @@ impl Letter {
         let of_handover_state =
             handover_state.into_iter().flat_map(|handover_state| handover_state.programs());
         let of_copies = if let Letter::Outcomes(it) = self { it.programs() } else { Vec::new() };
-        let of_ends = of_ends.chain(of_copies);
+        let of_retry = match self {
+            Letter::Wakeup { wakeup: Wakeup::Retry(release), .. } => release.program(),
+            _ => None,
+        };
+        let of_ends = of_ends.chain(of_retry).chain(of_copies);
         of_handover_state.chain(of_ends).chain(stranded.and_then(|report| report.program()))
     }
 

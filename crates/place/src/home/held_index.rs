@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::failure_groups::{CAUSES_MAX, CauseId, FailureGroups};
 use super::holds::HoldNews;
 use super::{Batch, Home};
-use crate::command::hold::{HeldCursor, HeldPage, Selection};
+use crate::command::hold::{Detail, HeldCursor, HeldPage, Selection};
 use crate::ids::{LaunchKey, Name};
 
 /// One page looks at no more launches than this, and ends once it has about this size.
@@ -65,7 +65,7 @@ impl Home {
         entries.into_iter().flatten().map(|((cause, id), _)| (CauseId(cause), id))
     }
 
-    pub fn held_page(&self, selection: &Selection, from: HeldCursor, in_full: bool) -> HeldPage {
+    pub fn held_page(&self, selection: &Selection, from: HeldCursor, detail: Detail) -> HeldPage {
         let Some(Batch { held, .. }) = self.batch(&selection.batch) else {
             return HeldPage::default();
         };
@@ -73,7 +73,7 @@ impl Home {
         let (mut page, mut bytes) = (HeldPage { released, retried, ..HeldPage::default() }, 0);
         if let Some(id) = &selection.id {
             let launch = self.launch(&selection.key(id));
-            page.launches.extend(launch.and_then(|it| it.describe_holds(id, selection, in_full)));
+            page.launches.extend(launch.and_then(|it| it.describe_holds(id, selection, detail)));
             return page;
         }
         for (count, (cause, id)) in self.held_from(&selection.batch, from).enumerate() {
@@ -83,7 +83,7 @@ impl Home {
             }
             if let Some(launch) = self.launch(&selection.key(&id))
                 && launch.selected_holds(selection).next().is_some_and(|first| first.0 == cause)
-                && let Some(described) = launch.describe_holds(&id, selection, in_full)
+                && let Some(described) = launch.describe_holds(&id, selection, detail)
             {
                 bytes += described.size_bytes();
                 page.launches.push(described);

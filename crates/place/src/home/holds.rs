@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use waypoint_machine::{Answer, ProgramHash, program_named_in};
 
 use super::failure_groups::CauseId;
 use super::launch::{Effects, Launch};
@@ -11,12 +12,15 @@ use super::mailbox::Wants;
 use crate::agent::hold::Hold;
 use crate::agent::post::Address;
 use crate::agent::resident::Wakeup;
-use crate::command::hold::{HeldAgent, HeldLaunch, LaunchRetry, Selection};
+use crate::command::hold::{
+    Detail, HeldAgent, HeldLaunch, LaunchRetry, Selection, Values, values_bytes,
+};
 use crate::command::view::Failed;
 use crate::ids::{AgentId, Name};
 
 /// A description of a held launch has the reports on at most this many agents.
 const REPORTS_MAX: usize = 64;
+const VALUES_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holds {
@@ -105,15 +109,16 @@ impl Launch {
         Some(self.members.get(&agent)?.waiter.as_ref()?.address)
     }
 
-    /// Returns `None` if no hold is selected. Without `in_full`, it has no output, and only the first agent.
+    /// Returns `None` if no hold is selected.
     pub(crate) fn describe_holds(
         &self,
         id: &Name,
         selection: &Selection,
-        in_full: bool,
+        detail: Detail,
     ) -> Option<HeldLaunch> {
         let mut holds = Vec::from_iter(self.selected_holds(selection).map(|it| (it.1, it.2)));
         holds.sort_unstable_by_key(|(number, it)| (it.report.agent != AgentId::FIRST, *number));
+        let in_full = detail == Detail::Reports;
         let shown = holds.iter().take(if in_full { REPORTS_MAX } else { 1 });
         let agents = shown.filter_map(|(_, hold)| {
             Some(HeldAgent { address: self.address_of(hold.report.agent)?, hold: Arc::clone(hold) })
@@ -124,8 +129,42 @@ impl Launch {
             limits: self.limits,
             has_crossed_a_wait: holds.iter().any(|(_, hold)| hold.has_crossed_a_wait),
             agents: agents.collect(),
+            values: if detail == Detail::Values {
+                self.values_to_translate()
+            } else {
+                Ok(Vec::new())
+            },
             output: if in_full { self.output().to_owned() } else { String::new() },
         })
+    }
+
+    /// Changing the code of several machines at once would need a commit across places. With only one, which is held,
+    /// nothing that names the old program can come until that hold has ended.
+    fn values_to_translate(&self) -> Result<Values, String> {
+        let values = self.values().collect();
+        let obstacle = if self.machines.len() > 1 {
+            "it has other living agents or servers"
+        } else if self.messages().any(|(_, message)| program_named_in(message).is_some()) {
+            "messages from its agents wait in a mailbox"
+        } else if !self.failures.is_empty() {
+            "one of its agents has failed for good"
+        } else if values_bytes(&values) > VALUES_BYTES_MAX {
+            "its children have returned over 16 MiB"
+        } else {
+            return Ok(values);
+        };
+        Err(format!("{obstacle}, so it cannot take new code"))
+    }
+
+    fn change_program(&mut self, program: ProgramHash, values: Values) {
+        self.program = program;
+        for (agent, value) in values {
+            self.members.entry(agent).and_modify(|member| member.end = Some(Answer::Parcel(value)));
+        }
+        // These are only messages to agents that had returned, and a report can show those of only one program.
+        if self.leftovers.take().is_some() {
+            self.leftovers().is_partial = true;
+        }
     }
 
     /// The agents that this retry would resume.
@@ -148,6 +187,9 @@ impl Launch {
             self.wake(agent, Wakeup::Retry(Box::new(retry.release.clone())), effects);
         }
         self.limits = retry.release.limits;
+        if let Some(program) = retry.release.program().filter(|_| !self.is_cancelled()) {
+            self.change_program(program, retry.values);
+        }
         self.holds.get_or_insert_default().last_request = selection.request;
     }
 }

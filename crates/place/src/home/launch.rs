@@ -284,7 +284,7 @@ impl Launch {
         self.values().map(move |(agent, value)| self.report_on_value(agent, value, home))
     }
 
-    fn values(&self) -> impl Iterator<Item = (AgentId, Bytes)> {
+    pub(super) fn values(&self) -> impl Iterator<Item = (AgentId, Bytes)> {
         self.members.iter().filter_map(|(agent, member)| Some((*agent, member.value()?.clone())))
     }
 

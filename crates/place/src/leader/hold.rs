@@ -5,7 +5,7 @@ use waypoint_machine::SavedState;
 use super::Leader;
 use super::command::{CommandResult, own};
 use crate::command::Reply;
-use crate::command::hold::{HeldState, HoldCommand, HoldReply, RetryChange};
+use crate::command::hold::{HeldState, HoldCommand, HoldReply, Retries, RetryChange};
 use crate::ids::PlaceId;
 use crate::record::Change;
 
@@ -15,11 +15,11 @@ impl Leader {
     pub(super) fn perform_hold(&mut self, at: PlaceId, command: HoldCommand) -> CommandResult {
         let state = self.draft.state();
         Ok(Reply::Hold(Box::new(match command {
-            HoldCommand::List { selection, from, in_full } => {
+            HoldCommand::List { selection, from, detail } => {
                 let home = state.home_for(at, &selection.batch)?;
-                HoldReply::Page(home.held_page(&selection, from, in_full))
+                HoldReply::Page(home.held_page(&selection, from, detail))
             }
-            HoldCommand::Retry { selection, mut launches } => {
+            HoldCommand::Retry(Retries { selection, mut launches }) => {
                 let home = state.home_for(at, &selection.batch)?;
                 launches.retain(|retry| {
                     let launch = home.launch(&selection.key(&retry.id));
@@ -29,7 +29,7 @@ impl Leader {
                 let earlier = batch.map_or(0, |it| it.held.retried_by(selection.request));
                 let count = earlier + launches.len() as u64;
                 if !launches.is_empty() {
-                    let change = RetryChange { home: at, selection, launches };
+                    let change = RetryChange { home: at, retries: Retries { selection, launches } };
                     self.draft.change(Change::Retry(Box::new(change)));
                 }
                 HoldReply::Retried(count)
@@ -41,7 +41,13 @@ impl Leader {
                     let whole = resident.stored_state()?;
                     let start = whole.bytes.len().min(from as usize);
                     let end = whole.bytes.len().min(start + STATE_PART_BYTES_MAX);
+                    let mut last = (end == whole.bytes.len()).then(|| resident.clone());
                     Some(HeldState {
+                        parcels: last
+                            .iter_mut()
+                            .flat_map(|it| it.parcels_mut())
+                            .map(std::mem::take)
+                            .collect(),
                         bytes_left: (whole.bytes.len() - end) as u64,
                         saved: SavedState { bytes: whole.bytes.slice(start..end), ..whole },
                     })

@@ -1,13 +1,15 @@
 //! How a retry applies at a home. See `agent/hold.rs`.
 
 use super::{Event, State};
-use crate::command::hold::RetryChange;
+use crate::command::hold::{Retries, RetryChange};
 
 impl State {
     pub(super) fn retry(&mut self, change: RetryChange, events: &mut Vec<Event>) {
-        let RetryChange { home, selection, launches } = change;
+        let (home, program) = (change.home, change.retries.program());
+        let Retries { selection, launches } = change.retries;
         let batch = self.homes.get_mut(&home).and_then(|it| it.batches.get_mut(&selection.batch));
         let Some(batch) = batch else { return };
+        batch.programs.extend(program);
         if let Some(request) = selection.request {
             batch.held.count_retried(request, launches.len() as u64);
         }

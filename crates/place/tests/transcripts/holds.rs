@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde_json::json;
 use waypoint_machine::TableOperation;
 use waypoint_place::{
-    Command, HeldLaunch, HoldCommand, HoldReply, Kill, LaunchRetry, Limits, OnFailure, Once,
-    PlaceId, Rejection, Release, Reply, Selection,
+    Command, Detail, HeldLaunch, HoldCommand, HoldReply, Kill, Limits, OnFailure, Once, PlaceId,
+    Rejection, Reply, Retries, Selection,
 };
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
@@ -41,7 +41,7 @@ fn ask(world: &mut World, command: HoldCommand) -> HoldReply {
 fn listed(world: &mut World, request: Option<u64>) -> Option<HeldLaunch> {
     let (selection, from) = (selection(request), Default::default());
     let HoldReply::Page(mut page) =
-        ask(world, HoldCommand::List { selection, from, in_full: true })
+        ask(world, HoldCommand::List { selection, from, detail: Detail::Reports })
     else {
         panic!()
     };
@@ -50,9 +50,8 @@ fn listed(world: &mut World, request: Option<u64>) -> Option<HeldLaunch> {
 }
 
 fn retry_command(world: &mut World, request: u64) -> HoldCommand {
-    let HeldLaunch { id, number, .. } = listed(world, Some(request)).unwrap();
-    let retry = LaunchRetry { id, number, release: Release { limits: Limits::default() } };
-    HoldCommand::Retry { selection: selection(Some(request)), launches: vec![retry] }
+    let launches = vec![listed(world, Some(request)).unwrap().retry(Limits::default())];
+    HoldCommand::Retry(Retries { selection: selection(Some(request)), launches })
 }
 
 fn retry(world: &mut World, request: u64) {

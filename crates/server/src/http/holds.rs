@@ -2,8 +2,8 @@
 
 use waypoint_api::{self as api, Problem};
 use waypoint_place::{
-    Address, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply, LaunchKey,
-    PlaceId, Reply, Selection,
+    Address, Detail, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply,
+    LaunchKey, PlaceId, Reply, Selection,
 };
 
 use super::gateway::{Call, unexpected};
@@ -26,9 +26,9 @@ impl Call {
         home: PlaceId,
         selection: Selection,
         from: HeldCursor,
-        in_full: bool,
+        detail: Detail,
     ) -> Result<HeldPage, Problem> {
-        match self.ask_about_holds(home, HoldCommand::List { selection, from, in_full }).await? {
+        match self.ask_about_holds(home, HoldCommand::List { selection, from, detail }).await? {
             HoldReply::Page(page) => Ok(page),
             _ => Err(unexpected()),
         }
@@ -39,7 +39,8 @@ impl Call {
         home: PlaceId,
         launch: &LaunchKey,
     ) -> Result<Option<HeldLaunch>, Problem> {
-        let page = self.held_page(home, launch.clone().into(), HeldCursor::default(), true);
+        let page =
+            self.held_page(home, launch.clone().into(), HeldCursor::default(), Detail::Reports);
         Ok(page.await?.launches.pop())
     }
 
@@ -50,6 +51,19 @@ impl Call {
         api::Outcome::held(launch.id.to_string(), reports, api::Lines::of(&launch.output))
     }
 
+    pub async fn part_of_held_state(
+        &self,
+        launch: &LaunchKey,
+        address: Address,
+        from: u64,
+    ) -> Result<Option<HeldState>, Problem> {
+        let command = HoldCommand::State { launch: launch.clone(), address, from };
+        match self.ask_about_holds(address.place, command).await? {
+            HoldReply::State(part) => Ok(part),
+            _ => Err(unexpected()),
+        }
+    }
+
     /// The whole state of a held machine at its last wait, unless it is no longer held.
     pub async fn held_state(
         &self,
@@ -58,11 +72,7 @@ impl Call {
     ) -> Result<Option<HeldState>, Problem> {
         let mut bytes = Vec::new();
         loop {
-            let (launch, from) = (launch.clone(), bytes.len() as u64);
-            let command = HoldCommand::State { launch, address, from };
-            let HoldReply::State(part) = self.ask_about_holds(address.place, command).await? else {
-                return Err(unexpected());
-            };
+            let part = self.part_of_held_state(launch, address, bytes.len() as u64).await?;
             let Some(mut part) = part else { return Ok(None) };
             bytes.extend_from_slice(&part.saved.bytes);
             if part.bytes_left == 0 {

@@ -205,6 +205,20 @@ fn name(call: &Call, program: ProgramHash) -> String {
 }
 
 impl Call {
+    pub async fn linked_program(
+        &self,
+        hash: ProgramHash,
+        from: PlaceId,
+    ) -> Result<Arc<Program>, Problem> {
+        let modules = self.fetch_program(hash, from).await?;
+        let linking = on_a_thread(move || {
+            let modules: Result<Vec<_>, _> = modules.into_iter().map(Module::from_bytes).collect();
+            let linked = modules.ok().and_then(|modules| Program::link(&modules).ok());
+            linked.ok_or_else(|| Problem::new(Code::Internal, "the launch's code does not link"))
+        });
+        linking.await.map(Arc::new)
+    }
+
     /// Makes sure that this node has a program. Behind a load balancer, another may have got the upload.
     pub async fn find_program(&self, program: ProgramHash) -> Result<(), Problem> {
         let deadline = Instant::now() + SEARCH_TIME.min(self.timeout / 4);

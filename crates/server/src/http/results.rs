@@ -367,7 +367,7 @@ impl Reader {
         let mut room = self.call.reserve(2 * PAGE_BYTES).await;
         let selection = Selection { batch: self.batch.clone(), ..Selection::default() };
         let from = self.held_from.take().unwrap_or_default();
-        let page = self.call.held_page(self.home, selection, from, true).await?;
+        let page = self.call.held_page(self.home, selection, from, place::Detail::Reports).await?;
         if page.released != self.released && self.until == Until::Ended {
             self.next = Next::Count;
             return Ok(Default::default());

@@ -2,24 +2,40 @@
 
 use std::collections::BTreeSet;
 
-use waypoint_machine::{BUDGET_EXCEEDED, TableOperation};
+use waypoint_machine::{BUDGET_EXCEEDED, Migration, Program, TableOperation};
 use waypoint_place::{
-    Command, HeldLaunch, HoldCommand, HoldReply, LaunchKey, LaunchRetry, Limits, Once, PlaceId,
-    Release, Reply, Selection,
+    Command, Detail, HeldLaunch, HoldCommand, HoldReply, LaunchKey, LaunchRetry, Limits, Once,
+    PlaceId, Reply, Retries, Selection,
 };
 
 use super::Client;
 use crate::check::{Checked, require};
+use crate::programs::{self, Release, Source};
 use crate::sim::Sim;
 
+/// It does the same as the original, but everything in it has another number.
+const CORRECTED: Source = Source {
+    name: "corrected",
+    text: concat!("UNUSED = [lambda: 0]\n", include_str!("../../agents/stumblers.py")),
+};
+
 /// It ends only with a violation, so race it against the launch.
-pub async fn mend(sim: &Sim, home: PlaceId, key: &LaunchKey) -> Checked {
+pub async fn mend(
+    sim: &Sim,
+    home: PlaceId,
+    key: &LaunchKey,
+    source: Source,
+    version: u64,
+) -> Checked {
+    let [original, corrected] = [source, CORRECTED].map(|it| programs::release(it, version));
     let mut client = Client::new(sim);
     let mut mended = BTreeSet::new();
     for request in 1.. {
         sim.sleep(client.random.millis(20..=1000)).await;
         let selection = Selection { request: Some(request), ..key.clone().into() };
-        let Some(launch) = held_launch(&mut client, home, &selection).await else { continue };
+        let Some(launch) = held_launch(&mut client, home, &selection, Detail::Reports).await else {
+            continue;
+        };
         let mut limits = launch.limits;
         for agent in &launch.agents {
             let failure = &agent.hold.report.failure;
@@ -34,20 +50,52 @@ pub async fn mend(sim: &Sim, home: PlaceId, key: &LaunchKey) -> Checked {
             require!(is_new, "it is still held for `{}`", failure.message);
             put_row(&mut client, agent.address.place, &failure.message).await;
         }
-        let retry =
-            LaunchRetry { id: launch.id, number: launch.number, release: Release { limits } };
-        client.command(home, HoldCommand::Retry { selection, launches: vec![retry] }.into()).await;
+        let mut retry = launch.retry(limits);
+        let alone = held_launch(&mut client, home, &selection, Detail::Values).await;
+        if let Some(alone) = alone.filter(|it| it.values.is_ok() && it.number == launch.number) {
+            sim.reach("hold: an agent was retried with new code");
+            let translated = translate(&mut client, key, &alone, limits, [&original, &corrected]);
+            retry = translated.await?.unwrap_or(retry);
+        }
+        let command = HoldCommand::Retry(Retries { selection, launches: vec![retry] });
+        client.command_with_code(home, command.into(), Some(&corrected)).await;
     }
     Ok(())
+}
+
+/// Returns `None` if the launch is no longer held, or has the new code already.
+async fn translate(
+    client: &mut Client<'_>,
+    key: &LaunchKey,
+    launch: &HeldLaunch,
+    limits: Limits,
+    releases: [&Release; 2],
+) -> Result<Option<LaunchRetry>, String> {
+    let address = launch.agents[0].address;
+    let read = HoldCommand::State { launch: key.clone(), address, from: 0 };
+    let Reply::Hold(reply) = client.command(address.place, read.into()).await else {
+        return Ok(None);
+    };
+    let HoldReply::State(state) = *reply else { return Ok(None) };
+    let Some(state) = state.filter(|it| it.saved.program == releases[0].manifest.hash()) else {
+        return Ok(None);
+    };
+    let [old, new] =
+        releases.map(|it| Program::link(&it.modules).expect("what was built links").into());
+    launch
+        .retry_with(limits, &Migration::new(old, new), &state)
+        .map(Some)
+        .map_err(|mismatch| mismatch.0)
 }
 
 async fn held_launch(
     client: &mut Client<'_>,
     home: PlaceId,
     selection: &Selection,
+    detail: Detail,
 ) -> Option<HeldLaunch> {
     let (selection, from) = (selection.clone(), Default::default());
-    let list = HoldCommand::List { selection, from, in_full: true };
+    let list = HoldCommand::List { selection, from, detail };
     let Reply::Hold(reply) = client.command(home, list.into()).await else { return None };
     let HoldReply::Page(mut page) = *reply else { return None };
     page.launches.pop()

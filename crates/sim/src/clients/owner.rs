@@ -307,7 +307,12 @@ async fn follow_and_mend(
     if order.plan.on_failure == OnFailure::Fail {
         return following.await;
     }
-    match select(following, pin!(super::mender::mend(sim, order.home, &order.key))).await {
+    match select(
+        following,
+        pin!(super::mender::mend(sim, order.home, &order.key, order.plan.source, order.version)),
+    )
+    .await
+    {
         Either::Left((outcome, _)) => outcome,
         Either::Right((mended, following)) => {
             mended?;

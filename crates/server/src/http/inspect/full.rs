@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use waypoint_api::{self as api, Code, Problem, State, owner_of_batch};
-use waypoint_machine::{Encoding, FrameReport, Module, Program, ProgramHash, SavedState};
+use waypoint_machine::{Encoding, FrameReport, Program, ProgramHash, SavedState};
 use waypoint_place::{
     Address, Command, InspectQuery, LaunchKey, LeftoverKind, Leftovers, PlaceId, Reply, View,
     unmetered_time,
@@ -219,13 +219,7 @@ impl<'a> Reader<'a> {
         if let Some(program) = self.program.as_ref().filter(|program| program.hash() == hash) {
             return Ok(program.clone());
         }
-        let modules = self.call.fetch_program(hash, from).await?;
-        let program = on_a_thread(move || {
-            let modules: Result<Vec<_>, _> = modules.into_iter().map(Module::from_bytes).collect();
-            let linked = modules.ok().and_then(|modules| Program::link(&modules).ok());
-            linked.ok_or_else(|| Problem::new(Code::Internal, "the launch's code does not link"))
-        });
-        Ok(self.program.insert(Arc::new(program.await?)).clone())
+        Ok(self.program.insert(self.call.linked_program(hash, from).await?).clone())
     }
 }
 

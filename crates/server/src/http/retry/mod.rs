@@ -1,17 +1,21 @@
 //! Retries a batch's held launches, a page of each home at a time.
 
+mod code;
+
 use axum::extract::Path;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use waypoint_api::{self as api, Code, Problem, Retried, Retry, RetryRefusal};
 use waypoint_place::{
-    HeldCursor, HeldLaunch, HoldCommand, HoldReply, LaunchRetry, PlaceId, Release, Selection,
+    Detail, HeldCursor, HeldLaunch, HoldCommand, HoldReply, LaunchRetry, PlaceId, Retries,
+    Selection,
 };
 
+use self::code::Translator;
 use super::body::{JSON_LINES, Payload, line, lines};
-use super::budgets;
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
+use super::{budgets, programs};
 
 const HOMES_AT_ONCE: usize = 32;
 const REFUSALS_LISTED_MAX: usize = 10_000;
@@ -23,7 +27,14 @@ struct Retrier {
     selection: Selection,
     limits: api::Limits,
     is_dry_run: bool,
+    translator: Option<Translator>,
     answer: Mutex<Retried>,
+}
+
+struct Home {
+    place: PlaceId,
+    /// How many of its launches the answer counts as retried.
+    counted: u64,
 }
 
 /// Resume held agents from their last waits.
@@ -48,7 +59,12 @@ pub async fn retry(call: Call, Path(batch): Path<String>, mut payload: Payload) 
         None => call.check_batch_exists(&selection.batch).await.map(|()| None)?,
     };
     let (limits, is_dry_run) = (request.limits, request.dry_run);
-    let retrier = Retrier { call, selection, limits, is_dry_run, answer: Mutex::default() };
+    let translator = match &request.program {
+        Some(name) => Some(Translator::new(&call, programs::parse_name(&call, name)?).await?),
+        None => None,
+    };
+    let retrier =
+        Retrier { call, selection, limits, is_dry_run, translator, answer: Mutex::default() };
     Ok(lines(stream::once(async move { line(&retrier.run(home).await) })))
 }
 
@@ -80,31 +96,38 @@ impl Retrier {
         ends.into_iter().collect()
     }
 
-    async fn retry_at(&self, home: PlaceId) -> Result<(), Problem> {
-        let (mut next, mut counted) = (Some(HeldCursor::default()), 0);
+    async fn retry_at(&self, place: PlaceId) -> Result<(), Problem> {
+        let detail = if self.translator.is_some() { Detail::Values } else { Detail::None };
+        let (mut next, mut home) = (Some(HeldCursor::default()), Home { place, counted: 0 });
         while let Some(from) = next {
-            let page = self.call.held_page(home, self.selection.clone(), from, false).await?;
-            let launches = Vec::from_iter(page.launches.iter().filter_map(|it| self.prepare(it)));
-            let total = if self.is_dry_run {
-                counted + launches.len() as u64
-            } else if launches.is_empty() {
-                page.retried
-            } else {
-                self.commit(home, launches).await?
-            };
-            self.answer.lock().retried += total.saturating_sub(counted);
-            (next, counted) = (page.next, total);
+            let mut page = self.call.held_page(place, self.selection.clone(), from, detail).await?;
+            self.count(&mut home, page.retried);
+            page.launches.retain(|launch| {
+                let crossed = launch.has_crossed_a_wait.then(|| HAS_CROSSED_A_WAIT.to_owned());
+                let obstacle = crossed.or_else(|| launch.values.as_ref().err().cloned());
+                obstacle.map(|reason| self.refuse(launch, reason)).is_none()
+            });
+            match &self.translator {
+                Some(translator) => {
+                    self.retry_with_code(translator, &mut home, page.launches).await?
+                }
+                None => {
+                    let retries = page.launches.iter().map(|it| it.retry(self.limits_for(it)));
+                    self.commit(&mut home, retries.collect()).await?;
+                }
+            }
+            next = page.next;
         }
         Ok(())
     }
 
-    fn prepare(&self, launch: &HeldLaunch) -> Option<LaunchRetry> {
-        if launch.has_crossed_a_wait {
-            self.refuse(launch, HAS_CROSSED_A_WAIT.to_owned());
-            return None;
-        }
-        let release = Release { limits: budgets::with_defaults(self.limits, launch.limits) };
-        Some(LaunchRetry { id: launch.id.clone(), number: launch.number, release })
+    fn limits_for(&self, launch: &HeldLaunch) -> waypoint_place::Limits {
+        budgets::with_defaults(self.limits, launch.limits)
+    }
+
+    fn count(&self, home: &mut Home, total: u64) {
+        self.answer.lock().retried += total.saturating_sub(home.counted);
+        home.counted = home.counted.max(total);
     }
 
     fn refuse(&self, launch: &HeldLaunch, reason: String) {
@@ -115,11 +138,17 @@ impl Retrier {
         }
     }
 
-    async fn commit(&self, home: PlaceId, launches: Vec<LaunchRetry>) -> Result<u64, Problem> {
-        let command = HoldCommand::Retry { selection: self.selection.clone(), launches };
-        match self.call.ask_about_holds(home, command).await? {
-            HoldReply::Retried(total) => Ok(total),
-            _ => Err(unexpected()),
-        }
+    async fn commit(&self, home: &mut Home, launches: Vec<LaunchRetry>) -> Result<(), Problem> {
+        let total = if self.is_dry_run || launches.is_empty() {
+            home.counted + launches.len() as u64
+        } else {
+            let retries = Retries { selection: self.selection.clone(), launches };
+            match self.call.ask_about_holds(home.place, HoldCommand::Retry(retries)).await? {
+                HoldReply::Retried(total) => total,
+                _ => return Err(unexpected()),
+            }
+        };
+        self.count(home, total);
+        Ok(())
     }
 }

@@ -1,0 +1,57 @@
+//! An agent that is given corrected code goes on as that code says, or is refused.
+
+mod examples;
+mod random;
+
+use std::sync::Arc;
+
+use waypoint_compiler::Sources;
+use waypoint_machine::{Answer, Budget, Ending, Machine, Migration, Program, Request, Stop};
+
+fn build(file: &str, source: &str) -> Arc<Program> {
+    let sources = Sources::single(file, &format!("from waypoint import sleep\n{source}"));
+    let built = waypoint_compiler::build(&sources, Budget::default());
+    Arc::new(
+        Program::link(&built.unwrap_or_else(|error| panic!("{error}\n{source}")).modules).unwrap(),
+    )
+}
+
+fn launch(program: &Arc<Program>, arguments: &str) -> Machine {
+    Machine::launch(program.clone(), arguments, b"main", Budget::default()).unwrap()
+}
+
+/// Runs to the next sleep, or else returns the result, or the type of the failure.
+fn step(machine: &mut Machine) -> Option<String> {
+    loop {
+        match machine.run() {
+            Stop::Request(Request::Sleep { .. }) => return None,
+            Stop::Request(Request::Random { bytes }) => {
+                machine.resume(Answer::Bytes(vec![7; bytes].into()))
+            }
+            Stop::Ended(Ending::Json(result)) => return Some(result),
+            Stop::Failed(failure) => return Some(format!("{}: {}", failure.kind, failure.message)),
+            stop => panic!("{stop:?}"),
+        }
+    }
+}
+
+fn finish(mut machine: Machine) -> String {
+    loop {
+        match step(&mut machine) {
+            Some(result) => return result,
+            None => machine.resume(Answer::Done),
+        }
+    }
+}
+
+/// Gives a sleeping machine the new code, and returns its result, or why it was refused.
+fn finish_with(
+    sleeper: &Machine,
+    migration: &Migration,
+    new: &Arc<Program>,
+) -> Result<String, String> {
+    let image = migration.image(sleeper.save().unwrap()).map_err(|mismatch| mismatch.0)?;
+    let mut machine = Machine::restore(new.clone(), image, Budget::default()).unwrap();
+    machine.resume(Answer::Done);
+    Ok(finish(machine))
+}
