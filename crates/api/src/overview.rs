@@ -45,6 +45,8 @@ pub struct PlaceOverview {
     pub name: String,
     pub health: PlaceHealth,
     pub leader: Option<String>,
+    /// The nodes that have its replicas.
+    pub nodes: Vec<String>,
     /// Those in doubt included.
     pub agents: Option<u64>,
     pub capacity: Option<u64>,

@@ -136,3 +136,12 @@ pub fn full_batch_name(owner: Option<&str>, batch: &str) -> String {
 pub fn owner_of_batch(full_name: &str) -> Option<&str> {
     Some(full_name.strip_prefix('@')?.split_once('/')?.0)
 }
+
+/// Whose token a request has.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Identity {
+    /// It is null for an operator.
+    pub owner: Option<String>,
+    /// It is false for a reader.
+    pub may_change: bool,
+}

@@ -1,8 +1,10 @@
 // One launch: its agents, and for one of them what it waits for, its path, its source and its stack.
 // A launch that has ended shows its outcome, and a failed one the stack that it failed with.
 
+import { Actions } from "./actions.js";
 import { badge, card, empty, facts, fill, h, table } from "./dom.js";
 import { UNKNOWN, bytes, count, jsonAt, plural } from "./format.js";
+import { STATUS_TONES } from "./launches.js";
 import { address, batchLink } from "./links.js";
 import { silentPlaces } from "./notices.js";
 import { get } from "./session.js";
@@ -11,7 +13,6 @@ import { listing } from "./source.js";
 /** Finding an agent asks every place. */
 const EVERY_MS = 3000;
 const TEXT_CHARACTERS_MAX = 50_000;
-const STATUS_TONES = { running: "plain", done: "good", failed: "bad" };
 /** The waits that are the cluster's doing, and not the program's. */
 const HELD_UP = ["in_doubt", "home", "reporting", "table", "refused"];
 const GONE_CODES = ["forgotten", "no_such_launch"];
@@ -26,6 +27,7 @@ export function exists(launch) {
 export function agentPage({ batch, id, agent }, watch) {
   const status = h("span.heading");
   const body = h("div.stack", h("section.card", empty("Loading…")));
+  const actions = new Actions(batch, id);
   let launch = null;
   /** Counted from the outermost. Until one is chosen, the innermost that has source is shown. */
   let frameIndex = null;
@@ -33,6 +35,7 @@ export function agentPage({ batch, id, agent }, watch) {
   const draw = () => {
     const before = body.querySelector(".current")?.dataset.line;
     fill(status, statusBadges(launch));
+    actions.show({ isHeld: launch.status === "held", isRunning: launch.status === "running" });
     fill(body, launchPanels(launch, agent, frameIndex));
     const current = body.querySelector(".current");
     if (current && current.dataset.line !== before) centre(current);
@@ -52,11 +55,11 @@ export function agentPage({ batch, id, agent }, watch) {
       return fill(body, h("section.card", empty(feed.error.message)));
     }
     launch = feed.data;
-    if (launch.outcome && launch.unreachable.length === 0) feed.stop();
+    if (launch.outcome && launch.status !== "held" && launch.unreachable.length === 0) feed.stop();
     draw();
   });
   const breadcrumbs = h("nav", h("a", { href: "#" }, "Overview"), " / ", batchLink(batch), " / launch");
-  return [h("div.heading", breadcrumbs, h("h1", id), status), body];
+  return [h("div.heading", breadcrumbs, h("h1", id), status), actions.element, body];
 }
 
 /** Only the first few agents come with their frames, so a later one must be asked for by name. */
@@ -207,9 +210,13 @@ function failedAgents(failures, unlisted) {
   return failures.length > 0 && [h("h2", "Other agents that failed"), failures.map(report), more];
 }
 
-function report({ agent, error, place }) {
+function report({ agent, error, place, state }) {
   const aside = agent && h("span.soft", `agent ${agent}`);
-  return card(".failure", `${error.type} at ${place}`, aside, block(error.traceback || error.message));
+  const help = error.help && h("p.help", h("b", "Help: "), error.help);
+  // Those of `main` are shown with its stack.
+  const frames = agent ? (state?.frames ?? []) : [];
+  const unfolding = (frame) => h("details.variables", h("summary", `Variables of ${frame.function}`), variables(frame));
+  return card(".failure", `${error.type} at ${place}`, aside, block(error.traceback || error.message), help, frames.map(unfolding));
 }
 
 function block(text) {

@@ -10,7 +10,7 @@ import { address, amend, here } from "./links.js";
 import { learnNodes, showNotices } from "./notices.js";
 import { batchPage, overviewPage } from "./pages.js";
 import { searchPage } from "./search.js";
-import { setToken, shareWithTabs, signOutEverywhere, token } from "./session.js";
+import { get, me, setToken, shareWithTabs, signOutEverywhere, token } from "./session.js";
 
 const NOTICES_EVERY_MS = 1000;
 
@@ -20,6 +20,8 @@ const signOut = document.querySelector("#sign-out");
 const theme = document.querySelector("#theme");
 
 let feeds = [];
+/** The token that `me` describes. */
+let identified = null;
 
 function showPage(complaint) {
   if (here().token) {
@@ -34,9 +36,20 @@ function showPage(complaint) {
   const subject = fields.find ?? fields.id ?? fields.batch;
   document.title = subject ? `${subject} · Waypoint` : "Waypoint";
   if (!token()) return showSignIn(complaint);
+  if (identified !== token()) return identify();
   main.replaceChildren(...choosePage(fields)(fields, watch));
   main.focus({ preventScroll: true });
   learnNodes();
+}
+
+function identify() {
+  main.replaceChildren();
+  watch({ ask: () => get(["me"]), everyMs: NOTICES_EVERY_MS, gaps: () => null }, ({ data }) => {
+    if (!data) return;
+    Object.assign(me, data);
+    identified = token();
+    showPage();
+  });
 }
 
 function choosePage({ find, batch, id }) {

@@ -2,6 +2,7 @@
 
 import { badge, fill, h } from "./dom.js";
 import { clock, duration, names } from "./format.js";
+import { headline } from "./headline.js";
 import { Silence, get, token } from "./session.js";
 import { address, here } from "./links.js";
 
@@ -12,9 +13,16 @@ const EXPECTED_CODES = ["forbidden", "forgotten", "no_such_launch"];
 /** Learned while this node answers, for when it does not. */
 let nodes = [];
 
+/** The names of those that were down when this node last said. */
+let down = [];
+
 export async function learnNodes() {
   const map = await get(["map"]).catch(() => null);
   nodes = map?.nodes.filter((node) => node.membership.toLowerCase() !== "removed") ?? nodes;
+}
+
+export function noteDown(names) {
+  down = names;
 }
 
 /** For an answer that was gathered from the places. */
@@ -33,12 +41,15 @@ export function showNotices(feeds) {
   const since = Math.min(...stale.map((feed) => feed.answeredAt));
   const age = stale.length > 0 ? ` What you see is from ${clock(since)}.` : "";
 
+  const trouble = answered.map(({ data }) => data.step_seconds && headline(data)).find(Boolean);
+
   let notice = null;
   if (isSilent) notice = ["bad", `${thisNode()} does not answer.`, age, otherNodes()];
   else if (refusals.length > 0) notice = ["bad", "Cannot refresh:", `${refusals[0].message}.`, age];
+  else if (trouble) notice = [...trouble, gaps.join(" ")];
   else if (gaps.length > 0) notice = ["warn", "This view is partial.", gaps.join(" ")];
-  const [tone, headline, ...rest] = notice ?? [];
-  const element = notice && h(`p.notice.${tone}`, h("b", headline), " ", rest);
+  const [tone, title, ...rest] = notice ?? [];
+  const element = notice && h(`p.notice.${tone}`, h("b", title), " ", rest);
   fill(document.querySelector("#notices"), element);
 
   let state = answered.some((feed) => !feed.isStopped) && badge("good", "Live");
@@ -54,7 +65,7 @@ function thisNode() {
 
 /** Buttons, since a link with the token in it could be copied and shared by mistake. */
 function otherNodes() {
-  const others = nodes.filter((node) => node.http_address !== location.host);
+  const others = nodes.filter((node) => node.http_address !== location.host && !down.includes(node.name));
   const button = (node) => h("button", { value: node.http_address, click: moveTo }, node.name);
   return others.length > 0 && [" Carry on at", others.slice(0, OTHER_NODES_MAX).map(button)];
 }

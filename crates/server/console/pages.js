@@ -2,14 +2,16 @@
 //
 // An owner may not see the cluster, so its front page has only the panels about its own batches.
 
+import { Actions } from "./actions.js";
 import { card, empty, fill, h } from "./dom.js";
-import { count, milliseconds, names, short, sum } from "./format.js";
-import { silentPlaces } from "./notices.js";
+import { count, milliseconds, names, short } from "./format.js";
+import { launchesCard } from "./launches.js";
+import { noteDown, silentPlaces } from "./notices.js";
 import { Places } from "./places.js";
 import { Plot, logarithmic } from "./plot.js";
 import { Progress, batchTable, byInterest } from "./progress.js";
 import { findBatch } from "./search.js";
-import { get } from "./session.js";
+import { get, me } from "./session.js";
 import { failuresPanel, waitsPanel } from "./trouble.js";
 
 const OVERVIEW_EVERY_MS = 2000;
@@ -30,6 +32,7 @@ export function overviewPage(_fields, watch) {
   watch({ ask, everyMs: OVERVIEW_EVERY_MS, gaps: silentNodes }, ({ data, error }) => {
     if (error?.code === "forbidden") [rate, time, places].forEach((each) => each.element.remove());
     if (error) return;
+    noteDown(data.unreachable);
     const points = plotted(data);
     rate.show(points);
     time.show(points);
@@ -55,17 +58,24 @@ export function overviewPage(_fields, watch) {
 export function batchPage({ batch }, watch) {
   const progress = new Progress();
   const failures = loading(".failures", "Failures");
+  const actions = new Actions(batch);
+  failures.onclick = ({ target }) => {
+    if (target.dataset.error) actions.propose({ action: "retry", error: target.dataset.error });
+  };
   watchBatches(watch, batch, (answer) => {
     const [found] = answer.batches;
     const isPartial = answer.unreachable.length > 0;
     if (found || isPartial) progress.show(found, isPartial);
     else fill(progress.element, empty("No launch has been recorded in this batch, or it has been forgotten."));
-    fill(failures, failuresPanel(answer));
+    actions.show({ isHeld: found?.held > 0, isRunning: found?.running > 0 });
+    fill(failures, failuresPanel(answer, me.may_change));
   });
   return [
     h("div.heading", h("nav", h("a", { href: "#" }, "Overview"), " / batch"), h("h1", batch)),
+    actions.element,
     progress.element,
     failures,
+    launchesCard(batch),
   ];
 }
 
@@ -87,22 +97,21 @@ function waitsCard(watch) {
   return element;
 }
 
-/** Gives one batch or all, with some of their failures, which are seldom fetched unless a batch's counts change. */
+/** Gives one batch or all, with the causes of their failures, which are seldom fetched unless a batch's counts change. */
 function watchBatches(watch, batch, draw) {
-  let listed = { counts: null, atMs: 0, failures: [], unreachable: [] };
+  let listed = { counts: null, atMs: 0, groups: [], unreachable: [] };
   const ask = async () => {
     const answer = await (batch ? findBatch(batch) : get(["batches"]));
     const batches = byInterest(answer.batches);
-    const total = sum(batches, (each) => each.failed + each.failed_children);
-    const failing = batches.filter((batch) => batch.failed + batch.failed_children > 0);
+    const failing = batches.filter((batch) => batch.held + batch.failed + batch.failed_children > 0);
     const chosen = failing.slice(0, FAILING_BATCHES_MAX);
-    const counts = JSON.stringify(chosen.map((each) => [each.name, each.failed, each.failed_children]));
+    const counts = JSON.stringify(chosen.map((each) => [each.name, each.held, each.failed, each.failed_children]));
     const isOld = performance.now() - listed.atMs > FAILURES_EVERY_MS;
     if (counts !== listed.counts || isOld || listed.unreachable.length > 0) {
       listed = { counts, atMs: performance.now(), ...(await fetchFailures(chosen)) };
     }
     const unreachable = [...new Set([...answer.unreachable, ...listed.unreachable])];
-    return { failures: listed.failures, total, batches, next: answer.next, unreachable };
+    return { groups: listed.groups, unlisted: failing.length - chosen.length, batches, next: answer.next, unreachable };
   };
   watch({ ask, everyMs: BATCHES_EVERY_MS, gaps: silentPlaces }, ({ data, error }) => {
     if (!error) draw(data);
@@ -110,10 +119,10 @@ function watchBatches(watch, batch, draw) {
 }
 
 async function fetchFailures(batches) {
-  const all = { failures: [], unreachable: [] };
+  const all = { groups: [], unreachable: [] };
   for (const { name } of batches) {
-    const { failures, children, unreachable } = await get(["batches", name, "failures"]);
-    all.failures.push(...failures.map((failure) => ({ batch: name, ...failure })), ...children);
+    const { groups, unreachable } = await get(["batches", name, "failures"]);
+    all.groups.push(...groups.map((group) => ({ batch: name, ...group })));
     all.unreachable.push(...unreachable);
   }
   return all;

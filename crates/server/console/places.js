@@ -68,7 +68,7 @@ export class Places {
     fill(this.#switch, Object.entries(MEASURES).map(option));
     fill(this.#grid, places.map(cell));
     fill(this.#footer, legend(places, most), nodeStrip(nodes));
-    fill(this.#details, chosen ? details(chosen) : ranking(places, measure));
+    fill(this.#details, chosen ? details(chosen, nodes) : ranking(places, measure));
   }
 
   #click({ measure, place }) {
@@ -129,13 +129,14 @@ function nodeBadge({ name, health, leads }) {
   return element;
 }
 
-function details(place) {
+function details(place, nodes) {
   const [tone, meaning] = HEALTHS[place.health];
   const close = h("button.quiet", { "data-place": "", "aria-label": "Close" }, "×");
   return [
     h("div.heading", h("h3", place.name, " ", badge(tone, place.health)), close),
     facts([
       ["Leader", place.leader ?? UNKNOWN],
+      ["Nodes", nodes.filter(({ name }) => place.nodes.includes(name)).map(nodeBadge)],
       ["Hops per second", count(place.hops_per_second)],
       ["Agents", count(place.agents)],
       ["Capacity", count(place.capacity)],

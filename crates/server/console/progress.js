@@ -39,6 +39,7 @@ export class Progress {
       facts([
         ["Done", atLeast(batch.done, isPartial)],
         ["Running", atLeast(batch.running, isPartial)],
+        batch.held > 0 && ["Held", h("span.attention", atLeast(batch.held, isPartial))],
         ["Failed", h(batch.failed > 0 ? "span.error" : "span", atLeast(batch.failed, isPartial))],
         ["Elapsed", duration(batch.seconds)],
       ]),
@@ -65,13 +66,14 @@ export class Progress {
       return [h("b", "Unfinished"), "a launcher stopped before the end of its input"];
     }
     if (batch.running === 0 && !isLaunching) {
+      if (batch.held > 0) return [h("b", "Held"), "until its owner retries or cancels"];
       return [h("b", "Ended"), `at ${clock(1000 * (batch.began + batch.seconds))}`];
     }
     if (!isSizeKnown(batch, false, isLaunching)) {
       return [h("b", "No estimate"), "an unknown number of launches are still coming"];
     }
     const { perSecond, isAverage } = this.#pace(batch);
-    const seconds = Math.ceil((expected(batch) - ended(batch)) / perSecond);
+    const seconds = Math.ceil((expected(batch) - ended(batch) - batch.held) / perSecond);
     if (!Number.isFinite(seconds)) return [h("b", "No estimate"), "no launch has ended lately"];
     const until = `left, until about ${clock(Date.now() + 1000 * seconds).slice(0, 5)}`;
     return [h("b", duration(seconds)), isAverage ? "left, at its average pace" : until];
@@ -100,10 +102,10 @@ export function batchTable(batches, isPartial) {
     batchLink(batch.name),
     state(batch, isPartial, batch.launchers_sending > 0),
     bar(batch, isPartial, batch.launchers_sending > 0),
-    ...[batch.done, batch.running, batch.failed].map((number) => atLeast(number, isPartial)),
+    ...[batch.done, batch.running, batch.held, batch.failed].map((number) => atLeast(number, isPartial)),
     duration(batch.seconds),
   ];
-  const headings = ["Batch", "State", "Progress", "#Done", "#Running", "#Failed", "#Elapsed"];
+  const headings = ["Batch", "State", "Progress", "#Done", "#Running", "#Held", "#Failed", "#Elapsed"];
   const unlisted = batches.length - LISTED_MAX;
   return h(
     "div.scroll",
@@ -152,6 +154,7 @@ function state(batch, isPartial, isLaunching) {
   if (batch.running > 0) return badge("plain", "running");
   if (isPartial) return badge("warn", "unknown");
   if (isLaunching) return badge("plain", "launching");
+  if (batch.held > 0) return badge("warn", "held");
   if (batch.acknowledged < givenSize(batch)) return badge("warn", "fewer than expected");
   return batch.failed > 0 ? badge("warn", "ended with failures") : badge("good", "done");
 }
@@ -161,6 +164,7 @@ function bar(batch, isPartial, isLaunching) {
   const percent = (number) => `${((100 * number) / expected(batch)).toFixed(2)}%`;
   const part = (kind, from) =>
     svg(`rect.${kind}`, { x: percent(from), width: percent(batch[kind]), height: "100%" });
-  const parts = [part("done", 0), part("failed", batch.done), part("running", ended(batch))];
+  const unended = [part("held", ended(batch)), part("running", ended(batch) + batch.held)];
+  const parts = [part("done", 0), part("failed", batch.done), unended];
   return svg("svg.bar", { role: "img", "aria-label": `${percent(ended(batch))} ended` }, parts);
 }

@@ -1,10 +1,11 @@
 // What needs a look: the longest waits by cause, and the launches that have failed.
 
 import { badge, empty, h, table } from "./dom.js";
-import { atLeast, duration, plural } from "./format.js";
+import { atLeast, count, duration, plural, sum } from "./format.js";
 import { batchLink, launchLink } from "./links.js";
 
 const EXAMPLES_MAX = 3;
+const OTHER_CAUSES = "(others)";
 
 export function waitsPanel({ groups, shortages, older_than, unreachable }) {
   const attention = groups.filter((group) => group.needs_attention).length + shortages.length;
@@ -33,20 +34,29 @@ function waitRow({ title, count: agents, wait, needs_attention, advice, examples
   ];
 }
 
-/** `failures` are some of the `total`, each with its `batch`. That of a child has its `agent` too. */
-export function failuresPanel({ failures, total, unreachable }) {
-  const title = h("h2", "Failures ", total > 0 && badge("bad", atLeast(total, unreachable.length > 0)));
-  const aside = total > failures.length && `${plural(failures.length, "is", "are")} listed`;
-  const where = unreachable.length > 0 ? " at the places that answered" : "";
+/** Each of the `groups` has its `batch`. `unlisted` is how many more batches have failures. */
+export function failuresPanel({ groups, unlisted, unreachable }, mayRetry) {
+  const isPartial = unreachable.length > 0;
+  const total = sum(groups, (group) => group.count);
+  const title = h("h2", "Failures ", total > 0 && badge("bad", atLeast(total, isPartial || unlisted > 0)));
+  const aside = unlisted > 0 && `without those of ${plural(unlisted, "more batch", "more batches")}`;
+  const where = isPartial ? " at the places that answered" : "";
+  const rows = groups.map((group) => causeRow(group, isPartial, mayRetry));
   const body =
     total > 0
-      ? h("div.scroll", table(["Launch", "Error", "Place", "Batch"], failures.map(failureRow)))
+      ? h("div.scroll", table(["Cause", "#Held", "#Failed", "Example", mayRetry ? "" : "Batch"], rows))
       : empty(`No launch has failed${where}.`);
   return [h("header", title, h("span.soft", aside)), body];
 }
 
-function failureRow({ batch, id, agent, type, message, place }) {
-  const error = h("span.clipped", { title: `${type}: ${message}` }, h("b", type), " ", message);
-  const launch = [launchLink(batch, id), agent && h("span.soft", ` child ${agent}`)];
-  return [launch, error, h("span.name", place), batchLink(batch)];
+function causeRow({ batch, type, file, line, held, failed, failed_children, example }, isPartial, mayRetry) {
+  const error = h("span.clipped", { title: `${type}: ${example.message}` }, h("b", type), " ", example.message);
+  const retry = held > 0 && type !== OTHER_CAUSES && h("button.link", { "data-error": type }, `Retry each ${type}`);
+  return [
+    [error, file && h("p.soft.advice", `${file}:${line}`)],
+    atLeast(held, isPartial),
+    atLeast(failed + failed_children, isPartial),
+    [launchLink(batch, example.id), h("p.soft.advice", `at ${example.place}`)],
+    mayRetry ? retry : batchLink(batch),
+  ];
 }

@@ -27,6 +27,7 @@ use super::gateway::Call;
 const OWNERS_ROUTES: &[&str] = &[
     "/v1/openapi.json",
     "/v1/health",
+    "/v1/me",
     "/v1/condition",
     "/v1/map",
     "/v1/ready",
@@ -130,6 +131,7 @@ impl Caller {
 
 impl Call {
     pub fn batch_name(&self, name: &str) -> Result<Name, Problem> {
+        let name = without_dot_escape(name);
         check_name("a batch's name", name)?;
         let full = full_batch_name(self.caller.owner().map(|owner| &*owner.name), name);
         // The full name must be valid too, or the operator could not refer to the batch.
@@ -138,6 +140,7 @@ impl Call {
     }
 
     pub fn launch_key(&self, batch: &str, id: &str) -> Result<LaunchKey, Problem> {
+        let id = without_dot_escape(id);
         check_name("a launch's id", id)?;
         Ok(LaunchKey { batch: self.batch_name(batch)?, id: id.into() })
     }
@@ -156,6 +159,15 @@ impl Call {
         let signature = blake3::keyed_hash(&seal_key.0, &[kind, name].concat());
         let first = signature.as_bytes().first_chunk().expect("a hash is 32 bytes");
         Some(u64::from_le_bytes(*first) >> (u64::BITS - SEAL_BITS))
+    }
+}
+
+/// A browser takes `.` and `..` out of a path, however they are escaped. So they may have underscores in
+/// front, as many as make them too long to be any other name.
+fn without_dot_escape(segment: &str) -> &str {
+    match segment.trim_start_matches('_') {
+        dots @ ("." | "..") if segment.len() > waypoint_api::NAME_BYTES_MAX => dots,
+        _ => segment,
     }
 }
 

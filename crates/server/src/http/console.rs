@@ -31,14 +31,17 @@ macro_rules! files {
 }
 
 const FILES: &[(&str, &str)] = files![
+    "actions.js",
     "agent.css",
     "agent.js",
     "base.css",
     "dom.js",
     "feed.js",
     "format.js",
+    "headline.js",
     "icon.svg",
     "index.html",
+    "launches.js",
     "links.js",
     "main.js",
     "notices.js",

@@ -100,6 +100,7 @@ fn routes() -> Vec<Route> {
         routes!(status::map),
         routes!(status::ready),
         routes!(status::usage),
+        routes!(status::me),
         routes!(status::set_capacity),
         routes!(overview::overview),
         routes!(metrics::metrics),

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 use waypoint_api::{
-    Capacity, Code, Condition, NodeStatus, PlaceStatus, Problem, Status, Totals, Usage,
+    Capacity, Code, Condition, Identity, NodeStatus, PlaceStatus, Problem, Status, Totals, Usage,
 };
 use waypoint_node::{ClusterMap, Counters, LedPlace, METADATA_GROUP, NodeId, Request, Response};
 use waypoint_place::{Command, PlaceId, SessionId, Standing};
@@ -105,6 +105,14 @@ pub async fn status(Call { gateway, .. }: Call) -> Answered {
         return Err(Problem::new(Code::Unavailable, "no node gave its status in time").into());
     }
     Ok(json(&gather(&map, &views)))
+}
+
+/// Say whose token this is.
+#[utoipa::path(get, path = "/v1/me", operation_id = "get_identity",
+    tag = "cluster", responses((status = OK, body = Identity)))]
+pub async fn me(Call { caller, .. }: Call) -> Answered {
+    let owner = caller.owner().map(|owner| owner.name.to_string());
+    Ok(json(&Identity { owner, may_change: caller.check_may_change().is_ok() }))
 }
 
 /// Read what this node's process has used since it started.

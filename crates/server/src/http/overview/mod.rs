@@ -185,6 +185,7 @@ fn describe_place(
         name: place.listing.name.clone(),
         health: place_health(map, place, leader, by_node),
         leader: leader.map(|(node, _)| map.nodes[node.0 as usize].name.clone()),
+        nodes: place.replicas.iter().map(|node| map.nodes[node.0 as usize].name.clone()).collect(),
         agents: place_summary.map(|place_summary| place_summary.agents),
         capacity: place_summary.map(|place_summary| place_summary.capacity),
         in_doubt: place_summary.map(|place_summary| place_summary.in_doubt),
