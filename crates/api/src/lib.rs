@@ -64,8 +64,8 @@ pub use table::{
     Answer, Answers, Once, Operation, Row, RowPage, Session, TableSize, Tables, Transaction,
 };
 pub use token::{
-    AuditEntry, AuditLog, DEFAULT_CEILINGS, Grant, ListedToken, RevokedToken, Role, Spread, Tokens,
-    full_batch_name, owner_of_batch,
+    AuditEntry, AuditLog, DEFAULT_CEILINGS, Grant, Identity, ListedToken, RevokedToken, Role,
+    Spread, Tokens, full_batch_name, owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
 pub use upgrade::Finalized;

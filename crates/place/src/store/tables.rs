@@ -83,12 +83,12 @@ impl Tables {
         let Some(table) = self.tables.get(name) else { return writes };
         let _ = table.scan("", |key, value| {
             if writes.len() == count || key_bytes >= 1 << 20 {
-                return ControlFlow::Break(());
+                return Break(());
             }
             key_bytes += key.len();
             let old_bytes = Some(size(key, Some(value)));
             writes.push(Write { table: name.clone(), key: key.into(), value: None, old_bytes });
-            ControlFlow::Continue(())
+            Continue(())
         });
         writes
     }

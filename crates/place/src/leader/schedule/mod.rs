@@ -40,7 +40,7 @@ use crate::store::footprint::Footprint;
 #[derive(Default)]
 pub struct Scheduler {
     /// Tells this leader's steps from those of an earlier one on the same node.
-    tenure: u64,
+    pub(super) tenure: u64,
     seed: [u8; 32],
     steps: u64,
     /// What inline steps have spent since the leader began.
