@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 
 import pytest
-
 from waypoint.client import Invalid, Problem, Program, bulk
 from waypoint.testing import Cluster
 

@@ -9,7 +9,7 @@ from itertools import islice, repeat
 from json.encoder import encode_basestring
 from operator import itemgetter
 from tempfile import SpooledTemporaryFile
-from typing import IO
+from typing import IO, cast
 
 from .errors import PlaceRetired, Problem, Silent, parse_problem
 from .nodes import Nodes, Request, Response
@@ -33,9 +33,8 @@ IN_MEMORY_BYTES_MAX = 8 << 20
 def _flat_encoder() -> Callable[[object, int], Iterable[str]]:
     """`json` makes a new encoder for each value, which takes longer than encoding a row."""
     if make := getattr(json.encoder, "c_make_encoder", None):
-        encoder: Callable[[object, int], Iterable[str]]
         encoder = make(None, None, encode_basestring, None, ":", ",", False, False, False)
-        return encoder
+        return cast("Callable[[object, int], Iterable[str]]", encoder)
     return lambda value, _: [json.dumps(value, ensure_ascii=False, allow_nan=False)]
 
 
@@ -158,7 +157,8 @@ def _fetch(
     nodes: Nodes, place: str, table: str, abandoned: threading.Event | None
 ) -> Iterator[bytes]:
     request = Request("GET", path("places", place, "dumps", table))
-    return Route(nodes, place, abandoned=abandoned).call_somewhere(request, _set_aside)[1]
+    _, pages = Route(nodes, place, abandoned=abandoned).call_somewhere(request, _set_aside)
+    return cast("Iterator[bytes]", pages)
 
 
 def _set_aside(response: Response) -> Iterator[bytes]:
