@@ -142,6 +142,8 @@ pub enum Wakeup {
     Stayed,
     /// Ends a hold. No step begins with this.
     Retry(Box<super::hold::Release>),
+    /// A transaction in an outside database has ended. See `step/block.rs`.
+    Receipt(Arc<crate::outside::Receipt>),
 }
 
 /// An agent on its way to a place.
@@ -193,6 +195,7 @@ impl Wakeup {
     pub fn size_bytes(&self) -> usize {
         match self {
             Wakeup::Messages(all) => all.iter().map(Bytes::len).sum(),
+            Wakeup::Receipt(receipt) => receipt.size_bytes(),
             Wakeup::Answer(answer) => answer_bytes(answer),
             Wakeup::Retry(release) => release.size_bytes(),
             _ => 0,
