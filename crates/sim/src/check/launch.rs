@@ -45,7 +45,7 @@ pub struct Launched<'a> {
 impl Launched<'_> {
     pub fn check(&self, outcome: &Outcome) -> Checked {
         let reports = || outcome.result.as_ref().err().map(|report| &**report).into_iter();
-        let is_cancelled = |report: &Report| report.failure.kind == "Cancelled";
+        let is_cancelled = |report: &Report| self.is_end_by_cancel(&report.failure.kind);
         let was_cut_short =
             self.may_be_cancelled && reports().chain(&outcome.failures).any(is_cancelled);
         if !(self.may_be_cancelled && reports().any(is_cancelled)) {
@@ -53,6 +53,13 @@ impl Launched<'_> {
         }
         self.check_failures(outcome, was_cut_short)?;
         self.check_trails(&outcome.output, was_cut_short)
+    }
+
+    /// A cancelled launch holds nobody, so an agent that stumbles before its next wait fails for good. The
+    /// owner checks that one which was held first does not.
+    fn is_end_by_cancel(&self, kind: &str) -> bool {
+        let holds = self.plan.on_failure == waypoint_place::OnFailure::Hold;
+        kind == "Cancelled" || holds && matches!(kind, "LookupError" | "BudgetExceeded")
     }
 
     fn check_result(&self, outcome: &Outcome) -> Checked {
@@ -81,7 +88,7 @@ impl Launched<'_> {
         for Report { failure, .. } in &outcome.failures {
             match expected.iter().position(|kind| *kind == failure.kind) {
                 Some(position) => drop(expected.remove(position)),
-                None if was_cut_short && failure.kind == "Cancelled" => {}
+                None if was_cut_short && self.is_end_by_cancel(&failure.kind) => {}
                 None => return Err(format!("a child failed: {}", failure.traceback)),
             }
         }

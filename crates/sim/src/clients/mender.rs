@@ -1,5 +1,6 @@
 //! The part of a simulated owner that mends what its held agents fail on, and retries them.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use waypoint_machine::{BUDGET_EXCEEDED, Migration, Program, TableOperation};
@@ -19,17 +20,17 @@ const CORRECTED: Source = Source {
     text: concat!("UNUSED = [lambda: 0]\n", include_str!("../../agents/stumblers.py")),
 };
 
-/// It ends only with a violation, so race it against the launch.
+/// It ends only with a violation, so race it against the launch. `mended` gets the message of each exception that it finds held.
 pub async fn mend(
     sim: &Sim,
     home: PlaceId,
     key: &LaunchKey,
     source: Source,
     version: u64,
+    mended: &RefCell<BTreeSet<String>>,
 ) -> Checked {
     let [original, corrected] = [source, CORRECTED].map(|it| programs::release(it, version));
     let mut client = Client::new(sim);
-    let mut mended = BTreeSet::new();
     for request in 1.. {
         sim.sleep(client.random.millis(20..=1000)).await;
         let selection = Selection { request: Some(request), ..key.clone().into() };
@@ -46,7 +47,7 @@ pub async fn mend(
             }
             sim.reach("hold: an agent was retried after a row was mended");
             require!(failure.kind == "LookupError", "it is held for {}", failure.traceback);
-            let is_new = mended.insert(failure.message.clone());
+            let is_new = mended.borrow_mut().insert(failure.message.clone());
             require!(is_new, "it is still held for `{}`", failure.message);
             put_row(&mut client, agent.address.place, &failure.message).await;
         }

@@ -307,18 +307,20 @@ async fn follow_and_mend(
     if order.plan.on_failure == OnFailure::Fail {
         return following.await;
     }
-    match select(
-        following,
-        pin!(super::mender::mend(sim, order.home, &order.key, order.plan.source, order.version)),
-    )
-    .await
-    {
-        Either::Left((outcome, _)) => outcome,
-        Either::Right((mended, following)) => {
-            mended?;
-            following.await
+    let (Order { home, key, plan, version, .. }, mended) = (order, Default::default());
+    let mending = pin!(super::mender::mend(sim, *home, key, plan.source, *version, &mended));
+    let outcome = match select(following, mending).await {
+        Either::Left((outcome, _)) => outcome?,
+        Either::Right((verdict, following)) => {
+            verdict?;
+            following.await?
         }
+    };
+    for failure in losses::reports(&outcome).map(|report| &report.failure) {
+        let was_held = mended.borrow().contains(&failure.message);
+        require!(!was_held, "a held failure became final: {}", failure.traceback);
     }
+    Ok(outcome)
 }
 
 /// Reads the output as it comes. What has been read can never be taken back, unless the home is lost.
