@@ -135,7 +135,7 @@ def test_launches_go_first_to_the_node_that_has_built_their_program(cluster, mon
     for number in range(10):
         client.launch(ECHO, "b", [(f"a{number}", "depot-0")])
         assert offers[0] == answered_builds[0]
-        offers.clear(), answered_builds.clear()
+        offers.clear()
 
 
 def test_a_batch_is_streamed_cancelled_and_forgotten(cluster):

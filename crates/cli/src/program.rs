@@ -71,20 +71,6 @@ pub fn lacks_main(file: &Path) -> Error {
     Error::Input(format!("{} has no `main` for an agent to start in: define one", file.display()))
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_path_file_is_read_as_the_python_client_reads_it() {
-        let environment = tempfile::tempdir().unwrap();
-        let packages = environment.path().join("lib/python3.11/site-packages");
-        std::fs::create_dir_all(packages.join("more")).unwrap();
-        std::fs::write(packages.join(".pth"), "missing\rmore\r").unwrap();
-        assert_eq!(installed_in(environment.path()), [packages.clone(), packages.join("more")]);
-    }
-}
-
 /// Builds a program that has a `main`, and gives it to the cluster. What its top level prints goes to standard error.
 pub async fn upload(
     client: &waypoint_client::Client,
@@ -100,4 +86,18 @@ pub async fn upload(
         return Err(lacks_main(file));
     }
     Ok(client.put_program(&built.modules).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_file_is_read_as_the_python_client_reads_it() {
+        let environment = tempfile::tempdir().unwrap();
+        let packages = environment.path().join("lib/python3.11/site-packages");
+        std::fs::create_dir_all(packages.join("more")).unwrap();
+        std::fs::write(packages.join(".pth"), "missing\rmore\r").unwrap();
+        assert_eq!(installed_in(environment.path()), [packages.clone(), packages.join("more")]);
+    }
 }

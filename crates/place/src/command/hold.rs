@@ -100,6 +100,8 @@ pub struct HeldState {
     pub bytes_left: u64,
     /// See [`NewCode::parcels`]. They come with the last part.
     pub parcels: Vec<Bytes>,
+    /// Its next step goes through a block again, with the answers that the old statements got.
+    pub replays_a_transaction: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -191,6 +193,11 @@ impl HeldLaunch {
         migration: &Migration,
         state: &HeldState,
     ) -> Result<LaunchRetry, Mismatch> {
+        if state.replays_a_transaction {
+            let reason =
+                "it failed inside a transaction that has committed, so it cannot take new code";
+            return Err(Mismatch(reason.to_owned()));
+        }
         let SavedState { encoding, bytes, .. } = &state.saved;
         let code = NewCode {
             program: migration.new_program(),

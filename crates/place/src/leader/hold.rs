@@ -4,6 +4,7 @@ use waypoint_machine::SavedState;
 
 use super::Leader;
 use super::command::{CommandResult, own};
+use crate::agent::resident::Wakeup;
 use crate::command::Reply;
 use crate::command::hold::{HeldState, HoldCommand, HoldReply, Retries, RetryChange};
 use crate::ids::PlaceId;
@@ -48,6 +49,10 @@ impl Leader {
                             .flat_map(|it| it.parcels_mut())
                             .map(std::mem::take)
                             .collect(),
+                        replays_a_transaction: matches!(
+                            resident.held.as_deref(),
+                            Some(Wakeup::Receipt(_))
+                        ),
                         bytes_left: (whole.bytes.len() - end) as u64,
                         saved: SavedState { bytes: whole.bytes.slice(start..end), ..whole },
                     })
