@@ -16,6 +16,7 @@ use crate::packet::{Item, Lane};
 
 /// A link counts as moving for this long after the last sign of it.
 const MOVING_FOR: Duration = Duration::from_secs(2);
+const FAR_ROUND_TRIP_MIN: Duration = Duration::from_millis(5);
 const MARK_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
@@ -27,6 +28,7 @@ struct Flow {
     moved_at: Option<Moment>,
     receiving_at: [Option<Moment>; Lane::ALL.len()],
     mark_at: Moment,
+    round_trip: Option<Duration>,
     /// By lane: when the newest mark that has come back was sent.
     flushed: [Moment; Lane::ALL.len()],
 }
@@ -38,6 +40,21 @@ impl Flows {
 
     pub fn note_arriving(&mut self, now: Moment, from: NodeId) {
         self.0.get_or_default(from).into_iter().for_each(|flow| flow.moved_at = Some(now));
+    }
+
+    pub fn note_round_trip(&mut self, peer: NodeId, time: Duration) {
+        if let Some(flow) = self.0.get_or_default(peer) {
+            flow.round_trip = Some(flow.round_trip.map_or(time, |shortest| shortest.min(time)));
+        }
+    }
+
+    /// It is zero until the host has reported one.
+    pub fn round_trip(&self, peer: NodeId) -> Duration {
+        self.0.get(peer).and_then(|flow| flow.round_trip).unwrap_or_default()
+    }
+
+    pub fn is_far(&self, peer: NodeId) -> bool {
+        self.round_trip(peer) >= FAR_ROUND_TRIP_MIN
     }
 
     pub fn note_receiving(&mut self, now: Moment, peer: NodeId, lane: Lane) {
