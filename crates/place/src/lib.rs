@@ -107,8 +107,8 @@ pub use agent::sent::OwnerMessage;
 pub use agent::trace::{Entry, Happening, Note, Trace, Tracing};
 pub use agent::trail::Trail;
 pub use command::hold::{
-    HeldAgent, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply, LaunchRetry,
-    Selection,
+    Detail, HeldAgent, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply,
+    LaunchRetry, Retries, Selection,
 };
 pub use command::view::{
     AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Resource, Seen, Shortfall, Tally,
@@ -116,6 +116,7 @@ pub use command::view::{
 };
 pub use command::{AuditCommand, Decided};
 pub use command::{BackupCommand, BackupReply, LOAD_BYTES_MAX, Load, PIECE_BYTES, Piece};
+pub use command::{Catalogue, CatalogueCommand};
 pub use command::{
     ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,
     Rejection, Reply, Results, RowCursor, Ticket,

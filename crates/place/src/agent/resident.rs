@@ -197,6 +197,7 @@ impl Wakeup {
             Wakeup::Messages(all) => all.iter().map(Bytes::len).sum(),
             Wakeup::Receipt(receipt) => receipt.size_bytes(),
             Wakeup::Answer(answer) => answer_bytes(answer),
+            Wakeup::Retry(release) => release.size_bytes(),
             _ => 0,
         }
     }

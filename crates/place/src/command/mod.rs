@@ -3,6 +3,7 @@
 
 mod audit;
 mod backup;
+mod catalogue;
 pub mod hold;
 mod loss_recovery;
 mod occupancy;
@@ -26,6 +27,7 @@ use crate::launchers::LauncherCommand;
 
 pub use audit::{AuditCommand, Decided};
 pub use backup::{BackupCommand, BackupReply, LOAD_BYTES_MAX, Load, PIECE_BYTES, Piece};
+pub use catalogue::{Catalogue, CatalogueCommand};
 pub use loss_recovery::{LossRecoveryOrder, Phase};
 pub use occupancy::{HandoverFit, Occupancy};
 pub use outside::{OutsideCommand, OutsideReply, ResourceStatus};
@@ -161,6 +163,7 @@ pub enum Command {
     Send(Box<crate::agent::sent::OwnerMessage>),
     Outside(Box<OutsideCommand>),
     Hold(Box<hold::HoldCommand>),
+    Catalogue(CatalogueCommand),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the
@@ -237,6 +240,7 @@ impl Command {
     pub fn program(&self) -> Option<ProgramHash> {
         match self {
             Command::Launch(launch) => Some(launch.terms.program),
+            Command::Hold(command) => command.retries()?.program(),
             Command::SalvageOutcomes(salvaged) => salvaged.program,
             Command::Backup(BackupCommand::Load(load)) => load.program(),
             _ => None,
@@ -250,6 +254,7 @@ impl Command {
             Command::Outside(command) => command.size_bytes(),
             Command::Send(message) => message.json.len(),
             Command::Salvage(launches) => KnownLaunch::size_bytes(launches),
+            Command::Hold(command) => command.retries().map_or(0, hold::Retries::size_bytes),
             Command::SalvageOutcomes(salvaged) => salvaged.size_bytes(),
             Command::Read { read, .. } => match &**read {
                 Read::Table { operations, .. } => {
