@@ -17,7 +17,16 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
 from disks import COURIER, MB, Mains, Site, SmallDisks, deletes, peak_mb, run, stock
-from harness import Background, main, random_route, require, require_all_done, seeded, to_lines, wait_until
+from harness import (
+    Background,
+    main,
+    random_route,
+    require,
+    require_all_done,
+    seeded,
+    to_lines,
+    wait_until,
+)
 from stage import run_cases
 
 Rows = dict[tuple[str, str], str]
