@@ -4,6 +4,7 @@ pub mod cancellation;
 pub mod credit;
 pub mod fingerprint;
 pub mod hints;
+pub mod joins;
 pub mod launch;
 pub mod leftovers;
 pub mod output;

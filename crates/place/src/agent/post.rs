@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use crate::agent::cancellation::Cancellation;
+use crate::agent::joins::Siblings;
 use crate::agent::launch::Limits;
 use crate::agent::report::Report;
 use crate::agent::resident::Boundary;
@@ -87,6 +88,8 @@ pub enum Post {
     /// Follows the birth of a server whose program has no `Cancelled`. Any cancellation must kill that server
     /// and its callers, and the home cannot see the program.
     CannotUnwind,
+    /// The step has joined these without waiting. See `joins.rs`.
+    Joined(Vec<AgentId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,6 +109,8 @@ pub enum Awaited {
     Credit {
         has_spawned: bool,
     },
+    /// The end of one of its own children.
+    Ends(Siblings),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -183,6 +188,7 @@ impl Post {
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
             Post::Output(text) => text.len(),
+            Post::Joined(agents) => agents.len() * sizes::AGENT_ID,
             Post::Note(note) => note.size_bytes(),
             Post::Ended { end, .. } => end.size_bytes() + self.bulk_bytes(),
             Post::Send { message: parcel, .. }

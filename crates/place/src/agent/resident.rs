@@ -10,6 +10,7 @@ use waypoint_machine::Answer;
 
 use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::Spent;
+use crate::agent::joins::Ends;
 use crate::agent::launch::{NewLaunch, Terms};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
@@ -137,6 +138,7 @@ pub enum Wakeup {
     Stranded,
     /// After `go(here())`, which succeeds without being a hop.
     Stayed,
+    Ends(Arc<Ends>),
 }
 
 /// An agent on its way to a place.
@@ -188,6 +190,7 @@ impl Wakeup {
     pub fn size_bytes(&self) -> usize {
         match self {
             Wakeup::Messages(all) => all.iter().map(Bytes::len).sum(),
+            Wakeup::Ends(ends) => ends.bytes as usize,
             Wakeup::Answer(answer) => answer_bytes(answer),
             _ => 0,
         }

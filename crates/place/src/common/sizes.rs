@@ -35,3 +35,4 @@ pub const TARGET: usize = 80;
 pub const TERMS: usize = 144;
 pub const TRACE_ENTRY: usize = 192;
 pub const VARIABLE: usize = 48;
+pub const AGENT_ID: usize = 16;

@@ -534,6 +534,7 @@ impl Launch {
                 self.hear_of_cancellation(reason, unwinding, effects)
             }
             Post::CannotUnwind => self.hear_that_it_cannot_unwind(effects),
+            Post::Joined(agents) => agents.into_iter().for_each(|it| self.note_joined(it)),
             Post::OutOfRoom => self.cancel(Cancellation::OutOfRoom, effects),
             Post::Born { agent, is_server } => self.admit(agent, is_server, effects),
             Post::Send { to, message } => self.deposit(machine, to, message, effects),

@@ -5,6 +5,7 @@
 //! answers. So messages never have to be forwarded to a moving agent, and a hop costs the home nothing.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use super::credits::Asker;
 use super::launch::{Effects, Launch};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::Mail;
+use crate::agent::joins::{Ends, Siblings};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 use crate::agent::post::{Address, Awaited, End};
 use crate::agent::resident::{Wakeup, answer_bytes};
@@ -74,6 +76,8 @@ pub enum Wants {
     /// The end of another agent, or a server's reply. That other member records who is waiting for it.
     Other,
     Credit,
+    /// Like `Other`, for the end of a child.
+    Ends(Siblings),
 }
 
 impl Waiter {
@@ -192,7 +196,7 @@ impl Launch {
             Wants::Call => (Cause::Call, None),
             Wants::Credit => (Cause::Credit, None),
             Wants::Other if is_calling() => (Cause::Reply, None),
-            Wants::Other => (Cause::Join, None),
+            Wants::Other | Wants::Ends(_) => (Cause::Join, None),
         };
         let left = due.map(|due| due.since(now));
         let wait = Waited { left, ..Waited::new(cause, Some(waiter.since), now) };
@@ -232,8 +236,11 @@ impl Launch {
         self.note_progress(agent);
         let interruption = self.interruption_of(agent, matches!(awaited, Awaited::Reply { .. }));
         let Some(member) = self.members.get_mut(&agent) else { return };
-        if let (&Awaited::End { agent: other }, None) = (&awaited, interruption) {
-            member.joins = Some(other);
+        match awaited {
+            _ if interruption.is_some() => {}
+            Awaited::End { agent: other } => member.joins = Some(other),
+            Awaited::Ends(siblings) => member.joins = Some(agent.child(siblings.number)),
+            _ => {}
         }
         let wants = match awaited {
             Awaited::Message { timeout_seconds } => {
@@ -244,6 +251,7 @@ impl Launch {
             Awaited::Call => Wants::Call,
             Awaited::End { .. } | Awaited::Reply { .. } => Wants::Other,
             Awaited::Credit { .. } => Wants::Credit,
+            Awaited::Ends(siblings) => Wants::Ends(siblings),
         };
         member.has_called |= matches!(awaited, Awaited::Reply { .. });
         let waiter = Waiter { machine, address, wants, since: effects.clock };
@@ -258,6 +266,7 @@ impl Launch {
         match awaited {
             Awaited::Message { .. } | Awaited::Call => self.hand_over(agent, effects),
             Awaited::End { agent: other } => self.join(agent, other, effects),
+            Awaited::Ends(siblings) => self.join(agent, agent.child(siblings.number), effects),
             Awaited::Reply { server, call } => self.call(agent, machine, server, call, effects),
             Awaited::Credit { has_spawned } => {
                 self.credits
@@ -271,9 +280,11 @@ impl Launch {
     /// Notes that the agent has taken a step since its latest wait, and so has what it waited for.
     fn note_progress(&mut self, agent: AgentId) {
         let joined = self.members.get_mut(&agent).and_then(|member| member.joins.take());
-        if let Some(other) = joined.and_then(|other| self.members.get_mut(&other)) {
-            other.is_joined = true;
-        }
+        joined.inspect(|other| self.note_joined(*other));
+    }
+
+    pub(super) fn note_joined(&mut self, agent: AgentId) {
+        self.members.entry(agent).and_modify(|member| member.is_joined = true);
     }
 
     /// Adds something that was meant for `agent`, or that it has returned, to the leftovers. They stay within
@@ -374,7 +385,7 @@ impl Launch {
         match self.members.get_mut(&other) {
             Some(Member { end: Some(end), .. }) if answer_bytes(end) <= SMALL_ANSWER_BYTES_MAX => {
                 let end = end.clone();
-                self.answer(agent, end, effects);
+                self.give_end(agent, end, effects);
             }
             Some(Member { end: Some(_), .. }) => {
                 if let Some(waiter) = self.members.get(&agent).and_then(|it| it.waiter.as_ref()) {
@@ -402,8 +413,35 @@ impl Launch {
         if let Some((agent, other)) = next
             && let Some(end) = self.members.get(&other).and_then(|it| it.end.clone())
         {
-            self.answer(agent, end, effects);
+            self.give_end(agent, end, effects);
         }
+    }
+
+    /// Ends the agent's `join`, and adds the ends of the siblings that it has asked for.
+    fn give_end(&mut self, agent: AgentId, answer: Answer, effects: &mut Effects) {
+        let Some(Wants::Ends(siblings)) = self.members.get(&agent).and_then(Member::wants) else {
+            return self.answer(agent, answer, effects);
+        };
+        let (mut of_siblings, mut bytes) = (Vec::new(), 0);
+        for sibling in siblings.numbers().map(|number| agent.child(number)) {
+            if let Some(Member { end: Some(end), is_joined: false, .. }) =
+                self.members.get(&sibling)
+            {
+                let more_bytes = (sizes::AGENT_ID + answer_bytes(end)) as u64;
+                if bytes + more_bytes > siblings.bytes_max {
+                    break;
+                }
+                bytes += more_bytes;
+                of_siblings.push((sibling, end.clone()));
+            }
+        }
+        of_siblings.sort_unstable_by_key(|(sibling, _)| *sibling);
+        let (number, bytes) = (siblings.number, bytes + answer_bytes(&answer) as u64);
+        self.wake(
+            agent,
+            Wakeup::Ends(Arc::new(Ends { number, answer, of_siblings, bytes })),
+            effects,
+        );
     }
 
     fn call(

@@ -7,6 +7,7 @@ mod backstop;
 mod cancel;
 mod clock;
 mod failure;
+mod join;
 mod notes;
 mod outside;
 mod pause;

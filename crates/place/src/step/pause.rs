@@ -3,7 +3,7 @@
 //! The machine gets its budget a stride at a time, and pauses after each. Where it pauses, and how often, changes
 //! nothing that the agent sees.
 
-use waypoint_machine::{Machine, Stop, TableOperation};
+use waypoint_machine::{Machine, Request, Stop, TableOperation};
 
 use super::run::{Meters, Run};
 use super::{AgentStep, Dropped, Effects};
@@ -76,9 +76,10 @@ impl Run<'_> {
     /// The step had spent `spent_before` when it came to this tier.
     pub(super) fn has_outgrown_tier(&self, stop: &Stop, spent_before: u64) -> bool {
         self.tier.allowance().is_some_and(|allowance| {
+            // A step that asks to hop or to end has nearly finished, whatever it has spent.
+            let goes_on = matches!(stop, Stop::Paused | Stop::Request(Request::Join { .. }));
             self.held_bytes() > allowance.held_bytes
-                || (matches!(stop, Stop::Paused)
-                    && self.fuel_spent() >= spent_before + allowance.fuel)
+                || (goes_on && self.fuel_spent() >= spent_before + allowance.fuel)
         })
     }
 

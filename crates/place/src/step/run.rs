@@ -9,6 +9,7 @@ use waypoint_machine::{
 use super::cancel::raise_in;
 use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
+use super::join::Joins;
 use super::pause::{Paused, Pending};
 use super::{AgentStep, Dropped, Effects, MapUse, TableCall, Tier};
 use crate::agent::post::{Awaited, End, Post};
@@ -52,6 +53,7 @@ pub(super) struct Meters {
     /// All the fuel that the machine has been given, and the part of the budget that it has not.
     pub fuel_given: u64,
     pub fuel_withheld: u64,
+    pub joins: Joins,
     clock: AgentClock,
     pub posted_bytes: usize,
     /// The whole states of the agents that have failed in this step.
@@ -83,7 +85,7 @@ pub(super) fn run(
 ) -> Result<Effects, Dropped> {
     let Paused { machine, effects, buffer, meters, pending, .. } = match paused {
         Some(paused) => *paused,
-        None => begin(step)?,
+        None => begin(step, usize::MAX)?,
     };
     let transaction = Transaction::resume(&step.tables, buffer);
     let first_depth = step.resident.boundaries.len();
@@ -92,22 +94,31 @@ pub(super) fn run(
     let outcome = run.until_wait(pending);
     *fuel_spent += run.fuel_spent().saturating_sub(spent_before);
     match outcome {
-        Ok(None) => Ok(Effects { writes: run.transaction.into_writes(), ..run.effects }),
+        Ok(None) => {
+            run.post_passed_joins();
+            Ok(Effects { writes: run.transaction.into_writes(), ..run.effects })
+        }
         Ok(Some(pending)) => Err(run.pause(pending)),
         Err(_) if step.is_stopped() => Err(Dropped::Unfinished),
         Err(_) if run.machine.fuel_left() == 0 && run.meters.fuel_withheld > 0 => {
             Err(Dropped::Unfinished)
+        }
+        Err(Dropped::Failed(_)) if run.meters.joins.passed.pop().is_some() => {
+            let passed_max = run.meters.joins.passed.len();
+            drop(run);
+            self::run(step, Some(Box::new(begin(step, passed_max)?)), tier, read_rows, fuel_spent)
         }
         Err(dropped) => Err(dropped),
     }
 }
 
 /// The step before its first instruction.
-fn begin(step: &AgentStep) -> Result<Paused, Dropped> {
+fn begin(step: &AgentStep, passed_max: usize) -> Result<Paused, Dropped> {
     let mut effects = step.no_effects();
     let machine = start(step, &mut effects.resident, step.budget(0))?;
     let meters = Meters {
         fuel_given: 0,
+        joins: Joins { passed: Vec::new(), passed_max },
         fuel_withheld: step.resident.terms.limits.fuel,
         clock: AgentClock::new(step.starts_at, step.resident.last_reading),
         posted_bytes: 0,
@@ -141,6 +152,7 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
     machine.refuel(budget.fuel);
     match std::mem::replace(&mut resident.wait, Wait::Over(Wakeup::Start)) {
         Wait::Over(Wakeup::Answer(answer)) => machine.resume(answer),
+        Wait::Over(Wakeup::Ends(ends)) => machine.resume(ends.answer.clone()),
         Wait::Over(Wakeup::Stayed) => machine.resume(Answer::Arrived),
         Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
         Wait::Over(Wakeup::Cancelled(reason)) => machine.resume(raise_in(resident, reason)),
@@ -275,7 +287,7 @@ impl Run<'_> {
     /// made in this step, that undoes its birth, and so the failure is its caller's.
     fn fail(&mut self, failure: Failure) -> Result<Next, Dropped> {
         let failure = self.with_memory_if_to_blame(failure)?;
-        if !failure.is_exception {
+        if !self.meters.joins.passed.is_empty() || !failure.is_exception {
             return Err(Dropped::Failed(Box::new(failure)));
         }
         let mut failure = self.as_cancelled(failure)?;
@@ -535,19 +547,10 @@ impl Run<'_> {
         Ok(Next::Wait(Wait::Over(Wakeup::Messages(Vec::new()))))
     }
 
-    fn ask_home(&mut self, awaited: Awaited) -> Result<Next, Dropped> {
+    pub(super) fn ask_home(&mut self, awaited: Awaited) -> Result<Next, Dropped> {
         let agent = self.innermost()?.agent;
         self.post(Post::Await { agent, awaited });
         Ok(Next::Wait(Wait::Home { home: self.step.resident.terms.home }))
-    }
-
-    fn join(&mut self, agent: AgentId) -> Result<Next, Dropped> {
-        if self.effects.resident.boundaries.iter().any(|boundary| boundary.agent == agent) {
-            let message = "that agent is waiting for this one to leave or end".to_owned();
-            self.machine.resume(Answer::Error(Problem::Deadlock, message));
-            return Ok(Next::Continue);
-        }
-        self.ask_home(Awaited::End { agent })
     }
 
     /// Begins a hop. This is the only point at which the source itself may refuse the hop, because it

@@ -16,6 +16,7 @@ mod flow;
 mod flushing;
 mod handoff;
 mod inspection;
+mod joins;
 mod launchers;
 mod launches;
 mod leftovers;

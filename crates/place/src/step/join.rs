@@ -1,0 +1,100 @@
+//! `join`, which a step *passes* if it has the answer already (`agent/joins.rs`).
+//!
+//! A `join` is a wait, so the agent must not be able to tell. It gets new fuel there. If it fails later on, the step
+//! runs again and does end at that `join`, so that what came before is committed, and the report shows that state.
+
+use waypoint_machine::{Answer, Problem};
+
+use super::Dropped;
+use super::run::{Next, Run};
+use crate::agent::joins::{Ends, Siblings};
+use crate::agent::post::{Awaited, Post};
+use crate::agent::resident::{Wait, Wakeup};
+use crate::agent::trace::Tracing;
+use crate::ids::AgentId;
+
+/// A parent of fewer children joins them one at a time.
+const CHILDREN_MIN: u64 = 8;
+/// A step passes no more joins once it has spent this much, or has this much to write and post.
+const FUEL_MAX: u64 = 20_000_000;
+const EFFECT_BYTES_MAX: usize = 256 << 10;
+/// A parent asks for the siblings that are up to this many times as far off as it has come in its last step.
+const REACH_FACTOR: u64 = 4;
+const REACH_MIN: u64 = 64;
+const REACH_MAX: u64 = 1 << 16;
+/// It asks for as many bytes as its image has, which a step costs anyway, but within these bounds.
+const ASKED_BYTES_MIN: u64 = 64 << 10;
+const ASKED_BYTES_MAX: u64 = 4 << 20;
+/// Finding a child's number takes hashing, and no fuel pays for that. So it is in proportion to the image too.
+const IMAGE_BYTES_PER_GUESS: usize = 32;
+
+pub struct Joins {
+    pub passed: Vec<AgentId>,
+    pub passed_max: usize,
+}
+
+impl<'a> Run<'a> {
+    pub(super) fn join(&mut self, agent: AgentId) -> Result<Next, Dropped> {
+        if self.effects.resident.boundaries.iter().any(|boundary| boundary.agent == agent) {
+            let message = "that agent is waiting for this one to leave or end".to_owned();
+            self.machine.resume(Answer::Error(Problem::Deadlock, message));
+            return Ok(Next::Continue);
+        }
+        if let Some(answer) = self.ends().filter(|it| self.may_pass(it)).and_then(|it| it.of(agent))
+        {
+            self.meters.joins.passed.push(agent);
+            self.refuel();
+            self.machine.resume(answer.clone());
+            return Ok(Next::Continue);
+        }
+        self.ask_home(self.siblings_of(agent).map_or(Awaited::End { agent }, Awaited::Ends))
+    }
+
+    /// Tells the home which values the step has taken, before it hears of anything else.
+    pub(super) fn post_passed_joins(&mut self) {
+        let passed = std::mem::take(&mut self.meters.joins.passed);
+        if !passed.is_empty() {
+            self.effects.posts.insert(0, Post::Joined(passed));
+        }
+    }
+
+    fn ends(&self) -> Option<&'a Ends> {
+        if let Wait::Over(Wakeup::Ends(ends)) = &self.step.resident.wait {
+            Some(ends)
+        } else {
+            None
+        }
+    }
+
+    fn may_pass(&self, ends: &Ends) -> bool {
+        let Joins { passed, passed_max } = &self.meters.joins;
+        // An agent that joins one child again and again may be waiting for others to take steps.
+        passed.len() < ends.of_siblings.len().min(*passed_max)
+            && self.machine.fuel_left() > 0
+            && self.fuel_spent() < FUEL_MAX
+            && self.meters.posted_bytes + self.transaction.written_bytes() < EFFECT_BYTES_MAX
+            && self.effects.resident.boundaries.len() == self.first_depth
+            && !self.effects.resident.is_out_of_credit()
+    }
+
+    fn siblings_of(&self, child: AgentId) -> Option<Siblings> {
+        let is_traced = self.step.resident.terms.tracing != Tracing::Off;
+        let parent = self.effects.resident.boundaries.last()?;
+        let children = Some(parent.children).filter(|it| *it >= CHILDREN_MIN && !is_traced)?;
+        let (last, image_bytes) =
+            (self.ends().map(|it| it.number), self.step.resident.form.bytes().len());
+        let near = last.unwrap_or(0);
+        let guesses = |by| [near + by, near.wrapping_sub(by), (children + 1).wrapping_sub(by)];
+        let number = (1..=children.min(1 + (image_bytes / IMAGE_BYTES_PER_GUESS) as u64))
+            .flat_map(guesses)
+            .find(|it| (1..=children).contains(it) && parent.agent.child(*it) == child)?;
+        let reach = |last| (REACH_FACTOR * number.abs_diff(last)).clamp(REACH_MIN, REACH_MAX);
+        let reach = last.map_or(0, reach);
+        Some(Siblings {
+            number,
+            lowest: number.saturating_sub(reach).max(1),
+            highest: (number + reach).min(children),
+            bytes_max: (image_bytes as u64).clamp(ASKED_BYTES_MIN, ASKED_BYTES_MAX),
+        })
+    }
+}
