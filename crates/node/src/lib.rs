@@ -24,6 +24,7 @@
 //! | `flush` | what goes to the store together, and what it may delete |
 //! | `health` | whether the node is healthy, slow or overloaded, and which neighbours are slow |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
+//! | `load` | how many agents may be under way, by how long commits take |
 //! | `balance` | which leaderships a busy node transfers to other nodes |
 //! | `coordinator` | which commands carry out retirements and loss recovery |
 //! | `requests` | how clients' commands are retried across failovers |
@@ -97,6 +98,7 @@ mod health;
 mod interface;
 mod job;
 mod linker;
+mod load;
 mod metrics;
 mod net;
 mod node;

@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use waypoint_map::NodeId;
-use waypoint_place::Moment;
+use waypoint_place::{Moment, OwnerCounts};
 
 use crate::bookmark::IntactGroups;
 use crate::disk::{GroupId, WriteNumber};
@@ -54,6 +54,7 @@ pub struct Scheduler {
     retained: VecDeque<Retained>,
     /// The sum of all the replicas' loads.
     load: Totals,
+    under_way: OwnerCounts,
     /// The size of the largest state.
     largest_state_bytes: usize,
     led: BTreeSet<GroupId>,
@@ -158,6 +159,7 @@ impl Scheduler {
             permits,
             retained: VecDeque::new(),
             load: Totals::default(),
+            under_way: OwnerCounts::default(),
             largest_state_bytes: 0,
             led: BTreeSet::new(),
             recovering: BTreeMap::new(),
@@ -202,6 +204,7 @@ impl Scheduler {
         self.count -= 1;
         self.waiting_inputs -= queue.inputs.len();
         self.recount(queue.summary.load, Totals::default());
+        queue.summary.under_way.iter().for_each(|(it, count)| self.under_way.subtract(it, count));
         self.led.remove(&id);
         self.recovering.remove(&id);
         self.readmitting.remove(&id);
@@ -245,6 +248,10 @@ impl Scheduler {
 
     pub fn load(&self) -> Totals {
         self.load
+    }
+
+    pub fn under_way(&self) -> &OwnerCounts {
+        &self.under_way
     }
 
     pub fn replica_count(&self) -> usize {
@@ -466,7 +473,9 @@ impl Scheduler {
         writer: &Writer,
     ) -> Option<u64> {
         let queue = self.queues[id.slot()].as_mut().expect("a running replica has a queue");
-        let before = replace(&mut queue.summary, summary);
+        let before = replace(&mut queue.summary, summary.clone());
+        summary.under_way.iter().for_each(|(it, count)| self.under_way.add(it, count));
+        before.under_way.iter().for_each(|(it, count)| self.under_way.subtract(it, count));
         queue.is_running = false;
         queue.restarted.clear();
         queue.is_woken |= summary.deadline.is_some_and(|due| due <= now)

@@ -112,7 +112,8 @@ pub struct Settings {
     /// retry.
     pub parked_bytes_max: usize,
 
-    /// With more agents under way than this, the node starts very few launches.
+    /// With more agents under way than a limit between these two, the node starts very few launches. See `load.rs`.
+    pub agents_under_way_min: usize,
     pub agents_under_way_max: usize,
     /// In a cluster with regions, an offered agent counts as under way only after it has waited this
     /// long.
@@ -190,6 +191,7 @@ impl Settings {
         Settings {
             replica_threads: threads,
             turns_per_run_max: threads.min(4),
+            agents_under_way_min: one.agents_under_way_min * threads.div_ceil(3),
             agents_under_way_max: one.agents_under_way_max * threads.div_ceil(2),
             unsynced_bytes_max: one.unsynced_bytes_max * threads.div_ceil(4),
             retained_bytes_max: one.retained_bytes_max * threads.div_ceil(4),
@@ -254,6 +256,7 @@ impl Default for Settings {
             code_kept_for: Duration::from_secs(60),
             linker: Linker::default(),
             parked_bytes_max: 64 << 20,
+            agents_under_way_min: 128,
             agents_under_way_max: 2000,
             wide_area_transit: Duration::from_millis(150),
             unsynced_bytes_max: 64 << 20,

@@ -27,15 +27,15 @@
 //! - `leader/`: What only the leader does: deciding, scheduling steps, sending and retrying. All of it is lost when the
 //!   leader changes.
 //! - `leader/admission.rs`: Admission control. A home leaves a gap between the starts of two launches, which grows with
-//!   the number of agents under way on its node, and when places are over half full.
+//!   the load that their owner puts on its node, and when places are over half full.
 //! - `common/ledger.rs`, `leader/room.rs`, `leader/shares.rs`, `leader/gridlock.rs`, `leader/answers.rs`: Counts of
 //!   what each owner holds; the one rule for what may make the place larger; each launch's share; launches that wait
 //!   for each other's memory; and flow control for large answers, which many agents may ask for at once.
 //! - `leader/fair.rs`, `leader/window.rs`, `leader/rest.rs`, `leader/locks.rs`: Steps are served by *tenant* in turn,
 //!   which is the owner, or for the operator the batch. Owners' offers take turns too, and an owner *rests* after a
-//!   heavy record. Only a few hundred of an owner's agents are offered to one place at a time. A long step that has met
-//!   a conflict locks the rows that it has read (`footprint.rs`), and only writes to those wait. Other tenants wait
-//!   only for a few seconds.
+//!   heavy record. Only a few hundred of an owner's agents are offered to one place at a time. A step that has met
+//!   a conflict locks the rows that it has read (`footprint.rs`), and only writes to those wait.
+//! - `leader/schedule/`, `leader/recent_writes.rs`: Running steps side by side, and committing them as if one at a time.
 //! - `step/`, `host/long.rs`: Running a machine from one wait to the next, which nothing else does; and work that is
 //!   sent to a worker thread.
 //! - `agent/resident.rs`, `record/stored.rs`, `common/delta.rs`: A *resident* is an agent between steps. These say how
@@ -118,6 +118,7 @@ pub use common::delta::{common_prefix, common_suffix};
 pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standing};
 pub use common::encoding::Malformed;
 pub use common::ledger::Usage;
+pub use common::tenant::{OwnerCounts, Tenant};
 pub use common::version::{Options, SUPPORTED_VERSIONS, VERSION};
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;

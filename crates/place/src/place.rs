@@ -8,6 +8,7 @@ use waypoint_machine::ProgramHash;
 use crate::agent::hints::Hints;
 use crate::command::{Command, Ticket};
 use crate::common::encoding::Malformed;
+use crate::common::tenant::OwnerCounts;
 use crate::handoff::message::Message;
 use crate::host::long::Stepped;
 use crate::host::{Context, Counters, Output, Proposal};
@@ -218,8 +219,8 @@ impl Place {
     /// A measure of the work in progress: how many agents the place has recently offered or has yet to
     /// run. It leaves out sleeping agents, and agents in doubt towards a place that stopped answering
     /// long ago.
-    pub fn agents_under_way(&self) -> usize {
-        self.leader.as_ref().map_or(0, |leader| leader.agents_under_way())
+    pub fn agents_under_way(&self) -> OwnerCounts {
+        self.leader.as_ref().map(|leader| leader.agents_under_way()).unwrap_or_default()
     }
 
     /// The programs that the leader's queued work needs, and that no proposal has named yet.

@@ -23,6 +23,7 @@ impl Node {
         self.watch_disk();
         self.fire_timers();
         self.balance();
+        self.load.advance(now.moment, self.scheduler.under_way(), &self.settings);
         self.transfer_leaderships_if_stopping();
         self.advance_map_and_tasks();
         self.release_early_packets();

@@ -134,6 +134,7 @@ pub struct Node {
     /// See [`NodeMetrics::is_rejoining`](crate::NodeMetrics::is_rejoining).
     has_rejoined: bool,
     balancer: Balancer,
+    load: crate::load::LoadLimit,
     counters: Counters,
     history: History,
 }
@@ -221,6 +222,7 @@ impl Node {
             resigned_at: None,
             has_rejoined: false,
             balancer: Balancer::default(),
+            load: Default::default(),
             counters: Counters::default(),
             history: History::new(now),
             configured: settings.clone(),

@@ -186,6 +186,7 @@ impl Node {
                 self.post_to_place(from, message.to, Input::Message { from, term, message });
             }
             Item::Command { call, at, command } => {
+                self.load.note_command(&command);
                 self.post_to_place(from, at, Input::Command { from, call, at, command });
             }
             Item::CommandProbe { call, at, attempt } => {

@@ -44,6 +44,7 @@ impl Node {
             nodes: self.peers.states(),
             followers: Arc::clone(self.health.followers()),
             turns_max: self.settings.turns_per_run_max,
+            owners_load_percent: self.load.percents(self.scheduler.under_way(), &self.settings),
             pressure: Pressure {
                 disk: self.room,
                 load_percent: self.load_percent(),
@@ -65,9 +66,7 @@ impl Node {
     /// A lack of disk space does not count as load, because launches that wait here can start
     /// elsewhere.
     fn load_percent(&self) -> usize {
-        let agents = self.scheduler.load().agents_under_way;
-        let of_agents = 100 * agents / self.settings.agents_under_way_max;
-        of_agents.max(100 * self.writer.unsynced_bytes() / self.settings.unsynced_bytes_max)
+        100 * self.writer.unsynced_bytes() / self.settings.unsynced_bytes_max
     }
 
     fn is_short_of_room(&self) -> bool {
@@ -110,6 +109,7 @@ impl Node {
         let is_nearly_full =
             memory.into_iter().chain(disk).any(|it| it.free_bytes(TIGHT_THIRTY_SECONDS) < 0);
         self.load_percent() >= 100
+            || self.scheduler.load().agents_under_way >= self.settings.agents_under_way_max
             || self.is_short_of_room()
             || self.room != Room::Plenty
             || is_nearly_full
@@ -163,9 +163,10 @@ impl Node {
         let mut outputs = outputs.into_iter();
         for (id, count, summary) in replicas {
             outputs.by_ref().take(count).for_each(|output| self.carry_out(id, output));
+            let leading_term = summary.leading_term;
             let led_before = self.scheduler.end_run(self.now.moment, id, summary, &self.writer);
-            if led_before != summary.leading_term {
-                self.counters.elections += u64::from(summary.leading_term.is_some());
+            if led_before != leading_term {
+                self.counters.elections += u64::from(leading_term.is_some());
                 // A deposed leader has dropped offers, and a leader that has hung sends no redirects.
                 // Telling recent senders of the change saves them a timeout.
                 for from in self.router.correspondents(self.now.moment) {
@@ -238,7 +239,10 @@ impl Node {
                 self.counters.add_place(counters);
                 self.history.count_record(counters);
             }
-            Event::Committed(taken) => self.health.note_commit(taken),
+            Event::Committed(taken) => {
+                self.health.note_commit(taken);
+                self.load.note_commit(taken);
+            }
             Event::Acknowledged(node, taken) => self.health.note_acknowledgement(node, taken),
             Event::Hopped(time) => self.history.count_hop_time(time),
             Event::PartnerChanged => self.counters.partners_changed += 1,

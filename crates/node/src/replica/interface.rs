@@ -189,7 +189,7 @@ pub enum Event {
 }
 
 /// The state of a replica after [`Replica::advance`](super::Replica::advance).
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct RunSummary {
     /// When `advance` must be called again if there is no input first.
     pub deadline: Option<Moment>,
@@ -211,6 +211,7 @@ pub struct RunSummary {
     /// The index of the last entry in memory that [`Input::Trim`] could drop, if there is one.
     pub retained_index: Option<u64>,
     pub load: Totals,
+    pub under_way: waypoint_place::OwnerCounts,
 }
 
 /// What a replica adds to the totals of its node.

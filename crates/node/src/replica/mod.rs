@@ -239,6 +239,7 @@ impl Replica {
             [recovery, election, transfer, tick, turn, reads, followers, checkpoint, more];
         self.outputs.counted_bytes = self.place.size_bytes();
         let usage = self.place.state().usage();
+        let under_way = self.place.agents_under_way();
         RunSummary {
             deadline: deadlines.into_iter().flatten().chain(exclusion).chain(progress).min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),
@@ -251,7 +252,7 @@ impl Replica {
             retained_index: Some(self.trimmable_index())
                 .filter(|it| self.raft.log().base().index < *it),
             load: Totals {
-                agents_under_way: self.place.agents_under_way(),
+                agents_under_way: under_way.total(),
                 paused_bytes: self.place.paused_bytes(),
                 agent_bytes: usage.agent_bytes as usize,
                 load_bytes: usage.load_bytes() as usize,

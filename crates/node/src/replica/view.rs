@@ -42,6 +42,7 @@ pub struct View {
     pub nodes: Vec<(NodeId, NodeState)>,
     pub followers: Arc<FollowerLatencies>,
     pub pressure: Pressure,
+    pub owners_load_percent: waypoint_place::OwnerCounts,
     /// How many turns a place may take in one run. With none, the replica runs no agent.
     pub turns_max: usize,
 }
@@ -170,6 +171,7 @@ impl View {
             backstop: self.backstop,
             hints: &self.hints,
             load_percent: self.pressure.load_percent,
+            owners_load_percent: self.owners_load_percent.as_slice(),
             is_thread_busy: self.pressure.is_thread_busy,
             has_room_for_paused_steps: !self.pressure.is_full_of_paused_steps,
             is_short_of_room: self.pressure.is_short_of_room,

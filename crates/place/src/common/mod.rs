@@ -8,4 +8,5 @@ pub mod encoding;
 pub mod ledger;
 pub mod name_set;
 pub mod sizes;
+pub mod tenant;
 pub mod version;

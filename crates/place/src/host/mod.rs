@@ -19,6 +19,7 @@ use crate::agent::hints::{Hint, Hints};
 use crate::command::{Reply, Ticket};
 use crate::common::backstop::Backstop;
 use crate::common::directory::Directory;
+use crate::common::tenant::Tenant;
 use crate::handoff::message::Message;
 use crate::host::long::Step;
 use crate::ids::{Moment, Timestamp};
@@ -41,10 +42,11 @@ pub struct Context<'a> {
     /// and command that is passed in.
     pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
     pub hints: &'a Hints,
-    /// The sum of [`Place::agents_under_way`](crate::Place::agents_under_way) over the places that this
-    /// node leads, as a percentage of its limit. A backlog of unsynced writes raises it too.
-    /// Homes start launches more slowly from 50, and at a trickle from 100.
+    /// The node's load that counts against every owner. Homes start launches more slowly from 50, and at a trickle
+    /// from 100.
     pub load_percent: usize,
+    /// The same for each owner that has [agents under way](crate::Place::agents_under_way) at the node.
+    pub owners_load_percent: &'a [(Tenant, usize)],
     /// Whether agents, waiting launches and failed agents' states hold all the memory that the node
     /// allows them. If so, the place accepts launches only from owners that have few of those.
     pub is_short_of_room: bool,
@@ -68,6 +70,14 @@ pub struct Context<'a> {
     /// moves to a worker begins again there.
     pub has_room_for_paused_steps: bool,
     pub backstop: &'a dyn Backstop,
+}
+
+impl Context<'_> {
+    pub(crate) fn load_percent_of(&self, owner: &str) -> usize {
+        let owner = Tenant::of_owner(owner).unwrap_or_default();
+        let own = self.owners_load_percent.iter().find(|(each, _)| *each == owner);
+        own.map_or(0, |(_, percent)| *percent).max(self.load_percent)
+    }
 }
 
 /// How much more the nodes of a place's replicas can hold. `None` means that there is no limit.

@@ -2,8 +2,8 @@
 //!
 //! A launch that has not started costs almost nothing, so overload is handled here, and running agents
 //! are never slowed. There is one rule: **a home leaves a gap between two starts, and the gap grows with
-//! the load.** The load is the number of agents that are *under way* at the places that the home's node
-//! leads. Each place counts its own, and the host adds them up ([`Context::load_percent`]).
+//! the load of the launch's owner.** Each place counts the agents that are *under way* there. The host adds those up, and
+//! compares each owner's with its share of as many as the node can serve without delay (`node/src/load.rs`).
 //!
 //! An agent is under way while it waits to run, while the record that starts it is uncommitted, and while
 //! it waits for a verdict. A start therefore shows in the load at once, and a bottleneck anywhere soon
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use crate::handoff::message::Advice;
 use crate::host::Context;
-use crate::ids::{Moment, PlaceId};
+use crate::ids::{Moment, Name, PlaceId};
 use crate::state::State;
 
 /// Below this load there is no gap. A node with more is *saturated*: it has enough to keep it busy.
@@ -38,8 +38,8 @@ const CROWDING_MEMORY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Default)]
 pub struct Admission {
-    /// The moment from which the next gap is measured.
-    last_start: Option<Moment>,
+    /// The moment from which each owner's next gap is measured.
+    last_starts: BTreeMap<Name, Moment>,
     next_try: Moment,
     /// Until then, some agent here is taken to be waiting for room elsewhere.
     refused_until: Moment,
@@ -59,14 +59,15 @@ impl Admission {
     }
 
     /// Returns whether a launch may start now, and if so counts it as started.
-    pub fn admit(&mut self, state: &State, context: Context<'_>) -> bool {
+    pub fn admit(&mut self, state: &State, context: Context<'_>, owner: &Name) -> bool {
         let now = context.now;
-        self.next_try = now + RECHECK_INTERVAL;
-        let Some(gap) = self.gap(state, context) else { return false };
-        let due = self.last_start.filter(|_| !gap.is_zero()).map_or(now, |last| last + gap);
+        let Some(gap) = self.gap(state, context, owner) else { return false };
+        let due =
+            self.last_starts.get(owner).filter(|_| !gap.is_zero()).map_or(now, |last| *last + gap);
         let is_due = due <= now;
         if is_due {
-            self.last_start = Some(if now.since(due) <= RECHECK_INTERVAL { due } else { now });
+            self.last_starts
+                .insert(owner.clone(), if now.since(due) <= RECHECK_INTERVAL { due } else { now });
             self.next_try = now;
         }
         is_due
@@ -83,7 +84,7 @@ impl Admission {
     }
 
     /// The least time between two starts, or `None` if there is no room for any.
-    fn gap(&self, state: &State, context: Context<'_>) -> Option<Duration> {
+    fn gap(&self, state: &State, context: Context<'_>, owner: &str) -> Option<Duration> {
         let half = state.capacity.div_ceil(2);
         let has_no_room = context.is_short_of_disk
             || state.residents.agents() >= state.capacity
@@ -97,7 +98,7 @@ impl Admission {
             false => Duration::ZERO,
         };
         let trickle = TRICKLE_GAP * context.directory.places().len() as u32;
-        let for_load = match context.load_percent.min(100) {
+        let for_load = match context.load_percent_of(owner).min(100) {
             ..SATURATED_PERCENT => Duration::ZERO,
             load => trickle / (1 << (DOUBLINGS * (100 - load) / (100 - SATURATED_PERCENT))),
         };

@@ -16,6 +16,7 @@ use super::fair::Tenant;
 use super::recent_writes::RecentWrites;
 use super::rest::Rests;
 use crate::command::{Reply, Ticket};
+use crate::common::tenant::OwnerCounts;
 use crate::handoff::message::Message;
 use crate::host::Context;
 use crate::host::{Counters, Output, Proposal};
@@ -70,7 +71,7 @@ struct Record {
     held: Vec<Held>,
     counters: Counters,
     /// The weight of the launches that start in this record.
-    starting_agents: usize,
+    starting_agents: OwnerCounts,
     /// What each tenant's steps have added to `bytes`, but for the first of a launch or of a visit.
     step_bytes: SmallVec<[(Tenant, usize); 1]>,
 }
@@ -94,7 +95,7 @@ pub struct Draft {
     proposed_at: Moment,
     record_gap: Duration,
     /// The sums over all uncommitted records.
-    starting_agents: usize,
+    starting_agents: OwnerCounts,
     step_bytes: BTreeMap<Tenant, usize>,
     /// A tenant takes no more steps while its uncommitted ones are over this, and the others go ahead of it.
     pub step_bytes_max: usize,
@@ -114,7 +115,7 @@ impl Draft {
             proposed: VecDeque::new(),
             proposed_at: Moment(0),
             record_gap: if is_wide_area { WIDE_AREA_RECORD_GAP } else { RECORD_GAP },
-            starting_agents: 0,
+            starting_agents: OwnerCounts::default(),
             step_bytes: BTreeMap::new(),
             step_bytes_max: usize::MAX,
             roomy_bytes_max: u64::MAX,
@@ -153,9 +154,9 @@ impl Draft {
     }
 
     /// Counts a launch as under way until the open record is committed.
-    pub fn count_start(&mut self, weight: u16) {
-        self.open.starting_agents += usize::from(weight);
-        self.starting_agents += usize::from(weight);
+    pub fn count_start(&mut self, tenant: Tenant, weight: u16) {
+        self.open.starting_agents.add(tenant, weight.into());
+        self.starting_agents.add(tenant, weight.into());
     }
 
     /// Counts a step against its tenant until the open record is committed. That had this size before the step.
@@ -194,8 +195,8 @@ impl Draft {
         self.step_bytes.get(&tenant).is_none_or(|bytes| *bytes < self.step_bytes_max)
     }
 
-    pub fn starting_agents(&self) -> usize {
-        self.starting_agents
+    pub fn starting_agents(&self) -> &OwnerCounts {
+        &self.starting_agents
     }
 
     pub fn uncommitted_bytes(&self) -> usize {
@@ -324,7 +325,10 @@ impl Draft {
     ) -> (Vec<Held>, Counters) {
         let oldest = self.proposed.pop_front().filter(|(_, length)| *length == record.len());
         let (oldest, _) = oldest.expect("a leader commits only its own records, in order");
-        self.starting_agents -= oldest.starting_agents;
+        oldest
+            .starting_agents
+            .iter()
+            .for_each(|(it, count)| self.starting_agents.subtract(it, count));
         for (tenant, bytes) in oldest.step_bytes {
             let rest = self.step_bytes.remove(&tenant).unwrap_or(0) - bytes;
             self.step_bytes.extend((rest > 0).then_some((tenant, rest)));
@@ -338,7 +342,7 @@ impl Draft {
         if self.proposed.is_empty() && self.open.changes.is_empty() {
             let outline = |it: &State| (it.clock, it.residents.next_id(), it.outbox.len());
             assert_eq!(outline(&self.state), outline(committed), "the two states have diverged");
-            assert_eq!(self.starting_agents, 0, "a start is counted that is in no record");
+            assert_eq!(self.starting_agents.total(), 0, "a start is counted that is in no record");
         }
         (oldest.held, oldest.counters)
     }

@@ -1,31 +1,9 @@
 //! A queue that serves its tenants in turn, so that no owner's agents can keep another's waiting.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::{BuildHasher, Hash};
 
-use crate::ids::{LaunchKey, ResidentId};
-
-/// Stands for [`LaunchKey::tenant`]. It is a hash, which is cheaper to keep than the name.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Tenant(u64);
-
-impl Tenant {
-    /// Stands for all outside clients, whose commands must not wait behind a crowd of agents.
-    pub const CLIENTS: Tenant = Tenant(1);
-
-    pub fn of(launch: &LaunchKey) -> Tenant {
-        Tenant::of_owner(launch.owner()).unwrap_or_else(|| Tenant::hashing((false, &launch.batch)))
-    }
-
-    /// The operator has no one tenant.
-    pub fn of_owner(owner: &str) -> Option<Tenant> {
-        (!owner.is_empty()).then(|| Tenant::hashing((true, owner)))
-    }
-
-    fn hashing(name: impl Hash) -> Tenant {
-        Tenant(foldhash::quality::FixedState::default().hash_one(name))
-    }
-}
+pub use crate::common::tenant::Tenant;
+use crate::ids::ResidentId;
 
 #[derive(Clone)]
 pub struct FairQueue<T = ResidentId> {
@@ -62,6 +40,10 @@ impl<T> FairQueue<T> {
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         self.queues.values().flatten()
+    }
+
+    pub fn lengths(&self) -> impl Iterator<Item = (Tenant, usize)> {
+        self.queues.iter().map(|(tenant, queue)| (*tenant, queue.len()))
     }
 
     pub fn has_any(&self, may_go: impl Fn(Tenant, &T) -> bool) -> bool {

@@ -9,6 +9,7 @@ use waypoint_machine::RefusalReason;
 use super::Leader;
 use super::admission::{SATURATED_PERCENT, weight};
 use super::draft::Held;
+use super::fair::Tenant;
 use super::room::{self, Lack, Priority};
 use super::shares::Shares;
 use crate::agent::fingerprint::Difference;
@@ -192,7 +193,7 @@ impl Leader {
         let state = self.draft.state();
         let Some(launch) = launch else { return Verdict::Accepted };
         let (key, waiting) = (&launch.terms.launch, state.queue.bytes());
-        let has_its_share = context.load_percent >= SATURATED_PERCENT
+        let has_its_share = context.load_percent_of(key.owner()) >= SATURATED_PERCENT
             && state.queue.len() * context.directory.places().len() >= BACKLOG_LAUNCHES_MAX;
         let is_queue_full = has_its_share
             || state.queue.len() >= WAITING_LAUNCHES_MAX
@@ -224,24 +225,21 @@ impl Leader {
         debug_assert_eq!(state.lifecycle, Lifecycle::Open, "closing a place empties its queue");
         let owners = || state.queue.bytes().owners();
         let later = owners().filter(|owner| Some(*owner) > self.last_starter.as_ref());
-        let Some(owner) =
-            later.chain(owners()).find(|it| may_start(state, &self.shares, context, it))
-        else {
+        let Some(owner) = later.chain(owners()).find(|it| {
+            may_start(state, &self.shares, context, it) && self.admission.admit(state, context, it)
+        }) else {
             self.admission.put_off(context.now);
             return false;
         };
-        if !self.admission.admit(state, context) {
-            return false;
-        }
         self.last_starter = Some(owner.clone());
         let may_go = |it: &NewLaunch| *owner == it.terms.launch.owner();
         let next = state.queue.starting_at(0).find(|(_, queued)| may_go(&queued.launch));
         let Some((&position, queued)) = next else { return false };
         let resident = Resident::first_of(queued.launch.clone());
-        let earlier_bytes = self.draft.open_bytes();
+        let (tenant, earlier_bytes) = (Tenant::of(&resident.terms.launch), self.draft.open_bytes());
         self.draft.change(Change::Start(position));
         self.receive_agent(context, resident);
-        self.draft.count_start(weight(self.draft.open_bytes() - earlier_bytes));
+        self.draft.count_start(tenant, weight(self.draft.open_bytes() - earlier_bytes));
         true
     }
 }

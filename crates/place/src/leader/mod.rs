@@ -65,6 +65,7 @@ use self::shares::Shares;
 use self::transmit::Transmitter;
 use crate::agent::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
+use crate::common::tenant::OwnerCounts;
 use crate::handoff::message::{Body, Cargo, Message};
 use crate::home::Known;
 use crate::host::{Context, Counters, Output, Proposal};
@@ -239,10 +240,19 @@ impl Leader {
 
     /// See `admission.rs`. Offered launches are not counted. Otherwise enough of them would saturate
     /// the node and cause each other to be refused for ever.
-    pub fn agents_under_way(&self) -> usize {
+    pub fn agents_under_way(&self) -> OwnerCounts {
         let arrivals = self.queued_offers.len() - self.queued_launches;
         let to_run = self.scheduler.len() + self.locks.len() + arrivals;
-        to_run + self.draft.starting_agents() + self.transmitter.queueing_agents()
+        let starting = self.draft.starting_agents();
+        let total = to_run + starting.total() + self.transmitter.queueing_agents();
+        // Not every queue knows whose agents it has, so those that do say how to divide the total.
+        let offers = self.inputs.lengths().filter(|(tenant, _)| *tenant != Tenant::CLIENTS);
+        let known = offers.chain(self.scheduler.lengths()).chain(self.transmitter.offered_agents());
+        let known: OwnerCounts = known.chain(starting.iter()).collect();
+        match known.total() {
+            0 => [(Tenant::default(), total)].into_iter().collect(),
+            sum => known.iter().map(|(it, count)| (it, (total * count).div_ceil(sum))).collect(),
+        }
     }
 
     pub fn programs_not_proposed(&self) -> impl Iterator<Item = ProgramHash> + '_ {

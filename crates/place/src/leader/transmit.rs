@@ -17,6 +17,7 @@ use super::admission::{Destinations, PARTS_PER_AGENT, weight};
 use super::clock::SteadyClock;
 use super::window::Windows;
 use crate::agent::resident::{Clocks, Wait};
+use crate::common::tenant::{OwnerCounts, Tenant};
 use crate::common::version::Options;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
@@ -45,7 +46,7 @@ pub struct Transmitter {
     untimed_due: Option<Moment>,
     /// The agents that wait for a verdict, as admission control counts them: in fractions of an agent
     /// (see `PARTS_PER_AGENT`).
-    parts: usize,
+    parts: OwnerCounts,
     destinations: Destinations,
     windows: Windows,
     /// Since when each hop has waited for room in its window. Those are not among the `unsettled`.
@@ -66,6 +67,7 @@ struct Attempts {
     probes_before_cargo: u32,
     /// How many agents the offer stands for, which is none unless it is a hop.
     weight: u16,
+    owner: Tenant,
     /// What it adds to the transmitter's count at present.
     parts: u16,
     /// The offer was sent across a wide area so recently that no verdict could be back yet, so it does
@@ -74,9 +76,19 @@ struct Attempts {
 }
 
 impl Attempts {
-    fn new(now: Moment, weight: u16) -> Attempts {
+    fn new(now: Moment, weight: u16, owner: &str) -> Attempts {
         let (probes, probes_before_cargo, parts, is_in_transit) = (0, 0, 0, false);
-        Attempts { since: now, due: now, probes, probes_before_cargo, weight, parts, is_in_transit }
+        let owner = Tenant::of_owner(owner).unwrap_or_default();
+        Attempts {
+            since: now,
+            due: now,
+            probes,
+            probes_before_cargo,
+            weight,
+            owner,
+            parts,
+            is_in_transit,
+        }
     }
 }
 
@@ -92,8 +104,9 @@ impl Transmitter {
         let mut transmitter = Transmitter::default();
         for (to, sequence, item) in committed.outbox.iter() {
             let weight = u16::from(matches!(item, Item::Hop(_)));
-            if transmitter.admit(committed, (to, sequence), weight, now) {
-                transmitter.track((to, sequence), Attempts::new(now, weight));
+            let owner = owner_of(committed, item);
+            if transmitter.admit(owner, (to, sequence), weight, now) {
+                transmitter.track((to, sequence), Attempts::new(now, weight, owner));
             }
         }
         transmitter
@@ -101,15 +114,17 @@ impl Transmitter {
 
     pub fn queueing_agents(&self) -> usize {
         let parts_of = |(to, hops)| usize::from(self.destinations.parts(to, 1)) * hops;
-        (self.parts + self.windows.waiting().map(parts_of).sum::<usize>())
+        (self.parts.total() + self.windows.waiting().map(parts_of).sum::<usize>())
             .div_ceil(PARTS_PER_AGENT.into())
     }
 
+    pub fn offered_agents(&self) -> impl Iterator<Item = (Tenant, usize)> {
+        self.parts.iter().map(|(owner, parts)| (owner, parts.div_ceil(PARTS_PER_AGENT.into())))
+    }
+
     /// Returns whether an item may be offered now. Otherwise it waits for room in its window.
-    fn admit(&mut self, committed: &State, key: Key, weight: u16, since: Moment) -> bool {
-        let Some(Item::Hop(id)) = committed.outbox.get(key.0, key.1) else { return true };
-        let owner = committed.residents.get(*id).map_or("", |it| it.terms.launch.owner());
-        let is_admitted = self.windows.admit(key, owner, weight);
+    fn admit(&mut self, owner: &str, key: Key, weight: u16, since: Moment) -> bool {
+        let is_admitted = weight == 0 || self.windows.admit(key, owner, weight);
         self.unoffered.extend((!is_admitted).then_some((key, since)));
         is_admitted
     }
@@ -133,16 +148,16 @@ impl Transmitter {
     fn insert(&mut self, key: Key, attempts: Attempts) {
         let weight = if attempts.is_in_transit { 0 } else { attempts.weight };
         let parts = self.destinations.parts(key.0, weight);
-        self.parts += usize::from(parts);
+        self.parts.add(attempts.owner, parts.into());
         let earlier = self.unsettled.insert(key, Attempts { parts, ..attempts });
         assert!(earlier.is_none(), "an offer is tracked twice");
     }
 
     fn untrack(&mut self, key: Key) -> Option<Attempts> {
         let attempts = self.unsettled.remove(&key)?;
-        self.parts -= usize::from(attempts.parts);
+        self.parts.subtract(attempts.owner, attempts.parts.into());
         if self.unsettled.is_empty() {
-            assert_eq!(self.parts, 0, "agents are counted that have no offer");
+            assert_eq!(self.parts.total(), 0, "agents are counted that have no offer");
             (self.timers, self.untimed_due) = (BTreeSet::new(), None);
         }
         self.timers.remove(&(attempts.due, key));
@@ -168,7 +183,8 @@ impl Transmitter {
             if was_full { WITHOUT_PROBE_TO_FULL_BYTES_MAX } else { WITHOUT_PROBE_BYTES_MAX };
         let is_large = cargo.size_bytes() > without_probe_max;
         let weight = if cargo.kind() == CargoKind::Hop { weight(cargo.size_bytes()) } else { 0 };
-        if !self.admit(committed, key, weight, since) {
+        let owner = if let Cargo::Agent(it) = &cargo { it.terms.launch.owner() } else { "" };
+        if !self.admit(owner, key, weight, since) {
             return None;
         }
         // A first hop counts at once, or a home could start any number of launches in the transit time.
@@ -177,7 +193,7 @@ impl Transmitter {
         let due =
             context.now + if is_in_transit { context.transit } else { retry_after(context, 1) };
         self.untimed_due = Some(self.untimed_due.map_or(due, |earliest| earliest.min(due)));
-        let (first, probes) = (Attempts::new(since, weight), u32::from(is_large));
+        let (first, probes) = (Attempts::new(since, weight, owner), u32::from(is_large));
         self.insert(key, Attempts { due, probes, is_in_transit, ..first });
         let message = if is_large {
             probe(committed, key, &cargo, 1)
@@ -277,6 +293,12 @@ impl Transmitter {
             self.track(key, Attempts { due: context.now, ..attempts });
         }
     }
+}
+
+/// Only a hop has one.
+fn owner_of<'a>(committed: &'a State, item: &Item) -> &'a str {
+    let Item::Hop(id) = item else { return "" };
+    committed.residents.get(*id).map_or("", |it| it.terms.launch.owner())
 }
 
 fn cargo(committed: &State, (to, sequence): Key) -> Option<Cargo> {

@@ -259,6 +259,21 @@ fn an_owners_launch_waits_neither_for_anothers_large_steps_nor_for_all_its_launc
     }
 }
 
+#[test]
+fn one_owners_load_does_not_keep_anothers_launches_from_starting() {
+    let mut world = World::new();
+    world.set_load_percent_of("bob", 1000);
+    for number in 0..5 {
+        for owner in ["bob", "zoe"] {
+            let source = format!("def main(): stock.add('{owner}', 1)");
+            launch_at_a(&mut world, &format!("@{owner}/{number}"), &source);
+        }
+    }
+    assert_eq!(["bob", "zoe"].map(|key| world.row(A, key).unwrap()), [json!(1), json!(5)]);
+    world.pass(1.0);
+    assert_eq!(world.row(A, "bob"), Some(json!(5)));
+}
+
 fn launch_at_a(world: &mut World, batch: &str, source: &str) {
     let launch = world.new_launch(Limits::default(), source, "[]");
     let key = LaunchKey { batch: batch.into(), ..the_launch() };

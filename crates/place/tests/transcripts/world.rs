@@ -71,6 +71,7 @@ struct Surroundings {
     now: Moment,
     hints: Hints,
     load_percent: usize,
+    owners_load_percent: Vec<(waypoint_place::Tenant, usize)>,
     does_without_witnesses: bool,
     slowdown: u32,
     short_of_room: Option<PlaceId>,
@@ -116,6 +117,7 @@ impl Surroundings {
             hints: &self.hints,
             load_percent: self.load_percent,
             is_impaired: false,
+            owners_load_percent: &self.owners_load_percent,
             is_thread_busy: false,
             has_room_for_paused_steps: true,
             transit: Duration::ZERO,
@@ -169,6 +171,7 @@ impl World {
                 now: Moment(0),
                 hints: Hints::default(),
                 load_percent: 0,
+                owners_load_percent: Vec::new(),
                 does_without_witnesses: false,
                 slowdown: 1,
                 short_of_room: None,
@@ -426,7 +429,7 @@ impl World {
     }
 
     pub fn agents_under_way(&self, at: PlaceId) -> usize {
-        self.places[at.0 as usize].agents_under_way()
+        self.places[at.0 as usize].agents_under_way().total()
     }
 
     pub fn deliver(&mut self, message: &Message) {
@@ -466,6 +469,11 @@ impl World {
 
     pub fn set_slowdown(&mut self, slowdown: u32) {
         self.around.slowdown = slowdown;
+    }
+
+    pub fn set_load_percent_of(&mut self, owner: &str, percent: usize) {
+        self.around.owners_load_percent =
+            vec![(waypoint_place::Tenant::of_owner(owner).unwrap(), percent)];
     }
 
     pub fn set_load_percent(&mut self, load_percent: usize) {

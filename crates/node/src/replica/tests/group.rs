@@ -306,6 +306,7 @@ impl Group {
             slowdown: 1,
             followers: Default::default(),
             pressure: Default::default(),
+            owners_load_percent: Default::default(),
             turns_max: 1,
         }
     }

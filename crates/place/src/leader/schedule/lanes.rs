@@ -53,6 +53,10 @@ impl Lanes {
         self.0.iter().map(|lane| lane.steps.len()).sum()
     }
 
+    pub fn lengths(&self) -> impl Iterator<Item = (Tenant, usize)> {
+        self.0.iter().map(|lane| (lane.tenant, lane.steps.len()))
+    }
+
     /// The lane for a step that reads these rows, if there is one.
     pub fn find(&mut self, now: Moment, tenant: Tenant, rows: &Footprint) -> Option<&mut Lane> {
         self.0.iter_mut().rfind(|lane| lane.is_open_to(now, tenant) && lane.rows.overlaps(rows))

@@ -102,6 +102,12 @@ impl Scheduler {
         self.woken.len() + self.runnable.len() + for_workers + self.workers.steps()
     }
 
+    /// Most of [`Scheduler::len`], by tenant.
+    pub fn lengths(&self) -> impl Iterator<Item = (Tenant, usize)> {
+        let queued = self.runnable.lengths().chain(self.short.lengths()).chain(self.long.lengths());
+        queued.chain(self.lanes.lengths()).chain(self.workers.series())
+    }
+
     pub fn inline_fuel(&self) -> u64 {
         self.inline_fuel
     }

@@ -66,6 +66,10 @@ impl Workers {
         self.steps
     }
 
+    pub fn series(&self) -> impl Iterator<Item = (Tenant, usize)> {
+        self.counts.iter().map(|((_, tenant), count)| (*tenant, *count))
+    }
+
     pub fn paused_bytes(&self) -> usize {
         self.paused_bytes
     }

@@ -1,0 +1,137 @@
+//! How many agents may be under way at this node, and how near each owner is to its share of them.
+//!
+//! More agents make larger batches, which cost less for each hop. But they also make every round longer, and a client's
+//! request waits for a few rounds. How many agents that takes depends on what their steps do, so the limit follows the
+//! measured delay: it shrinks while commits take much longer than the quickest one lately, and grows while they do not.
+//! The delay that is allowed is short only while there are *bystanders*: clients that use tables, or a second owner.
+//!
+//! Homes turn an owner's load into a gap between its launches (`place/src/leader/admission.rs`).
+
+use std::time::Duration;
+
+use waypoint_place::{Command, Moment, OwnerCounts, Read};
+
+use crate::settings::Settings;
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// A commit is *late* if it takes longer than this many of the quickest, and one of the delays below.
+const QUICKEST_COMMITS: u32 = 3;
+const DELAY_WITH_BYSTANDERS: Duration = Duration::from_millis(6);
+const DELAY_ALONE: Duration = Duration::from_millis(150);
+const BYSTANDER_MEMORY: Duration = Duration::from_secs(3);
+/// A disk or a link may have become slower, so the quickest commit is forgotten after one or two of these.
+const QUICKEST_MEMORY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct LoadLimit {
+    /// With `None`, it is [`Settings::agents_under_way_max`].
+    agents: Option<usize>,
+    next_review: Moment,
+    /// Since the last review.
+    commits: usize,
+    late_commits: usize,
+    has_had_client: bool,
+    bystanders_until: Option<Moment>,
+    /// In the last period and in this one.
+    quickest: [Option<Duration>; 2],
+    next_period: Moment,
+}
+
+impl LoadLimit {
+    pub fn note_command(&mut self, command: &Command) {
+        self.has_had_client |= match command {
+            Command::Read { read, .. } => matches!(**read, Read::Table { .. }),
+            command => matches!(command, Command::Table { .. }),
+        };
+    }
+
+    pub fn note_commit(&mut self, taken: Duration) {
+        self.quickest[1] = Some(self.quickest[1].map_or(taken, |it| it.min(taken)));
+        let quickest = self.quickest.into_iter().flatten().fold(taken, Duration::min);
+        let delay = self.bystanders_until.map_or(DELAY_ALONE, |_| DELAY_WITH_BYSTANDERS);
+        self.commits += 1;
+        self.late_commits += usize::from(taken > quickest * QUICKEST_COMMITS + delay);
+    }
+
+    pub fn advance(&mut self, now: Moment, under_way: &OwnerCounts, settings: &Settings) {
+        if now < self.next_review {
+            return;
+        }
+        self.next_review = now + REVIEW_INTERVAL;
+        if now >= self.next_period {
+            (self.quickest, self.next_period) = ([self.quickest[1], None], now + QUICKEST_MEMORY);
+        }
+        let (agents, most) = (under_way.total(), settings.agents_under_way_max);
+        let fewest = settings.agents_under_way_min.min(most);
+        // So few agents are not the reason for any delay.
+        let is_quiet = agents < fewest / 4;
+        let has_bystanders =
+            std::mem::take(&mut self.has_had_client) || under_way.iter().count() > 1;
+        let renewed = (has_bystanders && !is_quiet).then_some(now + BYSTANDER_MEMORY);
+        self.bystanders_until = renewed.or(self.bystanders_until.filter(|until| now < *until));
+
+        let limit = self.agents.unwrap_or(most);
+        let limit =
+            match (std::mem::take(&mut self.late_commits), std::mem::take(&mut self.commits)) {
+                (0, _) => limit + limit / 4,
+                (late, all) if is_quiet || 4 * late <= all => limit + limit / 16,
+                // Launches begin to slow down at half of the limit.
+                _ => limit.min(2 * agents) * 4 / 5,
+            };
+        self.agents = Some(limit.clamp(fewest, most));
+    }
+
+    /// Each owner's agents under way, as a percentage of its share of the limit.
+    pub fn percents(&self, under_way: &OwnerCounts, settings: &Settings) -> OwnerCounts {
+        let (owners, total) = (under_way.iter().count(), under_way.total());
+        let most = settings.agents_under_way_max;
+        let percent = |own| {
+            // Agents that others have spawned cannot be held back, and this owner must not pay for their delay.
+            let limit = self.agents.unwrap_or(most).max(total - own).min(most);
+            100 * own * owners / limit
+        };
+        under_way.iter().map(|(owner, own)| (owner, percent(own))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waypoint_place::Tenant;
+
+    use super::*;
+
+    /// How many agents end up under way, if launches keep the load at 70%, and each agent adds to a commit's time.
+    fn settled(least: Duration, per_agent: Duration, has_clients: bool) -> usize {
+        let (mut limit, settings, mut agents) = (LoadLimit::default(), Settings::default(), 0);
+        let mut peak = 0;
+        for review in 0..90 {
+            let under_way = [(Tenant::default(), agents)].into_iter().collect();
+            limit.has_had_client = has_clients;
+            limit.note_commit(least + per_agent * agents as u32);
+            limit.advance(Moment(0) + REVIEW_INTERVAL * review, &under_way, &settings);
+            agents = limit.agents.unwrap() * 7 / 10;
+            peak = if review < 30 { 0 } else { agents.max(peak) };
+        }
+        peak
+    }
+
+    #[test]
+    fn fewer_agents_are_admitted_only_if_they_are_what_delays_a_client() {
+        let [cheap, dear, near, far] = [1, 30, 1000, 80_000].map(Duration::from_micros);
+        assert!((200..400).contains(&settled(near, dear, true)));
+        for (least, per_agent, has_clients) in
+            [(near, dear, false), (near, cheap, true), (far, dear, true)]
+        {
+            assert_eq!(settled(least, per_agent, has_clients), 1400);
+        }
+    }
+
+    #[test]
+    fn an_owner_with_few_agents_has_little_load_beside_a_crowd() {
+        let [ann, bob] = ["ann", "bob"].map(|name| Tenant::of_owner(name).unwrap());
+        let limit = LoadLimit { agents: Some(128), ..LoadLimit::default() };
+        let under_way = [(ann, 200), (bob, 50_000)].into_iter().collect();
+        let percents = limit.percents(&under_way, &Settings::default());
+        assert_eq!(percents.as_slice(), [(ann, 20), (bob, 5000)]);
+    }
+}

@@ -1,0 +1,78 @@
+//! Those among whom a place shares its time.
+
+use std::hash::{BuildHasher, Hash};
+
+use smallvec::SmallVec;
+
+use crate::ids::LaunchKey;
+
+/// Stands for [`LaunchKey::tenant`]. It is a hash, which is cheaper to keep than the name. The default one stands for
+/// the operator as a whole.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Tenant(u64);
+
+/// It is set in an owner's hash, and not in that of one of the operator's batches.
+const OWNER_BIT: u64 = 1 << 63;
+
+impl Tenant {
+    /// Stands for all outside clients, whose commands must not wait behind a crowd of agents.
+    pub(crate) const CLIENTS: Tenant = Tenant(1);
+
+    pub fn of(launch: &LaunchKey) -> Tenant {
+        Tenant::of_owner(launch.owner()).unwrap_or_else(|| Tenant(hash(&launch.batch) & !OWNER_BIT))
+    }
+
+    /// The operator has no one tenant.
+    pub fn of_owner(owner: &str) -> Option<Tenant> {
+        (!owner.is_empty()).then(|| Tenant(hash(owner) | OWNER_BIT))
+    }
+
+    /// The same for all of the operator's batches.
+    pub(crate) fn owner(self) -> Tenant {
+        if self.0 & OWNER_BIT == 0 { Tenant::default() } else { self }
+    }
+}
+
+fn hash(name: impl Hash) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(name)
+}
+
+/// A count for each of a few owners. None is zero.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OwnerCounts(SmallVec<[(Tenant, usize); 2]>);
+
+impl OwnerCounts {
+    pub fn add(&mut self, tenant: Tenant, count: usize) {
+        match self.0.iter_mut().find(|(owner, _)| *owner == tenant.owner()) {
+            Some((_, sum)) => *sum += count,
+            None => self.0.extend((count > 0).then_some((tenant.owner(), count))),
+        }
+    }
+
+    pub fn subtract(&mut self, tenant: Tenant, count: usize) {
+        self.0.retain(|(owner, sum)| {
+            *sum -= if *owner == tenant.owner() { count } else { 0 };
+            *sum > 0
+        });
+    }
+
+    pub fn as_slice(&self) -> &[(Tenant, usize)] {
+        &self.0
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Tenant, usize)> {
+        self.0.iter().copied()
+    }
+
+    pub fn total(&self) -> usize {
+        self.iter().map(|(_, count)| count).sum()
+    }
+}
+
+impl FromIterator<(Tenant, usize)> for OwnerCounts {
+    fn from_iter<All: IntoIterator<Item = (Tenant, usize)>>(all: All) -> OwnerCounts {
+        let mut counts = OwnerCounts::default();
+        all.into_iter().for_each(|(tenant, count)| counts.add(tenant, count));
+        counts
+    }
+}
