@@ -24,6 +24,7 @@ mod messages;
 mod outcome_copies;
 mod output;
 mod parallel;
+mod parking;
 mod reads;
 mod reports;
 mod retirement;
