@@ -251,6 +251,7 @@ impl Replica {
             is_readmitting: self.is_readmitting(view),
             retained_index: Some(self.trimmable_index())
                 .filter(|it| self.raft.log().base().index < *it),
+            under_way: under_way.clone(),
             load: Totals {
                 agents_under_way: under_way.total(),
                 paused_bytes: self.place.paused_bytes(),
