@@ -107,7 +107,8 @@ mod tests {
         for review in 0..90 {
             let under_way = [(Tenant::default(), agents)].into_iter().collect();
             limit.has_had_client = has_clients;
-            limit.note_commit(least + per_agent * agents as u32);
+            (0..=4)
+                .for_each(|luck| limit.note_commit(least + per_agent * agents as u32 * luck / 3));
             limit.advance(Moment(0) + REVIEW_INTERVAL * review, &under_way, &settings);
             agents = limit.agents.unwrap() * 7 / 10;
             peak = if review < 30 { 0 } else { agents.max(peak) };
@@ -132,6 +133,6 @@ mod tests {
         let limit = LoadLimit { agents: Some(128), ..LoadLimit::default() };
         let under_way = [(ann, 200), (bob, 50_000)].into_iter().collect();
         let percents = limit.percents(&under_way, &Settings::default());
-        assert_eq!(percents.as_slice(), [(ann, 20), (bob, 5000)]);
+        assert_eq!(percents.as_slice(), [(ann, 20), (bob, 50_000)]);
     }
 }

@@ -18,6 +18,7 @@ const CHILDREN_MIN: u64 = 8;
 /// A step passes no more joins once it has spent this much, or has this much to write and post.
 const FUEL_MAX: u64 = 20_000_000;
 const EFFECT_BYTES_MAX: usize = 256 << 10;
+const POSTS_MAX: usize = 2000;
 /// A parent asks for the siblings that are up to this many times as far off as it has come in its last step.
 const REACH_FACTOR: u64 = 4;
 const REACH_MIN: u64 = 64;
@@ -43,6 +44,7 @@ impl<'a> Run<'a> {
         if let Some(answer) = self.ends().filter(|it| self.may_pass(it)).and_then(|it| it.of(agent))
         {
             self.meters.joins.passed.push(agent);
+            self.note_passed_wait();
             self.refuel();
             self.machine.resume(answer.clone());
             return Ok(Next::Continue);
@@ -69,18 +71,20 @@ impl<'a> Run<'a> {
     fn may_pass(&self, ends: &Ends) -> bool {
         let Joins { passed, passed_max } = &self.meters.joins;
         // An agent that joins one child again and again may be waiting for others to take steps.
-        passed.len() < ends.of_siblings.len().min(*passed_max)
+        // Measuring the agent at each wait costs its whole state anyway, and no fuel pays for that.
+        self.step.resident.terms.tracing != Tracing::Memory
+            && passed.len() < ends.of_siblings.len().min(*passed_max)
             && self.machine.fuel_left() > 0
             && self.fuel_spent() < FUEL_MAX
             && self.meters.posted_bytes + self.transaction.written_bytes() < EFFECT_BYTES_MAX
+            && self.effects.posts.len() < POSTS_MAX
             && self.effects.resident.boundaries.len() == self.first_depth
             && !self.effects.resident.is_out_of_credit()
     }
 
     fn siblings_of(&self, child: AgentId) -> Option<Siblings> {
-        let is_traced = self.step.resident.terms.tracing != Tracing::Off;
         let parent = self.effects.resident.boundaries.last()?;
-        let children = Some(parent.children).filter(|it| *it >= CHILDREN_MIN && !is_traced)?;
+        let children = Some(parent.children).filter(|it| *it >= CHILDREN_MIN)?;
         let (last, image_bytes) =
             (self.ends().map(|it| it.number), self.step.resident.form.bytes().len());
         let near = last.unwrap_or(0);

@@ -56,6 +56,13 @@ impl Run<'_> {
         Ok(())
     }
 
+    pub(super) fn note_passed_wait(&mut self) {
+        if let Some(agent) = self.effects.resident.innermost().filter(|_| self.step.is_traced()) {
+            let note = Note { agent, happening: Happening::Resumed, whereabouts: None };
+            self.effects.posts.push(Post::Note(Box::new(note)));
+        }
+    }
+
     /// Notes why a hop is too large. Measuring costs less than making the image that has just been
     /// rejected.
     pub(super) fn note_too_large(&mut self, image_bytes: usize) -> Result<(), Dropped> {

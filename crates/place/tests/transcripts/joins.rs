@@ -3,7 +3,8 @@
 use serde_json::json;
 use waypoint_place::Limits;
 
-use crate::world::{A, World, failures, result};
+use crate::leftovers::leftovers_of;
+use crate::world::{A, HOME, World, failures, result};
 
 fn parent(count: usize, body: &str) -> String {
     format!(
@@ -39,10 +40,9 @@ fn a_step_that_is_dropped_takes_nothing_with_it_from_before_its_last_join() {
         while number == 9: pass";
     let mut world = World::new();
     world.launch(Limits { fuel: 200_000, ..Limits::default() }, &parent(12, body));
-    let outcome = world.finish();
-    assert_eq!(failures(&outcome), ["BudgetExceeded"]);
+    assert_eq!(failures(&world.finish()), ["BudgetExceeded"]);
     assert_eq!(world.row(A, "last"), Some(json!(8)));
-    assert_eq!(outcome.leftovers.as_ref().unwrap().items().len(), 3, "values that no step took");
+    assert_eq!(leftovers_of(&mut world, HOME, "launch").len(), 3, "values that no step took");
 }
 
 #[test]

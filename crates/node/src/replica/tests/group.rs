@@ -319,7 +319,7 @@ impl Group {
         let had_inputs = !inputs.is_empty();
         inputs.into_iter().for_each(|input| process.replica.handle(&view, input));
         let now = process.replica.advance(&view);
-        let before = std::mem::replace(&mut process.summary, now);
+        let before = std::mem::replace(&mut process.summary, now.clone());
         let mut outputs = take(&mut process.unsynced);
         let held = if process.is_disk_stalled { outputs.len() } else { 0 };
         outputs.extend(std::iter::from_fn(|| process.replica.poll_output()));
