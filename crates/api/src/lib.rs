@@ -18,11 +18,13 @@ mod overview;
 mod problem;
 mod resource;
 mod retire;
+mod retry;
 mod send;
 mod status;
 mod table;
 mod token;
 mod trace;
+mod upgrade;
 
 use std::borrow::Borrow;
 
@@ -30,8 +32,8 @@ pub use backup::{BackupCut, Loaded, PieceHead};
 pub use cursors::{Cursors, extend_checksum};
 pub use founding::{Found, Founding};
 pub use inspect::{
-    Agent, BatchProgress, Batches, FailedChild, FailedLaunch, Failures, Inspection, LaunchStatus,
-    Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
+    Agent, BatchProgress, Batches, FailedChild, FailedLaunch, FailureGroup, Failures, Inspection,
+    LaunchStatus, Shortage, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
 };
 pub use json::{Json, from_slice};
 pub use launch::{
@@ -55,6 +57,7 @@ pub use overview::{NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOvervie
 pub use problem::{Code, Problem, Refusal};
 pub use resource::{Binding, BoundResource, BoundResources};
 pub use retire::{Retire, Retirement};
+pub use retry::{Retried, Retry, RetryRefusal};
 pub use send::{Message, SendOnce};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{Answer, Answers, Once, Operation, Row, RowPage, Session, Transaction};
@@ -63,7 +66,8 @@ pub use token::{
     full_batch_name, owner_of_batch,
 };
 pub use trace::{Happening, Note, Site, Trace};
-pub use waypoint_place::{Cause, Resource, Tracing};
+pub use upgrade::Finalized;
+pub use waypoint_place::{Cause, OnFailure, Resource, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";

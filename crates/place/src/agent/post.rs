@@ -109,6 +109,8 @@ pub enum Awaited {
     Credit {
         has_spawned: bool,
     },
+    /// See `hold.rs`.
+    Retry(std::sync::Arc<super::hold::Hold>),
     /// The end of one of its own children.
     Ends(Siblings),
 }
@@ -191,6 +193,7 @@ impl Post {
             Post::Joined(agents) => agents.len() * sizes::AGENT_ID,
             Post::Note(note) => note.size_bytes(),
             Post::Ended { end, .. } => end.size_bytes() + self.bulk_bytes(),
+            Post::Await { awaited: Awaited::Retry(hold), .. } => hold.report.size_bytes(),
             Post::Send { message: parcel, .. }
             | Post::Reply { reply: parcel, .. }
             | Post::Await { awaited: Awaited::Reply { call: parcel, .. }, .. } => parcel.len(),

@@ -210,7 +210,7 @@ impl Draft {
     }
 
     pub fn rebase(&mut self, copy: &State, base: &Arc<dyn Base>) {
-        self.state.rebase(copy, base);
+        self.state.handle_flushed(copy, base);
     }
 
     pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {
@@ -221,6 +221,10 @@ impl Draft {
     pub fn change(&mut self, change: Change) {
         self.due = Some(Moment(0));
         self.apply(change);
+        #[cfg(feature = "trial-version")]
+        if self.state.version == crate::VERSION {
+            self.apply(Change::Trial);
+        }
     }
 
     /// When the open record must be proposed, if it has anything in it.

@@ -7,6 +7,7 @@ mod backstop;
 mod cancel;
 mod clock;
 mod failure;
+mod hold;
 mod join;
 mod notes;
 mod outside;
@@ -130,6 +131,11 @@ enum Dropped {
     /// `Cancelled` ended the agent with no other effect. It is killed instead, because that needs no room.
     NothingToUndo(Cancellation),
     Failed(Box<waypoint_machine::Failure>),
+    /// An exception has ended an agent that is to be held.
+    Held {
+        failure: Box<waypoint_machine::Failure>,
+        has_crossed_a_wait: bool,
+    },
 }
 
 impl AgentStep {
@@ -175,6 +181,9 @@ impl AgentStep {
                 None
             }
             Err(Dropped::NothingToUndo(reason)) => Some(self.cancelled(reason)),
+            Err(Dropped::Held { failure, has_crossed_a_wait }) => {
+                Some(self.held(*failure, has_crossed_a_wait))
+            }
             Err(Dropped::TooLargeForHost) => Some(self.too_large_for_host()),
             Err(Dropped::Failed(failure)) => {
                 let needs_larger_host = failure.is_out_of_memory() && self.is_host_small();
