@@ -279,7 +279,7 @@ impl Default for Settings {
             step_cores: 1,
             batch_cost_min: 32,
             batch_cost_max: 512,
-            batch_fuel_max: 150_000,
+            batch_fuel_max: 20_000,
             paused_bytes_max: 32 << 20,
             waiting_inputs_max: 1 << 15,
             turns_per_run_max: 1,

@@ -18,7 +18,7 @@ def count(prefix: str, aisle: int, other: int, work: int, is_paged: bool) -> tup
     shelf = f"{prefix}{aisle}/"
     rows = scratch.scan(shelf, limit=2) if is_paged else []
     rows += scratch.scan(shelf, after=rows[-1][0] if rows else None)
-    burn(work)
+    burn(work + 2000)
     number = sum(key.startswith(shelf + "row") for key, _ in rows)
     scratch.put(f"{shelf}row{number}", 1)
     scratch.put(f"{prefix}{other}/debt", scratch.get(f"{prefix}{other}/debt", 0) - 1)

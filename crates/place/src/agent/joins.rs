@@ -17,12 +17,15 @@ pub struct Siblings {
     pub lowest: u64,
     pub highest: u64,
     pub bytes_max: u64,
+    /// How many of the parent's steps in a row have passed few joins or none.
+    pub misses: u32,
 }
 
 /// The answer to a `join` that has asked for siblings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ends {
     pub number: u64,
+    pub misses: u32,
     pub answer: Answer,
     /// Of those that have ended, and are not known to have been joined. Sorted.
     pub of_siblings: Vec<(AgentId, Answer)>,

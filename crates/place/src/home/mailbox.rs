@@ -449,7 +449,13 @@ impl Launch {
         let (number, bytes) = (siblings.number, bytes + answer_bytes(&answer) as u64);
         self.wake(
             agent,
-            Wakeup::Ends(Arc::new(Ends { number, answer, of_siblings, bytes })),
+            Wakeup::Ends(Arc::new(Ends {
+                number,
+                misses: siblings.misses,
+                answer,
+                of_siblings,
+                bytes,
+            })),
             effects,
         );
     }

@@ -23,9 +23,12 @@ const POSTS_MAX: usize = 2000;
 const REACH_FACTOR: u64 = 4;
 const REACH_MIN: u64 = 64;
 const REACH_MAX: u64 = 1 << 16;
-/// It asks for as many bytes as its image has, which a step costs anyway, but within these bounds.
+/// It asks for a few times as many bytes as its image has, which a step costs anyway, but within these bounds.
+const ASKED_BYTES_PER_IMAGE_BYTE: u64 = 8;
 const ASKED_BYTES_MIN: u64 = 64 << 10;
-const ASKED_BYTES_MAX: u64 = 4 << 20;
+const ASKED_BYTES_MAX: u64 = 8 << 20;
+/// Siblings were worth sending if this many were used, or a quarter of them.
+const USED_MIN: usize = 8;
 /// Finding a child's number takes hashing, and no fuel pays for that. So it is in proportion to the image too.
 const IMAGE_BYTES_PER_GUESS: usize = 32;
 
@@ -93,12 +96,19 @@ impl<'a> Run<'a> {
             .flat_map(guesses)
             .find(|it| (1..=children).contains(it) && parent.agent.child(*it) == child)?;
         let reach = |last| (REACH_FACTOR * number.abs_diff(last)).clamp(REACH_MIN, REACH_MAX);
-        let reach = last.map_or(0, reach);
+        let is_miss = |it: &&Ends| {
+            self.meters.joins.passed.len() < (it.of_siblings.len() / 4).clamp(1, USED_MIN)
+        };
+        let misses = self.ends().filter(is_miss).map_or(0, |it| it.misses.wrapping_add(1));
+        // A parent that gains little, as with large values in no order, asks ever more seldom.
+        let reach = last.filter(|_| misses.count_ones() <= 1).map_or(0, reach);
         Some(Siblings {
             number,
+            misses,
             lowest: number.saturating_sub(reach).max(1),
             highest: (number + reach).min(children),
-            bytes_max: (image_bytes as u64).clamp(ASKED_BYTES_MIN, ASKED_BYTES_MAX),
+            bytes_max: (ASKED_BYTES_PER_IMAGE_BYTE * image_bytes as u64)
+                .clamp(ASKED_BYTES_MIN, ASKED_BYTES_MAX),
         })
     }
 }

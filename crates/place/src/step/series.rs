@@ -27,6 +27,7 @@ pub struct Series {
 /// What the first steps of a [`Series`] did. The others have not begun.
 pub struct SeriesDone {
     pub(crate) id: SeriesId,
+    pub(crate) fuel_spent: u64,
     pub(crate) attempts: Vec<(ResidentId, Attempt)>,
 }
 
@@ -62,7 +63,7 @@ impl Series {
                 break;
             }
         }
-        SeriesDone { id, attempts }
+        SeriesDone { id, fuel_spent, attempts }
     }
 }
 

@@ -13,15 +13,15 @@ fn parent(count: usize, body: &str) -> String {
 }
 
 #[test]
-fn hundreds_of_joins_take_a_few_records_in_any_order() {
-    let shuffled = "[children[it * 317 % 600] for it in range(600)]";
+fn thousands_of_joins_take_a_few_records_in_any_order() {
+    let shuffled = "[children[it * 1193 % 3000] for it in range(3000)]";
     for order in ["children", "reversed(children)", shuffled] {
         let mut world = World::new();
         let body = format!("return sum(it.join() for it in {order})");
-        world.launch(Limits::default(), &parent(600, &body));
+        world.launch(Limits::default(), &parent(3000, &body));
         world.pass(4.0);
         let records = world.elided(A).len();
-        assert_eq!(result(&world.finish()), json!(599 * 300));
+        assert_eq!(result(&world.finish()), json!(2999 * 1500));
         assert!(world.elided(A).len() - records < 40, "{order}");
     }
 }

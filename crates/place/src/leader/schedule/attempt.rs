@@ -12,7 +12,9 @@ use crate::record::Change;
 use crate::step::{AgentStep, Reads, Tier};
 
 /// Once a turn's steps have spent this much, the others leave their scans to the workers.
-const QUIET_TURN_FUEL: u64 = 50_000;
+const QUIET_TURN_FUEL: u64 = 20_000;
+/// A step that spends less takes no longer than its trip to a worker would.
+const CHEAP_STEP_FUEL: u64 = 4_000;
 /// Merely restoring and saving a larger image takes too long to do inline.
 const INLINE_BYTES_MAX: usize = 6 << 20;
 
@@ -54,12 +56,14 @@ impl Leader {
         id: ResidentId,
         resident: Resident,
     ) -> Option<(Discarded, Resident)> {
+        let fuel_before = self.scheduler.inline_fuel;
         let tier = self.inline_tier(context, id, &resident);
         let mut step = self.prepare(context, id, resident);
         let (seed, cancellation, fuel) =
             (step.seed, step.cancellation, &mut self.scheduler.inline_fuel);
         let discarded = match tier.and_then(|it| step.watched_attempt(context.backstop, it, fuel)) {
             Some(effects) => {
+                self.scheduler.note_fuel_of_step(self.scheduler.inline_fuel - fuel_before);
                 // Drop the step's copy of the tables first, so that its writes need not copy any pages.
                 let AgentStep { tables, resident, .. } = step;
                 drop(tables);
@@ -88,6 +92,7 @@ impl Leader {
             || self.scheduler.workers.runs_short_steps_of(|| Tenant::of(&resident.terms.launch));
         // A step that has waited for a lock has its chance only now, and a full outbox would keep it from a worker.
         let prefers_worker = is_busy
+            && self.scheduler.usual_fuel > CHEAP_STEP_FUEL
             && !self.scheduler.retries.contains_key(&id)
             && self.check_outbox(context, resident, true).is_ok();
         let tier = if prefers_worker { Tier::Preview } else { Tier::Inline };

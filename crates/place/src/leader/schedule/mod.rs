@@ -45,6 +45,8 @@ pub struct Scheduler {
     steps: u64,
     /// What inline steps have spent since the leader began.
     inline_fuel: u64,
+    /// A moving average of what a step spends.
+    usual_fuel: u64,
     /// The steps that were not recorded after their first inline attempt.
     retries: BTreeMap<ResidentId, Box<Retry>>,
     /// The residents that have yet to be sorted into `runnable`.
@@ -138,6 +140,10 @@ impl Scheduler {
 
     fn can_start_isolated(&self) -> bool {
         !self.isolated.is_empty() && !self.workers.runs_isolated()
+    }
+
+    fn note_fuel_of_step(&mut self, fuel: u64) {
+        self.usual_fuel = (3 * self.usual_fuel + fuel.min(u32::MAX.into())) / 4;
     }
 
     fn pool_of(&self, id: ResidentId) -> Pool {

@@ -279,6 +279,7 @@ impl Leader {
             return self.scheduler.workers.early.push((due, done));
         }
         let Running { tenant, steps, .. } = self.scheduler.workers.remove(done.id);
+        self.scheduler.note_fuel_of_step(done.fuel_spent / done.attempts.len() as u64);
         let mut settled = 0;
         for (id, attempt) in done.attempts {
             assert_eq!(id, steps[settled], "a series has changed its order");
