@@ -143,6 +143,8 @@ pub enum Wakeup {
     Stayed,
     /// Ends a hold. No step begins with this.
     Retry(Box<super::hold::Release>),
+    /// A transaction in an outside database has ended. See `step/block.rs`.
+    Receipt(Arc<crate::outside::Receipt>),
     Ends(Arc<Ends>),
 }
 
@@ -195,6 +197,7 @@ impl Wakeup {
     pub fn size_bytes(&self) -> usize {
         match self {
             Wakeup::Messages(all) => all.iter().map(Bytes::len).sum(),
+            Wakeup::Receipt(receipt) => receipt.size_bytes(),
             Wakeup::Ends(ends) => ends.bytes as usize,
             Wakeup::Answer(answer) => answer_bytes(answer),
             _ => 0,

@@ -79,6 +79,7 @@ pub fn source(name: &str) -> Option<&'static str> {
         "_sre" => include_str!("sre/sre.py"),
         "_string" => include_str!("string.py"),
         "_thread" => include_str!("system/thread.py"),
+        "_waypoint_sql" => include_str!("../../agent/sql.py"),
         "_weakref" => include_str!("system/weakref.py"),
         "atexit" => include_str!("system/atexit.py"),
         "dataclasses" => include_str!("dataclasses.py"),
@@ -106,6 +107,7 @@ pub fn source(name: &str) -> Option<&'static str> {
         "math" => super::number::math::SOURCE,
         "os" => include_str!("system/os.py"),
         "pkgutil" => include_str!("importlib/pkgutil.py"),
+        "pyexpat" => include_str!("pyexpat.py"),
         "sys" => include_str!("system/sys.py"),
         "time" => include_str!("system/time.py"),
         "waypoint" => {
