@@ -216,6 +216,7 @@ pub struct Totals {
     /// `agent_bytes`, and the size of the waiting launches and the failed agents' states.
     pub load_bytes: usize,
     pub state_bytes: usize,
+    pub working_bytes: usize,
     pub uncommitted_bytes: usize,
     pub mail_bytes: usize,
     pub standstill_bytes: usize,
@@ -237,6 +238,7 @@ impl Totals {
         self.mail_bytes = self.mail_bytes + new.mail_bytes - old.mail_bytes;
         self.standstill_bytes = self.standstill_bytes + new.standstill_bytes - old.standstill_bytes;
         self.state_bytes = self.state_bytes + new.state_bytes - old.state_bytes;
+        self.working_bytes = self.working_bytes + new.working_bytes - old.working_bytes;
         self.retained_bytes = self.retained_bytes + new.retained_bytes - old.retained_bytes;
         self.unflushed_bytes = self.unflushed_bytes + new.unflushed_bytes - old.unflushed_bytes;
         self.flushing_bytes = self.flushing_bytes + new.flushing_bytes - old.flushing_bytes;
@@ -253,6 +255,8 @@ pub struct OutputQueue {
     pub clock: Option<(SteadyClock, u64)>,
     /// The size of the place, as the replica last told its node.
     pub counted_bytes: u64,
+    /// The part of that which takes no memory once it is flushed.
+    pub stored_bytes: u64,
     /// As it was last written. Every Raft message carries its history.
     pub provenance: Provenance,
     queue: VecDeque<Output>,
@@ -274,6 +278,7 @@ impl OutputQueue {
             epoch,
             clock: None,
             counted_bytes: 0,
+            stored_bytes: 0,
             provenance: Provenance::default(),
             queue: VecDeque::new(),
             permits: Default::default(),

@@ -94,9 +94,9 @@ pub fn assert_waits_harmlessly(world: &mut World) {
 }
 
 #[track_caller]
-fn assert_waits_in_little_memory(source: &str) {
+fn assert_waits_on_a_little_disk(source: &str) {
     let mut world = World::new();
-    world.room = little_memory;
+    world.room = little_disk;
     world.launch(Limits::default(), source);
     assert_waits_harmlessly(&mut world);
 }
@@ -173,11 +173,14 @@ fn tiny_agents_that_keep_spawning_at_a_larger_place_do_not_overfill_their_home()
     assert!(bytes < WHOLE_BYTES * 5 / 4, "the home reached {bytes}");
 }
 
-/// This is the open bug H1j, in `docs/known-issues.md`.
+/// Launch records take no memory of their owner's, so the home reads the letters that announce births.
 #[test]
-#[should_panic = "it still waits"]
 fn a_launch_whose_tiny_agents_keep_spawning_away_from_home_is_stopped() {
-    for room in [small_home, little_memory] {
+    let rooms: [fn(PlaceId, u64) -> Room; 2] = [
+        |at, bytes| Room { stored_bytes: bytes, ..small_home(at, bytes) },
+        |at, bytes| Room { stored_bytes: bytes, ..little_memory(at, bytes) },
+    ];
+    for room in rooms {
         let mut world = tiny_tree_away_from_home(room);
         assert_eq!(world.summary(HOME).launches_running, 0, "it still waits");
         assert!(failures(&world.finish()).contains(&"BudgetExceeded"));
@@ -198,7 +201,7 @@ def main():
 
 #[test]
 fn a_launch_that_keeps_adding_rows_waits() {
-    assert_waits_in_little_memory(
+    assert_waits_on_a_little_disk(
         "
 def main():
     for number in range(50):
@@ -210,7 +213,7 @@ def main():
 
 #[test]
 fn a_launch_that_keeps_adding_rows_from_another_place_waits() {
-    assert_waits_in_little_memory(
+    assert_waits_on_a_little_disk(
         "
 from waypoint import resource
 def main():
@@ -269,7 +272,7 @@ fn a_large_step_waits_while_the_nodes_are_busy_with_others() {
 #[test]
 fn a_full_place_refuses_new_rows_and_still_overwrites_and_deletes() {
     let mut world = World::new();
-    world.room = little_memory;
+    world.room = little_disk;
     let row = || Some("x".repeat(1 << 20));
     let is_done = |reply| matches!(reply, Reply::Answers(_));
     let held = (0..30).take_while(|key| is_done(write(&mut world, *key, row()))).count();
@@ -457,7 +460,11 @@ fn a_report_outlives_the_place_that_kept_its_state() {
 
 #[test]
 fn a_launch_that_is_spread_over_the_places_of_a_node_waits() {
-    for leave in ["spawn(hold, cargo)", "stock.put(str(number), cargo)"] {
+    let of_memory: fn(PlaceId, u64) -> Room = |at, bytes| little_memory(at, bytes + (2 << 20));
+    let of_disk: fn(PlaceId, u64) -> Room = |at, bytes| little_disk(at, bytes + (2 << 20));
+    for (leave, room) in
+        [("spawn(hold, cargo)", of_memory), ("stock.put(str(number), cargo)", of_disk)]
+    {
         let source = format!(
             "
 def hold(cargo):
@@ -472,7 +479,7 @@ def main():
 "
         );
         let mut world = World::new();
-        (world.room, world.shares_nodes) = (|at, bytes| little_memory(at, bytes + (2 << 20)), true);
+        (world.room, world.shares_nodes) = (room, true);
         world.launch(Limits::default(), &source);
         assert_waits_harmlessly(&mut world);
     }
@@ -666,7 +673,8 @@ fn a_large_launch_waits_for_as_long_as_rows_or_results_fill_a_place_and_the_plac
         [LARGE_TRAVELLER, grower].into_iter().flat_map(|it| [(it, true), (it, false)])
     {
         let mut world = World::new();
-        (world.room, world.shares_nodes) = (little_memory, true);
+        (world.room, world.shares_nodes) =
+            (if are_rows { little_disk } else { little_memory }, true);
         for number in 0..12 {
             match are_rows {
                 true => write(&mut world, number, Some("x".repeat(1_000_000))),
