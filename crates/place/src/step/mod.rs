@@ -9,6 +9,7 @@ mod cancel;
 mod clock;
 mod failure;
 mod hold;
+mod join;
 mod notes;
 mod outside;
 mod pause;
