@@ -115,7 +115,7 @@ pub use command::view::{
     Undelivered, View, WaitGroup, Waited,
 };
 pub use command::{AuditCommand, Decided};
-pub use command::{BackupCommand, BackupReply, Load, PIECE_BYTES, Piece};
+pub use command::{BackupCommand, BackupReply, LOAD_BYTES_MAX, Load, PIECE_BYTES, Piece};
 pub use command::{
     ClosedBatches, Command, Document, HandoverFit, LossRecoveryOrder, Occupancy, Once, Phase, Read,
     Rejection, Reply, Results, RowCursor, Ticket,
@@ -123,6 +123,7 @@ pub use command::{
 pub use command::{OutsideCommand, OutsideReply, ResourceStatus};
 pub use command::{Revision, SaveCommand, Saving};
 pub use common::backstop::{Backstop, Fault, unmetered_time};
+pub use common::delta::Delta;
 pub use common::delta::{common_prefix, common_suffix};
 pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standing};
 pub use common::encoding::Malformed;

@@ -20,9 +20,14 @@ const ASSUMED_HOST_BYTES: u64 = 8 << 30;
 /// A node's cache is this part of its memory, once the host has set aside what one step may take.
 const CACHE_FRACTION: u64 = 8;
 const CACHE_BYTES_MIN: u64 = 16 << 20;
+/// Beyond this, the page cache does nearly as well, and gives way to other programs.
+const CACHE_BYTES_MAX: u64 = 512 << 20;
 /// A node flushes once its changes take this part of its memory. It may hold a few times as much meanwhile.
 const FLUSH_FRACTION: u64 = 24;
-const FLUSH_BYTES_MIN: usize = 16 << 20;
+/// The parts that it may use for entries that followers lack, and for writes that wait for a sync.
+const RETAINED_FRACTION: u64 = 6;
+const UNSYNCED_FRACTION: u64 = 16;
+const PART_BYTES_MIN: usize = 16 << 20;
 
 /// Returns the most memory that one agent may use on this host. The result is never less than the
 /// default budget, so a program that stays within that budget behaves the same on every host.
@@ -60,18 +65,21 @@ pub fn divide(settings: Settings, nodes: usize, cache_bytes: Option<u64>) -> Set
 
 fn divide_bytes(host_bytes: u64, settings: Settings, nodes: u64, cache: Option<u64>) -> Settings {
     let step_bytes = HOST_BYTES_PER_BUDGET_BYTE * Budget::default().memory_bytes;
-    let usual_cache_bytes =
-        (host_bytes.saturating_sub(step_bytes) / nodes / CACHE_FRACTION).max(CACHE_BYTES_MIN);
+    let usual_cache_bytes = (host_bytes.saturating_sub(step_bytes) / nodes / CACHE_FRACTION)
+        .clamp(CACHE_BYTES_MIN, CACHE_BYTES_MAX);
     let cache_bytes = cache.unwrap_or(usual_cache_bytes);
     // Apart from their caches, nodes that share a host seldom fill up together. So each may count on a few
     // gibibytes however many there are.
     let node_bytes = (host_bytes / nodes).max(host_bytes.min(ASSUMED_HOST_BYTES));
     let extra_cache_bytes = cache_bytes.saturating_sub(usual_cache_bytes).min(node_bytes / 2);
-    let flush_bytes = (host_bytes / nodes / FLUSH_FRACTION) as usize;
+    let part =
+        |fraction, most| ((host_bytes / nodes / fraction) as usize).clamp(PART_BYTES_MIN, most);
     Settings {
         memory_bytes: Some(node_bytes - extra_cache_bytes),
         cache_bytes,
-        flush_bytes: flush_bytes.clamp(FLUSH_BYTES_MIN, settings.flush_bytes),
+        flush_bytes: part(FLUSH_FRACTION, settings.flush_bytes),
+        retained_bytes_max: part(RETAINED_FRACTION, settings.retained_bytes_max),
+        unsynced_bytes_max: part(UNSYNCED_FRACTION, settings.unsynced_bytes_max),
         ..settings
     }
 }
