@@ -335,7 +335,9 @@ impl Draft {
         }
         oldest.changes.into_iter().for_each(|change| committed.apply(change, events));
         if self.proposed.is_empty() && self.open.changes.is_empty() {
-            let outline = |it: &State| (it.clock, it.residents.next_id(), it.outbox.len());
+            let outline = |it: &State| {
+                (it.clock, it.residents.next_id(), it.outbox.len(), it.usage().total_bytes)
+            };
             assert_eq!(outline(&self.state), outline(committed), "the two states have diverged");
             assert_eq!(self.starting_agents, 0, "a start is counted that is in no record");
         }
