@@ -23,6 +23,7 @@ mod interface;
 mod lazy_follower;
 mod log;
 mod membership;
+mod preload;
 mod progress;
 mod provenance;
 mod raft;
@@ -80,6 +81,7 @@ pub struct Replica {
     followers: Vec<Follower>,
     progress: Progress,
     lazy_follower: LazyFollower,
+    preloads: preload::Preloads,
     checkpoints: Checkpoints,
     /// Present while the place acts as leader, which begins shortly after Raft's election is won.
     tenure: Option<Tenure>,
@@ -137,7 +139,7 @@ impl Replica {
             None => {
                 let (place, tables) = (id.place(), map.first_tables(id.place()));
                 let first_places = (place != METADATA_GROUP).then_some(map.registrars);
-                Ok(VersionedState::initial(place, map.initial_capacity, &tables, first_places))
+                Ok(VersionedState::initial(place, map.first_capacity(place), &tables, first_places))
             }
         }
     }
@@ -173,6 +175,7 @@ impl Replica {
             followers: peers.map(Follower::new).collect(),
             progress: Progress::default(),
             lazy_follower: LazyFollower::default(),
+            preloads: Default::default(),
             checkpoints,
             tenure: None,
             record_term: stored.base().term,
@@ -215,6 +218,7 @@ impl Replica {
         self.handle_ready(view);
         self.propose_barrier();
         let fuel_before = self.place.inline_fuel();
+        let preloads = self.advance_preloads(view);
         self.take_turn(view);
         let fuel = self.place.inline_fuel() - fuel_before;
         let tick = self.advance_lazy_follower(view);
@@ -237,12 +241,14 @@ impl Replica {
 
         let more = self.raft.has_ready().then_some(view.now);
         let deadlines = [
-            recovery, election, transfer, tick, turn, reads, followers, snapshot, checkpoint, more,
+            recovery, election, transfer, tick, turn, reads, followers, snapshot, preloads,
+            checkpoint, more,
         ];
         self.outputs.counted_bytes = self.place.size_bytes();
         let working_bytes = self.place.working_bytes();
         self.outputs.stored_bytes = self.outputs.counted_bytes.saturating_sub(working_bytes);
         let usage = self.place.state().usage();
+        let under_way = self.place.agents_under_way();
         RunSummary {
             deadline: deadlines.into_iter().flatten().chain(exclusion).chain(progress).min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),
@@ -254,8 +260,9 @@ impl Replica {
             is_readmitting: self.is_readmitting(view),
             retained_index: Some(self.trimmable_index())
                 .filter(|it| self.raft.log().base().index < *it),
+            under_way: under_way.clone(),
             load: Totals {
-                agents_under_way: self.place.agents_under_way(),
+                agents_under_way: under_way.total(),
                 paused_bytes: self.place.paused_bytes(),
                 agent_bytes: usage.agent_bytes as usize,
                 load_bytes: usage.load_bytes() as usize,
@@ -345,6 +352,7 @@ impl Replica {
             self.outputs.push(Output::AwaitSync(number));
         }
         for Outgoing { to, term, message, awaits_sync } in ready.messages {
+            let message = self.preloads.abridge(view, to, message);
             let item = self.outputs.raft_item(view.now, term, message);
             if let Some(follower) = self.follower(to).filter(|_| item.is_append()) {
                 follower.note_append_sent(view.now);

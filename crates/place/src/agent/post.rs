@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use crate::agent::cancellation::Cancellation;
+use crate::agent::joins::Siblings;
 use crate::agent::launch::Limits;
 use crate::agent::report::Report;
 use crate::agent::resident::Boundary;
@@ -87,6 +88,8 @@ pub enum Post {
     /// Follows the birth of a server whose program has no `Cancelled`. Any cancellation must kill that server
     /// and its callers, and the home cannot see the program.
     CannotUnwind,
+    /// The step has joined these without waiting. See `joins.rs`.
+    Joined(Vec<AgentId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,6 +111,8 @@ pub enum Awaited {
     },
     /// See `hold.rs`.
     Retry(std::sync::Arc<super::hold::Hold>),
+    /// The end of one of its own children.
+    Ends(Siblings),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -185,6 +190,7 @@ impl Post {
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
             Post::Output(text) => text.len(),
+            Post::Joined(agents) => agents.len() * sizes::AGENT_ID,
             Post::Note(note) => note.size_bytes(),
             Post::Ended { end, .. } => end.size_bytes() + self.bulk_bytes(),
             Post::Await { awaited: Awaited::Retry(hold), .. } => hold.report.size_bytes(),

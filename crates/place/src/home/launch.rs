@@ -284,7 +284,7 @@ impl Launch {
         self.values().map(move |(agent, value)| self.report_on_value(agent, value, home))
     }
 
-    fn values(&self) -> impl Iterator<Item = (AgentId, Bytes)> {
+    pub(super) fn values(&self) -> impl Iterator<Item = (AgentId, Bytes)> {
         self.members.iter().filter_map(|(agent, member)| Some((*agent, member.value()?.clone())))
     }
 
@@ -541,6 +541,7 @@ impl Launch {
                 self.hear_of_cancellation(reason, unwinding, effects)
             }
             Post::CannotUnwind => self.hear_that_it_cannot_unwind(effects),
+            Post::Joined(agents) => agents.into_iter().for_each(|it| self.note_joined(it)),
             Post::OutOfRoom => self.cancel(Cancellation::OutOfRoom, effects),
             Post::Born { agent, is_server } => self.admit(agent, is_server, effects),
             Post::Send { to, message } => self.deposit(machine, to, message, effects),

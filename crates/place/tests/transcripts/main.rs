@@ -18,6 +18,7 @@ mod flushing;
 mod handoff;
 mod holds;
 mod inspection;
+mod joins;
 mod launchers;
 mod launches;
 mod leftovers;

@@ -304,6 +304,7 @@ impl Group {
             slowdown: 1,
             followers: Default::default(),
             pressure: Default::default(),
+            owners_load_percent: Default::default(),
             turns_max: 1,
         }
     }
@@ -316,7 +317,7 @@ impl Group {
         let had_inputs = !inputs.is_empty();
         inputs.into_iter().for_each(|input| process.replica.handle(&view, input));
         let now = process.replica.advance(&view);
-        let before = std::mem::replace(&mut process.summary, now);
+        let before = std::mem::replace(&mut process.summary, now.clone());
         let mut outputs = take(&mut process.unsynced);
         let held = if process.is_disk_stalled { outputs.len() } else { 0 };
         outputs.extend(std::iter::from_fn(|| process.replica.poll_output()));
@@ -477,6 +478,7 @@ fn describe_message(term: u64, message: &RaftMessage) -> String {
         RaftMessage::Vote { is_pre_vote, is_granted } => {
             format!("{} {}", if *is_granted { "grants" } else { "refuses" }, vote(is_pre_vote))
         }
+        RaftMessage::Preload(_) => panic!("these tests run no agents"),
         RaftMessage::TimeoutNow => "campaign now".to_owned(),
     }
 }

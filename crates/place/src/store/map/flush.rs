@@ -19,7 +19,7 @@ impl<K: Key, V: Value> Collection for Map<K, V> {
         if let Some(beneath) = &self.beneath {
             assert_eq!(beneath.prefix, prefix, "a map has moved to other keys");
             dropped::flush(&self.dropped, prefix, &*beneath.base, set);
-            beneath.removed.keys().for_each(|key| set(&encode_key(&prefix, key), None));
+            beneath.removed.iter().for_each(|key| set(&encode_key(&prefix, key), None));
         }
         for (key, Entry { value, .. }) in &self.changed {
             set(&encode_key(&prefix, key), Some(&encode_value(value, value.memory_bytes())));
@@ -52,20 +52,26 @@ impl<K: Key, V: Value> Collection for Map<K, V> {
         if !copy.dropped.is_empty() {
             self.dropped.extend(dropped::open(prefix, &**base));
         }
-        let was_deleted = |key: &K| copy.beneath.iter().any(|it| it.removed.contains_key(key));
-        let removed = self.beneath.take().map(|it| it.removed).unwrap_or_default();
-        beneath.removed.extend(removed.into_iter().filter(|(key, _)| !was_deleted(key)));
-        // These were removed during the flush, when the base may not have had them yet.
-        let gone = copy.changed.iter().filter(|(key, _)| !self.changed.contains_key(*key));
-        beneath.removed.extend(gone.map(|(key, it)| (key.clone(), it.value.memory_bytes())));
+        let was_deleted = |key: &K| copy.beneath.iter().any(|it| it.removed.contains(key));
+        if let Some(mut earlier) = self.beneath.take() {
+            beneath.note_reads_of(&mut earlier);
+            beneath.removed.extend(earlier.removed.into_iter().filter(|key| !was_deleted(key)));
+        }
+        for (key, flushed) in &copy.changed {
+            beneath.note_use(key, &flushed.value);
+            // It was removed during the flush, when the base may not have had it yet.
+            if !self.changed.contains_key(key) {
+                beneath.removed.insert(key.clone());
+            }
+        }
         (self.beneath, self.weight) = (Some(beneath), Default::default());
-        for (key, Entry { value, stored_bytes }) in &std::mem::take(&mut self.changed) {
-            let stored_bytes = match copy.changed.get(key) {
+        for (key, Entry { value, is_stored, .. }) in &std::mem::take(&mut self.changed) {
+            let is_stored = match copy.changed.get(key) {
                 Some(flushed) if flushed.value.is_same(value) => continue,
-                Some(flushed) => Some(flushed.value.memory_bytes()),
-                None => stored_bytes.filter(|_| !was_deleted(key)),
+                Some(_) => true,
+                None => *is_stored && !was_deleted(key),
             };
-            self.put(key.clone(), Entry { value: value.clone(), stored_bytes });
+            self.put(key.clone(), value.clone(), is_stored);
         }
     }
 }
@@ -75,8 +81,8 @@ impl<K: Key, V: Value> Map<K, V> {
     /// trace of changes that `copy` got later. Its value is then only in the base that it is about to leave.
     fn fetch_what_changed_in(&mut self, copy: &Self) {
         let Some(beneath) = &copy.beneath else { return };
-        let replaced = copy.changed.iter().filter(|(_, it)| it.stored_bytes.is_some());
-        for key in replaced.map(|(key, _)| key).chain(beneath.removed.keys()) {
+        let replaced = copy.changed.iter().filter(|(_, it)| it.is_stored);
+        for key in replaced.map(|(key, _)| key).chain(beneath.removed.iter()) {
             if !self.dropped.iter().any(|it| it.contains(&encode_key(&beneath.prefix, key))) {
                 self.fetch(key);
             }
