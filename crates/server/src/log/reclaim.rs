@@ -23,7 +23,7 @@ use super::{Log, LogError};
 /// which makes the checkpoints larger still.
 const BUDGET_BYTES_PER_REPLICA: usize = 8 << 20;
 const BUDGET_BYTES_MIN: usize = 32 << 20;
-const BUDGET_BYTES_MAX: usize = 512 << 20;
+const BUDGET_BYTES_MAX: usize = 256 << 20;
 const SEGMENTS_PER_BUDGET: usize = 16;
 
 /// Code is copied again in each cycle through the segments. A budget of this many times its size keeps that
