@@ -32,6 +32,19 @@ The plain night for 25 s, with 600 places on 16 nodes and 32 cores, three altern
 
 So short a night has nothing to gain, and its logs overshoot their budget by the wait for a tick.
 
+## A smaller log
+
+A start reads the whole log, so its largest budget was halved. The same night, later and on a noisier machine, with every node killed after 21 s:
+
+| largest budget | 512 MiB | 256 MiB |
+|---|---|---|
+| thousand hops/s, outage included | 30.2, 40.1, 43.7 | 39.2, 41.6, 41.7 |
+| KiB to disk a hop | 18.0 to 18.6 | 19.3 to 21.1 |
+| GB of disk at the peak | 10.6 to 11.3 | 6.6 |
+| longest stall, less the 5 s for which the nodes were down | 4.8 to 6.8 s | 3.7 to 4.3 s |
+
+Deduplication reaches half as far, which costs about 7% more writing. The aim of 3 s is missed when 16 nodes read their logs from one disk at full load.
+
 ## Wrong guesses
 
 - **A cache of an eighth of the memory.** On a host of 125 GB, a node with 500 MB of rows passed 1,500 MB. With the default capped at 512 MiB, and flushes from 96 MiB instead of 256, it ran in 873 MB and started in 467.
