@@ -8,6 +8,7 @@ import shutil
 import signal
 import struct
 import subprocess
+from pathlib import Path
 
 import harness
 from harness import execute, succeeded
@@ -16,7 +17,14 @@ from nodes import Nodes
 FS_IOC_SHUTDOWN = 0x8004587D
 WITHOUT_FLUSHING_THE_JOURNAL = struct.pack("I", 2)
 WRITE_AND_WAIT = 7  # The flags of sync_file_range.
+BOOKMARKS = Path("/dev/shm/waypoint-0")
 libc = ctypes.CDLL(None)
+
+
+def keep_bookmarks_apart():
+    """What nodes keep until a reboot then lives, and ends, with the run's mount namespace."""
+    BOOKMARKS.mkdir(mode=0o700, exist_ok=True)
+    succeeded(execute(["mount", "-t", "tmpfs", "-o", "mode=700", "tmpfs", BOOKMARKS]))
 
 
 class PoweredNodes(Nodes):
@@ -62,6 +70,9 @@ class PoweredNodes(Nodes):
                 fcntl.ioctl(root, FS_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL)
                 os.close(root)
             self.kill(*nodes)
+            for path in BOOKMARKS.iterdir():
+                if path.suffix[1:] in nodes:
+                    path.unlink()
             for volume in map(self.volume, nodes):
                 self._unmount(volume)
                 self._mount(volume)

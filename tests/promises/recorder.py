@@ -21,7 +21,7 @@ from limits import KnownLimits
 from network import Network
 from nodes import Nodes
 from places import Places
-from power import PoweredNodes
+from power import PoweredNodes, keep_bookmarks_apart
 from storm import Storm
 from waves import Waves
 
@@ -135,6 +135,7 @@ def record(settings, path):
     """Writes the history to `path`, and the nodes' logs into a folder beside it."""
     history, logs, new_binary = History(path), path.with_suffix(".logs"), os.environ["WAYPOINT"]
     history.write("run", **settings)
+    keep_bookmarks_apart()
     if settings["is_upgraded"]:
         os.environ["WAYPOINT"] = os.environ["WAYPOINT_RELEASED"]
     with contextlib.closing(history), contextlib.ExitStack() as clusters:
