@@ -137,6 +137,8 @@ struct Focus {
     nodes: Vec<usize>,
     /// Whether a fault or a command of this episode has struck already.
     has_struck: bool,
+    /// Whether this episode pauses a node at any time.
+    has_pause: bool,
 }
 
 /// Kinds are dealt like cards, so that each has its turn even in a short run.
@@ -203,6 +205,8 @@ impl Nemesis {
             // A command gives up on a node only after some seconds, so its faults must often last longer.
             let outlasts_commands =
                 hand.iter().any(|it| it.is_a_command()) && self.operator_rng.u32(..3) == 0;
+            self.focus.has_pause =
+                hand.iter().any(|it| matches!(it, Kind::Pause | Kind::PauseGroup | Kind::PauseAll));
             for kind in hand {
                 self.strike(kind).await?;
                 self.focus.has_struck = true;
@@ -234,7 +238,7 @@ impl Nemesis {
         nodes.retain(|node| place.replicas.contains(&format!("n{node}")));
         rng.shuffle(&mut nodes);
         nodes.truncate(rng.usize(2..=3));
-        Ok(Focus { place: place.name, nodes, has_struck: false })
+        Ok(Focus { place: place.name, nodes, has_struck: false, has_pause: false })
     }
 
     fn deal(&mut self) -> Vec<Kind> {

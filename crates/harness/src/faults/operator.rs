@@ -97,7 +97,7 @@ impl Operator {
                     rig.destroy(node)?;
                     let force = rng.bool();
                     self.remove_node(node, force, rig);
-                    if !force {
+                    if !force && (focus.has_struck || focus.has_pause) {
                         self.force_if_held_up(node, focus.has_struck);
                     }
                 }
@@ -199,11 +199,11 @@ impl Operator {
         });
     }
 
-    /// A replica that has restarted may wait for the dead node until that is removed by force (K2). The
-    /// command says so, and this operator knows that the dead node's disk is the only bad one.
+    /// A replica may wait for the dead node until that is removed by force: if the node died during an
+    /// exclusion or a recovery, which needs an earlier fault (K2c), or beside a long pause (R14d). The command
+    /// says so, and this operator knows that the dead node's disk is the only bad one.
     ///
-    /// A replica that has not restarted may wait too, but only if the node died during an exclusion, which
-    /// needs an earlier fault (K2c). A place that has a second node down is waiting for that one.
+    /// A place that has a second node down is waiting for that one.
     fn force_if_held_up(&mut self, node: usize, follows_a_fault: bool) {
         self.spawn(|stage, scripts| async move {
             let (name, mut calm_at) = (format!("n{node}"), Instant::now());
