@@ -57,6 +57,8 @@ PROMISES = {
     "rebuilt": (108, "A replica that is rebuilt gets every row, and no deleted one"),
     "isolation": (109, "Steps that scan and write at once fit one serial order"),
     "roles": (110, "A token may do what its role allows and no more, until it expires"),
+    "sends": (111, "Values sent from outside arrive once and in order, or the sender is told"),
+    "outside": (112, "An HTTP call is sent at most once, or else always under one key"),
 }
 
 

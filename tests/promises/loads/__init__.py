@@ -4,8 +4,8 @@ Each module has `keep_running(clerks, stop)`, which applies the load, `judge(eve
 its part of the history, and `falsehoods(events)`, which the judge must catch (see `doctor.py`).
 """
 
-from . import archive, batches, ledger, roles
+from . import archive, batches, calls, ledger, roles, sends
 
 __all__ = ["ALL", "batches"]
 
-ALL = [archive, ledger, roles]
+ALL = [archive, calls, ledger, roles, sends]
