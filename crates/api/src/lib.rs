@@ -16,7 +16,9 @@ mod names;
 mod outcome;
 mod overview;
 mod problem;
+mod resource;
 mod retire;
+mod send;
 mod status;
 mod table;
 mod token;
@@ -51,7 +53,9 @@ pub use outcome::{
 };
 pub use overview::{NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Sample};
 pub use problem::{Code, Problem, Refusal};
+pub use resource::{Binding, BoundResource, BoundResources};
 pub use retire::{Retire, Retirement};
+pub use send::{Message, SendOnce};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{Answer, Answers, Once, Operation, Row, RowPage, Session, Transaction};
 pub use token::{

@@ -46,6 +46,7 @@ pub struct Scenario {
     /// Whether operators inspect the places throughout the run, and some launches are traced.
     pub is_watched: bool,
     pub takes_a_backup: bool,
+    pub uses_outside: bool,
     pub allows_known_issues: bool,
     /// How many faults may be under way at once.
     pub saboteurs: u64,
@@ -81,6 +82,7 @@ impl Scenario {
             planned_stops_seed: None,
             is_watched: false,
             takes_a_backup: false,
+            uses_outside: false,
             allows_known_issues: false,
             lasting_cuts_seed: None,
             place_names: place_names(&map),
@@ -188,6 +190,10 @@ impl Scenario {
         if random.percent(25) {
             settings.busy_agents = random.number(0..=4) as usize;
             settings.busy_load = random.scale(1..=1000);
+        }
+        settings.batch_fuel_max = random.pick(&[0, settings.batch_fuel_max]);
+        if random.percent(30) {
+            settings.paused_bytes_max = random.pick(&[0, 1 << 14]);
         }
     }
 

@@ -16,8 +16,10 @@ mod launch;
 mod night;
 mod node;
 mod place;
+mod resource;
 mod results;
 mod run;
+mod send;
 mod serve;
 mod status;
 mod stuck;
@@ -37,6 +39,8 @@ pub enum Command {
     Launch(launch::Launch),
     /// Print the outcomes of a batch's launches
     Results(results::Results),
+    /// Send a value to a launch's `main`, which gets it from `receive()`
+    Send(send::Send),
     /// Show how far each batch has got
     Batches(batches::Batches),
     /// Show where a launch's agents are, their variables, and what each waits for
@@ -52,6 +56,9 @@ pub enum Command {
     /// Create, load and dump the places' tables
     #[command(subcommand)]
     Table(table::Table),
+    /// Bind names to HTTP services and databases, for agents to use
+    #[command(subcommand)]
+    Resource(resource::Resource),
     /// Make or restore a cluster, and start and stop its nodes on this machine
     #[command(subcommand)]
     Cluster(cluster::Cluster),
@@ -89,6 +96,7 @@ impl Command {
             Command::Run(run) => run.run(named),
             Command::Launch(launch) => launch.run(named),
             Command::Results(results) => results.run(named),
+            Command::Send(send) => send.run(named),
             Command::Batches(batches) => batches.run(named),
             Command::Inspect(inspect) => inspect.run(named),
             Command::Stuck(stuck) => stuck.run(named),
@@ -96,6 +104,7 @@ impl Command {
             Command::Close(close) => close.run(named),
             Command::Forget(forget) => forget.run(named),
             Command::Table(table) => table.run(named),
+            Command::Resource(resource) => resource.run(named),
             Command::Cluster(cluster) => cluster.run(named),
             Command::Backup(backup) => backup.run(named),
             Command::Serve(serve) => serve.run(),

@@ -15,6 +15,7 @@ pub(crate) mod legacy;
 mod lending;
 mod memory;
 mod natives;
+mod outside;
 mod report;
 mod request;
 mod rows;
@@ -28,6 +29,7 @@ use bytes::Bytes;
 pub use clause::{Clause, Tags};
 pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
+pub use outside::{HttpRequest, OutsideRequest};
 pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};
 pub use request::{
     Answer, Ending, Problem, ROW_BYTES_MAX, RefusalReason, Request, TableOperation, add_json,
@@ -101,6 +103,17 @@ impl Machine {
     pub fn refuel(&mut self, fuel: u64) {
         self.heap.fuel = Fuel::new(fuel);
         self.heap.forget_paths();
+    }
+
+    /// Changes the fuel that is left within a step. [`Machine::run`] returns [`Stop::Paused`] once no more than
+    /// `pause_at` is left, and goes on after another call of this. A pause changes nothing that a program sees.
+    pub fn set_fuel(&mut self, left: u64, pause_at: u64) {
+        self.heap.fuel.go_on_with(left, pause_at);
+    }
+
+    /// The size of the heap, with its garbage.
+    pub fn heap_bytes(&self) -> usize {
+        self.heap.used_bytes
     }
 
     /// Makes the machine run out of fuel soon after this flag is set. Call it after [`Machine::refuel`].
