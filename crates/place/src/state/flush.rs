@@ -52,6 +52,9 @@ impl State {
 
     /// About how much memory the state takes. Replicas differ in this.
     pub fn memory_bytes(&self) -> u64 {
+        if self.backup.loading_bytes() > 0 {
+            return self.loaded_pages().memory_bytes();
+        }
         let of_homes: u64 = self.homes.values().map(Home::size_bytes).sum();
         let flushable = self.tables.size_bytes() + self.residents.parked.bytes + of_homes;
         let in_memory = self.tables.memory_bytes() + self.weight().memory_bytes;

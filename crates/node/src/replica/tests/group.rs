@@ -273,15 +273,9 @@ impl Group {
 
     fn view(&self, me: NodeId) -> View {
         let state_of = |id: NodeId, host: &Host| {
-            let incarnation = host.process.as_ref().map(|process| process.incarnation);
-            let is_alive = id == me || (incarnation.is_some() && !self.cuts.contains(&(me, id)));
+            let is_alive = id == me || (host.process.is_some() && !self.cuts.contains(&(me, id)));
             let alive_since = is_alive.then_some(Moment::default());
-            NodeState {
-                incarnation,
-                alive_since,
-                has_crashed: host.has_crashed,
-                ..NodeState::default()
-            }
+            NodeState { alive_since, has_crashed: host.has_crashed, ..NodeState::default() }
         };
         let nodes: Vec<_> =
             self.hosts.iter().map(|(id, host)| (*id, state_of(*id, host))).collect();
@@ -289,7 +283,11 @@ impl Group {
         let wall_clock = Timestamp(if self.has_wall_clocks { self.now.0 } else { 0 });
         View {
             me,
-            incarnation: nodes[me.0 as usize].1.incarnation.unwrap_or_default(),
+            incarnation: self.hosts[&me]
+                .process
+                .as_ref()
+                .map(|it| it.incarnation)
+                .unwrap_or_default(),
             nonce: Incarnation::default(),
             now: self.now,
             wall_clock,
@@ -349,10 +347,6 @@ impl Group {
         }
         match output {
             Output::Send(to, item) | Output::SendOnceSynced(to, item) => self.send(id, to, item),
-            Output::SendSnapshot(to, item) => {
-                self.send(id, to, item);
-                self.give(to.0, Input::WantReceipt { from: id, number: 0 });
-            }
             Output::Write(write @ Write::Provenance { .. }) => self.disk(id.0).apply(write),
             // What a leader stores of its own term matters only to a salvage.
             Output::Write(write @ Write::HardState { term, led_term, .. }) if term == led_term => {
@@ -371,12 +365,7 @@ impl Group {
                 self.give(id.0, Input::Flushed(Box::new(Flushed { generation, outcome })));
             }
             Output::Job(work) => match Job(work).run().0 {
-                Done::Encoded { purpose, snapshot, .. } => {
-                    self.give(id.0, Input::Encoded(purpose, snapshot));
-                }
-                Done::Decoded { origin, decoded, .. } => {
-                    self.give(id.0, Input::Decoded(origin, decoded));
-                }
+                Done::PagesRead(read) => self.give(id.0, Input::PagesRead(read)),
                 _ => panic!("these tests run no agents"),
             },
             _ => {}
@@ -408,7 +397,6 @@ impl Group {
             Item::Notice { notice, .. } if notice != Notice::Working => {
                 (format!("{notice:?}"), Input::Notice { from, notice })
             }
-            Item::Receipt(_) => ("receipt".to_owned(), Input::SnapshotSettled(from)),
             Item::Reply { call, reply: Reply::KnowsBatch(_) } => {
                 return self.note(from, &format!("answers read {}", call.id.0));
             }
@@ -475,7 +463,14 @@ fn describe_message(term: u64, message: &RaftMessage) -> String {
         RaftMessage::HeartbeatHeard { round: round @ 1.., .. } => format!("heard round {round}"),
         RaftMessage::Heartbeat { commit, .. } => format!("heartbeat, commit {commit}"),
         RaftMessage::HeartbeatHeard { .. } => "heard".to_owned(),
-        RaftMessage::Snapshot(snapshot) => format!("snapshot at {}", at(snapshot.position)),
+        RaftMessage::Snapshot(part) => {
+            let kind = if part.page.is_some() { "page" } else { "probe before page" };
+            format!("snapshot at {}, {kind} {}", at(part.position), part.number)
+        }
+        RaftMessage::WantPages(wanted) => {
+            let gap = if wanted.gap_in_pass.is_some() { ", and a gap" } else { "" };
+            format!("has {} pages{gap}", wanted.received)
+        }
         RaftMessage::WantVote { is_pre_vote, last } => {
             format!("wants {} in term {term}, log ends at {}", vote(is_pre_vote), at(*last))
         }
