@@ -59,6 +59,8 @@ PROMISES = {
     "roles": (110, "A token may do what its role allows and no more, until it expires"),
     "sends": (111, "Values sent from outside arrive once and in order, or the sender is told"),
     "outside": (112, "An HTTP call is sent at most once, or else always under one key"),
+    "hold": (113, "A failing agent is held where it is, and cannot be forgotten"),
+    "retry": (114, "A retried agent goes on from its last wait, and repeats no effect"),
 }
 
 

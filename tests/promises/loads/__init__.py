@@ -4,8 +4,8 @@ Each module has `keep_running(clerks, stop)`, which applies the load, `judge(eve
 its part of the history, and `falsehoods(events)`, which the judge must catch (see `doctor.py`).
 """
 
-from . import archive, batches, calls, ledger, roles, sends
+from . import archive, batches, calls, holds, ledger, roles, sends
 
 __all__ = ["ALL", "batches"]
 
-ALL = [archive, calls, ledger, roles, sends]
+ALL = [archive, calls, holds, ledger, roles, sends]
