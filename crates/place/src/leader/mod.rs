@@ -18,6 +18,7 @@ mod data_loss;
 mod draft;
 mod fair;
 mod gridlock;
+mod hold;
 mod inspect;
 mod launch;
 mod launchers;
@@ -201,7 +202,7 @@ impl Leader {
             pulses: launchers::Pulses::default(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
-            dispatcher: outside::Dispatcher::new(seed),
+            dispatcher: outside::Dispatcher::new(committed, seed),
             watchers: Vec::new(),
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),

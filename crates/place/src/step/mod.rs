@@ -4,12 +4,15 @@
 //! change. So it can be dropped, run again, or paused and taken to another thread while its place carries on.
 
 mod backstop;
+mod block;
 mod cancel;
 mod clock;
 mod failure;
+mod hold;
 mod notes;
 mod outside;
 mod pause;
+mod rehearsal;
 mod run;
 mod series;
 mod size;
@@ -21,8 +24,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use waypoint_machine::{Program, TableOperation};
 
+pub use self::block::Cue;
 use self::cancel::ends_unrun;
 use self::pause::Paused;
+pub use self::rehearsal::{Rehearsal, Script};
 pub use self::series::{Attempt, Series, SeriesDone, SeriesId};
 pub use self::tier::Tier;
 use crate::agent::cancellation::Cancellation;
@@ -129,6 +134,11 @@ enum Dropped {
     /// `Cancelled` ended the agent with no other effect. It is killed instead, because that needs no room.
     NothingToUndo(Cancellation),
     Failed(Box<waypoint_machine::Failure>),
+    /// An exception has ended an agent that is to be held.
+    Held {
+        failure: Box<waypoint_machine::Failure>,
+        has_crossed_a_wait: bool,
+    },
 }
 
 impl AgentStep {
@@ -174,6 +184,9 @@ impl AgentStep {
                 None
             }
             Err(Dropped::NothingToUndo(reason)) => Some(self.cancelled(reason)),
+            Err(Dropped::Held { failure, has_crossed_a_wait }) => {
+                Some(self.held(*failure, has_crossed_a_wait))
+            }
             Err(Dropped::TooLargeForHost) => Some(self.too_large_for_host()),
             Err(Dropped::Failed(failure)) => {
                 let needs_larger_host = failure.is_out_of_memory() && self.is_host_small();
