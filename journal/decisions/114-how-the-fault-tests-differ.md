@@ -74,3 +74,5 @@ or came while another node was down. [K2c's entry](../bugs/K2c-a-death-during-an
 | `sim/src/features.rs` | `--member-changes` adds no retirements beside `--losses` or `--lasting-cuts`. | Neither pair was in CI. |
 | `sim/src/regressions/removals.rs` | The newer map is put on the disk, and not in `cluster.json`. | A node now takes only the first map from that file (R1). |
 | `crates/model` | A presumed death no longer counts as the bad disk of a group of three, and the flaw for that is replaced by `StopWaitingForTheDead`. A node that is removed by force counts as bad while it vouches. | The first is stricter. The second applies only with `--exclusions`, which is new. |
+
+[Decision 241](241-restoring-the-fault-tests.md) says which of the less strict tests have since been restored.

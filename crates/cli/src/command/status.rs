@@ -254,6 +254,6 @@ hops to depot-1 wait, for it has no leader: n1 down
         let replicas = nodes.iter().map(|node| node.name.clone()).collect();
         let places = vec![PlaceStatus { replicas, ..PlaceStatus::default() }];
         let text = stalls(&api::Status { nodes, places, ..api::Status::default() }, 1);
-        assert!(text.contains("need n1") && text.contains("`waypoint node remove n1`"), "{text}");
+        assert!(text.contains("need n1") && text.contains("node remove n1 --force`"), "{text}");
     }
 }
