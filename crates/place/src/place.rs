@@ -8,6 +8,7 @@ use waypoint_machine::ProgramHash;
 use crate::agent::hints::Hints;
 use crate::command::{Command, Ticket};
 use crate::common::encoding::Malformed;
+use crate::common::tenant::OwnerCounts;
 use crate::handoff::message::Message;
 use crate::host::long::Stepped;
 use crate::host::{Context, Counters, Output, Proposal};
@@ -77,10 +78,11 @@ impl Place {
         self.committed.size_bytes().max(speculative)
     }
 
-    /// About how much memory the place takes. A leader's two states share nearly all of theirs.
-    pub fn memory_bytes(&self) -> u64 {
-        let speculative = self.leader.as_ref().map_or(0, |it| it.speculative().memory_bytes());
-        self.committed.memory_bytes().max(speculative)
+    /// The memory that the place takes, and that no flush would free.
+    pub fn working_bytes(&self) -> u64 {
+        let of = |state: &State| state.memory_bytes().saturating_sub(state.unflushed_bytes());
+        let committed = self.committed.current().map_or_else(|| self.committed.memory_bytes(), of);
+        committed.max(self.leader.as_ref().map_or(0, |it| of(it.speculative())))
     }
 
     /// The size of the letters and launches in the outbox, as far as they may all be on their way at once.
@@ -218,8 +220,8 @@ impl Place {
     /// A measure of the work in progress: how many agents the place has recently offered or has yet to
     /// run. It leaves out sleeping agents, and agents in doubt towards a place that stopped answering
     /// long ago.
-    pub fn agents_under_way(&self) -> usize {
-        self.leader.as_ref().map_or(0, |leader| leader.agents_under_way())
+    pub fn agents_under_way(&self) -> OwnerCounts {
+        self.leader.as_ref().map(|leader| leader.agents_under_way()).unwrap_or_default()
     }
 
     /// The programs that the leader's queued work needs, and that no proposal has named yet.

@@ -43,6 +43,7 @@ mod saved_tables;
 mod scripts;
 mod sends;
 mod services;
+mod spreadsheets;
 mod stale_maps;
 mod storm;
 mod strangers;

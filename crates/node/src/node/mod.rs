@@ -132,6 +132,7 @@ pub struct Node {
     /// See [`NodeMetrics::is_rejoining`](crate::NodeMetrics::is_rejoining).
     has_rejoined: bool,
     balancer: Balancer,
+    load: crate::load::LoadLimit,
     counters: Counters,
     history: History,
 }
@@ -218,6 +219,7 @@ impl Node {
             resigned_at: None,
             has_rejoined: false,
             balancer: Balancer::default(),
+            load: Default::default(),
             counters: Counters::default(),
             history: History::new(now),
             configured: settings.clone(),
@@ -372,6 +374,14 @@ impl Node {
             Request::Command { place, command } => self.send_command(id, place, command),
             Request::PutProgram { manifest, modules } => {
                 self.code.handle_put_program(now.moment, &mut self.outputs, id, manifest, modules);
+            }
+            Request::FindProgram(program) => {
+                let removed = self.topology.map.removed();
+                let nodes = self.topology.map.node_ids();
+                let others = nodes.filter(|node| *node != self.me && !removed.contains(node));
+                let response =
+                    self.code.handle_find_program(now.moment, &mut self.peers, program, others);
+                self.outputs.respond(id, response);
             }
             Request::GetProgram { program, from } => {
                 let replicas = self.topology.map.replicas(self.topology.directory.resolve(from));

@@ -10,6 +10,7 @@ use waypoint_machine::{Answer, Encoding, SavedState};
 
 use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::Spent;
+use crate::agent::joins::Ends;
 use crate::agent::launch::{NewLaunch, Terms};
 use crate::agent::trail::Trail;
 use crate::common::sizes;
@@ -144,6 +145,7 @@ pub enum Wakeup {
     Retry(Box<super::hold::Release>),
     /// A transaction in an outside database has ended. See `step/block.rs`.
     Receipt(Arc<crate::outside::Receipt>),
+    Ends(Arc<Ends>),
 }
 
 /// An agent on its way to a place.
@@ -196,7 +198,9 @@ impl Wakeup {
         match self {
             Wakeup::Messages(all) => all.iter().map(Bytes::len).sum(),
             Wakeup::Receipt(receipt) => receipt.size_bytes(),
+            Wakeup::Ends(ends) => ends.bytes as usize,
             Wakeup::Answer(answer) => answer_bytes(answer),
+            Wakeup::Retry(release) => release.size_bytes(),
             _ => 0,
         }
     }

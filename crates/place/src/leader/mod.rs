@@ -11,6 +11,7 @@ mod arrive;
 mod audit;
 mod backup;
 mod cancel;
+mod catalogue;
 mod clock;
 mod command;
 mod credits;
@@ -67,6 +68,7 @@ use self::shares::Shares;
 use self::transmit::Transmitter;
 use crate::agent::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
+use crate::common::tenant::OwnerCounts;
 use crate::handoff::message::{Body, Cargo, Message};
 use crate::home::Known;
 use crate::host::{Context, Counters, Output, Proposal};
@@ -87,6 +89,8 @@ pub struct Leader {
     draft: Draft,
     clock: Clock,
     next_rousing: Moment,
+    /// The least size of the active agents, since waits began to be overdue.
+    rousing_floor: Option<u64>,
     doubted_offers: transit::DoubtedOffers,
     /// Owners take turns. The clients' commands together have one, and so have the operator's agents.
     inputs: FairQueue<Input>,
@@ -123,6 +127,7 @@ pub struct Leader {
     transmitter: Transmitter,
     dispatcher: outside::Dispatcher,
     watchers: Vec<Watcher>,
+    tables_dropped: u64,
     inspect_queue: InspectQueue,
     outputs: VecDeque<Output>,
     cutter: backup::Cutter,
@@ -176,6 +181,7 @@ impl Leader {
             doubted_offers: Default::default(),
             clock: Clock::new(committed, heard, context),
             next_rousing: Moment(0),
+            rousing_floor: None,
             inputs: FairQueue::default(),
             input_bytes: 0,
             queued_offers: BTreeSet::new(),
@@ -204,6 +210,7 @@ impl Leader {
             transmitter: Transmitter::new(committed, context.now),
             dispatcher: outside::Dispatcher::new(committed, seed),
             watchers: Vec::new(),
+            tables_dropped: 0,
             inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),
             cutter: backup::Cutter::default(),
@@ -243,10 +250,19 @@ impl Leader {
 
     /// See `admission.rs`. Offered launches are not counted. Otherwise enough of them would saturate
     /// the node and cause each other to be refused for ever.
-    pub fn agents_under_way(&self) -> usize {
+    pub fn agents_under_way(&self) -> OwnerCounts {
         let arrivals = self.queued_offers.len() - self.queued_launches;
         let to_run = self.scheduler.len() + self.locks.len() + arrivals;
-        to_run + self.draft.starting_agents() + self.transmitter.queueing_agents()
+        let starting = self.draft.starting_agents();
+        let total = to_run + starting.total() + self.transmitter.queueing_agents();
+        // Not every queue knows whose agents it has, so those that do say how to divide the total.
+        let offers = self.inputs.lengths().filter(|(tenant, _)| *tenant != Tenant::CLIENTS);
+        let known = offers.chain(self.scheduler.lengths()).chain(self.transmitter.offered_agents());
+        let known: OwnerCounts = known.chain(starting.iter()).collect();
+        match known.total() {
+            0 => [(Tenant::default(), total)].into_iter().collect(),
+            sum => known.iter().map(|(it, count)| (it, (total * count).div_ceil(sum))).collect(),
+        }
     }
 
     pub fn programs_not_proposed(&self) -> impl Iterator<Item = ProgramHash> + '_ {

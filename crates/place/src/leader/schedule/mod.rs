@@ -40,11 +40,13 @@ use crate::store::footprint::Footprint;
 #[derive(Default)]
 pub struct Scheduler {
     /// Tells this leader's steps from those of an earlier one on the same node.
-    tenure: u64,
+    pub(super) tenure: u64,
     seed: [u8; 32],
     steps: u64,
     /// What inline steps have spent since the leader began.
     inline_fuel: u64,
+    /// A moving average of what a step spends.
+    usual_fuel: u64,
     /// The steps that were not recorded after their first inline attempt.
     retries: BTreeMap<ResidentId, Box<Retry>>,
     /// The residents that have yet to be sorted into `runnable`.
@@ -102,6 +104,12 @@ impl Scheduler {
         self.woken.len() + self.runnable.len() + for_workers + self.workers.steps()
     }
 
+    /// Most of [`Scheduler::len`], by tenant.
+    pub fn lengths(&self) -> impl Iterator<Item = (Tenant, usize)> {
+        let queued = self.runnable.lengths().chain(self.short.lengths()).chain(self.long.lengths());
+        queued.chain(self.lanes.lengths()).chain(self.workers.series())
+    }
+
     pub fn inline_fuel(&self) -> u64 {
         self.inline_fuel
     }
@@ -132,6 +140,10 @@ impl Scheduler {
 
     fn can_start_isolated(&self) -> bool {
         !self.isolated.is_empty() && !self.workers.runs_isolated()
+    }
+
+    fn note_fuel_of_step(&mut self, fuel: u64) {
+        self.usual_fuel = (3 * self.usual_fuel + fuel.min(u32::MAX.into())) / 4;
     }
 
     fn pool_of(&self, id: ResidentId) -> Pool {
