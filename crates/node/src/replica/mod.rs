@@ -139,7 +139,7 @@ impl Replica {
             None => {
                 let (place, tables) = (id.place(), map.first_tables(id.place()));
                 let first_places = (place != METADATA_GROUP).then_some(map.registrars);
-                Ok(VersionedState::initial(place, map.initial_capacity, &tables, first_places))
+                Ok(VersionedState::initial(place, map.first_capacity(place), &tables, first_places))
             }
         }
     }
@@ -248,6 +248,7 @@ impl Replica {
         let working_bytes = self.place.working_bytes();
         self.outputs.stored_bytes = self.outputs.counted_bytes.saturating_sub(working_bytes);
         let usage = self.place.state().usage();
+        let under_way = self.place.agents_under_way();
         RunSummary {
             deadline: deadlines.into_iter().flatten().chain(exclusion).chain(progress).min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),
@@ -259,8 +260,9 @@ impl Replica {
             is_readmitting: self.is_readmitting(view),
             retained_index: Some(self.trimmable_index())
                 .filter(|it| self.raft.log().base().index < *it),
+            under_way: under_way.clone(),
             load: Totals {
-                agents_under_way: self.place.agents_under_way(),
+                agents_under_way: under_way.total(),
                 paused_bytes: self.place.paused_bytes(),
                 agent_bytes: usage.agent_bytes as usize,
                 load_bytes: usage.load_bytes() as usize,

@@ -5,6 +5,7 @@ pub mod credit;
 pub mod fingerprint;
 pub mod hints;
 pub mod hold;
+pub mod joins;
 pub mod launch;
 pub mod leftovers;
 pub mod output;
