@@ -24,6 +24,8 @@ A replica that had not recovered must not be trusted, or a second restart would 
 The model lets an intact replica skip any answer at any time, and finds that safe. The node is more careful: it still asks, and skips only a dead peer. So while all three are up, the checks for a second
 history and for two lost disks work as before, and nothing depends on the bookmark.
 
+A blank replica of a group that was born during this run is intact too. Without that, a node that was paused just after a founding stalled its places in 1 run of 80.
+
 ## An old bookmark
 
 The first design took a missing bookmark to be the only failure. But a node may run once where it cannot reach the file, as another user or in a container. Its earlier bookmark then matches an old

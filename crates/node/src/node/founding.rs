@@ -14,6 +14,8 @@ use crate::writer::Writer;
 pub struct OwnDisk {
     pub id: DiskId,
     written: WriteNumber,
+    /// Whether this process drew the id, and has neither deleted a replica nor been suspended since.
+    pub is_fresh: bool,
 }
 
 impl OwnDisk {
@@ -22,11 +24,15 @@ impl OwnDisk {
     pub fn recover(stored: &Stored, random: &mut Random, writer: &mut Writer) -> OwnDisk {
         let bytes = stored.blobs.get(&BlobKey::DiskId).and_then(|it| it[..].try_into().ok());
         if let Some(bytes) = bytes.filter(|_| stored.watermark_that_shows_a_loss().is_none()) {
-            return OwnDisk { id: DiskId::from_random(bytes), written: WriteNumber::default() };
+            return OwnDisk {
+                id: DiskId::from_random(bytes),
+                written: WriteNumber::default(),
+                is_fresh: false,
+            };
         }
         let bytes = random.bytes();
         let write = Write::PutBlob { key: BlobKey::DiskId, data: bytes.to_vec().into() };
-        OwnDisk { id: DiskId::from_random(bytes), written: writer.write(write) }
+        OwnDisk { id: DiskId::from_random(bytes), written: writer.write(write), is_fresh: true }
     }
 }
 
@@ -42,6 +48,15 @@ impl Node {
             disk: self.writer.is_synced(self.disk.written).then_some(self.disk.id),
             is_founded: self.synced_map_version > 0,
         }
+    }
+
+    /// Whether a blank replica is known to have promised nothing, because its group was born during this run. A
+    /// group that was founded without one of its nodes must hear from that one, which may have an earlier history.
+    pub(super) fn is_newborn(&self, id: GroupId) -> bool {
+        let (map, place) = (&self.topology.map, id.place());
+        self.disk.is_fresh
+            && map.founding.is_founder(place, self.me, self.disk.id)
+            && map.members(place).all(|node| !map.is_new_in(place, node))
     }
 
     /// How far the log of a replica that is being opened may once have reached, if it may have lost entries.

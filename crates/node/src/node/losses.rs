@@ -66,6 +66,7 @@ impl Node {
             }
             // The kernel's memory may be as old as the disk. No replica is intact once it has run.
             self.drain_replicas();
+            self.disk.is_fresh = false;
             self.bookmarks = Bookmarks::new(self.nonce);
             self.outputs.push(Output::Bookmark(self.bookmarks.synced()));
         }

@@ -59,7 +59,7 @@ impl Node {
         }
         for id in view.topology.map.groups_at(self.me).map(GroupId::from) {
             if !self.scheduler.contains(id) && view.topology.map.founding.is_born(id.place()) {
-                self.recover_group(id, StoredGroup::default(), false)
+                self.recover_group(id, StoredGroup::default(), self.is_newborn(id))
                     .expect("an empty replica is sound");
             }
         }
@@ -90,6 +90,7 @@ impl Node {
                 self.redirect(node, id.place());
             }
         }
+        self.disk.is_fresh = false;
         self.scheduler.remove(id, &mut self.writer);
         self.drop_group(id, Some(state), tail);
     }

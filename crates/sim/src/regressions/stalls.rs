@@ -1,7 +1,7 @@
 //! Faults that are tolerated, and that once stalled a place or a repair for good.
 
 use futures_util::future::join;
-use waypoint_node::{Lane, METADATA_GROUP, Membership, Node, Request, Settings, Stage};
+use waypoint_node::{Lane, METADATA_GROUP, Membership, Node, Request, Response, Settings, Stage};
 
 use super::*;
 use crate::world::Stop;
@@ -909,4 +909,21 @@ fn a_cluster_of_one_grows_although_the_link_to_its_first_newcomer_is_cut() {
             edit_the_map_within(sim, N0, 120 * SECOND).await
         },
     );
+}
+
+#[test]
+fn two_founders_serve_although_the_third_dies_before_it_has_answered_them() {
+    let sim = &Sim::unobserved(cluster(3, 1));
+    let told = sim.drive(async {
+        let links = [N1, N2].into_iter().flat_map(|node| [(N0, node), (node, N0)]);
+        sim.world().network.cuts.extend(links);
+        sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+        sim.sleep(5 * SECOND).await;
+        sim.world().stop(N0, Stop::PowerLost)?;
+        let write = Request::Command { place: PlaceId(0), command: Command::OpenSession };
+        let response = sim.ask(N1, write, 5 * SECOND).await;
+        require!(matches!(response, Some(Response::Reply(_))), "it answers {response:?}");
+        Ok(())
+    });
+    assert_eq!(told, Ok(()));
 }
