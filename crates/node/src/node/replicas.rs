@@ -47,6 +47,7 @@ impl Node {
                 disk: self.room,
                 load_percent: self.load_percent(),
                 is_thread_busy: false,
+                fuel_ration: self.scheduler.fuel_ration(),
                 is_full_of_paused_steps: self.scheduler.load().paused_bytes
                     >= self.settings.paused_bytes_max,
                 is_short_of_room: self.is_short_of_room(),

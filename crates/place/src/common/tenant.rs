@@ -56,6 +56,10 @@ impl OwnerCounts {
         });
     }
 
+    pub fn of(&self, tenant: Tenant) -> usize {
+        self.iter().find(|(owner, _)| *owner == tenant.owner()).map_or(0, |(_, count)| count)
+    }
+
     pub fn as_slice(&self) -> &[(Tenant, usize)] {
         &self.0
     }

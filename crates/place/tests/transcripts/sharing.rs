@@ -274,6 +274,37 @@ fn one_owners_load_does_not_keep_anothers_launches_from_starting() {
     assert_eq!(world.row(A, "bob"), Some(json!(5)));
 }
 
+#[test]
+fn an_owners_looping_agents_take_only_their_ration_of_each_round() {
+    let mut world = World::new();
+    let source = "
+def spin():
+    sleep(1)
+    for _ in range(50):
+        for _ in range(20): bytes(32_000)
+        stock.add('bob', 1)
+        sleep(0)
+def main():
+    for _ in range(20): spawn(spin)
+";
+    launch_at_a(&mut world, "@bob/batch", source);
+    launch_at_a(
+        &mut world,
+        "@ann/batch",
+        "def main(): sleep(1.1); stock.put('ann', stock.get('bob'))",
+    );
+    world.pass(0.995);
+    world.set_fuel_ration(Some(10_000));
+    for _ in 0..20 {
+        world.commit_time = Duration::from_millis(10);
+        world.take_turn(A);
+        world.take_turn(A);
+    }
+    world.set_fuel_ration(None);
+    world.pass(1.0);
+    assert_eq!(["ann", "bob"].map(|key| world.row(A, key).unwrap()), [json!(11), json!(1000)]);
+}
+
 fn launch_at_a(world: &mut World, batch: &str, source: &str) {
     let launch = world.new_launch(Limits::default(), source, "[]");
     let key = LaunchKey { batch: batch.into(), ..the_launch() };

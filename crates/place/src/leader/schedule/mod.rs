@@ -31,11 +31,15 @@ use super::draft::Draft;
 use super::fair::{FairQueue, Tenant};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::{Resident, Wait};
+use crate::common::tenant::OwnerCounts;
 use crate::host::Context;
 use crate::ids::{Moment, ResidentId};
 use crate::state::State;
 use crate::step::MapUse;
 use crate::store::footprint::Footprint;
+
+/// Restoring, saving and recording even the smallest step take about as long as this much fuel.
+const STEP_FUEL: u64 = 10_000;
 
 #[derive(Default)]
 pub struct Scheduler {
@@ -47,6 +51,8 @@ pub struct Scheduler {
     inline_fuel: u64,
     /// A moving average of what a step spends.
     usual_fuel: u64,
+    /// What each owner has spent of its [`Context::fuel_ration`], and at which moment.
+    rationed: (Moment, OwnerCounts),
     /// The steps that were not recorded after their first inline attempt.
     retries: BTreeMap<ResidentId, Box<Retry>>,
     /// The residents that have yet to be sorted into `runnable`.
@@ -232,13 +238,24 @@ impl Leader {
         } else if let Some(id) = self.blocked.next_drained(self.draft.state()) {
             self.blocked.remove(id);
             self.run_inline(context, id);
-        } else if let Some(id) =
-            self.scheduler.runnable.pop(|tenant, _| self.draft.has_room_for(tenant))
-        {
-            self.run_inline(context, id);
         } else {
-            return false;
+            return self.run_woken(context);
         }
+        true
+    }
+
+    fn run_woken(&mut self, context: Context<'_>) -> bool {
+        let Scheduler { runnable, rationed: (moment, spent), .. } = &mut self.scheduler;
+        if std::mem::replace(moment, context.now) != context.now {
+            *spent = OwnerCounts::default();
+        }
+        let has_fuel = |tenant| context.fuel_ration.is_none_or(|it| spent.of(tenant) as u64 <= it);
+        let next = runnable.pop(|tenant, _| self.draft.has_room_for(tenant) && has_fuel(tenant));
+        let Some(id) = next else { return false };
+        let (tenant, fuel_before) = (self.tenant_of(id), self.scheduler.inline_fuel);
+        self.run_inline(context, id);
+        let fuel = STEP_FUEL + self.scheduler.inline_fuel - fuel_before;
+        self.scheduler.rationed.1.add(tenant, fuel as usize);
         true
     }
 
