@@ -13,6 +13,8 @@ use waypoint_place::{Limits, Name};
 const TOKENS_MAX: usize = 8192;
 /// The name in an operator's token, unless it is given another.
 pub const OPERATOR: &str = "operator";
+/// The label of a token that was made for the cluster's directory.
+pub const DIRECTORY_LABEL: &str = "operator.token";
 /// For a token that needs no seals.
 const NO_KEY: SealKey = SealKey([0; 32]);
 
@@ -131,7 +133,9 @@ impl Access {
     }
 
     pub fn add_operator(&mut self, hash: TokenHash) {
-        let owner = Some(Owner::new(OPERATOR, Role::Operator));
+        let mut owner = Owner::new(OPERATOR, Role::Operator);
+        owner.terms.label = Some(DIRECTORY_LABEL.to_owned());
+        let owner = Some(owner);
         self.grants.push(Grant { hash, owner, holder: OPERATOR.into(), seal_key: NO_KEY });
     }
 

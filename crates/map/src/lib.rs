@@ -22,7 +22,8 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Restoration, Standing};
 
 pub use access::{
-    Access, AccessEdit, AccessError, Grant, OPERATOR, Owner, Role, SealKey, TokenHash, TokenTerms,
+    Access, AccessEdit, AccessError, DIRECTORY_LABEL, Grant, OPERATOR, Owner, Role, SealKey,
+    TokenHash, TokenTerms,
 };
 pub use arrange::{Barrier, Report, Survey};
 pub use backup::{Backup, BackupEdit};

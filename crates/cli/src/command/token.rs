@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use waypoint_client::Client;
-use waypoint_client::api::{Grant, Role, Tokens};
+use waypoint_client::api::{Grant, ListedToken, Role, Tokens};
 use waypoint_config::Cluster;
 
 use crate::budget::Ceilings;
@@ -105,19 +105,21 @@ async fn rotate(named: &ClusterOption, keeps_old: bool) -> Result<(), Error> {
         None if cluster.has_authority_key() => Some(cluster.sign(&new)?),
         given => given,
     };
-    let role = Role::Operator;
-    let grant = Grant { owner: name_for(role, None)?, role, ..Grant::default() };
+    let (role, label) = (Role::Operator, Some(waypoint_map::DIRECTORY_LABEL.to_owned()));
+    let grant = Grant { owner: name_for(role, None)?, role, label, ..Grant::default() };
     connection::connect_as(cluster.dir(), authority).await?.grant_token(&new, &grant).await?;
     cluster.replace_token(&new)?;
     output::note("the operator's new token is in credentials/operator.token");
     let client = connection::connect(cluster.dir()).await?;
-    let valid = client.tokens().await?.tokens;
-    match old.filter(|old| valid.iter().any(|token| token.hash == *old)) {
-        Some(old) if keeps_old => output::note(&format!(
-            "once nothing uses the old one, run `waypoint token revoke {old}`"
-        )),
-        Some(old) => revoke(&client, old).await?,
-        None => {}
+    // The label finds a token that has been lost, or that an interrupted rotation has left.
+    let was_here = |it: &ListedToken| it.label == grant.label || old.as_ref() == Some(&it.hash);
+    let earlier = client.tokens().await?.tokens.into_iter().filter(was_here).map(|it| it.hash);
+    let earlier: Vec<String> = earlier.filter(|hash| *hash != new.hash_text()).collect();
+    if !keeps_old && !earlier.is_empty() {
+        return revoke_all(&client, &earlier).await;
+    }
+    for hash in earlier {
+        output::note(&format!("once nothing uses the old one, run `waypoint token revoke {hash}`"));
     }
     Ok(())
 }
@@ -154,7 +156,11 @@ async fn revoke(client: &Client, which: String) -> Result<(), Error> {
         };
         return Err(Error::Input(message.to_owned()));
     }
-    Error::unless_whole(client.revoke_tokens(&hashes).await?.error)?;
+    revoke_all(client, &hashes).await
+}
+
+async fn revoke_all(client: &Client, hashes: &[String]) -> Result<(), Error> {
+    Error::unless_whole(client.revoke_tokens(hashes).await?.error)?;
     output::note(&format!(
         "revoked {}, and every node knows",
         output::count(hashes.len(), "token")

@@ -69,6 +69,7 @@ fn nodes_need_no_token_and_the_authoritys_key_can_always_issue_one() {
     let old = read(&cluster, "operator.token");
     cluster.run(&words("token revoke operator"), "").fails(2, "last token");
     cluster.run(&words("token rotate"), "").succeeds();
+    let lost = read(&cluster, "operator.token");
 
     // Nodes that start beside the old token do not take it again.
     cluster.kill_nodes(0..3);
@@ -88,7 +89,9 @@ fn nodes_need_no_token_and_the_authoritys_key_can_always_issue_one() {
     cluster.run(&words("token rotate --keep-old"), "").succeeds();
     assert_ne!(read(&cluster, "operator.token"), kept);
     cluster.run(&["status", "--wait", "--token", kept.trim()], "").succeeds();
-    cluster.run(&["status", "--token", old.trim()], "").fails(2, "revoked");
+    for token in [old, lost] {
+        cluster.run(&["status", "--token", token.trim()], "").fails(2, "revoked");
+    }
 }
 
 #[test]
