@@ -100,3 +100,20 @@ fn corrected_code_has_every_effect_once_while_a_node_is_killed() {
     let rows = cluster.run(&["table", "dump", "inventory"], "").succeeds().lines();
     assert!(rows.len() == 4000 && rows.iter().all(|row| row["value"] == 1));
 }
+
+const JOINER: &str = r#"from waypoint import sleep, spawn
+def main(_):
+    children = [spawn(abs, it) for it in range(12)]
+    sleep(1)
+    return sum([1 // (it.join() != 5) for it in children])
+"#;
+
+#[test]
+fn a_parent_that_is_held_among_many_joins_takes_corrected_code() {
+    let cluster = Cluster::start(1, 1);
+    launch_and_hold(&cluster, JOINER, 1);
+    assert_eq!(with_status(&cluster, "held").len(), 1);
+    cluster.write("fixed.py", &JOINER.replace("!= 5", "!= 50"));
+    cluster.run(&["retry", "b", "--code", "fixed.py"], "").succeeds();
+    assert_eq!(cluster.results("b"), [json!(12)]);
+}

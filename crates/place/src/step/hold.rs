@@ -29,6 +29,8 @@ impl AgentStep {
         let mut wakeup = match wakeup {
             // The transaction has left nothing in its database, so a retry asks again.
             Wakeup::Receipt(it) if !it.has_written => Wakeup::Answer(Answer::Missing),
+            // The home still has the siblings' values, and translates them if the retry brings new code.
+            Wakeup::Ends(ends) => Wakeup::Answer(ends.answer.clone()),
             _ => wakeup.clone(),
         };
         // An inner agent has left for good, so its frames must not get the caller's `Cancelled`.
