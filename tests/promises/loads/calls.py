@@ -30,6 +30,7 @@ def start_service(history, rng):
             serial, self.close_connection = next(serials), rng.random() < 0.1
             history.write(
                 "served",
+                method=self.command,
                 path=self.path,
                 serial=serial,
                 key=self.headers["Idempotency-Key"],
@@ -73,7 +74,15 @@ def keep_running(clerks, stop):
 def judge(events, check, timeline):
     requests, users_of_keys = collections.defaultdict(list), {}
     for served in events["served"]:
-        requests[served["path"]].append(served)
+        tries = requests[served["path"]]
+        if not events["restored"] or served["t"] < events["restored"][0]["t"]:
+            tries.append(served)
+        elif tries:
+            # A restored cluster repeats only what came after its backup, or may be repeated anyway.
+            is_order = served["path"].startswith("/orders") and served["method"] == "POST"
+            may_repeat = not is_order or tries[0]["t"] > events["restored"][0]["began"]
+            is_right = may_repeat and served["key"] == tries[0]["key"]
+            check("outside", is_right, f"the restored cluster sent {served} after {tries}")
         if served["key"]:
             user = users_of_keys.setdefault(served["key"], served["path"])
             check("outside", user == served["path"], f"{user} and {served['path']} share a key")
