@@ -72,7 +72,7 @@ def all_stages() -> Iterator[Stage]:
     yield on_debug_build("python", '"$WORK/venv/bin/pytest"', "wheel")
     # Real processes under every fault, while an operator changes the cluster.
     for seed, flags in HARNESS_RUNS.items():
-        run = f'"$BUILT/debug/waypoint-harness" run "$LOGS/harness-{seed}.jsonl" --seconds 240'
+        run = f'"$BUILT/debug/waypoint-harness" run "$LOGS/history-{seed}.jsonl" --seconds 240'
         yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}", cores=1.5)
     yield on_debug_build("console", "python3 -m unittest discover -s tests/console", "tools")
 
