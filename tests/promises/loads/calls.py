@@ -71,7 +71,14 @@ def keep_running(clerks, stop):
         batches.Batch(nodes, batch, "caller.py", launches).read("called", **about)
 
 
+def is_order(served):
+    return served["path"].startswith("/orders") and served["method"] == "POST"
+
+
 def judge(events, check, timeline):
+    for restored in events["restored"]:
+        paths = [it["path"] for it in events["served"] if it["t"] > restored["t"] and is_order(it)]
+        check("outside", len(set(paths)) == len(paths), f"the restored cluster sent {paths}")
     requests, users_of_keys = collections.defaultdict(list), {}
     for served in events["served"]:
         tries = requests[served["path"]]
@@ -79,8 +86,7 @@ def judge(events, check, timeline):
             tries.append(served)
         elif tries:
             # A restored cluster repeats only what came after its backup, or may be repeated anyway.
-            is_order = served["path"].startswith("/orders") and served["method"] == "POST"
-            may_repeat = not is_order or tries[0]["t"] > events["restored"][0]["began"]
+            may_repeat = not is_order(served) or tries[0]["t"] > events["restored"][0]["began"]
             is_right = may_repeat and served["key"] == tries[0]["key"]
             check("outside", is_right, f"the restored cluster sent {served} after {tries}")
         if served["key"]:
