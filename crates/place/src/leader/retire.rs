@@ -1,6 +1,7 @@
 //! The commands that retire a place. `state/retire.rs` explains the stages.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Leader;
 use super::command::CommandResult;
@@ -10,6 +11,8 @@ use crate::ids::PlaceId;
 use crate::record::{Change, Lifecycle};
 
 const OCCUPANTS_NAMED_MAX: usize = 10;
+/// A busy registrar always has letters on their way. Those that are merely slow must not keep it from retiring.
+const OVERDUE_AFTER: Duration = Duration::from_secs(3);
 /// A handover leaves this much of a disk free, or a quarter of what was free. With less, a node takes no new work.
 const DISK_SPARED_BYTES: u64 = 32 << 20;
 /// A handover is one packet, of at most 4,000 MiB.
@@ -43,7 +46,9 @@ impl Leader {
 
     /// A frozen place takes no launch, and hands over only once its outbox is empty.
     fn has_overdue_letters(&self, context: Context<'_>) -> bool {
-        self.draft.state().outbox.iter().any(|(to, ..)| !self.answers(context, to))
+        let outbox = &self.draft.state().outbox;
+        let wait_for = |to| self.transmitter.offered_for(context.now, to, outbox.floor(to));
+        outbox.marks().into_keys().any(|to| wait_for(to) >= Some(OVERDUE_AFTER * context.slowdown))
     }
 
     /// What was last measured, unless the homes have changed since.

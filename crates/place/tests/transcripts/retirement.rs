@@ -177,3 +177,16 @@ fn a_place_does_not_freeze_while_it_owes_an_agents_end_to_a_home_that_is_down() 
     world.pass(30.0);
     assert_eq!(world.ask(B, Command::CreateTable("more".into())), Reply::Done);
 }
+
+#[test]
+fn a_letter_that_is_a_second_late_does_not_put_off_a_retirement() {
+    let mut world = World::new();
+    launch(&mut world, A, "launch", "def main(_):\n    travel('b')\n    sleep(2)\n");
+    world.pass(1.0);
+    world.unreachable = Some(A);
+    let is_put_off = [2.2, 3.0].map(|seconds| {
+        world.pass(seconds);
+        matches!(world.ask(B, Command::GetOccupancy), Reply::Occupancy(it) if it.has_overdue_letters)
+    });
+    assert_eq!(is_put_off, [false, true]);
+}
