@@ -51,9 +51,9 @@ macro_rules! codes {
 codes! {
     Invalid, 400, "The request is malformed, or cannot be carried out. Nothing was done.",
         "correct the input, and send it again";
-    Unauthorized, 401, "The token is missing, wrong or revoked.",
+    Unauthorized, 401, "The token is missing, wrong, revoked or expired.",
         "use the operator's token, or one from `waypoint token create`";
-    Forbidden, 403, "The token is an owner's, and this is not that owner's to do.",
+    Forbidden, 403, "The token's role or tables do not allow this.",
         "ask the cluster's operator";
     NoSuchRoute, 404, "The API has no such path, or not with this method.",
         "see docs/api.md for the methods and paths";

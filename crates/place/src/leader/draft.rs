@@ -222,7 +222,7 @@ impl Draft {
         self.due = Some(Moment(0));
         self.apply(change);
         #[cfg(feature = "trial-version")]
-        if self.state.version == crate::VERSION {
+        if self.state.version == crate::common::version::VERSION {
             self.apply(Change::Trial);
         }
     }
