@@ -9,11 +9,7 @@ use waypoint_machine::ProgramHash;
 use waypoint_place::{PageReader, VersionedState};
 
 use crate::disk::GroupId;
-
-/// The most pages that a source holds.
-const PAGES_AHEAD_MAX: usize = 8;
-/// A job reads this many, so that the others can be taken meanwhile.
-const PAGES_PER_JOB: usize = PAGES_AHEAD_MAX / 2;
+use crate::settings::Settings;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Page {
@@ -59,7 +55,7 @@ pub struct PageRead {
     pub source: u64,
     reader: Option<Reader>,
     page_bytes: usize,
-    first: u64,
+    numbers: std::ops::Range<u64>,
     pages: Vec<Page>,
 }
 
@@ -69,7 +65,7 @@ impl PageRead {
             Reader::Pinned(state) => Box::new(state.pages()),
             Reader::Begun(reader) => reader,
         };
-        for number in (self.first..).take(PAGES_PER_JOB) {
+        for number in self.numbers.clone() {
             let (bytes, is_last) = (reader.next_page(self.page_bytes), reader.is_done());
             self.pages.push(Page { checksum: checksum(number, &bytes, is_last), bytes, is_last });
             if is_last {
@@ -103,12 +99,13 @@ impl PageSource {
         }
     }
 
-    /// The next job, if there is room for its pages. Its result goes to [`PageSource::handle_read`].
-    pub fn poll_read(&mut self, group: GroupId, page_bytes: usize) -> Option<Box<PageRead>> {
-        let has_room = self.pages.len() + PAGES_PER_JOB <= PAGES_AHEAD_MAX;
-        let reader = Some(self.reader.take_if(|_| has_room)?);
-        let (source, first) = (self.id, self.first + self.pages.len() as u64);
-        Some(Box::new(PageRead { group, source, reader, page_bytes, first, pages: Vec::new() }))
+    /// The next job, unless the source holds more than one job's pages. Its result goes to [`PageSource::handle_read`].
+    pub fn poll_read(&mut self, group: GroupId, settings: &Settings) -> Option<Box<PageRead>> {
+        let (held, count) = (self.pages.len() as u64, settings.pages_at_once());
+        let reader = Some(self.reader.take_if(|_| held <= count)?);
+        let numbers = self.first + held..self.first + held + count;
+        let (source, page_bytes) = (self.id, settings.page_bytes);
+        Some(Box::new(PageRead { group, source, reader, page_bytes, numbers, pages: Vec::new() }))
     }
 
     pub fn handle_read(&mut self, read: PageRead) {

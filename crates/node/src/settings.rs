@@ -186,6 +186,13 @@ impl Settings {
         settings
     }
 
+    /// How many pages each stage of a snapshot or a backup works on at once. Each hand-over between the stages wakes a
+    /// thread, so on a busy machine the speed is proportional to this. All transfers together hold 32 times as many.
+    pub(crate) fn pages_at_once(&self) -> u64 {
+        const MEMORY_BYTES_PER_PAGE: u64 = 512 << 20;
+        (self.memory_bytes.unwrap_or(0) / MEMORY_BYTES_PER_PAGE).clamp(4, 16)
+    }
+
     /// How long a place of this size keeps entries for a replica that lacks them. A large one keeps them for as long
     /// as that replica may return, because its snapshot is dear.
     pub(crate) fn retention(&self, state_bytes: usize) -> Duration {

@@ -75,8 +75,7 @@ impl Replica {
                 || view.now.since(export.read_at) > UNREAD_MAX
         });
         if let Some(export) = &mut self.export
-            && let Some(read) =
-                export.source.poll_read(self.outputs.group, view.settings.page_bytes)
+            && let Some(read) = export.source.poll_read(self.outputs.group, &view.settings)
         {
             self.outputs.push(Output::Job(Work::ReadPages(read)));
         }

@@ -11,8 +11,8 @@ use crate::replica::Replica;
 use crate::replica::interface::{Event, Output, OutputQueue, Permit};
 use crate::replica::view::View;
 
-/// The most pages that have been asked for and not stored. A flush takes about half as many.
-const PAGES_UNSTORED_MAX: u64 = 16;
+/// A receiver has room for this many times `Settings::pages_at_once`. A flush takes about half of them.
+const ROOM_FACTOR: u64 = 4;
 
 pub struct Receiver {
     from: NodeId,
@@ -26,6 +26,7 @@ pub struct Receiver {
     received: u64,
     flushing: u64,
     stored: u64,
+    unstored_max: u64,
     has_last_page: bool,
     /// The pairs of each page that is not stored. They are kept in case the disk is full.
     unstored: Vec<Vec<Pair>>,
@@ -56,7 +57,7 @@ impl Receiver {
     }
 
     fn until(&self) -> u64 {
-        if self.has_permit { self.stored + PAGES_UNSTORED_MAX } else { 1 }
+        if self.has_permit { self.stored + self.unstored_max } else { 1 }
     }
 
     fn take_page(&mut self, number: u64, page: Page) {
@@ -123,6 +124,7 @@ impl Replica {
                 received: 0,
                 flushing: 0,
                 stored: 0,
+                unstored_max: ROOM_FACTOR * view.settings.pages_at_once(),
                 has_last_page: false,
                 unstored: Vec::new(),
                 retry_at: view.now,

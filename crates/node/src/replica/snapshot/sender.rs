@@ -10,8 +10,8 @@ use crate::pages::{Page, PageSource};
 use crate::replica::interface::{Output, OutputQueue, Permit};
 use crate::replica::view::View;
 
-/// Large offers share the lane, and wait behind these.
-const PAGES_IN_FLIGHT_MAX: u64 = 4;
+/// Large offers share the lane, and over a wide area they wait long behind these.
+const FAR_PAGES_IN_FLIGHT_MAX: u64 = 4;
 
 pub struct Sender {
     /// It releases each page once the follower has it.
@@ -83,9 +83,13 @@ impl Sender {
             false => self.return_permit(outputs),
         }
         if self.has_permit {
-            let read = self.source.poll_read(outputs.group, view.settings.page_bytes);
+            let read = self.source.poll_read(outputs.group, &view.settings);
             read.into_iter().for_each(|read| outputs.push(Output::Job(Work::ReadPages(read))));
-            while self.next < self.until.min(self.source.first() + PAGES_IN_FLIGHT_MAX)
+            let in_flight_max = match view.node(self.to).is_far {
+                true => FAR_PAGES_IN_FLIGHT_MAX,
+                false => view.settings.pages_at_once(),
+            };
+            while self.next < self.until.min(self.source.first() + in_flight_max)
                 && let Some(page) = self.source.page(self.next).cloned()
             {
                 self.total = self.total.or(page.is_last.then_some(self.next + 1));
