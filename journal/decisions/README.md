@@ -191,3 +191,27 @@
 | [162](162-the-engine.md) | The engine: `lsm-tree`, read through its files |
 | [163](163-tables-above-a-base.md) | A table is an overlay above a base |
 | [164](164-the-full-night-again.md) | Does the full night end again? |
+| [165](165-the-real-night.md) | The variants of the real night, and how each is checked |
+| [166](166-shards.md) | The engine compacts shard by shard |
+| [167](167-credentials.md) | Credentials: nodes hold only hashes |
+| [168](168-rolling-upgrades.md) | Rolling upgrades, and a version that is only for tests |
+| [169](169-the-night-on-the-store.md) | The full night on the store |
+| [170](170-everything-that-grows-is-a-map.md) | Everything that grows is a map above the base |
+| [171](171-waking-a-few-at-a-time.md) | Overdue agents are woken a few at a time |
+| [172](172-a-handover-in-parts.md) | A handover goes in parts |
+| [180](180-flushes.md) | A checkpoint is a flush to the store |
+| [181](181-room-with-a-store.md) | Room, now that states are on disk |
+| [190](190-bookmarks.md) | Bookmarks: a restarted process may trust its disk |
+| [191](191-pages.md) | Snapshots, backups and restores in pages |
+| [192](192-wide-areas.md) | Distant peers, and large agents between them |
+| [200](200-parallel-steps.md) | Steps that run side by side |
+| [201](201-admission-by-delay.md) | Admitting launches by delay, and by owner |
+| [202](202-joining-in-bulk.md) | Joining many children |
+| [220](220-messages-from-outside.md) | Messages from outside |
+| [221](221-outside-calls.md) | One wait for calls that leave the cluster |
+| [222](222-transactions-in-postgresql.md) | Transactions in PostgreSQL |
+| [230](230-holding-a-failed-agent.md) | Holding a failed agent |
+| [231](231-tables-as-files.md) | Tables as files |
+| [232](232-corrected-code.md) | Giving a held agent corrected code |
+| [241](241-restoring-the-fault-tests.md) | Restoring the fault tests |
+| [242](242-failures-now-and-then.md) | Failures that come only now and then |
