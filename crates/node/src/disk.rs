@@ -1,5 +1,6 @@
 //! What a node asks its disk to keep, and what it expects to find there when it starts.
 
+pub mod store;
 mod watermark;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,9 +11,9 @@ use waypoint_machine::{ModuleHash, ProgramHash};
 use waypoint_map::{ClusterMap, NodeId, Position};
 use waypoint_place::{Place, PlaceId, VersionedState};
 
+use self::store::{Generation, MemoryStore, Opened, Space};
 pub use self::watermark::Watermark;
 use crate::exclusion::Promises;
-use crate::flush::{Generation, MemoryStore, Opened, Space};
 use crate::provenance::Provenance;
 
 /// Begins the data of a checkpoint that is in the store. No state has this version.

@@ -1,15 +1,13 @@
 //! One flush: what replicas give to it, how the host runs it, and what each replica gets back.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waypoint_machine::ProgramHash;
 use waypoint_map::Position;
 use waypoint_place::{Base, Malformed, VersionedState};
 
-use super::store::{Generation, Space, SpaceSetter, Store};
+use crate::disk::store::{Generation, Opened, Space, SpaceSetter, Store};
 
 /// What one replica gives to a flush.
 pub struct Part {
@@ -39,17 +37,6 @@ pub enum Outcome {
     /// The copy that was flushed, and the base that now has all of it.
     Checkpointed(Box<Opened>, Arc<dyn Base>),
 }
-
-/// A state that is in the store.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Opened {
-    pub position: Position,
-    pub state: VersionedState,
-    pub programs: BTreeSet<ProgramHash>,
-    pub header_bytes: usize,
-}
-
-impl Eq for Opened {}
 
 /// Work for the host's store. A space without content is to be forgotten.
 pub struct Flush {

@@ -16,15 +16,16 @@
 
 mod job;
 mod start;
-mod store;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use waypoint_place::Moment;
 
-pub use self::job::{Content, Flush, FlushDone, Flushed, Opened, Outcome, Part};
-pub use self::store::{DiskFull, Generation, MemoryStore, Space, SpaceSetter, Store};
+pub use self::job::{Content, Flush, FlushDone, Flushed, Outcome, Part};
+pub use crate::disk::store::{
+    DiskFull, Generation, MemoryStore, Opened, Space, SpaceSetter, Store,
+};
 use crate::disk::{GroupId, Stored};
 
 /// How long a part waits for those of the other replicas that are due at the same moment.

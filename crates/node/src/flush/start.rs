@@ -2,8 +2,7 @@
 
 use waypoint_map::Position;
 
-use super::job::Opened;
-use super::store::{Space, Store};
+use crate::disk::store::{Opened, Space, Store};
 use crate::disk::{GroupId, Stored, StoredGroup, Write};
 use crate::interface::StartError;
 

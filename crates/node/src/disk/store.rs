@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
 use waypoint_map::Position;
-use waypoint_place::{Base, MemoryBase};
+use waypoint_place::{Base, MemoryBase, VersionedState};
 
-use crate::disk::GroupId;
+use super::GroupId;
 
 /// Numbers the copies that a node has had of one group's state, from 1. A replica that starts afresh, as from a
 /// snapshot, takes a new one, so nothing need be deleted first.
@@ -20,6 +21,17 @@ pub struct Space {
     pub group: GroupId,
     pub generation: Generation,
 }
+
+/// A state that is in the store.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Opened {
+    pub position: Position,
+    pub state: VersionedState,
+    pub programs: BTreeSet<ProgramHash>,
+    pub header_bytes: usize,
+}
+
+impl Eq for Opened {}
 
 /// Is given each key that is to change, with `None` if it is to be deleted.
 pub type SpaceSetter<'a> = dyn FnMut(Space, &[u8], Option<&[u8]>) + 'a;
@@ -50,16 +62,16 @@ impl Space {
         (Space { generation: Generation(0), ..self }, self.generation.0.to_be_bytes())
     }
 
-    pub(super) fn is_catalogue(self) -> bool {
+    pub(crate) fn is_catalogue(self) -> bool {
         self.catalogue().0 == self
     }
 
-    pub(super) fn position(self, store: &dyn Store) -> Option<Position> {
+    pub(crate) fn position(self, store: &dyn Store) -> Option<Position> {
         let (catalogue, key) = self.catalogue();
         postcard::from_bytes(&store.base(catalogue).get(&key)?).ok()
     }
 
-    pub(super) fn set_position(self, position: Option<Position>, set: &mut SpaceSetter<'_>) {
+    pub(crate) fn set_position(self, position: Option<Position>, set: &mut SpaceSetter<'_>) {
         let (catalogue, key) = self.catalogue();
         let encode = |it| postcard::to_stdvec(&it).expect("writing to a vector cannot fail");
         set(catalogue, &key, position.map(encode).as_deref());
