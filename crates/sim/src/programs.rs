@@ -33,12 +33,15 @@ pub struct Release {
     pub modules: Vec<Module>,
 }
 
-type Releases = BTreeMap<(&'static str, u64), Arc<Release>>;
+type Releases = BTreeMap<(&'static str, &'static str, u64), Arc<Release>>;
 static BUILT: LazyLock<Mutex<Releases>> = LazyLock::new(Mutex::default);
 
 pub fn release(source: Source, version: u64) -> Arc<Release> {
     let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
-    built.entry((source.name, version)).or_insert_with(|| Arc::new(build(source, version))).clone()
+    built
+        .entry((source.name, source.text, version))
+        .or_insert_with(|| Arc::new(build(source, version)))
+        .clone()
 }
 
 static LINKED: Mutex<BTreeMap<Vec<ModuleHash>, Arc<Program>>> = Mutex::new(BTreeMap::new());
