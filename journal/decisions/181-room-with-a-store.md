@@ -21,7 +21,9 @@ Those can go only once blocked agents and the outbox leave memory too.
 | An arrival may use the sixteenth of the room that large steps must leave. | It stopped after 39 hops. Six places start agents on the strength of the same free space, and overshoot any fixed margin. |
 | A place whose own agents are being refused may overdraw by a quarter for an arrival. | All finished, in 35 to 86 s on a busy machine. One run, at three times the machine's cores, had not ended after 210 s. |
 
-After that run, a refused agent that sleeps was made to hold back its owner's starts, and a purge that found no room to be tried again. The cause was not confirmed.
+We first blamed starts and a purge that found no room, and changed both. CI then showed the stall again, and on hosts of 1 GB a correct launch failed with `BudgetExceeded`.
+The cause was the step after a refusal. It only goes to sleep, but adds a few bytes, and so was blocked at an overdrawn place. The agent never asked again, and never left memory.
+That step now needs no room, and any step that adds under a thousandth to its agent may overdraw further than an arrival.
 The overdraft is a margin too, and no proof. With far more places than the room has agents, starts could pass it.
 
 ## What else it ends

@@ -31,7 +31,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use waypoint_machine::{RefusalReason, TableOperation};
+use waypoint_machine::{Answer, RefusalReason, TableOperation};
 
 use super::Leader;
 use super::schedule::BlockedSteps;
@@ -54,6 +54,8 @@ use crate::store::tables::Write;
 const HELD_PER_FREE_BYTE: i64 = 6;
 /// Growth up to this size is small. An agent that leaves or ends may always grow by this much.
 const SMALL_BYTES_MAX: u64 = 16 << 10;
+/// A step is steady if it adds less than this part of its agent's size.
+const STEADY_FRACTION: u64 = 1024;
 /// A holder that is alone can grow in large steps to a little over this part of the whole.
 const ALONE_THIRTY_SECONDS_MAX: u64 = 24;
 /// What an owner's letters may take of the free room, before every step that posts must wait for them.
@@ -85,6 +87,8 @@ pub enum Priority {
     /// An arrival at a place whose own agents are being refused. The places may be waiting for each other, and the
     /// hop frees as much at its source, so it may overdraw.
     Exchange = -8,
+    /// A large agent's step that leaves it about as large as it was. Otherwise an exchange would stop every agent.
+    Steady = -12,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,11 +111,13 @@ pub struct Growth {
     pub bytes: u64,
     /// See [`Priority::Flood`].
     is_flood: bool,
+    /// See [`Priority::Steady`].
+    is_steady: bool,
 }
 
 impl Growth {
     fn new(holder: Holder, bytes: u64) -> Growth {
-        Growth { holder, bytes, is_flood: false }
+        Growth { holder, bytes, is_flood: false, is_steady: false }
     }
 }
 
@@ -337,6 +343,7 @@ impl Leader {
         let priority = match growth.bytes {
             0 => return Ok(()),
             _ if growth.is_flood => Priority::Flood,
+            1..=SMALL_BYTES_MAX if growth.is_steady => Priority::Steady,
             1..=SMALL_BYTES_MAX => Priority::Small,
             _ => Priority::Large,
         };
@@ -407,8 +414,12 @@ impl Leader {
             + call.map_or(0, |call| crate::store::tables::operation_bytes(&call.operation));
         // An answer that the agent keeps is a new copy, so it counts as growth.
         let old_bytes = before.size_bytes() - before.answer_bytes();
+        // An agent that has been refused must get to its next attempt.
+        let was_refused = matches!(before.wait, Wait::Over(Wakeup::Answer(Answer::Refused(_))));
         let is_leaving = effects.spawned.is_empty()
-            && (has_ended || matches!(after.wait, Wait::Hop { traveller: None, .. }));
+            && (has_ended
+                || was_refused
+                || matches!(after.wait, Wait::Hop { traveller: None, .. }));
         let bytes = net_bytes(new_bytes.saturating_sub(old_bytes), is_leaving);
         let Terms { launch, home, .. } = &*after.terms;
         let addition = match effects.spawned.is_empty() {
@@ -424,7 +435,9 @@ impl Leader {
             return Some(Obstacle::Share(addition, bytes));
         }
         let is_flood = is_flood(self.draft.state(), *home, launch, effects.machine, &effects.posts);
-        let growth = Growth { holder: Holder::Owner(launch.owner().into()), bytes, is_flood };
+        let is_steady = bytes < old_bytes as u64 / STEADY_FRACTION;
+        let growth =
+            Growth { holder: Holder::Owner(launch.owner().into()), bytes, is_flood, is_steady };
         let lacking = match self.check_step(context, launch, &growth) {
             Ok(()) if bytes <= SMALL_BYTES_MAX || !self.outruns_disk_accounts(context) => {
                 self.lack_for_writes(context, &effects.writes)
@@ -585,7 +598,7 @@ impl Leader {
                 let bytes = net_bytes(letter.size_bytes() + births * CHILD_BYTES, is_leaving);
                 let is_flood = is_flood(self.draft.state(), at, launch, *machine, posts);
                 let holder = Holder::Owner(launch.owner().into());
-                Some((launch.clone(), Growth { holder, bytes, is_flood }))
+                Some((launch.clone(), Growth { is_flood, ..Growth::new(holder, bytes) }))
             }
             Letter::TableCall { launch, table, operation, .. } => {
                 let (TableOperation::Put { key, value }

@@ -1225,3 +1225,32 @@ fn tiny_children_that_their_nodes_could_hold_are_not_stopped() {
     world.launch(Limits::default(), "def main():\n    for _ in range(11_000): spawn(sleep, 20)");
     assert_eq!(failures(&world.finish()), [""; 0]);
 }
+
+#[test]
+fn overdrawn_places_exchange_their_large_agents() {
+    let rooms: [fn(PlaceId, u64) -> Room; 2] = [
+        |at, bytes| Room { counted_bytes: bytes, ..little_memory(at, WHOLE_BYTES + (1 << 20)) },
+        |at, bytes| Room { counted_bytes: bytes, ..little_disk(at, WHOLE_BYTES + (1 << 20)) },
+    ];
+    let source = "
+def carry(first, second):
+    travel(first)
+    cargo = bytes(1_500_000)
+    sleep(5)
+    travel(second)
+    notes = 'x' * 500
+    sleep(1)
+    return len(cargo + notes.encode())
+def main():
+    return [it.join() for it in [spawn(carry, 'a', 'b'), spawn(carry, 'b', 'a')]]
+";
+    for room in rooms {
+        let mut world = World::new();
+        world.launch(Limits::default(), source);
+        world.pass(1.0);
+        world.room = room;
+        world.pass(100.0);
+        assert_eq!(world.summary(HOME).launches_running, 0, "they wait for each other");
+        assert_eq!(result(&world.finish()), json!([1_500_500, 1_500_500]));
+    }
+}
