@@ -1241,16 +1241,24 @@ def carry(first, second):
     notes = 'x' * 500
     sleep(1)
     return len(cargo + notes.encode())
-def main():
-    return [it.join() for it in [spawn(carry, 'a', 'b'), spawn(carry, 'b', 'a')]]
 ";
     for room in rooms {
         let mut world = World::new();
-        world.launch(Limits::default(), source);
+        for (id, route) in ["'a', 'b'", "'b', 'a'"].into_iter().enumerate() {
+            launch_as(
+                &mut world,
+                "batch",
+                id,
+                &format!("{source}def main(): return carry({route})\n"),
+            );
+        }
         world.pass(1.0);
         world.room = room;
         world.pass(100.0);
-        assert_eq!(world.summary(HOME).launches_running, 0, "they wait for each other");
-        assert_eq!(result(&world.finish()), json!([1_500_500, 1_500_500]));
+        assert_eq!(world.summary(A).launches_running, 0, "they wait for each other");
+        assert_eq!(
+            crate::credits::results_at_a(&mut world, "batch"),
+            [json!(1_500_500), json!(1_500_500)]
+        );
     }
 }
