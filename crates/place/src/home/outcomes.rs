@@ -45,7 +45,8 @@ pub struct Outcomes<'a> {
 pub struct Filed {
     #[serde(with = "crate::store::compressed")]
     outcome: Arc<Outcome>,
-    has_states: bool,
+    /// The size of its whole states, if it has any.
+    states_bytes: Option<usize>,
     /// That of the outcomes before it.
     checksum: u32,
 }
@@ -102,8 +103,9 @@ impl OutcomeStore {
         list.bytes += outcome.stored_bytes() + sizes::OUTCOME_ENTRY;
         let has_states =
             outcome.leftovers.is_some() || outcome.reports().any(|it| it.failure.saved.is_some());
-        if has_states {
-            let (bytes, outcome) = (outcome.saved_bytes(), Arc::make_mut(&mut outcome));
+        let states_bytes = has_states.then(|| outcome.saved_bytes());
+        if let Some(bytes) = states_bytes {
+            let outcome = Arc::make_mut(&mut outcome);
             let saved = outcome.reports_mut().map(|it| it.failure.saved.take()).collect();
             let states = States { saved, leftovers: outcome.leftovers.take(), bytes };
             self.states.insert_new(key, Arc::new(states));
@@ -113,7 +115,7 @@ impl OutcomeStore {
         hasher.update(outcome.id.as_bytes());
         hasher.update(b"\n");
         self.positions.insert_new((list.number, outcome.id.clone()), list.len);
-        self.filed.insert_new(key, Filed { outcome, has_states, checksum });
+        self.filed.insert_new(key, Filed { outcome, states_bytes, checksum });
         (list.len, list.checksum) = (list.len + 1, hasher.finalize());
     }
 
@@ -209,11 +211,19 @@ impl<'a> Outcomes<'a> {
     }
 
     pub fn with_states_from(self, position: u64) -> impl Iterator<Item = Arc<Outcome>> + use<'a> {
-        let mut states = None;
-        self.filed_from(position).map(move |Filed { outcome, has_states, .. }| {
-            let all = || self.store.states.group(self.list.number, position);
-            let own = has_states.then(|| states.get_or_insert_with(all).next()).flatten();
-            with_states(outcome, own.as_ref().map(|(_, it)| &***it))
+        self.with_states_within(position, usize::MAX)
+    }
+
+    /// An outcome whose states are larger than `bytes_max` comes without them, and they are not read.
+    pub fn with_states_within(
+        self,
+        position: u64,
+        bytes_max: usize,
+    ) -> impl Iterator<Item = Arc<Outcome>> + use<'a> {
+        self.filed_from(position).zip(position..).map(move |(filed, position)| {
+            let wanted = filed.states_bytes.filter(|bytes| *bytes <= bytes_max);
+            let states = wanted.and_then(|_| self.store.states.read(&(self.list.number, position)));
+            with_states(filed.outcome, states.as_deref())
         })
     }
 }

@@ -99,13 +99,9 @@ impl State {
     fn outcomes_in(&self, consignment: &Consignment) -> impl Iterator<Item = Arc<Outcome>> {
         let Range { start, end } = consignment.positions;
         let source = self.source_of(consignment).into_iter();
-        let outcomes = source.flat_map(move |it| it.with_states_from(start));
-        outcomes.take(end.saturating_sub(start) as usize).map(|mut outcome| {
-            if outcome.saved_bytes() > COPIED_STATES_BYTES_MAX {
-                Arc::make_mut(&mut outcome).drop_states();
-            }
-            outcome
-        })
+        let outcomes =
+            source.flat_map(move |it| it.with_states_within(start, COPIED_STATES_BYTES_MAX));
+        outcomes.take(end.saturating_sub(start) as usize)
     }
 
     /// Cuts a consignment down to one letter. Returns the first launch's id, and the letter's size.

@@ -24,18 +24,20 @@ pub struct Flushing {
 struct CountingBase {
     keys: MemoryBase,
     reads: Arc<AtomicUsize>,
+    largest_read_bytes: Arc<AtomicUsize>,
 }
 
 impl Base for CountingBase {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
         self.reads.fetch_add(1, Relaxed);
-        self.keys.get(key)
+        self.keys.get(key).inspect(|it| _ = self.largest_read_bytes.fetch_max(it.len(), Relaxed))
     }
 
     fn scan(&self, prefix: &[u8], from: &[u8], visit: &mut Visitor<'_>) {
         self.reads.fetch_add(1, Relaxed);
         self.keys.scan(prefix, from, &mut |key, value| {
             self.reads.fetch_add(1, Relaxed);
+            self.largest_read_bytes.fetch_max(value.len(), Relaxed);
             visit(key, value)
         })
     }
@@ -73,15 +75,18 @@ impl Flushing {
             self.written_bytes += key.len() + value.map_or(0, <[u8]>::len);
             self.stored.keys.set(key, value)
         });
-        let (reads, base) = (self.reads(), Arc::new(self.stored.clone()) as Arc<dyn Base>);
-        assert!(State::open(&base).unwrap() == *copy, "the store has another state");
-        self.stored.reads.store(reads, Relaxed);
-        base
+        let uncounted: Arc<dyn Base> = Arc::new(self.stored.keys.clone());
+        assert!(State::open(&uncounted).unwrap() == *copy, "the store has another state");
+        Arc::new(self.stored.clone())
     }
 
     /// How many keys the place has asked for or been given.
     pub fn reads(&self) -> usize {
         self.stored.reads.load(Relaxed)
+    }
+
+    pub fn largest_read_bytes(&self) -> usize {
+        self.stored.largest_read_bytes.load(Relaxed)
     }
 
     pub fn size_bytes(&self) -> usize {

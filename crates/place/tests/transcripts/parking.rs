@@ -97,3 +97,18 @@ fn forgetting_a_batch_reads_none_of_it_and_empties_the_store_even_across_a_resta
         assert!(world.stores[at.0 as usize].size_bytes() < 1000);
     }
 }
+
+#[test]
+fn copying_an_outcome_does_not_read_the_large_state_that_it_leaves_out() {
+    let mut world = World::new();
+    let source = "def main():\n    sleep(1)\n    cargo = bytes(8 << 20)\n    1 / 0";
+    let launch = world.new_launch(Limits::default(), source, "[]");
+    assert_eq!(world.submit(launch), Reply::Done);
+    world.mute = Some(HOME);
+    world.pass(2.0);
+    world.flush(HOME);
+    world.mute = None;
+    assert!(world.finish().result.is_err());
+    assert!(world.stores[0].size_bytes() > 8 << 20);
+    assert!(world.stores[0].largest_read_bytes() < 1 << 20);
+}

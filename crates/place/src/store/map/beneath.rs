@@ -101,7 +101,7 @@ impl<K: Key, V: Value> Beneath<K, V> {
         !self.ends_before(key) && !self.removed.contains(key)
     }
 
-    fn fetch(&self, key: &K) -> Option<V> {
+    pub fn fetch(&self, key: &K) -> Option<V> {
         self.base.get(&encode_key(&self.prefix, key)).map(|stored| read(&stored))
     }
 

@@ -103,6 +103,12 @@ impl<K: Key, V: Value> Map<K, V> {
         changed.or_else(|| self.beneath.as_ref()?.get(key))
     }
 
+    /// Like `get`, but the value does not stay in memory.
+    pub fn read(&self, key: &K) -> Option<V> {
+        let changed = self.changed.get(key).map(|entry| entry.value.clone());
+        changed.or_else(|| self.beneath.as_ref().filter(|it| it.may_have(key))?.fetch(key))
+    }
+
     /// Whether the key has been given a value since the last flush. Use it only to choose the quicker way to read.
     pub fn is_fresh(&self, key: &K) -> bool {
         self.changed.contains_key(key)
