@@ -30,6 +30,7 @@ def start_service(history, rng):
             serial, self.close_connection = next(serials), rng.random() < 0.1
             history.write(
                 "served",
+                method=self.command,
                 path=self.path,
                 serial=serial,
                 key=self.headers["Idempotency-Key"],
@@ -70,10 +71,24 @@ def keep_running(clerks, stop):
         batches.Batch(nodes, batch, "caller.py", launches).read("called", **about)
 
 
+def is_order(served):
+    return served["path"].startswith("/orders") and served["method"] == "POST"
+
+
 def judge(events, check, timeline):
+    for restored in events["restored"]:
+        paths = [it["path"] for it in events["served"] if it["t"] > restored["t"] and is_order(it)]
+        check("outside", len(set(paths)) == len(paths), f"the restored cluster sent {paths}")
     requests, users_of_keys = collections.defaultdict(list), {}
     for served in events["served"]:
-        requests[served["path"]].append(served)
+        tries = requests[served["path"]]
+        if not events["restored"] or served["t"] < events["restored"][0]["t"]:
+            tries.append(served)
+        elif tries:
+            # A restored cluster repeats only what came after its backup, or may be repeated anyway.
+            may_repeat = not is_order(served) or tries[0]["t"] > events["restored"][0]["began"]
+            is_right = may_repeat and served["key"] == tries[0]["key"]
+            check("outside", is_right, f"the restored cluster sent {served} after {tries}")
         if served["key"]:
             user = users_of_keys.setdefault(served["key"], served["path"])
             check("outside", user == served["path"], f"{user} and {served['path']} share a key")
