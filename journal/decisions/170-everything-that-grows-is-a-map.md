@@ -29,8 +29,23 @@ Only the chosen designs were built.
 
 So the maps cost a hop nothing. `tests/transcripts/parking.rs` checks the rest by counting: a hop among sleepers reads no key, a new leader reads under 30, and a header with 1,000 sleepers is under 1,000 bytes.
 
+`waypoint night --places 600 --sleepers N --rate 35 --seconds 18`, on three nodes with caches of 64 MiB, on an idle AMD EPYC of 32 cores. Three alternating runs of each size, with every answer right. Memory and disk are for all three nodes, 17 s after the last launch, when memory was still falling.
+
+| sleepers of 4 KiB | 100,000 | 700,000 | for each further one |
+|---|--:|--:|--:|
+| memory, MiB | 881 to 890 | 1,182 to 1,193 | 174 bytes at a replica |
+| disk, MiB | 3,132 to 3,183 | 11,981 to 12,258 | 5.1 KiB at a replica |
+| launching, s | 4.2 to 5.3 | 32 to 38 | |
+| waking by a cancel, s | 4.1 to 6.6 | 31 to 41 | |
+| CPU of the whole run, s | 156 to 178 | 1,303 to 1,352 | 1.9 ms |
+
+While they waited, the nodes together used 0.3 to 0.5 of a core at either size. A sleeper's whole life is dear, and a profile shows no hot spot: the interpreter has 16%, and `lsm-tree` 7%.
+
+Ledgers took 2,600 instructions a hop. They now keep their one owner inline, which was not measured by itself.
+
 ## What went wrong
 
+- **Copying an outcome read its failed states, only to drop those that were too large.** That was free while they were in memory. With states of 200 MB on disk, a node passed 3 GB. An outcome now knows their size.
 - **Comparison alone cannot tell what has been flushed.** A leader's speculative map could change a value and change it back. The rebase then dropped it as flushed. The committed map got the same changes later and flushed them, and the next rebase took their absence from the speculative overlay for a removal. A random test of one map, 400 transcripts and 200 seeds all missed this. A reader of the code found it, after `results` had once failed on real nodes, probably for this reason. The rebase now first fetches such values from the old base. A test runs one map ahead of another, and a leader compares the sizes of its two states.
 - **Counting a large value is a trade-off.** If it counts in full, a large launch record in constant use makes each flush due as soon as the last has ended. We first excused all but 256 KiB of any value from the base. Then a stream of different 4 MB values could take 16 times the memory that was allowed. Now only a value that was also in use before the last flush is excused.
 

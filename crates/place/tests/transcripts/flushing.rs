@@ -75,9 +75,12 @@ impl Flushing {
             self.written_bytes += key.len() + value.map_or(0, <[u8]>::len);
             self.stored.keys.set(key, value)
         });
-        let uncounted: Arc<dyn Base> = Arc::new(self.stored.keys.clone());
-        assert!(State::open(&uncounted).unwrap() == *copy, "the store has another state");
-        Arc::new(self.stored.clone())
+        let (reads, largest_read_bytes) = (self.reads(), self.largest_read_bytes());
+        let base: Arc<dyn Base> = Arc::new(self.stored.clone());
+        assert!(State::open(&base).unwrap() == *copy, "the store has another state");
+        self.stored.reads.store(reads, Relaxed);
+        self.stored.largest_read_bytes.store(largest_read_bytes, Relaxed);
+        base
     }
 
     /// How many keys the place has asked for or been given.
