@@ -1228,9 +1228,13 @@ fn tiny_children_that_their_nodes_could_hold_are_not_stopped() {
 
 #[test]
 fn overdrawn_places_exchange_their_large_agents() {
+    /// A place is overdrawn for as long as it has a large agent.
+    fn used(bytes: u64) -> u64 {
+        if bytes > 1 << 20 { WHOLE_BYTES + (1 << 20) } else { bytes }
+    }
     let rooms: [fn(PlaceId, u64) -> Room; 2] = [
-        |at, bytes| Room { counted_bytes: bytes, ..little_memory(at, WHOLE_BYTES + (1 << 20)) },
-        |at, bytes| Room { counted_bytes: bytes, ..little_disk(at, WHOLE_BYTES + (1 << 20)) },
+        |at, bytes| Room { counted_bytes: bytes, ..little_memory(at, used(bytes)) },
+        |at, bytes| Room { counted_bytes: bytes, ..little_disk(at, used(bytes)) },
     ];
     let source = "
 def carry(first, second):
