@@ -23,6 +23,10 @@ A salvaged replica used to be copied into a blob after 30 s, in the belief that 
 A probe in the pages' own lane shows a gap, so a transfer needs no timeout for a page, and goes on after losses and pauses. It begins again after a restart of either end. Comparing hashes of pages, to keep what
 the receiver already has, was not built: a busy depot changes nearly every page within seconds.
 
+At first a sender gave its permit back during a silence, and waited for it again afterwards. Its receiver kept its own permit meanwhile, so two transfers could wait for each other for ever. The simulator found that. A permit now only admits a transfer.
+
+Four pages in flight gave about 140 MB/s on a busy machine, even with rows of a megabyte. With sixteen, a gigabyte of those took 3 s instead of 6. So the number now follows the node's memory.
+
 ## Avoiding snapshots
 
 Entries were kept for 20 s, and the oldest went first when memory was short. With gigabytes of rows, every longer outage would then copy a whole node. A place of more than a page now keeps its entries until

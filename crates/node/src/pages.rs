@@ -103,6 +103,7 @@ impl PageSource {
     pub fn poll_read(&mut self, group: GroupId, settings: &Settings) -> Option<Box<PageRead>> {
         let (held, count) = (self.pages.len() as u64, settings.pages_at_once());
         let reader = Some(self.reader.take_if(|_| held <= count)?);
+        let count = if self.first + held == 0 { 1 } else { count };
         let numbers = self.first + held..self.first + held + count;
         let (source, page_bytes) = (self.id, settings.page_bytes);
         Some(Box::new(PageRead { group, source, reader, page_bytes, numbers, pages: Vec::new() }))

@@ -23,7 +23,11 @@ const SLOW_BYTES_PER_SECOND: u64 = 1_250_000;
 /// Runs the script on three nodes that have elected their leaders.
 fn run(places: u32, script: impl AsyncFnOnce(&Sim) -> Checked) {
     let map = Arc::new(ClusterMap::new((0..3).map(node_entry).collect(), places, ROOMY));
-    let sim = &Sim::unobserved(Scenario { map, ..Scenario::calm(3) });
+    run_in(Scenario { map, ..Scenario::calm(3) }, script);
+}
+
+fn run_in(scenario: Scenario, script: impl AsyncFnOnce(&Sim) -> Checked) {
+    let sim = &Sim::unobserved(scenario);
     let told = sim.drive(async {
         sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
         sim.sleep(5 * SECOND).await;
@@ -235,5 +239,22 @@ fn a_large_place_needs_no_snapshot_for_a_node_that_was_down_for_minutes() {
         let sent = megabytes_sent(sim) - before;
         require!(sent <= 1, "{sent} MB were sent for one small entry");
         Ok(())
+    });
+}
+
+#[test]
+fn snapshots_that_were_interrupted_and_those_that_began_meanwhile_do_not_wait_for_each_other() {
+    let map = Arc::new(ClusterMap::new((0..3).map(node_entry).collect(), 6, ROOMY));
+    let mut scenario = Scenario { map, ..Scenario::calm(3) };
+    scenario.settings.snapshots_max = 1;
+    run_in(scenario, async |sim| {
+        for place in sim.places() {
+            fill(sim, place, 12).await?;
+        }
+        sim.world().network.bytes_per_second = 4 * SLOW_BYTES_PER_SECOND;
+        restart_with_an_empty_disk(sim, FOLLOWERS[1])?;
+        sim.sleep(SECOND).await;
+        sim.world().pause(FOLLOWERS[1], 2 * SECOND);
+        wait_for(sim, "the recovery", 25 * SECOND, || has_recovered(sim, FOLLOWERS[1])).await
     });
 }

@@ -742,7 +742,12 @@ impl RecoveryModel {
 
     /// The exception is a third replica that is the ally of an exclusion, which is the known issue K2c.
     fn kill_needs_no_third(&self, state: &State) -> bool {
-        if !self.bookmarks || state.newest().arrival.is_some() || state.removed.is_some() {
+        // A lost entry shows here first, which would hide the property that a flaw really breaks.
+        if !self.bookmarks
+            || self.flaw.is_some()
+            || state.newest().arrival.is_some()
+            || state.removed.is_some()
+        {
             return true;
         }
         let [x, y, z] = Vec::from_iter(members(state.newest()))[..] else { return true };

@@ -15,6 +15,9 @@
 //! sending *probes* in the same ordered lane. A probe has the number of the next page, and so shows the follower any
 //! gap. The leader then begins another *pass* from there. A transfer thus outlasts lost packets, broken connections
 //! and pauses. After a restart of either end, or an election, it begins again.
+//!
+//! Each end needs a permit to begin, and gives it back early if the other end falls silent. It never waits for one
+//! again, because two transfers could then each hold the permit that the other lacks.
 
 mod receiver;
 mod sender;

@@ -33,7 +33,8 @@ pub struct Receiver {
     retry_at: Moment,
     /// The state, once all of it is stored.
     opened: Option<Box<Opened>>,
-    /// It needs one to ask for any page but the first.
+    /// Whether it has had a permit, and so may ask for more than the first page.
+    is_admitted: bool,
     has_permit: bool,
     /// What the leader was last told. It is `None` if an answer is due.
     told: Option<WantedPages>,
@@ -57,7 +58,7 @@ impl Receiver {
     }
 
     fn until(&self) -> u64 {
-        if self.has_permit { self.stored + self.unstored_max } else { 1 }
+        if self.is_admitted { self.stored + self.unstored_max } else { 1 }
     }
 
     fn take_page(&mut self, number: u64, page: Page) {
@@ -69,8 +70,13 @@ impl Receiver {
 
     /// Returns when to call it again.
     fn advance(&mut self, view: &View, outputs: &mut OutputQueue) -> Option<Moment> {
-        if self.received > 0 && !self.has_last_page {
-            self.has_permit = self.has_permit || outputs.take_permit(Permit::Receive);
+        if self.received > 0 && !self.has_last_page && !self.is_admitted {
+            self.has_permit = outputs.take_permit(Permit::Receive);
+            self.is_admitted = self.has_permit;
+        }
+        let silent_at = self.heard_at + view.settings.stall_after;
+        if silent_at <= view.now && std::mem::take(&mut self.has_permit) {
+            outputs.push(Output::ReturnPermit(Permit::Receive));
         }
         if self.flushing == self.stored && self.stored < self.received && self.retry_at <= view.now
         {
@@ -88,7 +94,7 @@ impl Receiver {
         if self.told.replace(wanted) != Some(wanted) {
             outputs.send_raft(view.now, self.from, self.term, RaftMessage::WantPages(wanted));
         }
-        Some(self.retry_at).filter(|due| view.now < *due)
+        [self.retry_at, silent_at].into_iter().filter(|due| view.now < *due).min()
     }
 }
 
@@ -129,6 +135,7 @@ impl Replica {
                 unstored: Vec::new(),
                 retry_at: view.now,
                 opened: None,
+                is_admitted: false,
                 has_permit: false,
                 told: None,
             }));

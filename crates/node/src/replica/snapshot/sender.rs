@@ -27,7 +27,6 @@ pub struct Sender {
     total: Option<u64>,
     sent_at: Moment,
     heard_at: Moment,
-    /// A transfer to a silent follower gives its permit back, so that it holds up no other.
     has_permit: bool,
 }
 
@@ -78,13 +77,9 @@ impl Sender {
         if silence >= view.settings.stall_after * ABANDON_AFTER {
             return None;
         }
-        match view.is_alive(self.to) && silence < view.settings.stall_after {
-            true => self.has_permit = self.has_permit || outputs.take_permit(Permit::Snapshot),
-            false => self.return_permit(outputs),
-        }
-        if self.has_permit {
-            let read = self.source.poll_read(outputs.group, &view.settings);
-            read.into_iter().for_each(|read| outputs.push(Output::Job(Work::ReadPages(read))));
+        if !view.is_alive(self.to) || silence >= view.settings.stall_after {
+            self.return_permit(outputs);
+        } else {
             let in_flight_max = match view.node(self.to).is_far {
                 true => FAR_PAGES_IN_FLIGHT_MAX,
                 false => view.settings.pages_at_once(),
@@ -95,6 +90,12 @@ impl Sender {
                 self.total = self.total.or(page.is_last.then_some(self.next + 1));
                 self.send(view, term, outputs, Some(page));
                 self.next += 1;
+            }
+            // Nothing is read ahead until the follower has asked for more than the first page.
+            if (self.next == 0 || self.until > 1)
+                && let Some(read) = self.source.poll_read(outputs.group, &view.settings)
+            {
+                outputs.push(Output::Job(Work::ReadPages(read)));
             }
         }
         let interval = view.settings.ask_again_after;
