@@ -103,7 +103,12 @@ impl Leader {
             gridlock.failing = stuck.iter().skip(stuck.len() / 2).map(|it| it.1.clone()).collect();
             gridlock.next_failure = now + FAILURE_INTERVAL;
         }
-        let bytes = held.values().sum::<u64>() + gridlock.saved_bytes(state);
+        // What is in the store keeps nobody from going on.
+        let active = state.residents.active().take_while(|_| !held.is_empty());
+        let stuck = active.filter(|(_, it)| held.contains_key(&it.terms.launch));
+        let active_bytes: u64 = stuck.map(|(_, it)| it.size_bytes() as u64).sum();
+        let all_bytes = held.values().sum::<u64>() + gridlock.saved_bytes(state);
+        let bytes = active_bytes.max(all_bytes.saturating_sub(context.room.stored_bytes));
         if bytes != state.standstill_bytes {
             self.draft.change(Change::Standstill { bytes });
         }

@@ -1266,3 +1266,20 @@ def carry(first, second):
         );
     }
 }
+
+#[test]
+fn failed_states_in_the_store_do_not_make_a_wait_for_memory_a_gridlock() {
+    let failing = "def main():\n    cargo = 'x' * 1_000_000\n    raise ValueError\n";
+    let mut world = World::new();
+    (0..13).for_each(|id| _ = launch_as(&mut world, "batch", id, failing));
+    let growing = "def main():\n    sleep(5)\n    cargo = bytes(2_000_000)\n    sleep(1)\n";
+    launch_as(&mut world, "batch", 13, growing);
+    world.pass(2.0);
+    world.room = |at, bytes| Room {
+        counted_bytes: bytes,
+        stored_bytes: bytes,
+        ..little_memory(at, WHOLE_BYTES)
+    };
+    world.pass(200.0);
+    assert_eq!(world.summary(A).launches_running, 1, "it has been stopped");
+}
