@@ -48,7 +48,7 @@
 //! - `agent/cancellation.rs`, `agent/hints.rs`: The lists of agents to stop, which are sent to every place because
 //!   nobody knows where the agents are.
 //! - `agent/hold.rs`, `step/hold.rs`, `home/holds.rs`, `home/held_index.rs`: Holding a failed agent until it is
-//!   retried. `home/failure_groups.rs` counts failures by their cause.
+//!   retried. `command/failure_groups.rs` counts failures by their cause.
 //! - `command/view.rs`, `inspect/`: The queries and answers for `inspect`, `stuck` and `batches`, computed a bounded
 //!   part at a time.
 //! - `outside/`, `agent/outside.rs`, `step/outside.rs`, `state/outside.rs`, `leader/outside/`: Calls on HTTP services
@@ -106,6 +106,7 @@ pub use agent::report::{Outcome, Report};
 pub use agent::sent::OwnerMessage;
 pub use agent::trace::{Entry, Happening, Note, Trace, Tracing};
 pub use agent::trail::Trail;
+pub use command::failure_groups::{CauseId, FailureGroup, FailureGroups};
 pub use command::hold::{
     Detail, HeldAgent, HeldCursor, HeldLaunch, HeldPage, HeldState, HoldCommand, HoldReply,
     LaunchRetry, Retries, Selection,
@@ -133,7 +134,6 @@ pub use common::tenant::{OwnerCounts, Tenant};
 pub use common::version::{BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION};
 pub use handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 pub use home::Verdict;
-pub use home::failure_groups::{CauseId, FailureGroup, FailureGroups};
 pub use host::exchange::{Exchange, Task};
 pub use host::long::{Step, Stepped};
 pub use host::{

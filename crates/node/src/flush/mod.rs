@@ -11,11 +11,10 @@
 //! ```
 //!
 //! So after a crash the store may be ahead of the log's record, but never behind it, and never ahead of the
-//! log's last entry. Anything else is damage (`start.rs`). The log alone says which generation of a group is in
+//! log's last entry. Anything else is damage (`node/open_store.rs`). The log alone says which generation of a group is in
 //! use. Any other is *forgotten*, once the log's word is synced, and the store then deletes its keys.
 
 mod job;
-mod start;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

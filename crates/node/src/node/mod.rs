@@ -13,6 +13,7 @@ mod gossip;
 mod losses;
 mod members;
 mod metrics;
+mod open_store;
 mod outages;
 mod reach;
 mod receive;

@@ -13,7 +13,7 @@ use super::Command;
 use crate::agent::hold::{Hold, NewCode, Release};
 use crate::agent::launch::Limits;
 use crate::agent::post::Address;
-use crate::home::failure_groups::CauseId;
+use crate::command::failure_groups::CauseId;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 mod audit;
 mod backup;
 mod catalogue;
+pub mod failure_groups;
 pub mod hold;
 mod loss_recovery;
 mod occupancy;

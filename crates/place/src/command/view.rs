@@ -100,7 +100,7 @@ pub enum View {
         children_of_running: Vec<Arc<Failed>>,
         children_of_ended: Vec<Arc<Failed>>,
         held: u64,
-        groups: crate::home::failure_groups::FailureGroups,
+        groups: crate::command::failure_groups::FailureGroups,
         /// The home was lost while the batch existed, so some launches may have left no trace.
         may_be_incomplete: bool,
     },

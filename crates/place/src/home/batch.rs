@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use super::coverage::Coverage;
-use super::failure_groups::FailureGroups;
 use super::held_index::HeldIndex;
 use super::outcomes::{OutcomeList, OutcomeStore};
 use crate::agent::leftovers::{Leftovers, Origin};
 use crate::agent::report::Outcome;
 use crate::command::SalvagedLeftovers;
+use crate::command::failure_groups::FailureGroups;
 use crate::command::view::{Failed, Tally, View};
 use crate::ids::{Name, PlaceId, Timestamp};
 

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::failure_groups::{CAUSES_MAX, CauseId, FailureGroups};
 use super::holds::HoldNews;
 use super::{Batch, Home};
+use crate::command::failure_groups::{CAUSES_MAX, CauseId, FailureGroups};
 use crate::command::hold::{Detail, HeldCursor, HeldPage, Selection};
 use crate::ids::{LaunchKey, Name};
 

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, ProgramHash, program_named_in};
 
-use super::failure_groups::CauseId;
 use super::launch::{Effects, Launch};
 use super::mailbox::Wants;
 use crate::agent::hold::Hold;
 use crate::agent::post::Address;
 use crate::agent::resident::Wakeup;
+use crate::command::failure_groups::CauseId;
 use crate::command::hold::{
     Detail, HeldAgent, HeldLaunch, LaunchRetry, Selection, Values, values_bytes,
 };

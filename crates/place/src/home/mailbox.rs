@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Problem};
 
 use super::credits::Asker;
-use super::failure_groups::CauseId;
 use super::launch::{Effects, Launch};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::credit::Mail;
@@ -20,6 +19,7 @@ use crate::agent::joins::{Ends, Siblings};
 use crate::agent::leftovers::{Leftover, LeftoverKind, Leftovers};
 use crate::agent::post::{Address, Awaited, End};
 use crate::agent::resident::{Wakeup, answer_bytes};
+use crate::command::failure_groups::CauseId;
 use crate::command::view::{Cause, Seen, Waited};
 use crate::common::ledger::SMALL_ANSWER_BYTES_MAX;
 use crate::common::sizes;

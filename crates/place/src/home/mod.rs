@@ -6,7 +6,6 @@ mod cancel;
 pub mod claims;
 mod coverage;
 pub mod credits;
-pub mod failure_groups;
 mod held_index;
 mod holds;
 pub mod inbound;
