@@ -17,3 +17,17 @@ The logs then had 12 GB and the stores 11. The night used to need 45 GB. Each lo
 ## A second question
 
 How far is the real night from its target on an idle machine, at a size that fits that disk?
+
+At 42e60e26 it made 13,964 hops/s, where 30 minutes needs 39,000. [docs/performance.md](../../docs/performance.md#the-full-night) has the command and the other figures. A profile of 8 s gave these shares of the machine:
+
+| | % |
+|---|--:|
+| steps on workers | 25 |
+| … of which the interpreter; the library, JSON included; the engine and its cache | 11; 3; 2 |
+| replicas' threads, with no part over 4 | 24 |
+| idle | 24 |
+| network | 7 |
+| the nodes' own threads, of which two were 85% busy when we looked | 7 |
+| compacting and flushing | 6 |
+
+A hop took 1,627 µs, and the target allows about 750. So no one change will do. Each node's own thread is probably the next serial limit.

@@ -49,7 +49,7 @@ pub struct Flush {
 pub struct FlushDone(pub(crate) Vec<(Space, Option<Outcome>)>);
 
 impl Opened {
-    pub(super) fn read(base: &Arc<dyn Base>, position: Position) -> Result<Box<Opened>, Malformed> {
+    pub(crate) fn read(base: &Arc<dyn Base>, position: Position) -> Result<Box<Opened>, Malformed> {
         let (state, header_bytes) = VersionedState::open(base)?;
         Ok(Box::new(Opened { position, programs: state.programs(), state, header_bytes }))
     }
