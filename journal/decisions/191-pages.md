@@ -50,4 +50,4 @@ With `benches/pages.py` at cfda09cf, on three nodes that share 32 cores and one 
 
 The longest hop may belong to one of the four kills; that was not separated. A sender's memory rose to about the size of what it read. Its cache was allowed 5 GB, and we take that to be the cause: pages should bypass the cache.
 
-A restore waited for a commit after each MiB. It now sends four at a time, and reads the next meanwhile.
+A restore waited for a commit after each MiB. It now sends four at a time, and reads the next meanwhile. The table has not been measured again since that, or since the sixteen pages.
