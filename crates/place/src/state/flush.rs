@@ -12,7 +12,7 @@ use std::sync::Arc;
 use super::State;
 use crate::common::encoding::{self, FORMAT_VERSION, Malformed};
 use crate::home::Home;
-use crate::store::base::{Base, Setter};
+use crate::store::base::{Base, MemoryBase, Setter};
 use crate::store::collection::{Collection, Weight, listed};
 use crate::store::keys::{self, Prefix};
 use crate::store::tables::Tables;
@@ -103,10 +103,15 @@ impl State {
             FORMAT_VERSION,
             &crate::store::header::read(&**base).ok_or_else(missing)?,
         )?;
-        state.tables = Tables::flushed(totals, base);
         let home = |number| Home { number, ..Home::default() };
         state.storage.dropped_homes.extend(dropped.into_iter().map(home));
         state.storage.base = Some(base.clone());
+        // The keys in the base are the backup's, and the state itself is still empty.
+        if state.backup.loading_bytes() > 0 {
+            state.tables = Tables::flushed(totals, &(Arc::new(MemoryBase::default()) as _));
+            return Ok(state);
+        }
+        state.tables = Tables::flushed(totals, base);
         let mut error = None;
         state
             .for_each_collection(|prefix, it| error = error.take().or(it.open(prefix, base).err()));
