@@ -12,6 +12,11 @@ def keep_running(clerks, stop):
     def send(role, name, value):
         nodes.run(role, "send", name, name, json.dumps(value), parse=str.splitlines, batch=name)
 
+    def post_twice(name, number, value):
+        path, once = f"batches/{name}/launches/{name}/messages", {"sender": "s", "number": number}
+        for _ in range(2):
+            clerks.insist(rng, "view", path, {"value": value, "once": once})
+
     for name in (f"s{number}" for number in itertools.count()):
         if stop.wait(0.5):
             return
@@ -23,8 +28,11 @@ def keep_running(clerks, stop):
         launch = {"id": name, "place": home, "args": [rng.choices(places.lasting, k=len(values))]}
         batch = batches.Batch(nodes, name, "listener.py", [launch])
         if batch.ids:
-            for value in values:
-                send("send", name, value)
+            for number, value in enumerate(values):
+                if number % 3:
+                    send("send", name, value)
+                else:
+                    post_twice(name, number, value)
             batch.read("heard", values=values, home=home)
             send("late send", name, 0)
 
