@@ -1225,3 +1225,61 @@ fn tiny_children_that_their_nodes_could_hold_are_not_stopped() {
     world.launch(Limits::default(), "def main():\n    for _ in range(11_000): spawn(sleep, 20)");
     assert_eq!(failures(&world.finish()), [""; 0]);
 }
+
+#[test]
+fn overdrawn_places_exchange_their_large_agents() {
+    /// A place is overdrawn for as long as it has a large agent.
+    fn used(bytes: u64) -> u64 {
+        if bytes > 1 << 20 { WHOLE_BYTES + (1 << 20) } else { bytes }
+    }
+    let rooms: [fn(PlaceId, u64) -> Room; 2] = [
+        |at, bytes| Room { counted_bytes: bytes, ..little_memory(at, used(bytes)) },
+        |at, bytes| Room { counted_bytes: bytes, ..little_disk(at, used(bytes)) },
+    ];
+    let source = "
+def carry(first, second):
+    travel(first)
+    cargo = bytes(1_500_000)
+    sleep(5)
+    travel(second)
+    notes = 'x' * 500
+    sleep(1)
+    return len(cargo + notes.encode())
+";
+    for room in rooms {
+        let mut world = World::new();
+        for (id, route) in ["'a', 'b'", "'b', 'a'"].into_iter().enumerate() {
+            launch_as(
+                &mut world,
+                "batch",
+                id,
+                &format!("{source}def main(): return carry({route})\n"),
+            );
+        }
+        world.pass(1.0);
+        world.room = room;
+        world.pass(100.0);
+        assert_eq!(world.summary(A).launches_running, 0, "they wait for each other");
+        assert_eq!(
+            crate::credits::results_at_a(&mut world, "batch"),
+            [json!(1_500_500), json!(1_500_500)]
+        );
+    }
+}
+
+#[test]
+fn failed_states_in_the_store_do_not_make_a_wait_for_memory_a_gridlock() {
+    let failing = "def main():\n    cargo = 'x' * 1_000_000\n    raise ValueError\n";
+    let mut world = World::new();
+    (0..13).for_each(|id| _ = launch_as(&mut world, "batch", id, failing));
+    let growing = "def main():\n    sleep(5)\n    cargo = bytes(2_000_000)\n    sleep(1)\n";
+    launch_as(&mut world, "batch", 13, growing);
+    world.pass(2.0);
+    world.room = |at, bytes| Room {
+        counted_bytes: bytes,
+        stored_bytes: bytes,
+        ..little_memory(at, WHOLE_BYTES)
+    };
+    world.pass(200.0);
+    assert_eq!(world.summary(A).launches_running, 1, "it has been stopped");
+}
