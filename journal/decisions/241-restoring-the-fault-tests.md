@@ -25,4 +25,6 @@
 | `writes_apply_once_...`, `SURVIVES_ONE` | Unchanged, because K2c remains. |
 | The other five | Unchanged. Their old forms were wrong, or demanded more than is promised. |
 
+The planted bug `read-without-a-quorum` had come to be caught by the format of its answer. It is now caught by a stale read again.
+
 Bookmarks made the power cuts of the cases unlike real ones, because the machine's memory survived them. Each cut now deletes the bookmark.
