@@ -207,6 +207,10 @@
 | [200](200-parallel-steps.md) | Steps that run side by side |
 | [201](201-admission-by-delay.md) | Admitting launches by delay, and by owner |
 | [202](202-joining-in-bulk.md) | Joining many children |
+| [210](210-packed-values-and-shortcuts.md) | Packed values, and shortcuts through the library |
+| [211](211-rows-as-slices.md) | Rows as slices, and why they are still JSON |
+| [212](212-a-register-form.md) | A register form beneath the stack machine |
+| [213](213-encodings-and-xml.md) | Encodings, XML and compressed streams |
 | [220](220-messages-from-outside.md) | Messages from outside |
 | [221](221-outside-calls.md) | One wait for calls that leave the cluster |
 | [222](222-transactions-in-postgresql.md) | Transactions in PostgreSQL |
