@@ -27,4 +27,11 @@ Working visits on 32 cores, with 6,000 clerks' requests and 50 errands a second.
 | p99 of errands, ms | 8,100 to 8,500 | 580 |
 | hops/s | 9,800 to 10,000 | 19,200, and 20,200 to 21,900 with no bystanders |
 
-The goals of 25 ms to read and 50 to write are missed.
+The night after the change had 4 violations. A bug in flushing lost rows at the time, and four such nights after its fix had none.
+The goals of 25 ms to read and 50 to write are missed. On a noisy host, one plain night fell from 66,000 hops/s to 34,000 when clerks and errands were added, so the shorter delay is not free.
+
+## Sharing the cores
+
+Admission cannot hold back agents that loop. So the workers' pools serve the tenant that has had least time, and an owner's woken agents get a ration of fuel in each round while another owner is there.
+Neither was timed by itself. Together they leave an owner [about a sixth of its rate](../../docs/performance.md#clerks-and-other-owners), where the goal is half.
+Our guess, which is untested: each pool is fair in itself, but a travelling owner's work is on the replicas' threads, and nothing divides the cores between the pools. Nor is an owner charged for its records.
