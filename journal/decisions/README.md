@@ -219,3 +219,4 @@
 | [232](232-corrected-code.md) | Giving a held agent corrected code |
 | [241](241-restoring-the-fault-tests.md) | Restoring the fault tests |
 | [242](242-failures-now-and-then.md) | Failures that come only now and then |
+| [240](240-cheaper-ci.md) | The simulator links each program once |
