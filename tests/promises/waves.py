@@ -200,7 +200,8 @@ class Waves:
             client = harness._start([harness.binary(), *args], bufsize=0, **streams)
             client.stdin.write(to_lines(launches[:1]).encode())
             first = client.stdout.readline()
-            reader = crew.start(self.read, batch)
+            # Until a launch is acknowledged, the batch need not exist.
+            reader = crew.start(lambda: first and self.read(batch))
             if suspended_s:
                 self.nodes.note("suspend launcher", batch)
                 client.send_signal(signal.SIGSTOP)
