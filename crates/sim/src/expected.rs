@@ -48,8 +48,13 @@ impl fmt::Display for ExpectedFailures {
     }
 }
 
-pub(crate) fn without_time(violation: &str) -> &str {
+fn without_time(violation: &str) -> &str {
     violation.split_once(" s, ").map_or(violation, |(_, reason)| reason)
+}
+
+/// The list has all of a violation on one line.
+pub(crate) fn is_the_same(violation: &str, listed: &str) -> bool {
+    without_time(violation).split_whitespace().eq(listed.split_whitespace())
 }
 
 /// A known issue begins with its number, as in "K2c: a removal had to be forced".

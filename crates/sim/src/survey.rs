@@ -6,7 +6,7 @@ use std::error::Error;
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
 
-use crate::expected::{ExpectedFailures, without_time};
+use crate::expected::{ExpectedFailures, is_the_same};
 use crate::{Detail, Features, Run};
 
 const PASSES: &str = "it passes, although `crates/sim/expected-failures` names it";
@@ -103,7 +103,7 @@ impl Survey {
     fn add(&mut self, seed: u64, run: Run, expected: Option<&str>) {
         self.seeds += 1;
         match (run.violation, expected) {
-            (Some(violation), Some(reason)) if without_time(&violation) == reason => {
+            (Some(violation), Some(reason)) if is_the_same(&violation, reason) => {
                 self.expected_failures.insert(seed, violation)
             }
             (Some(violation), _) => self.violations.insert(seed, violation),
