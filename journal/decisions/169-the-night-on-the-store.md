@@ -14,6 +14,8 @@ After about 17 minutes 1,914,000 agents had ended, and places began to refuse la
 
 The logs then had 12 GB and the stores 11. The night used to need 45 GB. Each log was at about 735 MB from the first minute, and gave none of that back when the disk was short.
 
+With half the budget for logs ([180](180-flushes.md)), a second run at e103c12c ended in 19 min 51 s, with every answer right, in 18 GB of disk. It made 59,000 hops/s, and why that is less was not traced.
+
 ## A second question
 
 How far is the real night from its target on an idle machine, at a size that fits that disk?

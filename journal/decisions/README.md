@@ -220,3 +220,4 @@
 | [241](241-restoring-the-fault-tests.md) | Restoring the fault tests |
 | [242](242-failures-now-and-then.md) | Failures that come only now and then |
 | [240](240-cheaper-ci.md) | The simulator links each program once |
+| [243](243-checking-the-new-promises.md) | Checking the promises of the store, holds and outside calls |
