@@ -51,18 +51,11 @@ impl Gridlock {
 
     /// What each of the launches holds here.
     fn held_bytes(&self, state: &State) -> BTreeMap<LaunchKey, u64> {
-        let of_record = |key| {
-            state
-                .homes
-                .values()
-                .find_map(|home| home.launch(key))
-                .map_or(0, |it| it.size_bytes() as u64)
-        };
         let of_parked = |key| {
             state.residents.parked.of_launch(key).map(|(_, it)| it.size_bytes as u64).sum::<u64>()
         };
         let mut held = BTreeMap::from_iter(
-            self.standstills.keys().map(|it| (it.clone(), of_record(it) + of_parked(it))),
+            self.standstills.keys().map(|it| (it.clone(), record_bytes(state, it) + of_parked(it))),
         );
         for (_, resident) in state.residents.active().take_while(|_| !self.standstills.is_empty()) {
             if let Some(bytes) = held.get_mut(&resident.terms.launch) {
@@ -79,6 +72,11 @@ impl Gridlock {
             state.homes.values().flat_map(|home| names.iter().filter_map(|it| home.batch(it)));
         batches.map(|it| it.saved_bytes as u64).sum()
     }
+}
+
+fn record_bytes(state: &State, launch: &LaunchKey) -> u64 {
+    let record = state.homes.values().find_map(|home| home.launch(launch));
+    record.map_or(0, |it| it.size_bytes() as u64)
 }
 
 impl Leader {
@@ -103,12 +101,13 @@ impl Leader {
             gridlock.failing = stuck.iter().skip(stuck.len() / 2).map(|it| it.1.clone()).collect();
             gridlock.next_failure = now + FAILURE_INTERVAL;
         }
-        // What is in the store keeps nobody from going on.
+        // What is in the store keeps nobody from going on. But a record that is in use is in memory.
         let active = state.residents.active().take_while(|_| !held.is_empty());
         let stuck = active.filter(|(_, it)| held.contains_key(&it.terms.launch));
         let active_bytes: u64 = stuck.map(|(_, it)| it.size_bytes() as u64).sum();
         let all_bytes = held.values().sum::<u64>() + gridlock.saved_bytes(state);
-        let bytes = active_bytes.max(all_bytes.saturating_sub(context.room.stored_bytes));
+        let in_use = active_bytes + held.keys().map(|it| record_bytes(state, it)).sum::<u64>();
+        let bytes = in_use.max(all_bytes.saturating_sub(context.room.stored_bytes));
         if bytes != state.standstill_bytes {
             self.draft.change(Change::Standstill { bytes });
         }
