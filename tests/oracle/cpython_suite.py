@@ -23,6 +23,13 @@ from pathlib import Path
 
 TESTS = Path(os.__file__).parent / "test"
 HELPERS = ["mapping_tests.py", "seq_tests.py", "list_tests.py", "string_tests.py", "re_tests.py", "test_set.py"]
+# `test_decimal` makes its cases for these files in `load_tests`, beside others that need `doctest`.
+DECIMAL_FILES = """
+class FileCases(IBMTestCases, unittest.TestCase):
+    decimal = C
+for name in sorted(os.listdir(directory)):
+    setattr(FileCases, "test_" + name.partition(".")[0], lambda self, name=name: self.eval_file(directory + name))
+"""
 DRIVER = """
 import random, sys, unittest
 random.seed(1)
@@ -84,6 +91,10 @@ def compare(name, command):
         for file in [f"{name}.py", *HELPERS]:
             path = TESTS / file if (TESTS / file).exists() else TESTS / name / "__init__.py"
             source = path.read_text()
+            if file == "test_decimal.py":
+                shutil.copytree(TESTS / "decimaltestdata", folder / "suite" / "decimaltestdata")
+                (folder / "suite" / "__init__.py").touch()
+                source += DECIMAL_FILES
             if len(source) > 250_000:
                 # Waypoint limits the size of a file, so this drops the comments and narrows the indents.
                 source = re.sub(r"(?m)^(    )+", lambda it: " " * (len(it[0]) // 4), ast.unparse(ast.parse(source)))

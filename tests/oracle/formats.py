@@ -15,11 +15,15 @@ def show(operation):
     except Exception as error:
         print(type(error).__name__, ascii(str(error)))
 
-def events(document, separator):
+def events(document, separator, size, handlers):
     parser, seen = pyexpat.ParserCreate(None, separator), []
-    for name in "StartElement EndElement CharacterData Comment ProcessingInstruction StartNamespaceDecl XmlDecl".split():
-        setattr(parser, name + "Handler", lambda *it: seen.append((parser.CurrentLineNumber, parser.CurrentColumnNumber, it)))
-    parser.Parse(document, True)
+    for name in handlers:
+        setattr(parser, name, lambda *it: seen.append((parser.CurrentLineNumber, parser.CurrentColumnNumber, it)))
+    try:
+        for at in range(0, len(document), size):
+            parser.Parse(document[at : at + size], at + size >= len(document))
+    except pyexpat.ExpatError as error:
+        seen.append(str(error))
     return seen
 
 def tree(document, size):
@@ -37,9 +41,28 @@ def inflated(data, size):
 """
 ENCODINGS = ["big5", "euc_jp", "gb2312", "gbk", "shift_jis", "greek", "koi8_r", "unicode_escape"]
 ENCODINGS += [f"cp{number:03}" for number in (37, 437, 500, 932, 949, 950, 1250, 1252)]
-TEXTS = ["bolt", " ", "\n", "\r\n", "\t", "é€", "&amp;", "&lt;", "&#65;", "&#x20ac;", ">"]
+TEXTS = ["bolt", " ", "\n", "\r\n", "\t", "é€", "&amp;", "&lt;", "&#65;", "&#x20ac;", " >", "]", "]]"]
 MARKUP = ["<!-- a\nnote -->", "<?sort by name?>", "<![CDATA[<raw>\n&]]>"]
 MISTAKES = ["&nbsp;", "& ", "&#0;", "</other>", "<u:bound/>", "<a b='' b=''/>", "\x01"]
+HANDLERS = """StartElement EndElement CharacterData Comment ProcessingInstruction StartNamespaceDecl
+XmlDecl StartDoctypeDecl EndDoctypeDecl ElementDecl AttlistDecl EntityDecl""".split()
+EXTERNAL_IDS = ["", " SYSTEM 'items.dtd'", ' PUBLIC "-//Harrowgate//DTD  Items//EN"\n"items.dtd" ']
+DECLARATIONS = [
+    "\n  ",
+    "<!-- the [terms] -->",
+    "<?check all?>",
+    "<!ELEMENT item (a-1, (größe | p:part)*, item?)+>",
+    "<!ELEMENT a-1 ( #PCDATA | item )* >",
+    "<!ELEMENT größe EMPTY>",
+    "<!ATTLIST item id NMTOKENS #IMPLIED unit (kg | t) 'kg'>",
+    '<!ATTLIST a-1 id CDATA #REQUIRED\n lot CDATA #FIXED " 7\t">',
+]
+
+
+def doctype(rng: random.Random) -> str:
+    declarations = [*rng.sample(DECLARATIONS, 4), '<!ENTITY firm "H &amp;\nF&#xe9;">']
+    subset = rng.choice(["", *[f" [{''.join(declarations)}] "] * 3])
+    return f"<!DOCTYPE item{rng.choice(EXTERNAL_IDS)}{subset}>\n"
 
 
 def text(rng: random.Random) -> str:
@@ -58,10 +81,15 @@ def element(rng: random.Random, depth: int) -> str:
 
 
 def xml(rng: random.Random) -> str:
-    whole = rng.choice(["", '<?xml version="1.0" encoding="UTF-8"?>\n']) + element(rng, 0)
-    document = ascii(rng.choice([whole, whole.encode()]))
+    encoding, root = rng.choice(["UTF-8", "ISO-8859-1"]), element(rng, 0)
+    if rng.random() < 0.4:
+        root = doctype(rng) + root.replace("&nbsp;", "")
+    root = root.replace("bolt", "&firm;" if "ENTITY" in root else rng.choice(["bolt", "bölt" * 300]))
+    whole = f'<?xml version="1.0" encoding="{encoding}"?>\n{root}'
+    document = ascii(rng.choice([root, whole, whole.encode(encoding, "replace")]))
+    handlers = rng.sample([f"{it}Handler" for it in HANDLERS] + ["DefaultHandlerExpand"], 9)
     return rng.choice([
-        f"events({document}, {rng.choice([None, '}'])!r})",
+        f"events({document}, {rng.choice([None, '}'])!r}, {rng.choice([7, 30, 9999])}, {handlers})",
         f"tree({document}, {rng.choice([7, 30, 9999])})",
         f"minidom.parseString({document}).toxml()",
     ])

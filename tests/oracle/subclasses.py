@@ -58,10 +58,12 @@ x.partition(x + x)[0]; x.rpartition(x + x)[2]; x.split()[0]; x.split(x + x)[0];
 x.splitlines()[0]; 'a12'.partition(x)[1]; x.real; x.conjugate(); x.numerator; x.__index__();
 x.__str__(); Decimal(x); slice(x).indices(5); slice(3).indices(x); sorted([2, 1], reverse=x);
 heapq.nsmallest(1, x); list(filter(None, [x])) == []; [x] == [1]; [x] < [1]; [1].count(x);
-range(3).index(x); range(3).count(x); ord(x); memoryview(x).tolist(); x == x; x != 1
+range(3).index(x); range(3).count(x); ord(x); memoryview(x).tolist(); x == x; x != 1;
+memoryview(b"\\1") == x; memoryview(b"\\1") != x; bisect.bisect(x, 1); bisect.bisect_left([1, 2], 1, x)
 """
 PREAMBLE = """
 import copy, heapq, itertools, json, math, operator, struct, warnings
+import bisect
 from array import array
 from collections import Counter, OrderedDict, defaultdict, deque
 from datetime import date, timedelta

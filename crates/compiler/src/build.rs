@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
-use waypoint_machine::bytecode::{Origin, Unit};
+use waypoint_machine::bytecode::{Op, Origin, Unit};
 use waypoint_machine::{
     Answer, BUDGET_EXCEEDED, Budget, Failure, MODULES_MAX, Machine, Module, ModuleError, Output,
     Stop,
@@ -42,7 +42,7 @@ const STATELESS: [&str; 5] = ["__future__", "math", "cmath", "itertools", "datac
 const ALWAYS_IMPORTED_EARLY: [&str; 3] = ["warnings", "linecache", "copyreg"];
 /// The library's functions that import something, and that a program reaches without naming them. Each is given with its
 /// module, and with the word by which a program reaches it, unless most uses of the module can.
-const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 17] = [
+const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 19] = [
     ("_pyio", "TextIOWrapper", Some("tostring")),
     ("_pyio", "TextIOWrapper", Some("tostringlist")),
     ("argparse", "_copy_items", None),
@@ -60,6 +60,8 @@ const REACHED_INDIRECTLY: [(&str, &str, Option<&str>); 17] = [
     ("re._parser", "_escape", None),
     ("tarfile", "gzopen", None),
     ("urllib.parse", "_checknetloc", None),
+    ("xml.etree.ElementTree", "XMLParser", None),
+    ("xml.sax", "_create_parser", None),
 ];
 /// A module that mentions one of these may compute the names that it imports.
 const COMPUTED_IMPORTS: [&str; 2] = ["__import__", "import_module"];
@@ -443,6 +445,9 @@ impl Builder {
             if computes_imports(compiled) {
                 packages.insert(package_of(&compiled.unit.name));
             }
+            if reads_own_path(compiled) && loader.is_package(package_of(name)) {
+                wanted.push(certain(generated::files_module(package_of(name)), true));
+            }
             if reads_data(compiled) {
                 // It may read its own package's files, or those of one that it names.
                 let named = BTreeSet::from_iter(compiled.words().chain([&**name]).map(package_of));
@@ -562,6 +567,12 @@ fn computes_imports(compiled: &Compiled) -> bool {
 fn reads_data(compiled: &Compiled) -> bool {
     let is_reader = |import: &Import| matches!(&*import.module, "importlib.resources" | "pkgutil");
     compiled.unit.origin == Origin::Program && compiled.imports.iter().any(is_reader)
+}
+
+fn reads_own_path(Compiled { unit, .. }: &Compiled) -> bool {
+    let is_read =
+        |op: &Op| matches!(op, Op::LoadGlobal(it) if unit.globals[*it as usize] == "__file__");
+    unit.origin == Origin::Program && unit.codes.iter().flat_map(|code| &code.ops).any(is_read)
 }
 
 fn failure(stop: Stop) -> Box<Failure> {

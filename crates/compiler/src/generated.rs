@@ -39,6 +39,11 @@ pub fn data_module(package: &str) -> String {
     format!("<data of {package}>")
 }
 
+/// The module that lets a package's data be opened by its path. It exists if there is data, and not too much to ship.
+pub fn files_module(package: &str) -> String {
+    format!("<files of {package}>")
+}
+
 /// The module that exists if one of the program's own files hides this standard module.
 pub fn hiding_module(standard: &str) -> String {
     format!("<hiding {standard}>")
@@ -52,6 +57,16 @@ pub fn compile(module: &str, sources: &Sources) -> Result<Option<Compiled>, Buil
     }
     if let Some(package) = module.strip_prefix("<data of ").and_then(|it| it.strip_suffix('>')) {
         return with_files(module, data_files(package, sources)?).map(Some);
+    }
+    if let Some(package) = module.strip_prefix("<files of ").and_then(|it| it.strip_suffix('>')) {
+        let is_data = |path: &String| !path.ends_with(".py") && !path.starts_with('<');
+        let has_data = package.chars().all(|it| it.is_alphanumeric() || it == '_')
+            && matches!(sources.locate(package), Some(Located::Package(_)))
+            && data_files(package, sources).is_ok_and(|files| files.keys().any(is_data));
+        let data = literal(&data_module(package));
+        let source = format!("import _files as files\n_import({data})");
+        let file = File { origin: Origin::Library, ..file(module, module, &source) };
+        return (has_data && !package.is_empty()).then(|| unit::compile(&file)).transpose();
     }
     if let Some(name) = module.strip_prefix("<version of ").and_then(|it| it.strip_suffix('>')) {
         let source =

@@ -75,10 +75,6 @@ impl<'t> Visitor<'t> for Subset<'_, '_> {
             Stmt::With(ast::StmtWith { is_async: true, .. }) => {
                 self.reporter.unsupported(statement, "`async with`", INSTEAD_OF_ASYNC);
             }
-            Stmt::Try(ast::StmtTry { is_star: true, handlers, .. }) => {
-                let at = handlers.first().map_or(statement.range(), Ranged::range);
-                self.gap(at, "`except*`", "use a plain `except`");
-            }
             _ => {}
         }
         if !statement

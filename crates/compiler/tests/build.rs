@@ -309,6 +309,33 @@ fn two_builds_of_one_source_give_the_same_modules() {
 }
 
 #[test]
+fn a_package_reads_its_own_files_by_path_and_nothing_else() {
+    let result = |expression: &str| {
+        let package = format!(
+            "import atexit, os, pathlib\nHERE = pathlib.Path(__file__).resolve().parent\n\
+             atexit.register(print, 'bye')\n\
+             def read():\n try: return [{expression}]\n except OSError as it: return [str(it)]"
+        );
+        let main = ("main.py", "import pkg\ndef main(): return pkg.read()");
+        let files = [main, ("pkg/__init__.py", &package), ("pkg/rates/eu.txt", "a\r\nb")];
+        result_of(&built(&files).unwrap())
+    };
+    for (expression, expected) in [
+        ("(HERE / 'rates/eu.txt').read_text()", r#"["a\nb"]"#),
+        ("len(open(os.path.dirname(__file__) + '/rates/../rates/eu.txt', 'rb').read())", "[4]"),
+        ("it.name for it in HERE.rglob('*.txt')", r#"["eu.txt"]"#),
+        ("(HERE / 'us.txt').exists(), os.path.getsize(HERE / 'rates/eu.txt')", "[false,4]"),
+        ("open('pkg/us.txt')", "[Errno 2] No such file or directory: 'pkg/us.txt'"),
+        ("open(HERE / 'rates/eu.txt', 'w')", "changing a package's file"),
+        ("open(HERE / '../main.py')", "outside its package"),
+        ("open('main.py')", "the builtin `open`"),
+    ] {
+        let actual = result(expression);
+        assert!(actual.contains(expected), "{expression} gave {actual}");
+    }
+}
+
+#[test]
 fn a_question_about_the_host_gets_the_true_answer_or_none() {
     let result = |main: &str| {
         let main = format!("import gettext, importlib.resources, importlib.util, sys, pkg\n{main}");

@@ -38,6 +38,9 @@ def check_impl_detail(**guards):
     return False
 
 
+check_sanitizer, is_resource_enabled = check_impl_detail, bool
+
+
 @contextlib.contextmanager
 def swap_attr(owner, name, value):
     old = getattr(owner, name)
@@ -76,7 +79,8 @@ ALWAYS_EQ, NEVER_EQ = _Always(True), _Always(False)
 
 def import_fresh_module(name, fresh=(), blocked=(), **_):
     """The module as a program gets it serves for both its C and its Python version."""
-    return __import__(name, fromlist=["*"])
+    __import__(name)
+    return sys.modules[name]
 
 
 import_module = import_fresh_module

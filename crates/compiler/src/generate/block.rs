@@ -35,6 +35,8 @@ pub enum BlockKind<'a> {
     },
     /// Code that runs above the exception that it is handling.
     Handling,
+    /// An `except*` clause, which nothing may jump out of.
+    Star(&'a ast::ExceptHandlerExceptHandler),
     /// The body of an `except … as name`.
     Named(&'a str),
     /// A `finally` body that runs above the value that is being returned.
@@ -110,6 +112,10 @@ impl<'a> Generator<'a, '_> {
         self.body(&attempt.orelse);
         self.jump(Op::Jump, done);
         self.bind(raised);
+        if attempt.is_star {
+            self.star_clauses(&attempt.handlers);
+            return self.bind(done);
+        }
         for (index, ast::ExceptHandler::ExceptHandler(clause)) in
             attempt.handlers.iter().enumerate()
         {
@@ -151,6 +157,59 @@ impl<'a> Generator<'a, '_> {
         }
         self.frame.code.depth = depth;
         self.bind(unmatched);
+    }
+
+    /// Consumes the exception on top, unless some of it is left, or a clause raises.
+    fn star_clauses(&mut self, clauses: &'a [ast::ExceptHandler]) {
+        self.block(BlockKind::Handling, None, |this| {
+            this.emit_all([Op::Copy(0), Op::BuildList(1)]);
+            for ast::ExceptHandler::ExceptHandler(clause) in clauses {
+                this.at(clause, |this| {
+                    this.block(BlockKind::Star(clause), None, |this| this.star_clause(clause));
+                });
+            }
+            this.builtin("_left_of_group");
+            this.emit_all([Op::Copy(2), Op::Copy(2), Op::Call(2)]);
+        });
+        let handled = self.jump_if_none();
+        self.emit(Op::Reraise);
+        self.bind(handled);
+        self.emit_all([Op::Pop; 3]);
+    }
+
+    /// The list of outcomes (see `_match_group`) is on top.
+    fn star_clause(&mut self, clause: &'a ast::ExceptHandlerExceptHandler) {
+        let (raised, next) = (self.frame.code.handler(self.depth()), self.label());
+        self.builtin("_match_group");
+        self.emit(Op::Copy(1));
+        self.expression_or_none(clause.type_.as_deref());
+        self.emit(Op::Call(2));
+        let ended = self.jump_if_none();
+        self.block(BlockKind::Handling, Some(raised), |this| {
+            if let Some(name) = &clause.name {
+                this.emit(Op::Copy(0));
+                this.store(name);
+            }
+            this.body(&clause.body);
+        });
+        clause.name.iter().for_each(|name| self.unbind(name));
+        self.bind(ended);
+        self.emit(Op::Pop);
+        self.jump(Op::Jump, next);
+        self.bind(raised);
+        clause.name.iter().for_each(|name| self.unbind(name));
+        self.emit(Op::ListAppend(0));
+        self.bind(next);
+    }
+
+    /// Jumps to a new label if the operand on top, which stays, is `None`.
+    fn jump_if_none(&mut self) -> Label {
+        let target = self.label();
+        self.emit(Op::Copy(0));
+        self.push(Constant::None);
+        self.emit(Op::Is(false));
+        self.jump(Op::JumpIfTrue, target);
+        target
     }
 
     pub fn with(&mut self, items: &'a [ast::WithItem], body: &'a [Stmt]) {
@@ -264,6 +323,14 @@ impl<'a> Generator<'a, '_> {
                 self.frame.code.line = outer;
             }
             BlockKind::Named(name) => self.unbind(name),
+            BlockKind::Star(clause) => {
+                let message = "'break', 'continue' and 'return' cannot appear in an except* block";
+                self.reporter.syntax_error(
+                    clause,
+                    message,
+                    "set a variable, and test it afterwards",
+                );
+            }
             BlockKind::Finally(body) if has_value => {
                 self.block(BlockKind::Returning, None, |this| this.body(body));
             }

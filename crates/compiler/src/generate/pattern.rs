@@ -112,8 +112,31 @@ impl<'a> Generator<'a, '_> {
         self.push(Constant::Bool(star.is_some()));
         self.emit(Op::Call(3));
         self.fail_unless(failures);
-        self.unpack(sequence, count, star);
-        sequence.patterns.iter().for_each(|item| self.pattern(item, failures));
+        let is_wildcard = |item: &Pattern| match item {
+            Pattern::MatchAs(it) => it.name.is_none(),
+            Pattern::MatchStar(it) => it.name.is_none(),
+            _ => false,
+        };
+        let items = &sequence.patterns;
+        if !items.iter().all(is_wildcard) && !star.is_some_and(|at| is_wildcard(&items[at])) {
+            self.unpack(sequence, count, star);
+            return items.iter().for_each(|item| self.pattern(item, failures));
+        }
+        // As in CPython, the items that are wanted are then taken by their indices.
+        for (at, item) in items.iter().enumerate().filter(|(_, item)| !is_wildcard(item)) {
+            self.emit(Op::Copy(0));
+            if Some(at) < star {
+                self.push(Constant::Int(at.into()));
+            } else {
+                self.builtin("len");
+                self.emit_all([Op::Copy(1), Op::Call(1)]);
+                self.push(Constant::Int((count - at).into()));
+                self.emit(Op::Binary(waypoint_machine::bytecode::BinaryOp::Subtract));
+            }
+            self.emit(Op::GetItem);
+            self.pattern(item, failures);
+        }
+        self.emit(Op::Pop);
     }
 
     fn mapping_pattern(&mut self, mapping: &'a ast::PatternMatchMapping, failures: &mut Failures) {

@@ -49,7 +49,7 @@ class Response:
         return self.content.decode(charset.partition(";")[0].strip('" ') or "utf-8")
 
     def json(self):
-        value = _native("agent.from_json")(self.text)
+        value = _native("agent.from_json")(self.text.removeprefix("\ufeff"))
         return _with_decimals(value) if self._decimals else value
 
     def __repr__(self):

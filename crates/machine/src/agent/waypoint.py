@@ -338,13 +338,7 @@ class _DecimalTable(Table):
 
     def get(self, key, default=None, params=None, headers=None, timeout=None):
         _need_decimal()
-        try:
-            value = _table(self._place, self._name, "get", key)
-            return default if value is _EXHAUSTED else value
-        except TypeError:
-            if not _is_outside(self):
-                raise
-        return _http(self, "GET", key, params or default, headers, timeout)
+        return Table.get(self, key, default, params, headers, timeout)
 
     def put(self, key, value=_ABSENT, json=None, data=None, params=None, headers=None, timeout=None):
         if value is _ABSENT:

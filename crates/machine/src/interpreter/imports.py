@@ -420,8 +420,24 @@ def _refusal(name):
     return staticmethod(refuse)
 
 
-open, input, breakpoint, help, aiter, anext = [
-    _refusal(_name) for _name in "open input breakpoint help aiter anext".split()]
+input, breakpoint, help, aiter, anext = [_refusal(_name) for _name in "input breakpoint help aiter anext".split()]
+
+# What comes before a package's `__file__` once that is made absolute.
+_PROGRAM_ROOT = "/program/"
+
+
+def _files_with(path):
+    """The module `_files`, if the path is one of its own."""
+    if method := _special(path, "__fspath__"):
+        path = method()
+    if isinstance(path, str) and "_files" in _modules and path in _modules["_files"]._temporary_files:
+        return _modules["_files"]
+    if isinstance(path, str) and _find_or_request(name := f"<files of {path.removeprefix(_PROGRAM_ROOT).partition('/')[0]}>"):
+        return _import(name).files
+
+
+def open(file, *args, **keywords):
+    return (_files_with(file) or _unsupported("the builtin `open`")).open(file, *args, **keywords)
 
 
 def exit(code=None):

@@ -197,7 +197,13 @@ impl Machine {
             Type::MemoryView if !matches!(op, Comparison::Equal | Comparison::NotEqual) => {
                 return Ok(None);
             }
-            // It compares itself with any buffer, such as an `array`.
+            // These two compare themselves with any buffer, such as an `array`.
+            Type::MemoryView
+                if self.heap.may_override(right)? && self.heap.copy_of_bytes(right)?.is_some() =>
+            {
+                let symbol = self.heap.new_str(op.symbol())?;
+                return self.ask("_compare_buffers", &[symbol, left, right]).map(Some);
+            }
             Type::ByteArray if self.heap.may_override(right)? => {
                 match self.heap.copy_of_bytes(right)? {
                     Some(bytes) => self.heap.new_bytes(bytes)?,

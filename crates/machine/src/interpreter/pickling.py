@@ -42,7 +42,7 @@ def _object_reduce(self, protocol=0):
         return getattr, (self.__self__, self.__func__.__name__)
     if self is ... or self is NotImplemented:
         return repr(self)
-    if cls.__module__ == "builtins" and cls not in (object, list, dict, complex):
+    if cls.__module__ == "builtins" and cls not in (object, list, dict, complex) or cls.__module__ == "_collections":
         if cls.__name__ in ("generator", "module", "property", "function", "dict_keys", "dict_values", "dict_items", "mappingproxy"):
             raise TypeError(f"cannot pickle {cls.__name__!r} object")
         _unsupported(f"copying or pickling a {cls.__name__!r} object")

@@ -15,6 +15,7 @@ _twins = {}  # For each late module that made much data in its rehearsal, that d
 _property_docs = {}
 _collector = {"runs": 0, "spared": [], "owes_a_generator": False, "is_running": False}  # What `gc.collect` has done, and would have to do.
 _awaited = {}  # By the id of an object, the boxes of those weak references to it that have callbacks.
+_at_exit = []  # What `atexit` has registered.
 _finders = []  # This is `sys.meta_path`.
 _Cancelled = _native("Cancelled")  # A host raises it only in a program that has this name.
 
@@ -351,16 +352,21 @@ def _end_child(result):
 def _has_finalizers(is_main):
     """Whether any are left for the end of this agent. One that has never hopped leaves its own to its caller."""
     if not _awaited or _is_building():
-        return False
+        return is_main and bool(_at_exit) and not _is_building()
     _check_callbacks()
     *callers, ending = _native("agent.handles")()
     if callers:
         return _modules["_weakref"].bequeath(ending, callers[-1])
-    return bool(_modules["_weakref"].finalizers_left(is_main))
+    return bool(_modules["_weakref"].finalizers_left(is_main) or is_main and _at_exit)
 
 
 def _run_finalizers(is_main):
-    while left := _modules["_weakref"].finalizers_left(is_main):
+    while is_main and _at_exit:
+        try:
+            _apply(*_at_exit.pop())
+        except BaseException:
+            pass
+    while left := "_weakref" in _modules and _modules["_weakref"].finalizers_left(is_main):
         for each in reversed(left):
             try:
                 each()

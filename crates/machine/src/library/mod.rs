@@ -39,6 +39,7 @@ pub const PRELUDE: &str = concat!(
     include_str!("../interpreter/evaluate.py"),
     include_str!("../interpreter/pickling.py"),
     include_str!("../agent/lent.py"),
+    include_str!("../interpreter/groups.py"),
 );
 
 /// Every table of natives.

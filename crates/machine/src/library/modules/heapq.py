@@ -9,29 +9,27 @@ def _list(heap):
     return _plain(heap)
 
 
+def _is_less(heap, one, other):
+    length = len(heap)
+    is_less = True if heap[one] < heap[other] else False
+    if len(heap) != length:
+        raise RuntimeError("list changed size during iteration")
+    return is_less
+
+
 def _rise(heap, index, top):
-    item = heap[index]
-    while index > top:
-        parent = (index - 1) >> 1
-        above = heap[parent]
-        if not item < above:
-            return
-        heap[parent] = item
-        heap[index] = above
-        index = parent
+    while index > top and _is_less(heap, index, parent := (index - 1) >> 1):
+        heap[parent], heap[index], index = heap[index], heap[parent], parent
 
 
 def _settle(heap, top):
     """Bottom-up: the item sinks all the way along the smaller children, and then rises to its place."""
     length = len(heap)
-    item = heap[top]
     index = top
     while (child := 2 * index + 1) < length:
-        if child + 1 < length and not heap[child] < heap[child + 1]:
+        if child + 1 < length and not _is_less(heap, child, child + 1):
             child += 1
-        heap[index] = heap[child]
-        heap[child] = item
-        index = child
+        heap[child], heap[index], index = heap[index], heap[child], child
     _rise(heap, index, top)
 
 

@@ -9,7 +9,8 @@ from _pyio import (DEFAULT_BUFFER_SIZE, BlockingIOError, BufferedIOBase, Buffere
                    BufferedWriter, BytesIO, IncrementalNewlineDecoder, IOBase, RawIOBase, TextIOBase, TextIOWrapper,
                    UnsupportedOperation, text_encoding)
 
-open, open_code, FileIO = map(_stub_getattr("io"), ("open", "open_code", "FileIO"))
+open = _import("builtins").open
+open_code, FileIO = map(_stub_getattr("io"), ("open_code", "FileIO"))
 
 
 def _size(size):

@@ -74,6 +74,7 @@ pub fn source(name: &str) -> Option<&'static str> {
         "_heapq" => include_str!("heapq.py"),
         "_internals" => include_str!("system/internals.py"),
         "_operator" => include_str!("operator.py"),
+        "_files" => include_str!("system/files.py"),
         "_random" => include_str!("random.py"),
         "_records" => include_str!("records.py"),
         "_sre" => include_str!("sre/sre.py"),
@@ -107,7 +108,7 @@ pub fn source(name: &str) -> Option<&'static str> {
         "math" => super::number::math::SOURCE,
         "os" => include_str!("system/os.py"),
         "pkgutil" => include_str!("importlib/pkgutil.py"),
-        "pyexpat" => include_str!("pyexpat.py"),
+        "pyexpat" => concat!(include_str!("xml/pyexpat.py"), include_str!("xml/doctype.py")),
         "sys" => include_str!("system/sys.py"),
         "time" => include_str!("system/time.py"),
         "waypoint" => {

@@ -91,8 +91,8 @@ fn decode(heap: &mut Heap, source: Value, choices: [Option<Value>; 2]) -> Result
         Encoding::Utf8 => heap.charge_bytes(bytes.len())?,
         _ => charge_units(heap, bytes.len() * encoding.fuel_per_byte())?,
     }
-    if encoding == Encoding::Escapes {
-        return heap.new_str(super::escapes::decode(bytes)?);
+    if let Encoding::Escapes { is_raw } = encoding {
+        return heap.new_str(super::escapes::decode(bytes, is_raw)?);
     }
     let (encoding, bytes, mut done) = encoding.after_byte_order_mark(bytes);
     let mut out = String::new();

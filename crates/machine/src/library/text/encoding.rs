@@ -19,8 +19,10 @@ pub enum Encoding {
         is_big_endian: Option<bool>,
     },
     Table(&'static Table),
-    /// `unicode-escape`. It is decoded as a whole, by [`escapes::decode`].
-    Escapes,
+    /// `unicode-escape` or `raw-unicode-escape`. It is decoded as a whole, by [`escapes::decode`].
+    Escapes {
+        is_raw: bool,
+    },
 }
 
 /// Text that a codec cannot convert.
@@ -49,7 +51,8 @@ impl Encoding {
             "utf_32" | "utf32" | "u32" => wide(4, None),
             "utf_32_le" | "utf_32le" => wide(4, Some(false)),
             "utf_32_be" | "utf_32be" => wide(4, Some(true)),
-            "unicode_escape" => Encoding::Escapes,
+            "unicode_escape" => Encoding::Escapes { is_raw: false },
+            "raw_unicode_escape" => Encoding::Escapes { is_raw: true },
             other => Encoding::Table(
                 Table::named(other)
                     .ok_or_else(|| unsupported(format!("the encoding '{name:.40}'")))?,
@@ -62,7 +65,7 @@ impl Encoding {
     }
 
     pub fn fuel_per_byte(&self) -> usize {
-        if matches!(self, Encoding::Table(_) | Encoding::Escapes | Encoding::Wide { .. }) {
+        if matches!(self, Encoding::Table(_) | Encoding::Escapes { .. } | Encoding::Wide { .. }) {
             4
         } else {
             1
@@ -114,7 +117,7 @@ impl Encoding {
             Encoding::Table(table) => {
                 return table.encode(character).map(|it| out.extend(it)).is_some();
             }
-            Encoding::Escapes => escapes::encode(character, out),
+            Encoding::Escapes { is_raw } => escapes::encode(character, is_raw, out),
             _ if character.is_ascii() => out.push(character as u8),
             Encoding::Latin1 if character <= '\u{ff}' => out.push(character as u8),
             _ => return false,

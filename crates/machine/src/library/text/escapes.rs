@@ -1,11 +1,12 @@
-//! The encoding `unicode-escape`, which is that of a string literal.
+//! The encoding `unicode-escape`, which is that of a string literal, and its raw form, which has only `\u` and `\U`.
 
 use super::quote;
 use crate::error::{Result, unsupported};
 
-pub fn encode(character: char, out: &mut Vec<u8>) {
+pub fn encode(character: char, is_raw: bool, out: &mut Vec<u8>) {
     let mut escaped = String::new();
     match character {
+        ..='\u{ff}' if is_raw => return out.push(character as u8),
         '\\' | '\n' | '\r' | '\t' => escaped.extend(character.escape_default()),
         ' '..='~' => escaped.push(character),
         _ => quote::escape(&mut escaped, character),
@@ -13,11 +14,14 @@ pub fn encode(character: char, out: &mut Vec<u8>) {
     out.extend(escaped.bytes());
 }
 
-pub fn decode(mut rest: &[u8]) -> Result<String> {
+pub fn decode(mut rest: &[u8], is_raw: bool) -> Result<String> {
     let mut text = String::new();
     while let Some(&byte) = rest.split_off_first() {
         if byte != b'\\' {
             text.push(byte.into());
+        } else if is_raw && !matches!(rest.first(), Some(b'u' | b'U')) {
+            text.push('\\');
+            text.extend(rest.split_off_first().map(|it| char::from(*it)));
         } else if unescape(&mut rest, &mut text).is_none() {
             return Err(unsupported("a name, a surrogate or a mistake in `unicode-escape`"));
         }

@@ -44,7 +44,9 @@ def _repr_entries(entries):
 
 def _str_of_os_error(error):
     number, text = error.args
-    return f"[Errno {number!s}] {text!s}"
+    one, other = map(error.__dict__.get, ("filename", "filename2"))
+    files = "" if one is None else f": {one!r}" if other is None else f": {one!r} -> {other!r}"
+    return f"[Errno {number!s}] {text!s}{files}"
 
 
 def _format_attribute(value, name):

@@ -35,7 +35,7 @@ class _View:
         return item in self._view
 
     def __repr__(self):
-        return f"{type(self).__name__}({list(self._view)!r})"
+        return "..." if _is_active(_View.__repr__, self) else f"{type(self).__name__}({list(self._view)!r})"
 
 
 def _passed_on(name):

@@ -80,6 +80,8 @@ class _Quick:
         return _general["quantize"](self, exp, rounding, context)
 
     def __round__(self, places=None, /):
+        if isinstance(places, int) and not -2**63 <= places < 2**63:
+            raise OverflowError("Python int too large to convert to C ssize_t")
         return _general["__round__"](self, places)
 
     def __str__(self, eng=False, context=None):
@@ -146,11 +148,17 @@ def accelerate(Decimal, Context, Inexact, Rounded, context_variable):
         _replaces(Decimal, name)(lambda _, name=name: getattr(_Quick, name))
 
 
-def ignore_subclasses(Decimal, plain):
+def ignore_subclasses(Decimal, Context, plain):
     """The C module works on a number's value, whatever methods its class has overridden. So each method gets a plain copy."""
 
     def on_plain_value(general):
+        parameters = general.__code__.co_varnames[1:general.__code__.co_argcount]
+        context_at = parameters.index("context") if "context" in parameters else len(parameters)
+
         def method(self, /, *args, **keywords):
+            context = args[context_at] if len(args) > context_at else keywords.get("context")
+            if context is not None and not isinstance(context, Context):
+                raise TypeError("optional argument must be a context")
             return general(self if type(self) is Decimal else plain(self), *args, **keywords)
 
         return method
@@ -314,6 +322,8 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
                 return self
             return context._raise_error(InvalidOperation)
 
+        # This takes any exponent, since it then brings the number into the context's range.
+        Decimal._unlimited__ = classmethod(general)
         return method
 
     @_replaces(Decimal)
@@ -331,7 +341,7 @@ def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, g
         def method(self, name, value):
             if name not in Context.__c_slots__ or name == "prec" and type(value) is int and 0 < value <= _EXPONENT_MAX:
                 return object.__setattr__(self, name, value)
-            if name in ("prec", "Emin", "Emax") and isinstance(value, int) and abs(value) > _EXPONENT_MAX:
+            if name in ("prec", "Emin", "Emax", "capitals", "clamp") and isinstance(value, int) and abs(value) > _EXPONENT_MAX:
                 raise (ValueError if abs(value) < 2**63 else OverflowError)(f"{name} is out of range")
             general(self, name, value)
             if name in ("flags", "traps"):

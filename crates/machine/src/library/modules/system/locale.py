@@ -23,3 +23,14 @@ def getpreferredencoding(do_setlocale=True):
 
 
 getencoding = getpreferredencoding
+
+
+CHAR_MAX = 127
+
+
+def localeconv() -> dict:
+    """Those of the locale "C"."""
+    texts = "int_curr_symbol currency_symbol mon_decimal_point mon_thousands_sep mon_grouping positive_sign negative_sign"
+    numbers = "int_frac_digits frac_digits p_cs_precedes p_sep_by_space n_cs_precedes n_sep_by_space p_sign_posn n_sign_posn"
+    plain = dict(mon_grouping=[], decimal_point=".", thousands_sep="", grouping=[])
+    return dict.fromkeys(texts.split(), "") | dict.fromkeys(numbers.split(), CHAR_MAX) | plain

@@ -1,4 +1,4 @@
-"""`os`: paths as text, and random bytes. Everything else needs the host."""
+"""`os`: paths as text, the files of `_files`, and random bytes. Everything else needs the host."""
 
 from abc import ABC as _ABC, abstractmethod as _abstractmethod
 from _abc import check_methods as _check_methods
@@ -73,6 +73,23 @@ def fsencode(filename):
 
 def fsdecode(filename):
     return path.decode("utf-8", "surrogateescape") if isinstance(path := fspath(filename), bytes) else path
+
+
+def _on_own_files(name):
+    def function(path=".", **keywords):
+        files = _files_with(path)
+        return (getattr(files, name) if files else __getattr__(name))(path, **keywords)
+
+    function.__name__ = function.__qualname__ = name
+    return staticmethod(function)
+
+
+stat, lstat, listdir, scandir, remove, unlink = map(_on_own_files, ("stat", "lstat", "listdir", "scandir", "remove", "unlink"))
+
+
+def _root_of(path):
+    """`posixpath.abspath` joins this to a relative path."""
+    return _PROGRAM_ROOT if _files_with(path) else __getattr__("getcwd")()
 
 
 def register_at_fork(**handlers):

@@ -1,7 +1,7 @@
 """`pyexpat`, the XML parser beneath `xml.etree`, `xml.dom` and `xml.sax`.
 
 It is Python so that a handler can hop. A mistake in a document raises expat's error where we know
-its words and position. Any other mistake is `Unsupported`, and so is a document type.
+its words and position. Any other mistake is `Unsupported`. The module is this file and doctype.py, joined.
 """
 
 import re
@@ -64,6 +64,8 @@ _REFERENCE = re.compile("&(#x[0-9a-fA-F]*|#[0-9]*|[A-Za-z_][-.A-Za-z_0-9]*|)(;?)
 _TEXT = re.compile("\r\n?|\n|[^<&\r\n]+")
 _SECTION = re.compile(r"\r\n?|\n|.[^]\r\n]*")
 _GAPS = re.compile(f"{_GAP}+")
+# Expat converts other encodings than UTF-8 through a buffer of this size, and reports each fill.
+_CONVERTED_BYTES = 1024
 _FORBIDDEN = re.compile("[\0-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")
 
 
@@ -89,6 +91,23 @@ def _with_line_feeds(text: str) -> str:
     return text.replace("\r\n", "\n").replace("\r", "\n")
 
 
+def _switch(name: str) -> property:
+    def set_switch(parser: "XMLParserType", value: object) -> None:
+        if name == "_buffer_text" and not value:
+            parser._flush()
+        setattr(parser, name, bool(value))
+
+    return property(lambda parser: getattr(parser, name), set_switch)
+
+
+def _converted_pieces(text: str) -> list[str]:
+    pieces, at = [], 0
+    while at < len(text):
+        pieces.append(text[at : at + _CONVERTED_BYTES].encode()[:_CONVERTED_BYTES].decode("utf-8", "ignore"))
+        at += len(pieces[-1])
+    return pieces
+
+
 class XMLParserType:
     """Each method named `_read_…` reads one token and returns its end, or 0 if it needs more text."""
 
@@ -97,14 +116,24 @@ class XMLParserType:
     ) -> None:
         vars(self).update({f"{name}Handler": None for name in _HANDLERS}, DefaultHandlerExpand=None)
         self.intern = {} if intern is ... else intern
-        self.buffer_text = self.ordered_attributes = False
-        self.specified_attributes = self.namespace_prefixes = False
-        self.buffer_size, self.buffer_used, self.ErrorCode = 8192, 0, 0
+        if not isinstance(namespace_separator, str | None):
+            kind = type(namespace_separator).__name__
+            raise TypeError(f"ParserCreate() argument 'namespace_separator' must be str or None, not {kind}")
+        if len((namespace_separator or "").encode()) > 1:
+            raise ValueError("namespace_separator must be at most one character, omitted, or None")
+        self._buffer_text = self._ordered_attributes = False
+        self._specified_attributes = self._namespace_prefixes = self._reads_outside = False
+        self._buffer_size, self.buffer_used, self.ErrorCode = 8192, 0, 0
+        self._base: str | None = None
         self._encoding, self._separator, self._is_finished = encoding, namespace_separator, False
         # What has yet to be decoded, and to be read, and the line and column at which that begins.
         self._bytes, self._text, self._origin = b"", "", (1, 0)
         self._at, self._has_read, self._has_root, self._is_in_section = 0, False, False, False
         self._buffer: list[str] = []
+        self._is_converted = self._is_standalone = False
+        # Where in the document type each piece of input ended.
+        self._doctype_cuts: list[int] = []
+        self._doctype: _DocumentType | None = None
         self._namespaces: dict[str | None, str] = {"xml": _RESERVED[0]}
         # For each open element: its name as written and as reported, its prefixes, and the outer ones.
         self._open: list[tuple[str, str, list[str | None], dict[str | None, str]]] = []
@@ -112,14 +141,34 @@ class XMLParserType:
     CurrentLineNumber = ErrorLineNumber = property(lambda self: self._position()[0])
     CurrentColumnNumber = ErrorColumnNumber = property(lambda self: self._position()[1])
     CurrentByteIndex = ErrorByteIndex = property(refusal("a position in bytes from expat"))
-    ExternalEntityParserCreate = UseForeignDTD = refusal("a document type in XML")
-    GetInputContext = GetBase = refusal("this method of expat's parser")
+    ExternalEntityParserCreate = UseForeignDTD = refusal("an external entity in XML")
+    GetInputContext = refusal("this method of expat's parser")
+    buffer_text, ordered_attributes = _switch("_buffer_text"), _switch("_ordered_attributes")
+    specified_attributes, namespace_prefixes = _switch("_specified_attributes"), _switch("_namespace_prefixes")
+
+    @property
+    def buffer_size(self) -> int:
+        return self._buffer_size
+
+    @buffer_size.setter
+    def buffer_size(self, size: int) -> None:
+        if not isinstance(size, int):
+            raise TypeError("buffer_size must be an integer")
+        if not 0 < size < 2**31:
+            raise (ValueError if -2**63 <= size < 2**63 else OverflowError)("buffer_size is out of range")
+        if size != self._buffer_size:
+            self._flush()
+            self._buffer_size, self._buffer_text = size, True
 
     def SetParamEntityParsing(self, flag: int, /) -> int:
+        self._reads_outside = bool(flag)
         return 1
 
     def SetBase(self, base: str, /) -> None:
-        """Only a document type could use it."""
+        self._base = base
+
+    def GetBase(self) -> str | None:
+        return self._base
 
     def ParseFile(self, file: Any, /) -> int:
         while data := file.read(2048):
@@ -159,6 +208,7 @@ class XMLParserType:
         if self._encoding.lower() != "utf-8":
             if len(bytes(range(256)).decode(self._encoding, "replace")) != 256:
                 _refuse(f"XML in the encoding '{self._encoding}'")
+            self._is_converted = self._encoding.lower() != "us-ascii"
         try:
             text, self._bytes = data.decode(self._encoding), b""
         except UnicodeDecodeError as problem:
@@ -196,14 +246,29 @@ class XMLParserType:
             handler(*arguments)
         elif written and (handler := handlers["DefaultHandlerExpand"] or handlers["DefaultHandler"]):
             self._flush()
-            handler(written)
+            *earlier, last = _converted_pieces(written) if self._is_converted else (written,)
+            for piece in earlier:
+                handler(piece)
+                self._at += len(piece)
+            handler(last)
+
+    def _report_run(self, start: int, end: int) -> int:
+        """Reports text that is as it was written, as far as any character that XML forbids."""
+        if forbidden := _FORBIDDEN.search(self._text, start, end):
+            if (end := forbidden.start()) == start:
+                self._fail("INVALID_TOKEN", start)
+        text = self._text[start:end]
+        for piece in _converted_pieces(text) if self._is_converted else (text,):
+            self._report_text(piece, "\n" if piece[0] == "\r" else piece)
+            self._at += len(piece)
+        return end
 
     def _report_text(self, written: str, text: str) -> None:
-        if self.buffer_text and vars(self)["CharacterDataHandler"]:
+        if self._buffer_text and vars(self)["CharacterDataHandler"]:
             size = len(text) if text.isascii() else len(text.encode())
-            if self.buffer_used + size > self.buffer_size:
+            if self.buffer_used + size > self._buffer_size:
                 self._flush()
-            if size <= self.buffer_size:
+            if size <= self._buffer_size:
                 self._buffer.append(text)
                 self.buffer_used += size
                 return
@@ -218,17 +283,18 @@ class XMLParserType:
         if not found:
             return self._read_reference(text, at) if self._open else self._read_junk(text, at)
         piece, end = found[0], found.end()
-        if end == len(text) and piece[-1] in "\r]" and not self._is_finished:
-            return 0
+        if end == len(text) and piece[-1] in "\r]" and not self._bytes:
+            # These may be the start of a longer token.
+            before = piece.removesuffix("\r").removesuffix("]").removesuffix("]")
+            if not before and not self._is_finished:
+                return 0
+            end = at + len(piece := before or piece)
         if not self._open:
             self._report("", piece)
             return end
-        if "]]>" in piece:
-            self._check_characters(at, end := text.index("]]>", at) + 2)
-            self._fail("INVALID_TOKEN", end)
-        self._check_characters(at, end)
-        self._report_text(piece, "\n" if piece[0] == "\r" else piece)
-        return end
+        if "]]>" in piece and not _FORBIDDEN.search(text, at, closer := text.index("]]>", at)):
+            self._fail("INVALID_TOKEN", closer + 2)
+        return self._report_run(at, end)
 
     def _read_junk(self, text: str, at: int) -> int:
         if not re.compile(f"[A-Za-z0-9]+({_GAP}|\\Z)").match(text, at):
@@ -241,7 +307,11 @@ class XMLParserType:
         found = _REFERENCE.match(text, at)
         if not found or found.end() == len(text) and not found[2]:
             return 0
-        self._report_text(found[0], self._resolve(found, at))
+        if self._doctype and found[2] and (pieces := self._doctype.pieces_of(found[1])) is not None:
+            for written, piece in pieces:
+                self._report_text(written, piece)
+        else:
+            self._report_text(found[0], self._resolve(found, at))
         return found.end()
 
     def _resolve(self, found: re.Match[str], token: int) -> str:
@@ -251,6 +321,8 @@ class XMLParserType:
             if following == ":" or not following.isascii():
                 self._refuse_token()
             self._fail("INVALID_TOKEN", found.end(1))
+        if self._doctype and (pieces := self._doctype.pieces_of(name)) is not None:
+            return re.sub("[\t\n]", " ", "".join([piece for _, piece in pieces]))
         if name[0] != "#":
             return _ENTITIES.get(name) or self._fail("UNDEFINED_ENTITY", token)
         code = int(name[2:], 16) if name[1] == "x" else int(name[1:])
@@ -274,8 +346,12 @@ class XMLParserType:
             self._report("StartCdataSectionHandler", "<![CDATA[")
             self._is_in_section = True
             return at + len("<![CDATA[")
-        if text.startswith("<!DOCTYPE", at):
-            _refuse("a document type in XML")
+        if text.startswith("<!DOCTYPE", at) and not (self._doctype or self._has_root):
+            if not (found := re.compile(_DOCTYPE, re.DOTALL).match(text, at)):
+                self._doctype_cuts.append(len(text) - at)
+                return self._refuse_token() if self._is_finished else 0
+            self._doctype = _DocumentType(self)
+            return self._doctype.read(found)
         is_surely_cut = self._open and re.fullmatch("<(/([A-Za-z][A-Za-z0-9]*)?)?", text[at:])
         is_ended = ("?>" if text.startswith("<?", at) else ">") in text[at:]
         return 0 if is_surely_cut or not (is_ended or self._is_finished) else self._refuse_token()
@@ -292,6 +368,7 @@ class XMLParserType:
             self._fail("JUNK_AFTER_DOC_ELEMENT" if is_after else "MISPLACED_XML_PI", found.start())
         else:
             standalone = {"yes": 1, "no": 0}.get(declared[6], -1)
+            self._is_standalone = standalone == 1
             self._report("XmlDeclHandler", found[0], declared[2], declared[4], standalone)
         return found.end()
 
@@ -312,9 +389,7 @@ class XMLParserType:
             return at + len("]]>")
         if text[at : at + 3] in ("]", "]]", "\r") or not (found := _SECTION.match(text, at)):
             return 0
-        self._check_characters(at, found.end())
-        self._report_text(found[0], _with_line_feeds(found[0]))
-        return found.end()
+        return self._report_run(at, found.end())
 
     def _read_start(self, text: str, tag: re.Match[str]) -> int:
         if self._has_root and not self._open:
@@ -332,6 +407,8 @@ class XMLParserType:
             if found[1] in attributes:
                 self._fail("DUPLICATE_ATTRIBUTE", found.start(1))
             attributes[found[1]] = self._value(found.start(2) + 1, found.end(2) - 1)
+        if self._doctype:
+            self._doctype.complete(tag[1], attributes)
         has_end_handler = ending[1] and vars(self)["EndElementHandler"]
         whole = "" if has_end_handler else text[tag.start() : ending.end()]
         self._start_element(tag[1], attributes, whole)
@@ -368,7 +445,7 @@ class XMLParserType:
             attributes, shown = expanded, self._expand(name)
         self._open.append((name, shown, prefixes, outer))
         listed = [part for pair in attributes.items() for part in pair]
-        given = listed if self.ordered_attributes else attributes
+        given = listed if self._ordered_attributes else attributes
         self._report("StartElementHandler", written, shown, given)
 
     def _end_element(self, written: str) -> None:
@@ -381,7 +458,7 @@ class XMLParserType:
         prefix, _, local = name.rpartition(":")
         if not (uri := self._namespaces.get(prefix or None)):
             return self._fail("UNBOUND_PREFIX", self._at) if prefix else name
-        parts = [uri, local, prefix] if prefix and self.namespace_prefixes else [uri, local]
+        parts = [uri, local, prefix] if prefix and self._namespace_prefixes else [uri, local]
         return (self._separator or "").join(parts)
 
 
