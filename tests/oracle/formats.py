@@ -45,7 +45,7 @@ TEXTS = ["bolt", " ", "\n", "\r\n", "\t", "é€", "&amp;", "&lt;", "&#65;", "&#
 MARKUP = ["<!-- a\nnote -->", "<?sort by name?>", "<![CDATA[<raw>\n&]]>"]
 MISTAKES = ["&nbsp;", "& ", "&#0;", "</other>", "<u:bound/>", "<a b='' b=''/>", "\x01"]
 HANDLERS = """StartElement EndElement CharacterData Comment ProcessingInstruction StartNamespaceDecl
-XmlDecl StartDoctypeDecl EndDoctypeDecl ElementDecl AttlistDecl EntityDecl""".split()
+XmlDecl StartDoctypeDecl EndDoctypeDecl ElementDecl AttlistDecl EntityDecl"""
 EXTERNAL_IDS = ["", " SYSTEM 'items.dtd'", ' PUBLIC "-//Harrowgate//DTD  Items//EN"\n"items.dtd" ']
 DECLARATIONS = [
     "\n  ",
@@ -87,7 +87,8 @@ def xml(rng: random.Random) -> str:
     root = root.replace("bolt", "&firm;" if "ENTITY" in root else rng.choice(["bolt", "bölt" * 300]))
     whole = f'<?xml version="1.0" encoding="{encoding}"?>\n{root}'
     document = ascii(rng.choice([root, whole, whole.encode(encoding, "replace")]))
-    handlers = rng.sample([f"{it}Handler" for it in HANDLERS] + ["DefaultHandlerExpand"], 9)
+    handlers = [f"{it}Handler" for it in HANDLERS.split()]
+    handlers = rng.sample([*handlers, "DefaultHandlerExpand"], 9)
     return rng.choice([
         f"events({document}, {rng.choice([None, '}'])!r}, {rng.choice([7, 30, 9999])}, {handlers})",
         f"tree({document}, {rng.choice([7, 30, 9999])})",

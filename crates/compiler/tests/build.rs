@@ -312,8 +312,7 @@ fn two_builds_of_one_source_give_the_same_modules() {
 fn a_package_reads_its_own_files_by_path_and_nothing_else() {
     let result = |expression: &str| {
         let package = format!(
-            "import atexit, os, pathlib\nHERE = pathlib.Path(__file__).resolve().parent\n\
-             atexit.register(print, 'bye')\n\
+            "import os, pathlib\nHERE = pathlib.Path(__file__).resolve().parent\n\
              def read():\n try: return [{expression}]\n except OSError as it: return [str(it)]"
         );
         let main = ("main.py", "import pkg\ndef main(): return pkg.read()");
