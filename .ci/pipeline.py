@@ -4,11 +4,14 @@ import contextlib
 import enum
 import os
 import re
+import resource
 import signal
 import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
+
+import failures
 
 CORES = len(os.sched_getaffinity(0))
 POLL_EVERY_S = 0.2
@@ -53,6 +56,7 @@ class Pipeline:
         self._began = time.monotonic()
         self._started_s: dict[str, float] = {}
         self._took_s: dict[str, float] = {}
+        self._cpu_s: dict[str, float] = {}
 
     def run(self) -> bool:
         self._logs.mkdir(parents=True, exist_ok=True)
@@ -71,7 +75,9 @@ class Pipeline:
 
     def _advance(self, stage: Stage) -> None:
         if process := self._running.get(stage.name):
+            cpu_s_before = _cpu_s_of_ended_children()
             if process.poll() is not None:
+                self._cpu_s[stage.name] = _cpu_s_of_ended_children() - cpu_s_before
                 self._finish(stage.name, passed=process.returncode == 0)
         elif stage.name not in self._verdicts and self._is_due(stage):
             if any(self._verdicts[name] != Verdict.PASSED for name in stage.needs):
@@ -113,16 +119,19 @@ class Pipeline:
             self._finish(name, passed=False)
 
     def _report(self) -> bool:
-        print(f"\n{'stage':<14} {'began':>6} {'took':>6}")
+        print(f"\n{'stage':<14} {'began':>6} {'took':>6} {'cores':>6}")
         troubles = []
         for name in self._stages:
             verdict = self._verdicts.get(name, Verdict.BLOCKED)
             began, took = (_clock(times.get(name, 0)) for times in (self._started_s, self._took_s))
-            print(f"{name:<14} {began:>6} {took:>6}  {verdict.value}")
+            cores = self._cpu_s.get(name, 0) / self._took_s.get(name, 1)
+            print(f"{name:<14} {began:>6} {took:>6} {cores:>6.1f}  {verdict.value}")
             if verdict == Verdict.FAILED:
                 troubles.append(f"{name} FAILED. See {self._log(name)}")
+                log = self._log(name).read_text(errors="replace")
+                troubles += [f"    {line}" for line in failures.excerpt(log)]
             elif verdict == Verdict.BLOCKED:
-                troubles.append(f"{name} was NOT RUN.")
+                troubles.insert(0, f"{name} was NOT RUN.")
         print(f"\nIt took {_clock(self._now_s())} on {CORES} cores. The logs are in {self._logs}.")
         print("\n".join(troubles) or "Every stage passed.")
         return not troubles
@@ -140,6 +149,11 @@ class Pipeline:
 def _signal_group(process: subprocess.Popen[bytes], number: int) -> None:
     with contextlib.suppress(ProcessLookupError):
         os.killpg(process.pid, number)
+
+
+def _cpu_s_of_ended_children() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
 
 
 def _clock(seconds: float) -> str:
