@@ -5,10 +5,13 @@ import path, so that it can import its siblings.
 """
 
 import os
+import signal
 import subprocess
 import sys
 
-TIMEOUT_SECONDS = 30
+CPU_SECONDS_MAX = 30
+# Only a program that waits for ever should meet this, however busy the machine is.
+TIMEOUT_SECONDS = 600
 
 RUN_AS_MODULE = """
 import os, sys
@@ -54,11 +57,14 @@ def output_of(path):
 
 def run_once(path, hash_seed):
     command = [sys.executable, "-B", "-S", "-X", "utf8", "-W", "ignore", "-c", RUN_AS_MODULE, str(path)]
+    command = ["sh", "-c", f'ulimit -S -t {CPU_SECONDS_MAX} && exec "$@"', "-", *command]
     environment = dict(os.environ, PYTHONHASHSEED=str(hash_seed))
     try:
         run = subprocess.run(command, capture_output=True, env=environment, timeout=TIMEOUT_SECONDS)
     except subprocess.TimeoutExpired:
         raise OracleError(f"CPython ran for more than {TIMEOUT_SECONDS} seconds") from None
+    if run.returncode == -signal.SIGXCPU:
+        raise OracleError(f"CPython computed for more than {CPU_SECONDS_MAX} seconds")
     if run.returncode != 0:
         last_lines = run.stderr.decode(errors="replace").splitlines()[-4:]
         raise OracleError("CPython failed:\n" + "\n".join(last_lines))

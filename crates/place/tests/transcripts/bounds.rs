@@ -1,8 +1,9 @@
 //! Programs that would exhaust a place, and so each of its replicas in turn.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use serde_json::json;
 use waypoint_place::{LaunchKey, Limits, NewLaunch, Reply, Terms};
 
@@ -10,6 +11,11 @@ use crate::world::{A, HOME, World, failures, result};
 
 fn little_memory() -> Limits {
     Limits { memory_bytes: 4 << 20, ..Limits::default() }
+}
+
+/// A `World` runs its steps on its test's thread, so this counts them all, and none of the machine's other work.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
 }
 
 #[test]
@@ -54,9 +60,10 @@ def main():
         stock.delete(rows[0][0])
     return total
 ";
-    let start = Instant::now();
+    let start = cpu_time();
     assert_eq!(result(&World::run(Limits::default(), source)), json!(59_999 * 30_000));
-    assert!(start.elapsed() < Duration::from_secs(20), "it took {:?}", start.elapsed());
+    let took = cpu_time() - start;
+    assert!(took < Duration::from_secs(20), "it took {took:?}");
 }
 
 #[test]
@@ -175,7 +182,7 @@ fn waiting_launches_start_although_they_fill_the_allowance_for_new_ones() {
     assert_eq!(world.summary(A).agents, 500);
 }
 
-/// The sizes make the unpaid work hundreds of times the rest, so a busy machine cannot fail this.
+/// The sizes make the unpaid work hundreds of times the rest.
 #[test]
 fn what_an_agent_holds_does_not_slow_its_small_messages_or_its_steps() {
     let sends = "for n in range(20_000): send(me(), [n])";
@@ -188,9 +195,9 @@ fn what_an_agent_holds_does_not_slow_its_small_messages_or_its_steps() {
     ] {
         let [few, many] = [1, 300_000].map(|count| {
             let source = format!("N, TEXT = {count}, 'é' * 7_000_000\ndef main():\n    {body}\n");
-            let began = std::time::Instant::now();
+            let began = cpu_time();
             assert!(World::run(Limits::default(), &source).result.is_ok());
-            began.elapsed().as_secs_f64()
+            (cpu_time() - began).as_secs_f64()
         });
         assert!(many < 10.0 * few + 5.0, "`{body}` took {many} s, and not {few} s");
     }
