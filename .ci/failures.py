@@ -25,6 +25,7 @@ def excerpt(log: str) -> list[str]:
 def _failures_of_program(text: str) -> Iterator[str]:
     rerun = re.search(r"(?m)^error: \w+ failed, to rerun pass (`.*`)", text)
     if not rerun:
+        yield from re.findall(r"(?m)^test .* FAILED$", text)
         return
     outputs = OUTPUT_OF_TEST.findall(text)
     for name, output in outputs:
