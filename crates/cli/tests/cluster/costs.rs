@@ -26,7 +26,13 @@ struct Meter {
 
 impl Meter {
     fn start() -> Meter {
-        Meter { cluster: Cluster::start(3, PLACES as usize), batches: 0 }
+        let mut cluster = Cluster::stopped(3, PLACES as usize);
+        // On a busy machine, a node that waits for a core or a sync must not count as failed.
+        let patient = "failure_timeout = '1m'\ndisk_timeout = '10m'";
+        std::fs::write(cluster.directory().join("waypoint.toml"), patient).unwrap();
+        cluster.start_nodes(0..3);
+        cluster.run(&["status", "--wait-healthy"], "").succeeds();
+        Meter { cluster, batches: 0 }
     }
 
     fn read(&self) -> Cost {
