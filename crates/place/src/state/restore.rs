@@ -110,3 +110,30 @@ impl State {
         (is_whole && state.id == self.id).then_some(state)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::PlaceId;
+    use crate::store::base::MemoryBase;
+    use crate::store::pages::PageReader;
+
+    #[test]
+    fn a_place_that_is_opened_while_it_loads_has_none_of_the_backups_rows() {
+        let mut backup = Layered::on(None);
+        let key = [keys::rows_of("stock"), b"bolts".to_vec()].concat();
+        backup.changes.insert(key.into(), Some("10".into()));
+        let mut state = State::new(PlaceId(0), 1, &["stock".into()]);
+        state.load(Load::Piece { offset: 0, bytes: PageReader::new(backup).next_page(1000) });
+
+        let mut base = MemoryBase::default();
+        state.loaded_pages().flush(&mut |key, value| base.set(key, value));
+        state.flush(&mut |key, value| match value {
+            Some(value) if key == keys::HEADER => {
+                header::write(value, &base.clone(), &mut |key, value| base.set(key, value));
+            }
+            _ => base.set(key, value),
+        });
+        assert_eq!(State::open(&(Arc::new(base) as Arc<dyn Base>)).unwrap(), state);
+    }
+}
