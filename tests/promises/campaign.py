@@ -10,7 +10,7 @@ import tempfile
 import threading
 import time
 
-from profiles import PROFILES
+from profiles import OTHER_BINARIES, PROFILES
 from verdict import Verdict
 
 LONGEST_RUN_S = (
@@ -18,17 +18,22 @@ LONGEST_RUN_S = (
 )
 
 
-def run(options):
-    cores, total, failures = sorted(os.sched_getaffinity(0)), Verdict(), []
+def share_cores(options):
+    cores = sorted(os.sched_getaffinity(0))
     count = max(1, len(cores) // options.cores_each)
-    shares = [
+    return [
         cores[len(cores) * index // count : len(cores) * (index + 1) // count]
         for index in range(count)
     ]
+
+
+def run(options):
+    shares, total, failures = share_cores(options), Verdict(), []
     profiles = options.profiles or [name for name in PROFILES if name != "calm"]
-    if not options.profiles and "WAYPOINT_RELEASED" not in os.environ:
-        print("The profile `upgrade` is SKIPPED, because WAYPOINT_RELEASED names no binary.")
-        profiles.remove("upgrade")
+    for profile, variable in OTHER_BINARIES.items():
+        if not options.profiles and variable not in os.environ:
+            print(f"The profile `{profile}` is SKIPPED, because {variable} names no binary.")
+            profiles.remove(profile)
     jobs = zip(
         itertools.chain([] if options.profiles else ["calm"], itertools.cycle(profiles)),
         itertools.count(options.seed),
@@ -41,11 +46,12 @@ def run(options):
                 profile, seed = next(jobs)
             if time.monotonic() > end and seed >= options.seed + len(options.profiles or PROFILES):
                 return
+            began = time.monotonic()
             status, summary, text = run_one(options, share, profile, seed)
             with lock:
                 total.add(summary, f"{profile}-{seed}")
                 failures.extend([f"{profile}-{seed}"] * (status not in (0, 1)))
-                print(f"{profile}-{seed}: {text}", flush=True)
+                print(f"{profile}-{seed}: {time.monotonic() - began:.0f} s, {text}", flush=True)
 
     workers = [threading.Thread(target=work, args=(share,)) for share in shares]
     for worker in workers:
@@ -58,7 +64,7 @@ def run(options):
     return 1 if total.violations else 2 if failures else 0
 
 
-def run_one(options, cores, profile, seed):
+def run_one(options, cores, profile, seed, bug=""):
     """The control run is also the one whose history is falsified."""
     command = [
         "taskset",
@@ -85,12 +91,13 @@ def run_one(options, cores, profile, seed):
     for flag in ("seconds", "nodes"):
         command += [f"--{flag}", getattr(options, flag)] if getattr(options, flag) else []
     with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o755)  # PostgreSQL runs as another user.
         done = subprocess.run(
             list(map(str, command)),
             capture_output=True,
             text=True,
             check=False,
-            env=os.environ | {"TMPDIR": folder},
+            env=os.environ | {"TMPDIR": folder, "WAYPOINT_PLANTED": bug},
         )
     path = options.out / f"{profile}-{seed}.jsonl"
     if not path.with_suffix(".verdict").exists():

@@ -371,6 +371,12 @@ class Episodes:
         self.nodes.spoil(node, self._wipe)
         self.nodes.restart(node)
 
+    def wipe_behind_brittle_links(self):
+        node = self.storm.victim()
+        with self.storm.deafen(node, "brittle"):
+            self.wipe(node)
+            time.sleep(5)
+
     def wipe_strangers(self):
         """Several disks at once, of nodes that share no place. The metadata group counts as one."""
         node = self.storm.victim()

@@ -79,6 +79,11 @@ def crashes(events, check, _timeline):
         )
 
 
+def was_dropped_by_a_first_try(done, events):
+    is_gone = done["args"][:2] == ["table", "drop"] and "there is no table" in done["err"]
+    return is_gone and any(each["args"] == done["args"] for each in events["first try"])
+
+
 def commands(events, check, timeline):
     for role in (
         "operate",
@@ -98,6 +103,7 @@ def commands(events, check, timeline):
             is_excused |= "retire" in done["args"] and bool(
                 timeline.losses_during(done["began"], done["ended"])
             )
+            is_excused |= was_dropped_by_a_first_try(done, events)
             promise = (
                 "known" if role == "extra table" or "there is no" in done["err"] else "commands"
             )

@@ -17,6 +17,7 @@ HARMS = {
     "reset": "reject with tcp reset",
     "lossy": "numgen random mod 100 < 15 drop",
     "slow": "limit rate over 1 mbytes/second drop",
+    "brittle": "meta length > 30000 numgen random mod 100 < 3 reject with tcp reset",
     "large": "meta length > 1400 drop",
 }
 

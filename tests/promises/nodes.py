@@ -41,6 +41,7 @@ class Nodes(Fleet):
         self.named = len(self.nodes)
         self.regions = {}
         self.removed = []
+        self.binaries = {}  # Of the nodes that are to start on another than the usual one.
         self.may_refuse = (
             set()
         )  # Nodes that may exit 2, and so ask for the latest map and an empty disk.
@@ -77,7 +78,7 @@ class Nodes(Fleet):
         succeeded(harness.waypoint("cluster", *making, "--hosts", hosts))
         self._tls = ssl.create_default_context(cafile=self._config / "credentials" / "ca.pem")
         self._tls.check_hostname = False
-        sources = [Path(__file__).resolve().parent / "clock.c", harness.KIT / "hang.c"]
+        sources = Path(__file__).resolve().parent.glob("*.c")
         succeeded(
             harness.execute(["cc", "-shared", "-fPIC", "-o", self.folder / "shims.so", *sources])
         )
@@ -118,10 +119,10 @@ class Nodes(Fleet):
             "LD_PRELOAD": "shims.so",
             "CLOCK_OFFSET": f"{node}.clock",
             "HANG_WHILE": f"{node}.hung",
-            "HANG_SEEN": "seen",
+            "HANG_SEEN": f"{node}.held",
         }
         self.environment[node] = {key: str(self.folder / name) for key, name in files.items()}
-        self.environment[node]["WAYPOINT_CACHE"] = rng.choice(["1MiB", "64MiB"])
+        self.environment[node]["WAYPOINT_CACHE"] = rng.choice(["64KiB", "1MiB", "64MiB"])
 
     def release_disks(self):
         """Called before the folder is deleted."""
@@ -143,7 +144,7 @@ class Nodes(Fleet):
                     self.install(node, own)
                 self._data(node).mkdir(exist_ok=True)
                 command = [
-                    harness.binary(),
+                    self.binaries.get(node) or harness.binary(),
                     "serve",
                     own,
                     node,

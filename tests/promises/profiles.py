@@ -19,6 +19,7 @@ BASE = {
     "tls": False,
     "replace_after_s": 3,
     "is_upgraded": False,  # It begins on the binary that WAYPOINT_RELEASED names.
+    "has_rollout": False,  # It moves to the binary that WAYPOINT_TRIAL names.
     # The faults.
     "seconds": 75,
     "storms_s": [3, 5, 8],
@@ -47,6 +48,8 @@ BASE = {
     "tellers": 6,
     "grants_share": 0.5,  # Of runs, those in which tokens are granted and revoked all the time.
     "row_bytes": 2000,
+    "has_database": False,
+    "has_nights": False,  # They take the place of the waves.
 }
 BRISK = {
     "places": 18,
@@ -67,6 +70,7 @@ PROFILES = {
         "tolerated_share": 0,
         "seconds": 30,
         "floods_max": 1,
+        "has_database": True,
     },
     # The faults behind known bugs. Those that can wreck a cluster have one of their own.
     "known-restart": KNOWN | {"known_limits": ["dead_and_restart"], "replace_after_s": 10},
@@ -133,6 +137,14 @@ PROFILES = {
     # Power cuts of one node, several or all, among everything else.
     "power": {"power_cuts": True, "nodes": 4, "places": 9, "tolerated_share": 0}
     | {"outages_s": [0, 0, 0.2, 0.8, 1.5], "fault_gap_s": 1.2, "waves_max": 6},
+    # An empty disk in every episode, which is filled over connections that keep breaking.
+    "snapshots": {"nodes": 3, "places": 6, "acts": [], "always": ["wipe_behind_brittle_links"]}
+    | {"tolerated_share": 0, "waves_max": 3, "fault_gap_s": 3, "replace_after_s": 600},
+    # Transactions in a PostgreSQL server, which crashes too.
+    "databases": BRISK
+    | {"has_database": True, "nodes": 4, "places": 12, "waves_max": 3, "fault_gap_s": 0.4},
+    "nights": {"has_nights": True, "nodes": 4, "places": 8, "tellers": 0, "acts": DISKS + NODES}
+    | {"tolerated_share": 0, "fault_gap_s": 1.5, "outages_s": [0, 0, 0.2, 0.8, 1.5]},
     # A full place in every episode, and short faults that lose its refusals.
     "full": BRISK | {"places": 9, "always": ["squeeze"], "acts": DISKS, "fault_gap_s": 0.4},
     # Nodes come and go in every episode.
@@ -178,6 +190,8 @@ PROFILES = {
         "tolerated_share": 0,
     },
     "upgrade": {"is_upgraded": True, "seconds": 40},
+    "rollout": {"has_rollout": True, "nodes": 4, "seconds": 40, "tolerated_share": 0}
+    | {"acts": ["wipe", *PLACES], "fault_gap_s": 2},
     # Each node's time of day jumps, by up to 30 years.
     "clocks": {"wrong_clocks": True, "tls": True},
     # Large agents, large rows and many long steps.
@@ -191,6 +205,8 @@ PROFILES = {
     }
     | {"wave_size": 10, "waves_max": 6, "fault_gap_s": 1},
 }
+# The profiles that need a second binary, and the variable that names it.
+OTHER_BINARIES = {"upgrade": "WAYPOINT_RELEASED", "rollout": "WAYPOINT_TRIAL"}
 
 
 def settings_for(profile, **changes):

@@ -79,17 +79,20 @@ def drive(nodes, history, network, new_binary):
         batches = upgrade.run_the_release(waves, episodes.storm, new_binary)
         episodes.heal()
         clients += [crew.start(waves.read, batch) for batch in batches]
-    launcher = crew.start(waves.keep_launching, stop)
+    if settings["has_nights"]:
+        clients += [crew.start(loads.nights.keep_running, clerks, stop)]
+    launchers = [] if settings["has_nights"] else [crew.start(waves.keep_launching, stop)]
     if settings["tellers"]:
         clients += [crew.start(errands.keep_running, waves, stop)]
-        clients += [crew.start(load.keep_running, clerks, stop) for load in loads.ALL]
+        clients += [crew.start(load.keep_running, clerks, stop) for load in loads.SHARING]
     clients += clerks.start(stop)
     try:
         time.sleep(2)
         episodes.run()
     finally:
         stop.set()
-    launcher.join()
+    for launcher in launchers:
+        launcher.join()
     clerks.try_valid_token()
     episodes.settle(clients + waves.veterans)
     auditor = crew.start(audit_unless_stalled, nodes, places, waves, clerks, episodes)

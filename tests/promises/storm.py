@@ -30,7 +30,8 @@ KINDS = {
     "split": 2,
     "cut_clients": 3,
 }
-POWER_CUTS = {"cut_power": 15, "cut_groups_power": 8, "cut_all_power": 8}
+POWER_CUTS = {"cut_power": 15, "cut_groups_power": 8, "cut_all_power": 8, "cut_power_in_a_sync": 25}
+SYNCED_PATHS = ["/store", "/store/tables", "/store/next", "/log"]
 
 
 class Storm:
@@ -110,6 +111,25 @@ class Storm:
     def cut_power(self, *nodes):
         with self._claiming(nodes) as free:
             self.nodes.cut_power(*free)
+            yield
+            self.nodes.restart(*free)
+
+    @contextlib.contextmanager
+    def cut_power_in_a_sync(self, node):
+        """One kind of sync takes long, and all else goes on. The power fails before it has ended."""
+        folder, path = self.nodes.folder, self.rng.choice(SYNCED_PATHS)
+        with self._claiming(self.rng.choice([[node], list(self.nodes.nodes)])) as free:
+            for each in free:
+                self.nodes.note("hang disk", each, path)
+                (folder / f"{each}.held").unlink(missing_ok=True)
+                (folder / f"{each}.hung").write_text(path)
+            for _ in range(30):
+                if not any((folder / f"{each}.held").exists() for each in free):
+                    time.sleep(0.1)
+            time.sleep(0.3)
+            self.nodes.cut_power(*free)
+            for each in free:
+                (folder / f"{each}.hung").unlink(missing_ok=True)
             yield
             self.nodes.restart(*free)
 

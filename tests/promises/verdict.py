@@ -61,6 +61,11 @@ PROMISES = {
     "outside": (112, "An HTTP call is sent at most once, or else always under one key"),
     "hold": (113, "A failing agent is held where it is, and cannot be forgotten"),
     "retry": (114, "A retried agent goes on from its last wait, and repeats no effect"),
+    "tides": (115, "A table gives back exactly what was put, at any size, until it is dropped"),
+    "database": (116, "A transaction in PostgreSQL commits exactly once, and prints once"),
+    "new code": (117, "After retry --code an agent goes on in the new program, with its state"),
+    "rollout": (118, "Two releases share a cluster, and it is finalized only once all are new"),
+    "night": (119, "`waypoint night` finds every answer right, also in PostgreSQL"),
 }
 
 

@@ -4,8 +4,21 @@ Each module has `keep_running(clerks, stop)`, which applies the load, `judge(eve
 its part of the history, and `falsehoods(events)`, which the judge must catch (see `doctor.py`).
 """
 
-from . import archive, batches, calls, holds, ledger, roles, sends
+from . import (
+    archive,
+    batches,
+    calls,
+    databases,
+    holds,
+    ledger,
+    nights,
+    roles,
+    rollout,
+    sends,
+    tides,
+)
 
-__all__ = ["ALL", "batches"]
+__all__ = ["ALL", "SHARING", "batches", "nights"]
 
-ALL = [archive, calls, holds, ledger, roles, sends]
+SHARING = [archive, calls, databases, holds, ledger, roles, rollout, sends, tides]
+ALL = [*SHARING, nights]

@@ -3,6 +3,7 @@
 import itertools
 
 from harness import to_lines
+from waves import AGENTS
 
 from . import batches
 
@@ -13,13 +14,19 @@ STOPS = 6
 def keep_running(clerks, stop):
     rng, nodes, places = clerks.rng("holds"), clerks.nodes, clerks.places.lasting
 
+    # The corrected program passes every gate, and says so in its result.
+    source, corrected = (AGENTS / "applicant.py").read_text(), nodes.folder / "corrected.py"
+    source = source.replace("            fail(how)", "            pass")
+    corrected.write_text(source.replace("return counts", 'return ["corrected", counts]'))
+
     def draw_route(gates, how):
         gate_at = dict(zip(sorted(rng.sample(range(STOPS), len(gates))), gates))
         return [[rng.choice(places), gate_at.get(index), how] for index in range(STOPS)]
 
-    for name in (f"h{number}" for number in itertools.count()):
+    for number in itertools.count():
         if stop.wait(0.5):
             return
+        name, is_corrected = f"h{number}", number % 2 == 1
         gates = [f"gate/{name}/{index}" for index in range(2)]
         routes = {f"{name}a{each}": draw_route(gates, how) for each, how in enumerate(FAILURES)}
         launches = [
@@ -29,6 +36,10 @@ def keep_running(clerks, stop):
         flags = ["--on-failure", "hold", "--fuel", 1_000_000]
         batch = batches.Batch(nodes, name, "applicant.py", launches, *flags)
         for gate in gates if batch.ids else ():
+            if is_corrected and gate == gates[-1]:
+                batch.read("held", routes=routes, gate=gate)
+                nodes.run("retry", "retry", name, "--code", corrected, parse=str.splitlines)
+                break
             for opens in rng.choice([[True], [False, True]]):
                 batch.read("held", routes=routes, gate=gate)
                 if opens:
@@ -37,7 +48,7 @@ def keep_running(clerks, stop):
                 else:
                     nodes.run("forget held", "forget", name, parse=str.splitlines)
                 nodes.run("retry", "retry", name, parse=str.splitlines)
-        batch.read("retried")
+        batch.read("corrected" if is_corrected else "retried")
 
 
 def judge(events, check, _timeline):
@@ -54,11 +65,14 @@ def judge(events, check, _timeline):
         check("hold", done["status"] == 1, f"{done['args']} gave {done['status']}")
     for done in events["retry"]:
         check("retry", done["status"] == 0, f"{done['args']}: {done['err']}")
-    for reading in events["retried"]:
+    for reading in events["retried"] + events["corrected"]:
+        promise, result = "retry", [1] * 2 * STOPS
+        if reading["role"] == "corrected":
+            promise, result = "new code", ["corrected", result]
         for name, outcome in batches.outcomes(reading, check):
             found = [outcome["status"], outcome.get("result"), outcome["output"]]
-            is_right = found == ["done", [1] * 2 * STOPS, list(map(str, range(STOPS)))]
-            check("retry", is_right, f"after its last retry, {name} is {found}")
+            is_right = found == ["done", result, list(map(str, range(STOPS)))]
+            check(promise, is_right, f"after its last retry, {name} is {found}")
     for done in events["journal"]:
         for key, count in (row for row in done["out"] if row[0].startswith("hold/")):
             check("retry", count == 1, f"{key} was counted {count} times")
@@ -69,3 +83,4 @@ def falsehoods(events):
     yield "hold", [(held, "status", "failed")]
     yield "retry", [(retried, "result", [2, *retried["result"][1:]])]
     yield "retry", [(retried, "output", ["0", *retried["output"]])]
+    yield "new code", [(events["corrected"][0]["out"][0], "result", retried["result"])]
