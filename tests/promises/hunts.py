@@ -1,6 +1,5 @@
 """The planted bugs that the check must catch: each with a profile, and the promise that it must find broken."""
 
-import os
 import queue
 from concurrent.futures import ThreadPoolExecutor
 
