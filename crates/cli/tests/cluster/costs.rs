@@ -5,7 +5,7 @@ use std::time::Instant;
 use serde_json::{Value, json};
 use waypoint_client::Client;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, wait_until};
 use crate::storm::{launches_of, wait_until_nothing_is_left};
 
 const COSTS: &str = include_str!("programs/costs.py");
@@ -37,14 +37,18 @@ impl Meter {
 
     fn read(&self) -> Cost {
         let totals = &self.cluster.status()["totals"];
-        let usage = tokio::runtime::Runtime::new().unwrap().block_on(async {
-            Client::connect(&self.cluster.directory()).await.unwrap().usage().await.unwrap()
-        });
         Cost {
             letters: totals["letters"].as_u64().unwrap(),
             records: totals["records"].as_u64().unwrap(),
-            wire_bytes: usage.iter().map(|node| node.unwrap().wire_bytes).sum(),
+            wire_bytes: self.read_wire_bytes(),
         }
+    }
+
+    fn read_wire_bytes(&self) -> u64 {
+        let usage = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            Client::connect(&self.cluster.directory()).await.unwrap().usage().await.unwrap()
+        });
+        usage.iter().map(|node| node.unwrap().wire_bytes).sum()
     }
 
     fn next_batch(&mut self) -> String {
@@ -69,6 +73,18 @@ impl Meter {
 
     fn cost(&mut self, arguments: Value) -> Cost {
         self.measure(1, arguments).0
+    }
+
+    /// The agent waits until two copies of its cargo have been sent, since a node that is short of CPU sends the second late.
+    fn wire_bytes(&mut self, arguments: Value) -> u64 {
+        let (batch, before) = (self.next_batch(), self.read_wire_bytes());
+        let two_copies = 2 * arguments[1].as_u64().unwrap();
+        self.cluster.launch(COSTS, &batch, &launches_of(1, &arguments));
+        wait_until("it has been copied", || self.read_wire_bytes() - before >= two_copies);
+        self.cluster.run(&["send", &batch, "a0", "null"], "").succeeds();
+        self.cluster.results(&batch);
+        wait_until_nothing_is_left(&self.cluster);
+        self.read_wire_bytes() - before
     }
 }
 
@@ -106,16 +122,16 @@ fn an_agent_without_references_sends_only_its_result() {
 fn what_a_caller_holds_goes_to_no_other_place() {
     let mut meter = Meter::start();
     // The first launch also ships the code.
-    meter.cost(json!(["holder", 0, false]));
+    meter.wire_bytes(json!(["holder", MIB, false]));
     // With less, the caller has dropped its cargo, or a missing copy has left room for a stray one.
     let allowed = 2 * MIB..2 * MIB + MIB / 8;
-    let staying = meter.cost(json!(["keeper", MIB, 0])).wire_bytes;
+    let staying = meter.wire_bytes(json!(["keeper", MIB, 0]));
     assert!(allowed.contains(&staying), "with no hop at all, {staying} bytes");
-    let calling = meter.cost(json!(["keeper", MIB, 10])).wire_bytes;
+    let calling = meter.wire_bytes(json!(["keeper", MIB, 10]));
     assert!(allowed.contains(&calling), "with ten hops, {calling} bytes");
-    let fresh = meter.cost(json!(["holder", MIB, false])).wire_bytes;
+    let fresh = meter.wire_bytes(json!(["holder", MIB, false]));
     assert!(allowed.contains(&fresh), "with cargo that was not yet durable, {fresh} bytes");
-    assert!(meter.cost(json!(["holder", MIB, true])).wire_bytes > 10 * MIB);
+    assert!(meter.wire_bytes(json!(["holder", MIB, true])) > 10 * MIB);
 }
 
 // This repeats the figures of journal/decisions/23-mailboxes.md, such as about 2 ms for a message. It is off

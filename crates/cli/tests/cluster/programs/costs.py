@@ -55,7 +55,7 @@ def courier(cargo):
 
 
 def linger():
-    """Stays until the third replica has its copy. Many short sleeps see to that on a slow machine too."""
+    """Stays while any further copy is sent."""
     for _ in range(12):
         sleep(0.1)
 
@@ -64,6 +64,7 @@ def holder(size, is_handed_over):
     """Makes its cargo in the very step in which its callee sets out."""
     cargo = randbytes(size)
     agent(courier, cargo if is_handed_over else b"")
+    receive()
     linger()
     return len(cargo)
 
@@ -71,6 +72,7 @@ def holder(size, is_handed_over):
 def keeper(size, hops):
     """Is durable before its callee sets out, and needs its cargo afterwards."""
     cargo = randbytes(size)
+    receive()
     linger()
     agent(tour, hops).join()
     return len(cargo)
