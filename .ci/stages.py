@@ -16,11 +16,12 @@ LOGS = WORK / "logs"
 
 # A build writes gigabytes, which would delay the syncs of real nodes.
 BUILDS = ("build-debug", "build-quick")
+# Each run's seed, its flags, and the cores that it keeps busy.
 HARNESS_RUNS = {
-    1: "--nodes 6",
-    2: "--nodes 6",
-    3: "--nodes 7 --places 30",
-    4: "--nodes 5 --places 20 --fanouts 2",
+    1: ("--nodes 6", 4),
+    2: ("--nodes 6", 4),
+    3: ("--nodes 7 --places 30", 4),
+    4: ("--nodes 5 --places 20 --fanouts 2", 8),
 }
 # The other crates whose tests are the first to notice a mistake in each crate.
 TESTED_THROUGH = {
@@ -70,11 +71,11 @@ def all_stages() -> Iterator[Stage]:
         "upgrade", f'WAYPOINT_TRIAL="$WORK/trial/debug/waypoint" {upgrade}', "build-trial"
     )
     yield on_debug_build("python", '"$WORK/venv/bin/pytest"', "wheel")
-    # Real processes under every fault, while an operator changes the cluster.
-    for seed, flags in HARNESS_RUNS.items():
-        run = f'"$BUILT/debug/waypoint-harness" run "$LOGS/history-{seed}.jsonl" --seconds 240'
-        yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}", cores=1.5)
     yield on_debug_build("console", "python3 -m unittest discover -s tests/console", "tools")
+    # Real processes under every fault, while an operator changes the cluster.
+    for seed, (flags, cores) in HARNESS_RUNS.items():
+        run = f'"$BUILT/debug/waypoint-harness" run "$LOGS/history-{seed}.jsonl" --seconds 240'
+        yield on_debug_build(f"harness-{seed}", f"{run} --seed {seed} {flags}", cores=cores)
 
     for share in ("sim", "rest"):
         yield Stage(
