@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::panic::{self, AssertUnwindSafe};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Once, Weak};
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use fastrand::Rng;
 use waypoint_conformance::setting;
 use waypoint_machine::Budget;
 
-/// A case takes milliseconds, so this tells a hang from a busy computer.
+/// How long a case may run or be blocked. The time for which it waits for a core does not count.
 const HANG: Duration = Duration::from_secs(30);
 /// The host may use this many times the budget: garbage waits for a collection, a vector doubles
 /// while its old self is alive, and the collector and the codec keep tables.
@@ -31,6 +32,7 @@ struct Problem {
     detail: String,
 }
 
+/// The case that is running, and when it began.
 type Running = Mutex<Option<(String, Instant)>>;
 
 pub struct Guard {
@@ -45,7 +47,8 @@ impl Guard {
         record_panics();
         let running = Arc::default();
         let watched = Arc::downgrade(&running);
-        std::thread::spawn(move || watch(&watched));
+        let thread = std::fs::canonicalize("/proc/thread-self").ok();
+        std::thread::spawn(move || watch(&watched, thread));
         Guard {
             memory_bytes_max: budget.memory_bytes * MEMORY_FACTOR + MEMORY_OVERHEAD_BYTES,
             running,
@@ -114,16 +117,27 @@ fn record_panics() {
 }
 
 /// A thread cannot be stopped from outside, so a hang ends the process.
-fn watch(running: &Weak<Running>) {
+fn watch(running: &Weak<Running>, thread: Option<PathBuf>) {
+    let waited = || thread.as_deref().and_then(time_waited_for_a_core).unwrap_or_default();
+    let (mut watched, mut waited_before, mut waited_lately) = (None, waited(), waited());
     while let Some(running) = running.upgrade() {
-        if let Some((label, start)) = &*running.lock().unwrap()
-            && start.elapsed() > HANG
-        {
-            say(&format!("HANG: {label}"));
-            std::process::exit(1);
+        if let Some((label, start)) = &*running.lock().unwrap() {
+            if watched.replace(*start) != Some(*start) {
+                waited_before = waited_lately;
+            }
+            if start.elapsed() > HANG + waited().saturating_sub(waited_before) {
+                say(&format!("HANG: {label}"));
+                std::process::exit(1);
+            }
         }
+        waited_lately = waited();
         std::thread::sleep(Duration::from_millis(200));
     }
+}
+
+fn time_waited_for_a_core(thread: &Path) -> Option<Duration> {
+    let figures = std::fs::read_to_string(thread.join("schedstat")).ok()?;
+    figures.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
 
 /// Goes past the test harness's capture, which a dying process would take with it.
