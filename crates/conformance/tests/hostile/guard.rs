@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::panic::{self, AssertUnwindSafe};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Once, Weak};
 use std::time::{Duration, Instant};
 
@@ -47,8 +47,7 @@ impl Guard {
         record_panics();
         let running = Arc::default();
         let watched = Arc::downgrade(&running);
-        let thread = std::fs::canonicalize("/proc/thread-self").ok();
-        std::thread::spawn(move || watch(&watched, thread));
+        std::thread::spawn(move || watch(&watched));
         Guard {
             memory_bytes_max: budget.memory_bytes * MEMORY_FACTOR + MEMORY_OVERHEAD_BYTES,
             running,
@@ -117,27 +116,33 @@ fn record_panics() {
 }
 
 /// A thread cannot be stopped from outside, so a hang ends the process.
-fn watch(running: &Weak<Running>, thread: Option<PathBuf>) {
-    let waited = || thread.as_deref().and_then(time_waited_for_a_core).unwrap_or_default();
-    let (mut watched, mut waited_before, mut waited_lately) = (None, waited(), waited());
+fn watch(running: &Weak<Running>) {
+    let (mut waits, mut watched, mut excused) = (BTreeMap::new(), None, Duration::ZERO);
+    longest_new_wait(&mut waits);
     while let Some(running) = running.upgrade() {
+        let waited = longest_new_wait(&mut waits);
         if let Some((label, start)) = &*running.lock().unwrap() {
-            if watched.replace(*start) != Some(*start) {
-                waited_before = waited_lately;
-            }
-            if start.elapsed() > HANG + waited().saturating_sub(waited_before) {
+            let is_same_case = watched.replace(*start) == Some(*start);
+            excused = if is_same_case { excused + waited } else { waited };
+            if start.elapsed() > HANG + excused {
                 say(&format!("HANG: {label}"));
                 std::process::exit(1);
             }
         }
-        waited_lately = waited();
         std::thread::sleep(Duration::from_millis(200));
     }
 }
 
-fn time_waited_for_a_core(thread: &Path) -> Option<Duration> {
-    let figures = std::fs::read_to_string(thread.join("schedstat")).ok()?;
-    figures.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+/// The longest that a thread has waited for a core since the last call. A case may be waiting for any thread, such as
+/// the compiler's.
+fn longest_new_wait(waits: &mut BTreeMap<PathBuf, u64>) -> Duration {
+    let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let new_waits = threads.filter_map(|thread| {
+        let figures = std::fs::read_to_string(thread.path().join("schedstat")).ok()?;
+        let nanos: u64 = figures.split(' ').nth(1)?.parse().ok()?;
+        nanos.checked_sub(waits.insert(thread.path(), nanos).unwrap_or(0))
+    });
+    Duration::from_nanos(new_waits.max().unwrap_or(0))
 }
 
 /// Goes past the test harness's capture, which a dying process would take with it.
