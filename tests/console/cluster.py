@@ -15,12 +15,12 @@ BINARY = Path(os.environ.get("WAYPOINT_BINARY", ROOT / "target/debug/waypoint"))
 
 
 class Cluster:
-    def __init__(self, nodes, places):
+    def __init__(self, nodes, places, *options):
         with ExitStack() as resources:
             shape = ("--nodes", nodes, "--places", places, "--base-port", claim_ports(nodes, resources))
             self.scratch = resources.enter_context(tempfile.TemporaryDirectory(prefix="waypoint-console-"))
             self.directory = Path(self.scratch, "cluster")
-            self.run("cluster", "up", self.directory, *shape)
+            self.run("cluster", "up", self.directory, *shape, *options)
             self.resources = resources.pop_all()
 
     def __enter__(self):

@@ -60,12 +60,12 @@ export function showNotices(feeds) {
 }
 
 function thisNode() {
-  return nodes.find((node) => node.http_address === location.host)?.name ?? location.host;
+  return nodes.find(isThisNode)?.name ?? location.host;
 }
 
 /** Buttons, since a link with the token in it could be copied and shared by mistake. */
 function otherNodes() {
-  const others = nodes.filter((node) => node.http_address !== location.host && !down.includes(node.name));
+  const others = nodes.filter((node) => !isThisNode(node) && !down.includes(node.name));
   const button = (node) => h("button", { value: node.http_address, click: moveTo }, node.name);
   return others.length > 0 && [" Carry on at", others.slice(0, OTHER_NODES_MAX).map(button)];
 }
@@ -73,4 +73,9 @@ function otherNodes() {
 function moveTo({ target }) {
   const fragment = address({ ...here(), token: token() });
   location.assign(`${location.protocol}//${target.value}/console/${fragment}`);
+}
+
+// A browser has its own spelling of an address, such as one without the port 443.
+function isThisNode(node) {
+  return new URL(`${location.protocol}//${node.http_address}`).host === location.host;
 }
