@@ -23,7 +23,7 @@ pub enum Token {
         #[arg(value_parser = |text: &str| serde_json::from_value::<Role>(text.into()))]
         role: Role,
         /// How long it lasts, such as 90d [default: until it is revoked]
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "TIME", value_parser = lifetime)]
         expires: Option<Duration>,
         /// What it is for, to be shown by `token list` and `audit`
         #[arg(long, value_name = "TEXT")]
@@ -166,4 +166,13 @@ async fn revoke_all(client: &Client, hashes: &[String]) -> Result<(), Error> {
         output::count(hashes.len(), "token")
     ));
     Ok(())
+}
+
+fn lifetime(text: &str) -> std::result::Result<Duration, String> {
+    match humantime::parse_duration(text).map_err(|error| error.to_string())? {
+        Duration::ZERO => {
+            Err("it would expire at once. For a token that lasts, leave this out".into())
+        }
+        time => Ok(time),
+    }
 }

@@ -56,6 +56,7 @@ fn a_reader_sees_its_owners_work_and_changes_nothing() {
 #[test]
 fn a_token_expires_if_it_was_asked_to() {
     let cluster = Cluster::start(1, 1);
+    cluster.run(&words("token create ann --expires 0s"), "").fails(2, "expire at once");
     let lasting = Owner::admit(&cluster, &words("ann --expires 90d"));
     let brief = Owner::admit(&cluster, &words("--role operator --expires 1s"));
     wait_until("it expires", || brief.run(&["status"], "").stderr.contains("has expired"));
