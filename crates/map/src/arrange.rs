@@ -7,6 +7,7 @@
 //! 2. A node that is silent, and is either leaving or has been down for long, is replaced.
 //! 3. A group with too few slots grows, and a leaving node's slots move to other nodes.
 //! 4. A joining node takes slots until it has its share.
+//! 5. While agents queue, slots leave the busiest hosts (`spread.rs`).
 //!
 //! Except for the first kind, a move begins only if the group's other replicas are all *sound* (up and
 //! recovered). That only saves starting moves that could not finish. Safety comes from the barriers
@@ -21,8 +22,9 @@ use waypoint_place::PlaceId;
 
 use super::{
     Arrival, ClusterMap, Configuration, DiskId, Incarnation, METADATA_GROUP, Membership, NodeId,
-    REPLICAS_MAX, SlotAssignment, Stage,
+    REPLICAS_MAX, SlotAssignment, Stage, Work,
 };
+use crate::spread::Shift;
 
 /// The most slots that move at once, not counting moves that wait for a node that is down. Repairs have a
 /// limit of their own, so that no other moves can hold them up.
@@ -62,6 +64,7 @@ pub struct Report {
     pub owes_outcomes: bool,
     /// Such a node is given no more replicas.
     pub is_short_of_disk: bool,
+    pub work: Work,
 }
 
 /// A barrier that is committed.
@@ -142,6 +145,22 @@ impl ClusterMap {
             loads = self.loads();
         }
         self.conclude_joins(survey, &loads);
+        self.follow_load(survey);
+    }
+
+    fn follow_load(&mut self, survey: &Survey) {
+        let is_known = |node| survey.reports.contains_key(&node) || survey.silent.contains(&node);
+        let is_calm = self.loss_recovery.is_none() && self.backup.is_none();
+        if !is_calm || self.needs_arranging() || !self.staying().all(is_known) {
+            return;
+        }
+        let work = survey.reports.iter().map(|(node, report)| (*node, &report.work)).collect();
+        let may_take = |place, node| {
+            self.may_begin_move(survey, place) && self.can_take_replica(survey, place, node)
+        };
+        for Shift { place, from, to } in self.spread(&work, ARRIVALS_MAX, may_take) {
+            self.configure(place, self.with_learner(place, to, Some(from)));
+        }
     }
 
     /// Returns a map with a new metadata group, which has one slot and then grows. `self` must be the

@@ -319,6 +319,7 @@ impl ClusterMap {
             drops_tables: false,
             hides_launches: false,
             owes_copies: false,
+            has_chosen_host: false,
             added_tables: self.added_tables.len(),
         });
         Ok(())

@@ -5,11 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
-use waypoint_place::{Limits, Name};
+use waypoint_place::{Limits, Listing, Name};
 
-use crate::{
-    Handover, LossRecovery, NodeEntry, NodeId, PlaceEntry, SealKey, SlotAssignment, TokenHash,
-};
+use crate::{Handover, LossRecovery, NodeEntry, NodeId, SealKey, SlotAssignment, TokenHash};
 
 #[derive(Deserialize)]
 pub struct ClusterMap {
@@ -37,6 +35,32 @@ struct Milestone {
     version: u64,
     author: u32,
     nodes: u32,
+}
+
+#[derive(Deserialize)]
+struct PlaceEntry {
+    listing: Listing,
+    replicas: Vec<NodeId>,
+    drops_tables: bool,
+    hides_launches: bool,
+    owes_copies: bool,
+    added_tables: usize,
+    region: Option<String>,
+}
+
+impl From<PlaceEntry> for crate::PlaceEntry {
+    fn from(old: PlaceEntry) -> crate::PlaceEntry {
+        crate::PlaceEntry {
+            listing: old.listing,
+            replicas: old.replicas,
+            drops_tables: old.drops_tables,
+            hides_launches: old.hides_launches,
+            owes_copies: old.owes_copies,
+            added_tables: old.added_tables,
+            region: old.region,
+            has_chosen_host: false,
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -82,7 +106,7 @@ impl From<ClusterMap> for crate::ClusterMap {
             version: old.version,
             directory_version: old.directory_version,
             nodes: old.nodes,
-            places: old.places,
+            places: old.places.into_iter().map(Into::into).collect(),
             registrars: old.homes,
             initial_capacity: old.initial_capacity,
             initial_capacities: Vec::new(),

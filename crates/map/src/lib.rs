@@ -14,6 +14,7 @@ mod legacy;
 mod plan;
 mod regions;
 mod slots;
+mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,6 +34,7 @@ pub use founding::{DiskId, Founding};
 pub use ids::{Incarnation, NodeId, Position};
 pub use plan::PlannedPlace;
 pub use slots::SlotAssignment;
+pub use spread::Work;
 
 /// The first byte of an encoded packet. A node and a client talk only if they have the same one.
 pub const PROTOCOL_VERSION: u8 = waypoint_place::BASE_VERSION;
@@ -189,6 +191,9 @@ pub struct PlaceEntry {
     /// The region that holds all the place's replicas.
     #[serde(default)]
     pub region: Option<String>,
+    /// Whether the operator named the host that leads it, so that load does not move its first slot.
+    #[serde(default)]
+    pub has_chosen_host: bool,
 }
 
 impl ClusterMap {
@@ -204,6 +209,7 @@ impl ClusterMap {
             hides_launches: false,
             owes_copies: false,
             added_tables: 0,
+            has_chosen_host: false,
         };
         let places: Vec<PlaceEntry> = (0..places).map(place).collect();
         let initial_tables = vec!["inventory".into(), "manifests".into()];

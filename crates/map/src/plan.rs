@@ -38,6 +38,7 @@ impl ClusterMap {
             entry.listing.name = place.name.clone();
             entry.replicas = deal_in_region(nodes, led[leader] * nodes.len() + leader);
             entry.region = nodes[leader].region.clone();
+            entry.has_chosen_host = place.host.is_some();
             led[leader] += 1;
         }
         if places.iter().any(|place| place.capacity.is_some()) {

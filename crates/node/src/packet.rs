@@ -156,8 +156,9 @@ pub struct LoadReport {
     /// The load at which the node last shed a place, unless it has been idle since.
     pub ceiling: Option<u32>,
     /// The node's slow score, minus the neutral 100%. `load` has already been multiplied by the score.
-    pub slow_score_percent: u16,
+    pub slow_score_percent: i16,
     pub commit_time_ms: u16,
+    pub cores: u16,
 }
 
 /// Identifies a client's request. The incarnation keeps a later run of the node from taking the reply
@@ -270,6 +271,8 @@ pub enum Item {
 
     /// Asks the coordinator to survey the nodes, because one has been down for long or has returned.
     WantSurvey,
+    /// Tells the coordinator that agents keep queueing at the sender.
+    Strained,
     WantReport,
     Report(Report),
     /// The only answer that a removed node gets.

@@ -33,6 +33,9 @@ pub struct Settings {
     pub busy_load: u64,
     /// Nor does a node with fewer agents under way than this, because it is keeping up.
     pub busy_agents: usize,
+    /// How long agents must queue at a busy node before replicas move to relieve it.
+    pub strained_after: Duration,
+    pub cores: u16,
     /// How often an unanswered recovery question, or a request for code or status, is
     /// repeated.
     pub ask_again_after: Duration,
@@ -207,6 +210,7 @@ impl Settings {
     pub fn for_cores(cores: usize) -> Settings {
         let (one, threads) = (Settings::default(), if cores <= 2 { 1 } else { cores });
         Settings {
+            cores: cores.try_into().unwrap_or(u16::MAX),
             replica_threads: threads,
             turns_per_run_max: threads.min(4),
             agents_under_way_min: one.agents_under_way_min * threads.div_ceil(3),
@@ -243,6 +247,8 @@ impl Default for Settings {
             transfers_max: 8,
             busy_load: 200_000,
             busy_agents: 100,
+            strained_after: Duration::from_secs(10),
+            cores: 1,
             ask_again_after: Duration::from_millis(300),
             presumed_dead_after: Duration::from_secs(10),
             exclude_after: Duration::from_millis(1500),

@@ -87,8 +87,9 @@ impl Crowd {
         sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
         let fresh = sample(sim, START_TIME).await;
         let directory = sim.map().directory();
+        let wanderer = Wanderer { depots: self.nodes, hops: HOPS };
         let agents = (0..self.nodes * self.agents_per_node)
-            .map(|number| self.wander(sim, &directory, number));
+            .map(|number| wanderer.wander(sim, &directory, number));
         let sampling = async { Ok(sample(sim, WARM_TIME).await) };
         let (_, busy) = try_join(try_join_all(agents), sampling).await?;
         let afterwards = sample(sim, COOL_TIME).await;
@@ -100,11 +101,20 @@ impl Crowd {
             afterwards: afterwards.per(node_seconds),
         })
     }
+}
 
-    /// Launches one agent, and asks how it ended only when the sample is over.
-    async fn wander(self, sim: &Sim, directory: &Directory, number: u32) -> Checked {
+/// An agent that hops among the first few depots.
+#[derive(Clone, Copy)]
+pub(crate) struct Wanderer {
+    pub depots: u32,
+    pub hops: u32,
+}
+
+impl Wanderer {
+    /// Launches one, and asks how it ended only when a sample would be over.
+    pub async fn wander(self, sim: &Sim, directory: &Directory, number: u32) -> Checked {
         let key = LaunchKey { batch: "crowd".into(), id: number.to_string().into() };
-        let (registrar, home) = (directory.registrar_of(&key), PlaceId(number % self.nodes));
+        let (registrar, home) = (directory.registrar_of(&key), PlaceId(number % self.depots));
         let code = programs::release(source!("wander"), 0);
         let (program, time) = (code.manifest.hash(), WARM_TIME + SAMPLE_TIME);
         let terms = Terms {
@@ -117,7 +127,7 @@ impl Crowd {
             on_failure: Default::default(),
             options: waypoint_place::Options,
         };
-        let arguments = json!([self.nodes, HOPS, PAUSE_SECONDS]).to_string();
+        let arguments = json!([self.depots, self.hops, PAUSE_SECONDS]).to_string();
         let launch = NewLaunch::new(Arc::new(terms), arguments.into());
         let mut client = Client::new(sim);
         let reply = client.command_with_code(registrar, Command::Launch(launch), Some(&code)).await;

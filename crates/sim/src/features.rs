@@ -74,6 +74,11 @@ pub struct Features {
     /// Nodes that stay down for a few seconds are replaced, and come back with any disk.
     #[arg(long, conflicts_with_all = ["timed", "lasting_cuts"])]
     pub replacements: bool,
+    // It checks moves that no operator began (journal/decisions/330-replicas-follow-load.md). It is off to
+    // keep plain seeds as they are. Use it after a change to how the coordinator chooses moves.
+    /// Replicas move away from any node that has work.
+    #[arg(long, conflicts_with_all = ["timed", "lasting_cuts"])]
+    pub spreading: bool,
     // It checks the handover at a planned stop (journal/decisions/51-upgrades.md), and helped to find
     // journal/bugs/K2b-exclusions-that-stalled-a-group.md. Its gain was not measured. It is off to keep
     // plain seeds as they are. Use it after a change to transfers of leadership.
@@ -257,6 +262,9 @@ impl Features {
         }
         if self.replacements {
             scenario.add_replacements(random);
+        }
+        if self.spreading {
+            scenario.add_spreading(random);
         }
         if self.other_descriptions {
             let copies = scenario.faults.len().div_ceil(2);

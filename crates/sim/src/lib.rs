@@ -63,6 +63,8 @@ mod replication;
 mod scenario;
 mod sim;
 #[cfg(test)]
+mod spreading;
+#[cfg(test)]
 mod stale_maps;
 mod story;
 mod survey;

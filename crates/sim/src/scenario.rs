@@ -138,7 +138,16 @@ impl Scenario {
     }
 
     pub fn moves_replicas(&self) -> bool {
-        self.member_changes > 0 || self.has_replacements()
+        self.member_changes > 0
+            || self.has_replacements()
+            || self.settings.strained_after < Settings::default().strained_after
+    }
+
+    /// Makes any work at all a reason to move replicas.
+    pub fn add_spreading(&mut self, random: &mut Random) {
+        self.add_spare_nodes(random);
+        (self.settings.busy_agents, self.settings.busy_load) = (0, 1);
+        self.settings.strained_after = random.millis(500..=3000) / self.haste;
     }
 
     pub fn has_replacements(&self) -> bool {
@@ -345,7 +354,9 @@ pub fn default_settings_with_relays() -> Settings {
 
 /// Shrinks each bound in half of the seeds, so that even a small run reaches it.
 fn draw_settings(random: &mut Random) -> Settings {
-    let mut settings = Settings::default();
+    // The thresholds for being busy shrink below, which must not move replicas unless the run is about that.
+    let mut settings =
+        Settings { strained_after: Duration::from_secs(3600), ..Settings::default() };
     let sizes = [
         (&mut settings.append_bytes_max, 1..=8192),
         (&mut settings.group_flight_bytes_max, 2048..=65_536),

@@ -94,7 +94,17 @@ impl Meter {
 impl LoadReport {
     /// Scales a load that another node counted by this node's slow score.
     fn weigh(&self, load: Load) -> Load {
-        load * (EVEN_PERCENT + u64::from(self.slow_score_percent)) / EVEN_PERCENT
+        load * EVEN_PERCENT.saturating_add_signed(self.slow_score_percent.into()) / EVEN_PERCENT
+    }
+
+    /// Makes it comparable with the load of a node that has so many cores. A smaller neighbour counts as a slower one.
+    pub fn scale_to(&mut self, cores: u16) {
+        let theirs = std::mem::replace(&mut self.cores, cores);
+        let scaled = |it: u64| (it * u64::from(cores)).checked_div(theirs.into()).unwrap_or(it);
+        let load = |it: u32| u32::try_from(scaled(it.into())).unwrap_or(u32::MAX);
+        (self.load, self.ceiling) = (load(self.load), self.ceiling.map(load));
+        let score = i16::try_from(scaled(self.weigh(EVEN_PERCENT))).unwrap_or(i16::MAX);
+        self.slow_score_percent = score - EVEN_PERCENT as i16;
     }
 }
 
@@ -149,7 +159,8 @@ impl Balancer {
         LoadReport {
             load: narrow(self.load()),
             ceiling: self.ceiling.map(narrow),
-            slow_score_percent: (self.health.slow_score_percent - EVEN_PERCENT) as u16,
+            slow_score_percent: (self.health.slow_score_percent - EVEN_PERCENT) as i16,
+            cores: 0,
             commit_time_ms: commit_time_ms.try_into().unwrap_or(u16::MAX),
         }
     }

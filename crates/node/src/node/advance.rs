@@ -11,6 +11,7 @@ use crate::balance::Lead;
 use crate::disk::Room;
 use crate::interface::Output;
 use crate::now::Now;
+use crate::packet::LoadReport;
 use crate::replica::Input;
 
 impl Node {
@@ -143,9 +144,11 @@ impl Node {
             }
             leads.extend(replica.end_round(&view, length));
         }
-        let load_reports = self.peers.load_reports();
+        let (mut load_reports, cores) = (self.peers.load_reports(), self.settings.cores);
+        load_reports.values_mut().for_each(|it| it.scale_to(cores));
         let evidence = self.balancer.evidence(&load_reports, &self.settings);
         self.balancer.health = self.health.end_round(evidence);
+        self.note_strain(&leads, length);
         // A node that is short of disk refuses arrivals, so it transfers every leadership that it can.
         let (unwanted, leads): (Vec<Lead>, _) = leads.into_iter().partition(|lead| {
             self.room != Room::Plenty || view.outgrown_node(lead.group.place()) == Some(view.me)
@@ -155,7 +158,7 @@ impl Node {
             _ => Vec::new(),
         };
         moves.extend(unwanted.iter().filter_map(|it| Some((it.group, *it.transferees.first()?))));
-        self.peers.set_load_report(self.balancer.load_report());
+        self.peers.set_load_report(LoadReport { cores, ..self.balancer.load_report() });
         for (id, transferee) in moves {
             self.scheduler.update(id, |replica| replica.transfer_leadership(transferee));
         }

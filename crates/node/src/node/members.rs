@@ -169,6 +169,7 @@ impl Node {
             has_salvage: !self.salvage.is_empty(),
             owes_outcomes: self.owes_outcomes(),
             is_short_of_disk: self.room != Room::Plenty || self.account().is_disk_tight(),
+            work: self.work(),
         };
         self.send_once_synced(self.writer.latest(), from, Item::Report(report));
     }

@@ -22,6 +22,7 @@ mod remap;
 mod replicas;
 mod salvage;
 mod stop;
+mod strain;
 mod uptimes;
 
 use std::collections::BTreeSet;
@@ -133,6 +134,7 @@ pub struct Node {
     /// See [`NodeMetrics::is_rejoining`](crate::NodeMetrics::is_rejoining).
     has_rejoined: bool,
     balancer: Balancer,
+    strain: strain::Strain,
     load: crate::load::LoadLimit,
     counters: Counters,
     history: History,
@@ -220,6 +222,7 @@ impl Node {
             resigned_at: None,
             has_rejoined: false,
             balancer: Balancer::default(),
+            strain: Default::default(),
             load: Default::default(),
             counters: Counters::default(),
             history: History::new(now),

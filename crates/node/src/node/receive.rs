@@ -256,6 +256,7 @@ impl Node {
             Item::WantMap => self.peers.send(from, Item::Map(self.topology.map.encode())),
             Item::Map(bytes) => self.handle_map(&bytes),
             Item::WantSurvey => self.handle_want_survey(),
+            Item::Strained => self.handle_strained(),
             Item::WantReport => self.handle_want_report(from),
             Item::Report(report) => self.handle_report(from, report),
             Item::Removed => self.learn_removals(&[self.me]),
